@@ -1,0 +1,1 @@
+"""One search as a pure function of a roster, settings and answers."""

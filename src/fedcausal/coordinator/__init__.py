@@ -1,0 +1,1 @@
+"""Rosters, dispatch, runs and the HTTP API."""

@@ -1,0 +1,1 @@
+"""Explanations, evidence bundles and their verification."""

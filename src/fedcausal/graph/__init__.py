@@ -1,0 +1,1 @@
+"""Partial ancestral graphs, m-separation and interchange formats."""

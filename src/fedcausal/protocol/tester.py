@@ -1,0 +1,68 @@
+"""The interface between a search and a conditional-independence tester."""
+
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+# Pads the rows of `TestBatch.z` and `TestBatch.restriction` on the right.
+NO_VARIABLE = -1
+
+
+class Verdict(IntEnum):
+    INDEPENDENT = 0
+    DEPENDENT = 1
+    # The test lacked the power to see the dependence that the pair shows in its other tests.
+    INCONCLUSIVE = 2
+    # No site holds all the variables, too few records have them, or X or Y is fixed given Z.
+    UNTESTABLE = 3
+
+
+class Method(IntEnum):
+    # From the sites' moment answers: no round trip and no further budget.
+    MOMENT = 0
+    # Needs row-level answers: one round trip for the batch, charged to the sites' budgets.
+    ROW_LEVEL = 1
+
+
+@dataclass(frozen=True)
+class TestBatch:
+    """Tests of X independent of Y given Z, as variable indices. Row i with `method` is a test key."""
+
+    x: NDArray[np.int16]  # shape (count,), x < y
+    y: NDArray[np.int16]  # shape (count,)
+    z: NDArray[np.int16]  # shape (count, width), each row ascending, then NO_VARIABLE
+    # Further variables that a site must hold to contribute, laid out like `z`. Two tests with the
+    # same union of x, y, z and restriction use the same sites. The width is usually 0.
+    restriction: NDArray[np.int16]
+    method: Method = Method.MOMENT
+
+    def __len__(self) -> int:
+        return len(self.x)
+
+    def select_rows(self, rows: NDArray[np.integer] | NDArray[np.bool_] | slice) -> "TestBatch":
+        return TestBatch(self.x[rows], self.y[rows], self.z[rows], self.restriction[rows], self.method)
+
+
+@dataclass(frozen=True)
+class TestOutcomes:
+    """One element for each test of a batch. Effects are on the scale of |partial correlation|; no NaN."""
+
+    verdict: NDArray[np.uint8]
+    effect: NDArray[np.float32]
+    # The interval that the verdict used: DEPENDENT implies effect_lower > min_effect.
+    effect_lower: NDArray[np.float32]
+    effect_upper: NDArray[np.float32]
+    # INDEPENDENT in the shared graph, but dependent at a single site.
+    site_specific: NDArray[np.bool_]
+
+
+class Tester(Protocol):
+    @property
+    def site_variables(self) -> NDArray[np.bool_]:
+        """Shape (site_count, variable_count): which sites hold usable data on which variables."""
+
+    def run_tests(self, batch: TestBatch) -> TestOutcomes:
+        """Return the outcomes. An outcome depends on its key alone, not on the batch or call order."""

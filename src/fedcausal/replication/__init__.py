@@ -1,0 +1,1 @@
+"""The replicated log: Paxos core, storage and transport."""

@@ -1,0 +1,1 @@
+"""FCI and PC over a batch tester. No I/O."""

@@ -1,0 +1,1 @@
+"""Synthetic consortia, the local cluster, fault injection and the pooled reference."""
