@@ -1,0 +1,130 @@
+"""An HTTPS connection to whichever coordinator replica can serve a request."""
+
+import time
+from collections.abc import Mapping
+from pathlib import Path
+
+import httpx
+import msgspec
+
+from fedcausal.protocol.credentials import Role, create_client_context
+from fedcausal.protocol.encoding import check_format_version
+from fedcausal.protocol.errors import (
+    AuthorizationError,
+    InputError,
+    NotFoundError,
+    UnavailableError,
+)
+from fedcausal.protocol.files import write_atomically
+
+CREDENTIAL_FORMAT_VERSION = 1
+
+# On a 503 response from a follower: the leader's base URL.
+LEADER_HEADER = "Fedcausal-Leader"
+
+_CONNECT_TIMEOUT = 3.0
+_MAX_BACKOFF = 0.5
+
+
+class Credential(msgspec.Struct, frozen=True):
+    """The content of an invitation or credential file: all that a client needs to connect."""
+
+    name: str
+    role: Role
+    token: str
+    cluster_id: str
+    # The replicas' base URLs.
+    urls: tuple[str, ...]
+    authority_pem: str
+    format_version: int = CREDENTIAL_FORMAT_VERSION
+
+
+def read_credential(path: Path) -> Credential:
+    try:
+        credential = msgspec.json.decode(path.read_bytes(), type=Credential)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InputError(f"cannot read credential file {path}: {error}") from error
+    check_format_version(str(path), credential.format_version, CREDENTIAL_FORMAT_VERSION)
+    return credential
+
+
+def write_credential(path: Path, credential: Credential) -> None:
+    write_atomically(path, msgspec.json.format(msgspec.json.encode(credential)), mode=0o600)
+
+
+class Connection:
+    """Thread-safe. Every request must be idempotent, because it is repeated after a timeout.
+
+    Outbound proxies follow HTTPS_PROXY and NO_PROXY. An error body is JSON: {"detail": message}.
+    """
+
+    def __init__(self, credential: Credential, retry_timeout: float = 30.0) -> None:
+        self.credential = credential
+        self._retry_timeout = retry_timeout
+        self._url = credential.urls[0]
+        self._client = httpx.Client(
+            verify=create_client_context(credential.authority_pem),
+            headers={"Authorization": f"Bearer {credential.token}"},
+        )
+
+    def close(self) -> None:
+        self._client.close()
+
+    def send_request(
+        self,
+        method: str,
+        path: str,
+        *,
+        content: bytes | None = None,
+        content_type: str = "application/json",
+        params: Mapping[str, str | int | float | bool | list[str]] | None = None,
+        response_timeout: float = 10.0,
+    ) -> httpx.Response:
+        """Return a 2xx response or a 409 (a lost compare-and-swap). Raise for any other outcome."""
+        deadline = time.monotonic() + self._retry_timeout
+        attempt_count = 0
+        while True:
+            url, leader_url = self._url, None
+            try:
+                response = self._client.request(
+                    method,
+                    url + path,
+                    content=content,
+                    params=params,
+                    headers={"Content-Type": content_type},
+                    timeout=httpx.Timeout(response_timeout, connect=_CONNECT_TIMEOUT),
+                )
+            except httpx.TransportError as error:
+                cause = f"{type(error).__name__}: {error}"
+            else:
+                if response.status_code < 500:
+                    return _check_status(response)
+                cause, leader_url = _get_detail(response), response.headers.get(LEADER_HEADER)
+            attempt_count += 1
+            round_count, attempt_index = divmod(attempt_count, len(self.credential.urls))
+            if round_count and time.monotonic() >= deadline:
+                raise UnavailableError(f"no replica served {method} {path}; last tried {url}: {cause}")
+            self._url = leader_url or self._get_next_url(url)
+            if attempt_index == 0:
+                time.sleep(min(_MAX_BACKOFF, 0.05 * round_count))
+
+    def _get_next_url(self, url: str) -> str:
+        urls = self.credential.urls
+        return urls[(urls.index(url) + 1) % len(urls)] if url in urls else urls[0]
+
+
+def _get_detail(response: httpx.Response) -> str:
+    try:
+        return str(response.json()["detail"])
+    except (ValueError, KeyError, TypeError):
+        return f"HTTP status {response.status_code}"
+
+
+def _check_status(response: httpx.Response) -> httpx.Response:
+    if response.is_success or response.status_code == 409:
+        return response
+    if response.status_code in (401, 403):
+        raise AuthorizationError(_get_detail(response))
+    if response.status_code == 404:
+        raise NotFoundError(_get_detail(response))
+    raise InputError(_get_detail(response))

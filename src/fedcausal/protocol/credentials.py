@@ -1,0 +1,140 @@
+"""The cluster's certificate authority, bearer tokens and signing keys."""
+
+import datetime
+import ipaddress
+import secrets
+import ssl
+from typing import Literal
+
+import msgspec
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from fedcausal.protocol.encoding import compute_digest
+
+Role = Literal["site", "analyst", "admin"]
+
+# Every replica certificate has this DNS name, beside the replica's own host names.
+REPLICA_DNS_NAME = "coordinator.fedcausal.internal"
+_CERTIFICATE_LIFETIME = datetime.timedelta(days=3650)
+
+
+class KeyPair(msgspec.Struct, frozen=True):
+    certificate_pem: str
+    private_key_pem: str
+
+
+def create_authority(cluster_id: str) -> KeyPair:
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = _build_name(f"fedcausal {cluster_id}")
+    usage = x509.KeyUsage(
+        digital_signature=True,
+        key_cert_sign=True,
+        crl_sign=True,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    builder = (
+        _start_certificate(name, name, key)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(usage, critical=True)
+    )
+    return _encode_key_pair(builder.sign(key, hashes.SHA256()), key)
+
+
+def issue_replica_certificate(authority: KeyPair, replica_id: str, hosts: tuple[str, ...] = ()) -> KeyPair:
+    """Return a server and client certificate whose common name is `replica_id`."""
+    issuer = x509.load_pem_x509_certificate(authority.certificate_pem.encode())
+    issuer_key = serialization.load_pem_private_key(authority.private_key_pem.encode(), None)
+    assert isinstance(issuer_key, ec.EllipticCurvePrivateKey)
+    key = ec.generate_private_key(ec.SECP256R1())
+    names = [_build_host_name(host) for host in (REPLICA_DNS_NAME, *hosts)]
+    usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    builder = (
+        _start_certificate(_build_name(replica_id), issuer.subject, key)
+        .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+        .add_extension(x509.SubjectAlternativeName(names), critical=False)
+        .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+        .add_extension(
+            x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key()), critical=False
+        )
+    )
+    return _encode_key_pair(builder.sign(issuer_key, hashes.SHA256()), key)
+
+
+def create_client_context(authority_pem: str) -> ssl.SSLContext:
+    """Return a context that trusts the cluster's authority alone.
+
+    The authority signs only replicas and any replica may serve a client, so the host name adds
+    nothing. Not checking it lets a site reach a replica through address translation or a tunnel.
+    """
+    context = ssl.create_default_context(cadata=authority_pem)
+    context.check_hostname = False
+    return context
+
+
+def create_token() -> str:
+    return secrets.token_urlsafe(32)
+
+
+def hash_token(token: str) -> str:
+    """Replicas store this hash, never the token."""
+    return compute_digest(token.encode())
+
+
+def get_public_key(signing_key: bytes) -> bytes:
+    return ed25519.Ed25519PrivateKey.from_private_bytes(signing_key).public_key().public_bytes_raw()
+
+
+def sign_content(signing_key: bytes, content: bytes) -> bytes:
+    """Sign with a 32-byte Ed25519 key. The signature is deterministic."""
+    return ed25519.Ed25519PrivateKey.from_private_bytes(signing_key).sign(content)
+
+
+def verify_signature(public_key: bytes, signature: bytes, content: bytes) -> bool:
+    try:
+        ed25519.Ed25519PublicKey.from_public_bytes(public_key).verify(signature, content)
+    except (InvalidSignature, ValueError):
+        return False
+    return True
+
+
+def _build_name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
+def _build_host_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _start_certificate(
+    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey
+) -> x509.CertificateBuilder:
+    now = datetime.datetime.now(datetime.UTC)
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .issuer_name(issuer)
+        .public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - datetime.timedelta(days=1))
+        .not_valid_after(now + _CERTIFICATE_LIFETIME)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+    )
+
+
+def _encode_key_pair(certificate: x509.Certificate, key: ec.EllipticCurvePrivateKey) -> KeyPair:
+    private_key = key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+    return KeyPair(certificate.public_bytes(serialization.Encoding.PEM).decode(), private_key.decode())

@@ -1,0 +1,116 @@
+"""The content of graph.json: a function of roster, exclusions, settings and decided tests alone."""
+
+from typing import Literal
+
+import msgspec
+
+from fedcausal.protocol.encoding import check_format_version
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.roster import ExcludedSite
+from fedcausal.protocol.settings import SearchSettings
+
+GRAPH_FORMAT_VERSION = 1
+
+MarkName = Literal["tail", "arrow", "circle"]
+MethodName = Literal["moment", "row_level"]
+VerdictName = Literal["independent", "dependent", "inconclusive", "untestable"]
+
+
+class TestKey(msgspec.Struct, frozen=True, omit_defaults=True):
+    """With a roster version, the key of one test. Names are in ascending order, and x < y."""
+
+    x: str
+    y: str
+    given: tuple[str, ...] = ()
+    restriction: tuple[str, ...] = ()
+    method: MethodName = "moment"
+
+
+class TestSummary(msgspec.Struct, frozen=True):
+    """A decided test under a search's thresholds."""
+
+    key: TestKey
+    verdict: VerdictName
+    effect: float
+    effect_lower: float
+    effect_upper: float
+    log_p: float
+    record_count: float
+    site_count: int
+    heterogeneity: float
+    # Among "heterogeneous", "site_specific" and "borderline".
+    flags: tuple[str, ...] = ()
+
+
+class MarkReason(msgspec.Struct, frozen=True, omit_defaults=True):
+    # "R0" to "R10", "knowledge", or another rule that docs/search.md names.
+    rule: str
+    # The variables that the rule matched, such as the triple or the path.
+    variables: tuple[str, ...] = ()
+    tests: tuple[TestKey, ...] = ()
+
+
+class Edge(msgspec.Struct, frozen=True, omit_defaults=True):
+    source: str
+    target: str
+    source_mark: MarkName
+    target_mark: MarkName
+    status: Literal["adjacent", "unresolved"]
+    # Why the pair is unresolved.
+    status_reason: str = ""
+    weakest_test: TestSummary | None = None
+    test_count: int = 0
+    searched_depth: int = 0
+    source_reason: MarkReason | None = None
+    target_reason: MarkReason | None = None
+    # Among "heterogeneous", "borderline" and "required".
+    flags: tuple[str, ...] = ()
+
+
+class Separation(TestKey, frozen=True, omit_defaults=True):
+    """The test that removed the pair (x, y)."""
+
+    effect_upper: float = 0.0
+    site_specific: bool = False
+
+
+class Conflict(msgspec.Struct, frozen=True):
+    description: str
+    variables: tuple[str, ...]
+    tests: tuple[TestKey, ...] = ()
+
+
+class GraphDocument(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = GRAPH_FORMAT_VERSION
+    roster_version: str
+    sites: tuple[str, ...]
+    excluded_sites: tuple[ExcludedSite, ...]
+    variables: tuple[str, ...]
+    settings: SearchSettings
+    edges: tuple[Edge, ...]
+    separated: tuple[Separation, ...]
+    never_observed: tuple[tuple[str, str], ...]
+    conflicts: tuple[Conflict, ...] = ()
+    # Findings about variables, and the bounds that applied to the search.
+    notes: tuple[str, ...] = ()
+    # The number of distinct tests that the search used.
+    test_count: int = 0
+    # With algorithm "iod": the edges of every consistent PAG. `edges` holds what they have in common.
+    consistent_graphs: tuple[tuple[Edge, ...], ...] = ()
+
+
+class _Versioned(msgspec.Struct):
+    format_version: int
+
+
+def encode_graph(graph: GraphDocument) -> bytes:
+    return msgspec.json.encode(graph)
+
+
+def decode_graph(content: bytes) -> GraphDocument:
+    try:
+        version = msgspec.json.decode(content, type=_Versioned).format_version
+        check_format_version("graph.json", version, GRAPH_FORMAT_VERSION)
+        return msgspec.json.decode(content, type=GraphDocument)
+    except msgspec.DecodeError as error:
+        raise InputError(f"not a fedcausal graph: {error}") from error

@@ -1,0 +1,24 @@
+"""Canonical queries. A query never mentions a roster, a setting or another site's data."""
+
+import msgspec
+
+from fedcausal.protocol.encoding import compute_digest, encode_canonical
+
+
+class CountQuery(msgspec.Struct, frozen=True, tag="count", forbid_unknown_fields=True):
+    """The cohort's noisy record count, as the int64 array "record_count" of shape (1,)."""
+
+
+class MarginalQuery(msgspec.Struct, frozen=True, tag="marginal", forbid_unknown_fields=True):
+    """Noisy histograms of all the cohort's variables."""
+
+
+class MomentQuery(msgspec.Struct, frozen=True, tag="moment", forbid_unknown_fields=True):
+    """The noisy Gram matrix of the features that the cohort's marginal answer defines."""
+
+
+Query = CountQuery | MarginalQuery | MomentQuery
+
+
+def compute_query_id(query: Query) -> str:
+    return compute_digest(encode_canonical(query))

@@ -1,0 +1,72 @@
+"""Rosters: the immutable inputs that every test of a graph is computed from."""
+
+from functools import cached_property
+
+import msgspec
+
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.encoding import compute_digest, encode_canonical
+
+# Increment when the record of any test, or the answer to any query, can change for the same data.
+TEST_CODE_VERSION = 1
+
+
+class NoisePlan(msgspec.Struct, frozen=True):
+    """Fixed for a cohort when it is frozen. The rho of every query is a function of this plan."""
+
+    # The zCDP budget that the cohort's first search plans to use.
+    search_rho: float = 0.125
+    min_record_count: int = 10
+
+
+class Cohort(msgspec.Struct, frozen=True):
+    """A frozen set of patients, disjoint from the site's other cohorts. A stratum in every test."""
+
+    # A keyed hash of the content.
+    cohort_id: str
+    # The dictionary variables that the steward approved and the cohort has a column for, ascending.
+    variable_names: tuple[str, ...]
+    noise_plan: NoisePlan
+
+
+class RosterCohort(Cohort, frozen=True):
+    # From the answer to CountQuery.
+    noisy_record_count: int
+
+
+class RosterSite(msgspec.Struct, frozen=True):
+    name: str
+    # The site's snapshot: its first cohort and those added since.
+    cohorts: tuple[RosterCohort, ...]
+
+    @property
+    def noisy_record_count(self) -> int:
+        return sum(cohort.noisy_record_count for cohort in self.cohorts)
+
+    @property
+    def variable_names(self) -> frozenset[str]:
+        return frozenset(name for cohort in self.cohorts for name in cohort.variable_names)
+
+
+class Roster(msgspec.Struct, frozen=True, dict=True):
+    dictionary: Dictionary
+    # Ascending by name.
+    sites: tuple[RosterSite, ...]
+    test_code_version: int = TEST_CODE_VERSION
+
+    def __post_init__(self) -> None:
+        names = [site.name for site in self.sites]
+        if names != sorted(set(names)):
+            raise ValueError("roster sites must have distinct names, in ascending order")
+
+    @cached_property
+    def version(self) -> str:
+        """A hash of the content: the same sites, snapshots and plans always give the same version."""
+        return compute_digest(encode_canonical(self))[:32]
+
+
+class ExcludedSite(msgspec.Struct, frozen=True):
+    name: str
+    # Such as too_few_records, timeout, over_budget, withdrawn, snapshot_changed or not_approved.
+    reason: str
+    detail: str = ""

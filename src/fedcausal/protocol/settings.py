@@ -1,0 +1,51 @@
+"""The settings that an analyst submits with a search."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+Fraction = Annotated[float, Meta(gt=0, le=1)]
+
+
+class Knowledge(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Background knowledge, by variable name."""
+
+    # A variable in a later tier is not a cause of one in an earlier tier.
+    tiers: tuple[tuple[str, ...], ...] = ()
+    # Indices of tiers whose variables do not directly cause one another.
+    forbidden_within_tiers: tuple[int, ...] = ()
+    # (cause, effect): "may not cause". The pair may still be adjacent.
+    forbidden: tuple[tuple[str, str], ...] = ()
+    # (cause, effect): a directed edge.
+    required: tuple[tuple[str, str], ...] = ()
+
+
+class Thresholds(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Turn a test record into a verdict. They are not part of a test key."""
+
+    alpha: Annotated[float, Meta(gt=0, lt=1)] = 0.01
+    # On the scale of a partial correlation.
+    min_effect: Annotated[float, Meta(ge=0, lt=1)] = 0.01
+
+
+class Quorum(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Measured against the roster as submitted. No variable of the search may be lost either."""
+
+    site_fraction: Fraction = 0.8
+    record_fraction: Fraction = 0.8
+
+
+class SearchSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    algorithm: Literal["fci", "pc", "iod"] = "fci"
+    # None selects every variable of the dictionary.
+    variables: tuple[str, ...] | None = None
+    # The largest conditioning set, in every phase.
+    max_depth: Annotated[int, Meta(ge=0, le=12)] = 6
+    thresholds: Thresholds = Thresholds()
+    knowledge: Knowledge = Knowledge()
+    # An exploratory search draws on a budget quota and never replaces the official graph.
+    kind: Literal["official", "exploratory"] = "official"
+    quorum: Quorum = Quorum()
+    # Seconds without progress from a site that owes answers, before it is excluded or the run pauses.
+    site_timeout: Annotated[float, Meta(gt=0)] = 300.0

@@ -1,0 +1,1 @@
+"""Passes over a cohort that compute the answer to each kind of query."""
