@@ -1,0 +1,223 @@
+"""The protocol between a site and the coordinator.
+
+The site sends every request, with its bearer token, which alone determines the site's name. Bodies are
+MessagePack. Every request is idempotent and is served by the leader; any other replica returns 503.
+
+    GET  STUDY_PATH                          -> Study
+    PUT  OFFER_PATH    Offer                 -> 204 once committed
+    GET  LEDGER_PATH?after=SEQUENCE_NUMBER   -> LedgerPage (a linearizable read)
+    POST LEDGER_PATH   SignedLedgerEntry     -> 204 once committed, or 409
+    POST WORK_PATH     WorkPoll              -> WorkUpdate
+    POST ANSWERS_PATH  Submission            -> 204 once the answers are committed
+"""
+
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+from msgspec import Meta
+
+from fedcausal.protocol.answers import SignedAnswer
+from fedcausal.protocol.credentials import verify_signature
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.queries import Query
+from fedcausal.protocol.roster import Cohort
+
+STUDY_PATH = "/v1/site/study"
+OFFER_PATH = "/v1/site/offer"
+LEDGER_PATH = "/v1/site/ledger"
+WORK_PATH = "/v1/site/work"
+ANSWERS_PATH = "/v1/site/answers"
+CONTENT_TYPE = "application/msgpack"
+
+LEDGER_FORMAT_VERSION = 1
+
+# Limits on request bodies.
+MAX_OFFER_BYTES = 32 << 20
+MAX_LEDGER_ENTRY_BYTES = 4 << 20
+MAX_POLL_BYTES = 1 << 20
+MAX_SUBMISSION_BYTES = 512 << 20
+# A ledger page, and a submission, end with the first item that takes them past this size.
+TARGET_PAGE_BYTES = 8 << 20
+
+MAX_COHORT_COUNT = 1000
+MAX_BATCH_QUERY_COUNT = 16_384
+MAX_ENTRY_CHARGE_COUNT = 16_384
+# The most batches that a site holds at once. The coordinator keeps the rest for later polls.
+MAX_HELD_BATCH_COUNT = 4096
+
+# The coordinator answers a poll within this many seconds, so a site detects a paused leader quickly.
+POLL_DURATION = 1.0
+
+SearchKind = Literal["official", "exploratory"]
+RefusalReason = Literal[
+    "too_few_records",
+    "over_budget",
+    "withdrawn",
+    "not_approved",
+    "unknown_cohort",
+    "invalid_query",
+    "site_error",
+]
+
+_Identifier = Annotated[str, Meta(min_length=1, max_length=128)]
+_Bytes32 = Annotated[bytes, Meta(min_length=32, max_length=32)]
+_Cost = Annotated[float, Meta(ge=0, le=1e9)]
+
+
+class Study(msgspec.Struct, frozen=True):
+    dictionary: Dictionary
+
+
+class Offer(msgspec.Struct, frozen=True):
+    """Replaces the site's previous offer. Only an "approved" offer has cohorts."""
+
+    # Pinned by the first offer under each token: another key gets 403 until a new invitation is issued.
+    # Cohort ids depend on the same secret as the key, so each cohort's answers have one key.
+    public_key: _Bytes32
+    status: Literal["approved", "not_approved", "withdrawn"]
+    # Mutually disjoint. A cohort that is refused as too_few_records is left out, and the rest are used.
+    cohorts: Annotated[tuple[Cohort, ...], Meta(max_length=MAX_COHORT_COUNT)]
+    # `compute_dictionary_digest` of the dictionary that the cohorts were frozen and approved under.
+    dictionary_digest: str
+    allows_evidence_bundles: bool
+    # The remaining budget is this value minus `spent_rho` of the last ledger entry.
+    lifetime_rho: _Cost
+
+
+class Charge(msgspec.Struct, frozen=True, array_like=True):
+    cohort_id: _Identifier
+    query_id: _Identifier
+    rho: _Cost
+    delta: _Cost
+    # `compute_answer_commitment`. It reveals nothing about an answer whose charge is never committed.
+    commitment: _Bytes32
+
+
+class LedgerEntry(msgspec.Struct, frozen=True):
+    site: _Identifier
+    # The first entry has number 1, and "" as `previous_digest`.
+    sequence_number: Annotated[int, Meta(ge=1, le=1 << 53)]
+    previous_digest: Annotated[str, Meta(max_length=64)]
+    # Unix time in seconds, by the site's clock.
+    created_at: Annotated[int, Meta(ge=0, le=1 << 37)]
+    # Cohorts that are charged under one index are mutually disjoint.
+    snapshot_index: Annotated[int, Meta(ge=0, le=1 << 53)]
+    kind: SearchKind
+    charges: Annotated[tuple[Charge, ...], Meta(max_length=MAX_ENTRY_CHARGE_COUNT)]
+    # The most that any one patient has been charged, including this entry. For display only.
+    spent_rho: _Cost
+    format_version: int = LEDGER_FORMAT_VERSION
+
+
+class SignedLedgerEntry(msgspec.Struct, frozen=True):
+    """Appended only if it extends the chain head and `public_key` is the pinned key.
+
+    An entry whose digest is already in the chain gets 204. Any other entry gets 409.
+    """
+
+    # `encode_message` of a LedgerEntry.
+    content: bytes
+    public_key: _Bytes32
+    # Of `encode_signed_entry(content)`.
+    signature: Annotated[bytes, Meta(min_length=64, max_length=64)]
+
+    @property
+    def digest(self) -> str:
+        return compute_digest(self.content)
+
+
+class LedgerPage(msgspec.Struct, frozen=True):
+    # Consecutive, from sequence number `after` + 1.
+    entries: tuple[SignedLedgerEntry, ...]
+    # 0 and "" for an empty ledger.
+    head_sequence_number: int
+    head_digest: str
+
+
+class WorkPoll(msgspec.Struct, frozen=True):
+    """Sent continuously, also during a long pass over the records."""
+
+    held_batch_ids: Annotated[tuple[_Identifier, ...], Meta(max_length=MAX_HELD_BATCH_COUNT)]
+    # Changes from one poll to the next while the site is making progress on held batches.
+    progress_count: int
+
+
+class WorkBatch(msgspec.Struct, frozen=True):
+    """Queries that the site charges for together, or refuses together."""
+
+    # Chosen by the coordinator. A hash of the batch as first issued lets a pass survive a failover.
+    batch_id: _Identifier
+    kind: SearchKind
+    cohort_id: _Identifier
+    # Only those whose answers the coordinator still lacks.
+    queries: Annotated[tuple[Query, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)]
+
+
+class WorkUpdate(msgspec.Struct, frozen=True):
+    """Returned as soon as either field is not empty, or else after POLL_DURATION."""
+
+    # Incomplete batches that are not in `held_batch_ids`.
+    batches: Annotated[tuple[WorkBatch, ...], Meta(max_length=MAX_HELD_BATCH_COUNT)] = ()
+    # Held batches that are complete, refused, cancelled or unknown to this leader.
+    dropped_batch_ids: tuple[str, ...] = ()
+
+
+class ChargedAnswer(msgspec.Struct, frozen=True):
+    """Accepted only if the signature is valid and the committed ledger has a matching charge."""
+
+    answer: SignedAnswer
+    salt: _Bytes32
+
+
+class Refusal(msgspec.Struct, frozen=True):
+    """Ends a batch. too_few_records is final for the cohort; the steward can change the other causes."""
+
+    batch_id: _Identifier
+    reason: RefusalReason
+    # Never depends on records.
+    detail: Annotated[str, Meta(max_length=1000)] = ""
+
+
+class Submission(msgspec.Struct, frozen=True):
+    """A batch's answers may span several submissions. An answer that no run waits for is still valid."""
+
+    answers: tuple[ChargedAnswer, ...] = ()
+    refusals: Annotated[tuple[Refusal, ...], Meta(max_length=MAX_HELD_BATCH_COUNT)] = ()
+
+
+_Message = TypeVar("_Message")
+
+
+def encode_message(message: msgspec.Struct) -> bytes:
+    return msgspec.msgpack.encode(message)
+
+
+def decode_message(content: bytes, message_type: type[_Message]) -> _Message:
+    try:
+        return msgspec.msgpack.decode(content, type=message_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InputError(f"malformed {message_type.__name__} message: {error}") from error
+
+
+def compute_dictionary_digest(dictionary: Dictionary) -> str:
+    return compute_digest(encode_canonical(dictionary))
+
+
+def compute_answer_commitment(salt: bytes, body: bytes) -> bytes:
+    return bytes.fromhex(compute_digest(salt + compute_digest(body).encode()))
+
+
+def encode_signed_entry(content: bytes) -> bytes:
+    return encode_canonical(["fedcausal ledger entry", compute_digest(content)])
+
+
+def verify_ledger_entry(signed_entry: SignedLedgerEntry) -> LedgerEntry:
+    """Return the decoded entry, or raise InputError if `signed_entry.public_key` did not sign it."""
+    signed_content = encode_signed_entry(signed_entry.content)
+    if not verify_signature(signed_entry.public_key, signed_entry.signature, signed_content):
+        raise InputError("ledger entry has an invalid signature")
+    entry = decode_message(signed_entry.content, LedgerEntry)
+    check_format_version("ledger entry", entry.format_version, LEDGER_FORMAT_VERSION)
+    return entry
