@@ -1,0 +1,40 @@
+"""What a search returns, and what it reports while it runs."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from fedcausal.protocol.graph_document import Conflict, Edge, Separation, TestKey
+
+
+@dataclass(frozen=True)
+class Progress:
+    """Reported before each batch of tests."""
+
+    # "skeleton", "refinement", "colliders", "possible_d_sep", "orientation" or "iod".
+    phase: str
+    # The largest conditioning set of the batch.
+    depth: int
+    # The number of tests before this batch.
+    test_count: int
+    # The number of pairs that are observed together and not separated yet.
+    edge_count: int
+
+
+ProgressCallback = Callable[[Progress], None]
+
+
+@dataclass(frozen=True)
+class SearchResult:
+    """The fields of a `GraphDocument` that the search determines, with the same names."""
+
+    variables: tuple[str, ...]
+    # `Edge.weakest_test` is None, because only the caller holds test records: see `weakest_tests`.
+    edges: tuple[Edge, ...]
+    # One element for each edge. None if no test of the pair could be run.
+    weakest_tests: tuple[TestKey | None, ...]
+    separated: tuple[Separation, ...]
+    never_observed: tuple[tuple[str, str], ...]
+    conflicts: tuple[Conflict, ...]
+    notes: tuple[str, ...]
+    test_count: int
+    consistent_graphs: tuple[tuple[Edge, ...], ...] = ()
