@@ -1,0 +1,344 @@
+"""The HTTP API for analysts and administrators. The server, its OpenAPI document and clients share it.
+
+Bodies are JSON. A GET request's struct is its query string. Times are Unix seconds. Every request is
+idempotent. Any replica serves reads; a follower answers a write with 503 and the leader's URL.
+"""
+
+from dataclasses import dataclass
+from typing import Annotated, Any, Generic, Literal, TypeVar
+
+import msgspec
+from msgspec import Meta
+
+from fedcausal.protocol.connection import Connection
+from fedcausal.protocol.credentials import Role
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.graph_document import Edge, GraphDocument, Separation, TestKey, TestSummary
+from fedcausal.protocol.roster import Cohort, ExcludedSite, Roster
+from fedcausal.protocol.settings import SearchSettings, Thresholds
+
+# Names of identities, replicas, searches and schedules. They appear in paths and file names.
+Name = Annotated[str, Meta(pattern=r"\A\w[\w.-]*\Z", max_length=100)]
+MAX_TEST_KEY_COUNT = 10_000
+
+SearchState = Literal["queued", "running", "paused", "published", "failed", "cancelled"]
+FINAL_SEARCH_STATES = ("published", "failed", "cancelled")
+
+
+class _Request(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class SearchProgress(msgspec.Struct, frozen=True):
+    phase: str = ""
+    depth: int | None = None
+    test_count: int = 0
+    edge_count: int | None = None
+    # Sites that owe answers to this search.
+    pending_sites: tuple[str, ...] = ()
+    # In order of first occurrence; summed over roster versions and leaders.
+    phase_seconds: dict[str, float] = {}
+
+
+class SearchStatus(msgspec.Struct, frozen=True, kw_only=True):
+    search_id: str
+    state: SearchState
+    settings: SearchSettings
+    submitted_by: str
+    submitted_at: float
+    finished_at: float | None = None
+    progress: SearchProgress = SearchProgress()
+    roster_version: str | None = None
+    # Every roster version that the search has run under, oldest first.
+    roster_versions: tuple[str, ...] = ()
+    sites: tuple[str, ...] = ()
+    excluded_sites: tuple[ExcludedSite, ...] = ()
+    pause_reason: str = ""
+    # Why the search failed.
+    error: str = ""
+    # Every replica holds the graph and all that it rests on.
+    is_sealed: bool = False
+
+
+class SearchListRequest(_Request, frozen=True):
+    offset: Annotated[int, Meta(ge=0)] = 0
+    limit: Annotated[int, Meta(ge=1, le=1000)] = 100
+
+
+class StatusRequest(_Request, frozen=True):
+    # Respond as soon as the search is in a final state, or after this many seconds.
+    wait: Annotated[float, Meta(ge=0, le=5)] = 0.0
+
+
+class PublishedGraph(msgspec.Struct, frozen=True):
+    search_id: str
+    published_at: float
+    # The replica could not reach a quorum, so a newer official graph may exist.
+    possibly_not_latest: bool
+    graph: GraphDocument
+
+
+class TestRequest(_Request, frozen=True):
+    keys: Annotated[tuple[TestKey, ...], Meta(max_length=MAX_TEST_KEY_COUNT)]
+    thresholds: Thresholds = Thresholds()
+    include_site_effects: bool = False
+
+
+class SiteEffect(msgspec.Struct, frozen=True):
+    """One site's part in a test: a row of a forest plot. Signed where the test has one coefficient."""
+
+    site: str
+    effect: float
+    effect_lower: float
+    effect_upper: float
+    record_count: float
+
+
+class DecidedTest(msgspec.Struct, frozen=True):
+    summary: TestSummary
+    # The stored statistics, in hexadecimal. Every read of a key under a roster version gives the same.
+    record: str
+    site_effects: tuple[SiteEffect, ...] = ()
+
+
+class TestPageRequest(_Request, frozen=True):
+    offset: Annotated[int, Meta(ge=0)] = 0
+    limit: Annotated[int, Meta(ge=1, le=MAX_TEST_KEY_COUNT)] = 1000
+
+
+class TestPage(msgspec.Struct, frozen=True):
+    """Tests in the order of their decision, summarized under the default thresholds."""
+
+    total_count: int
+    tests: tuple[DecidedTest, ...]
+
+
+class PairRequest(_Request, frozen=True):
+    x: str
+    y: str
+
+
+class PairEvidence(msgspec.Struct, frozen=True, kw_only=True):
+    search_id: str
+    roster_version: str
+    x: str
+    y: str
+    status: Literal["adjacent", "unresolved", "separated", "never_observed"]
+    edge: Edge | None = None
+    separation: Separation | None = None
+    # With site effects. First the edge's weakest test or the separating test, then the
+    # unconditional test, then the tests behind the edge's marks.
+    tests: tuple[DecidedTest, ...] = ()
+
+
+class CohortBudget(msgspec.Struct, frozen=True):
+    cohort_id: str
+    spent_rho: float
+
+
+class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    state: Literal["invited", "online", "offline", "not_approved", "withdrawn", "revoked"]
+    # When the site last came online or went offline.
+    changed_at: float | None = None
+    cohorts: tuple[Cohort, ...] = ()
+    noisy_record_count: int | None = None
+    lifetime_rho: float | None = None
+    # The most that any one patient has been charged.
+    spent_rho: float = 0.0
+    budgets: tuple[CohortBudget, ...] = ()
+    ledger_entry_count: int = 0
+
+
+class Schedule(_Request, frozen=True):
+    """Submits a search every day, with the id SCHEDULE-YYYY-MM-DD."""
+
+    utc_time: Annotated[str, Meta(pattern=r"\A([01][0-9]|2[0-3]):[0-5][0-9]\Z")]
+    settings: SearchSettings = SearchSettings()
+
+
+class Member(msgspec.Struct, frozen=True):
+    replica_id: str
+    url: str
+    peer_address: str
+    is_reachable: bool
+
+
+class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """As the responding replica sees it. Served without a quorum too."""
+
+    cluster_id: str
+    replica_id: str
+    role: str
+    leader_id: str | None
+    applied_slot: int
+    members: tuple[Member, ...]
+    is_degraded: bool
+    # The cause of `is_degraded`.
+    detail: str
+    unsealed_searches: tuple[str, ...]
+
+
+class Health(msgspec.Struct, frozen=True):
+    replica_id: str
+    role: str
+    has_quorum: bool
+    is_degraded: bool
+
+
+class IdentityStatus(msgspec.Struct, frozen=True):
+    name: str
+    role: Role
+    is_revoked: bool
+
+
+class TokenRequest(_Request, frozen=True):
+    """The caller creates the token and sends its hash, so a retry is safe and no replica sees it."""
+
+    token_hash: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+
+
+class InviteRequest(TokenRequest, frozen=True):
+    role: Role
+
+
+class MemberRequest(_Request, frozen=True):
+    url: Annotated[str, Meta(pattern=r"\Ahttps://[^/\s]+\Z")]
+    peer_address: Annotated[str, Meta(pattern=r"\A[^/\s]+:[0-9]{1,5}\Z")]
+
+
+RequestT = TypeVar("RequestT")
+ResponseT = TypeVar("ResponseT")
+
+
+@dataclass(frozen=True)
+class Endpoint(Generic[RequestT, ResponseT]):
+    method: str
+    path: str
+    summary: str
+    request_type: Any
+    # `bytes` is a download.
+    response_type: Any
+    # None needs no credential. An admin may use every analyst endpoint.
+    role: Role | None = "analyst"
+
+    def call(
+        self, connection: Connection, request: RequestT | None = None, timeout: float = 30.0, **path: str
+    ) -> ResponseT:
+        """Send the request, with the path parameters in `path`, and decode the response."""
+        for value in path.values():
+            check_name(value)
+        is_query = self.method == "GET"
+        response = connection.send_request(
+            self.method,
+            self.path.format(**path),
+            content=None if is_query or request is None else msgspec.json.encode(request),
+            params=msgspec.to_builtins(request) if is_query else None,
+            response_timeout=timeout,
+        )
+        if self.response_type is bytes:
+            return response.content  # type: ignore[return-value]
+        return msgspec.json.decode(response.content, type=self.response_type)
+
+
+def check_name(name: str) -> str:
+    try:
+        return msgspec.convert(name, Name)
+    except msgspec.ValidationError:
+        raise InputError(
+            f"name {name[:120]!r} must have 1 to 100 letters, digits, '_', '.' or '-', "
+            "and start with a letter, a digit or '_'"
+        ) from None
+
+
+# In a /v1/graphs path, this `search_id` selects the latest official graph.
+LATEST = "latest"
+
+SUBMIT_SEARCH: Endpoint[SearchSettings, SearchStatus] = Endpoint(
+    "PUT", "/v1/searches/{search_id}", "Submit a search under a new id", SearchSettings, SearchStatus
+)
+LIST_SEARCHES: Endpoint[SearchListRequest, list[SearchStatus]] = Endpoint(
+    "GET", "/v1/searches", "List searches, newest first", SearchListRequest, list[SearchStatus]
+)
+GET_SEARCH: Endpoint[StatusRequest, SearchStatus] = Endpoint(
+    "GET", "/v1/searches/{search_id}", "Get a search's status", StatusRequest, SearchStatus
+)
+CANCEL_SEARCH: Endpoint[None, SearchStatus] = Endpoint(
+    "POST", "/v1/searches/{search_id}/cancel", "Cancel a search unless it has finished", None, SearchStatus
+)
+GET_GRAPH: Endpoint[None, PublishedGraph] = Endpoint(
+    "GET", "/v1/graphs/{search_id}", "Get a published graph, or 'latest'", None, PublishedGraph
+)
+GET_GRAPH_ROSTER: Endpoint[None, Roster] = Endpoint(
+    "GET", "/v1/graphs/{search_id}/roster", "Get a published graph's roster", None, Roster
+)
+GET_EVIDENCE_BUNDLE: Endpoint[None, bytes] = Endpoint(
+    "GET", "/v1/graphs/{search_id}/evidence.zip", "Download a graph's evidence bundle", None, bytes
+)
+GET_PAIR_EVIDENCE: Endpoint[PairRequest, PairEvidence] = Endpoint(
+    "GET", "/v1/graphs/{search_id}/pair", "Get a pair's tests and site effects", PairRequest, PairEvidence
+)
+GET_ROSTER: Endpoint[None, Roster] = Endpoint(
+    "GET", "/v1/rosters/{roster_version}", "Get a roster", None, Roster
+)
+LIST_TESTS: Endpoint[TestPageRequest, TestPage] = Endpoint(
+    "GET", "/v1/rosters/{roster_version}/tests", "List a roster's decided tests", TestPageRequest, TestPage
+)
+FIND_TESTS: Endpoint[TestRequest, list[DecidedTest | None]] = Endpoint(
+    "POST",
+    "/v1/rosters/{roster_version}/tests/find",
+    "Read tests by key; null means undecided",
+    TestRequest,
+    list[DecidedTest | None],
+)
+DECIDE_TESTS: Endpoint[TestRequest, list[DecidedTest]] = Endpoint(
+    "POST",
+    "/v1/rosters/{roster_version}/tests/decide",
+    "Decide ad-hoc tests from stored answers, at no cost in budget",
+    TestRequest,
+    list[DecidedTest],
+)
+GET_DICTIONARY: Endpoint[None, Dictionary] = Endpoint(
+    "GET", "/v1/dictionary", "Get the variable dictionary", None, Dictionary
+)
+SET_DICTIONARY: Endpoint[Dictionary, None] = Endpoint(
+    "PUT", "/v1/dictionary", "Replace the dictionary for later searches", Dictionary, None, "admin"
+)
+LIST_SITES: Endpoint[None, list[SiteStatus]] = Endpoint(
+    "GET", "/v1/sites", "List sites with health and budgets", None, list[SiteStatus]
+)
+LIST_SCHEDULES: Endpoint[None, dict[str, Schedule]] = Endpoint(
+    "GET", "/v1/schedules", "List the daily searches", None, dict[str, Schedule]
+)
+SET_SCHEDULE: Endpoint[Schedule, None] = Endpoint(
+    "PUT", "/v1/schedules/{name}", "Create or replace a daily search", Schedule, None
+)
+DELETE_SCHEDULE: Endpoint[None, None] = Endpoint(
+    "DELETE", "/v1/schedules/{name}", "Delete a daily search", None, None
+)
+GET_CLUSTER: Endpoint[None, ClusterStatus] = Endpoint(
+    "GET", "/v1/cluster", "Get the cluster's status", None, ClusterStatus
+)
+ADD_MEMBER: Endpoint[MemberRequest, None] = Endpoint(
+    "PUT", "/v1/cluster/members/{replica_id}", "Add a running, empty replica", MemberRequest, None, "admin"
+)
+REMOVE_MEMBER: Endpoint[None, None] = Endpoint(
+    "DELETE", "/v1/cluster/members/{replica_id}", "Remove a replica", None, None, "admin"
+)
+LIST_IDENTITIES: Endpoint[None, list[IdentityStatus]] = Endpoint(
+    "GET", "/v1/identities", "List identities", None, list[IdentityStatus], "admin"
+)
+INVITE_IDENTITY: Endpoint[InviteRequest, None] = Endpoint(
+    "PUT", "/v1/identities/{name}", "Create an identity", InviteRequest, None, "admin"
+)
+ROTATE_TOKEN: Endpoint[TokenRequest, None] = Endpoint(
+    "PUT", "/v1/identities/{name}/token", "Replace an identity's token", TokenRequest, None, "admin"
+)
+REVOKE_IDENTITY: Endpoint[None, None] = Endpoint(
+    "DELETE", "/v1/identities/{name}/token", "Revoke an identity's token", None, None, "admin"
+)
+GET_HEALTH: Endpoint[None, Health] = Endpoint(
+    "GET", "/health", "Check that the replica is running", None, Health, None
+)
+GET_METRICS: Endpoint[None, bytes] = Endpoint("GET", "/metrics", "Get Prometheus metrics", None, bytes)
