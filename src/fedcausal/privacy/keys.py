@@ -1,0 +1,43 @@
+"""Everything that a site derives from its secret. The same secret always gives the same released bytes."""
+
+import hmac
+from collections.abc import Sequence
+
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.encoding import encode_canonical
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.roster import TEST_CODE_VERSION, Cohort, NoisePlan
+
+SECRET_BYTE_COUNT = 32
+
+
+class SiteKeys:
+    def __init__(self, secret: bytes) -> None:
+        if len(secret) != SECRET_BYTE_COUNT:
+            raise InputError(f"a site secret has {SECRET_BYTE_COUNT} bytes, not {len(secret)}")
+        self._secret = secret
+        self.signing_key = self._derive_key("signing")
+        # For the hashes of patient identifiers, which never leave the site.
+        self.identifier_key = self._derive_key("identifier")
+
+    def describe_cohort(
+        self,
+        content_digest: str,
+        dictionary: Dictionary,
+        variable_names: Sequence[str],
+        noise_plan: NoisePlan,
+    ) -> Cohort:
+        """The id covers every input of an answer but the query, so an id and a query name one answer."""
+        names = tuple(sorted(variable_names))
+        variables = [dictionary.get_variable(name) for name in names]
+        key = self._derive_key("cohort", content_digest, variables, noise_plan, TEST_CODE_VERSION)
+        return Cohort(key[:16].hex(), names, noise_plan)
+
+    def derive_noise_key(self, cohort_id: str, query_id: str) -> bytes:
+        return self._derive_key("noise", cohort_id, query_id)
+
+    def derive_salt(self, cohort_id: str, query_id: str) -> bytes:
+        return self._derive_key("salt", cohort_id, query_id)
+
+    def _derive_key(self, purpose: str, *context: object) -> bytes:
+        return hmac.digest(self._secret, encode_canonical([purpose, *context]), "sha256")

@@ -1,0 +1,30 @@
+"""A noise-free mechanism for the pooled reference. The `site` package cannot import this layer."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+@dataclass(frozen=True)
+class ExactMechanism:
+    """A `Mechanism` that releases exact sums and applies only the exact count gate."""
+
+    rho: float
+    min_record_count: int
+
+    def add_noise(
+        self,
+        label: str,
+        exact_sums: NDArray[np.int64],
+        *,
+        l2_sensitivity: float,
+        rho_share: float,
+        count_unit: float = 1.0,
+    ) -> tuple[NDArray[np.int64], float]:
+        return exact_sums.copy(), 0.0
+
+    def apply_count_gate(
+        self, exact_counts: NDArray[np.int64], noisy_counts: NDArray[np.int64], noise_deviation: float
+    ) -> NDArray[np.bool_]:
+        return exact_counts >= self.min_record_count
