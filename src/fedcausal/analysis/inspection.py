@@ -1,0 +1,102 @@
+"""Tests of one roster, read or decided by name."""
+
+import threading
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.analysis.decided_tests import DecidedTests
+from fedcausal.citest.description import TestDescription
+from fedcausal.citest.engine import TestEngine
+from fedcausal.citest.records import Records
+from fedcausal.citest.verdicts import ThresholdTester
+from fedcausal.protocol.answers import AnswerSource
+from fedcausal.protocol.graph_document import TestKey, TestSummary
+from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.settings import Thresholds
+from fedcausal.protocol.test_keys import build_batches, list_keys
+from fedcausal.protocol.tester import TestBatch
+
+# Summaries do not use the variables that each site holds.
+_NO_SITE_VARIABLES: NDArray[np.bool_] = np.empty((0, 0), np.bool_)
+
+
+@dataclass(frozen=True)
+class InspectedTest:
+    summary: TestSummary
+    # The stored statistics.
+    record: bytes
+
+
+class Inspector:
+    """Thread-safe. The answers are loaded on the first call that needs them, not for a plain read."""
+
+    def __init__(
+        self,
+        roster: Roster,
+        source: AnswerSource,
+        decided_tests: DecidedTests,
+        thread_count: int | None = None,
+    ) -> None:
+        self.roster = roster
+        self.decided_tests = decided_tests
+        self._source = source
+        self._thread_count = thread_count
+        self._engine: TestEngine | None = None
+        self._engine_lock = threading.Lock()
+
+    def load_engine(self) -> TestEngine:
+        with self._engine_lock:
+            if self._engine is None:
+                self._engine = TestEngine(self.roster, self._source, thread_count=self._thread_count)
+            return self._engine
+
+    def decide_batch(self, batch: TestBatch) -> Records:
+        return self.decided_tests.decide_tests(batch, lambda part: self.load_engine().compute_records(part))
+
+    def find_tests(self, keys: Sequence[TestKey], thresholds: Thresholds) -> list[InspectedTest | None]:
+        """Return each test, or None if it is undecided."""
+        tests: list[InspectedTest | None] = [None] * len(keys)
+        for rows, batch in build_batches(keys, self.roster.dictionary):
+            found_rows = np.flatnonzero(self.decided_tests.find_records(batch)[0])
+            found_tests = self._summarize_batch(batch.select_rows(found_rows), thresholds, self._read_batch)
+            for found_row, test in zip(found_rows, found_tests, strict=True):
+                tests[rows[found_row]] = test
+        return tests
+
+    def decide_tests(self, keys: Sequence[TestKey], thresholds: Thresholds) -> list[InspectedTest]:
+        """Return each test, deciding it first if necessary. A row-level test may ask the source."""
+        tests: dict[int, InspectedTest] = {}
+        for rows, batch in build_batches(keys, self.roster.dictionary):
+            tests.update(zip(rows, self._summarize_batch(batch, thresholds, self.decide_batch), strict=True))
+        return [tests[row] for row in range(len(keys))]
+
+    def list_tests(self, offset: int, limit: int, thresholds: Thresholds) -> list[InspectedTest]:
+        """Return tests in the order of their decision."""
+        return [
+            test
+            for batch in self.decided_tests.list_batches(offset, offset + limit)
+            for test in self._summarize_batch(batch, thresholds, self._read_batch)
+        ]
+
+    def describe_test(self, key: TestKey) -> TestDescription:
+        """Return each contributing site's part in the test, from stored answers."""
+        [(_, batch)] = build_batches([key], self.roster.dictionary)
+        [canonical_key] = list_keys(batch, self.roster.dictionary.names)
+        return self.load_engine().describe_test(canonical_key)
+
+    def _read_batch(self, batch: TestBatch) -> Records:
+        return self.decided_tests.find_records(batch)[1]
+
+    def _summarize_batch(
+        self, batch: TestBatch, thresholds: Thresholds, get_records: Callable[[TestBatch], Records]
+    ) -> list[InspectedTest]:
+        tester = ThresholdTester(_NO_SITE_VARIABLES, get_records, thresholds)
+        summaries = tester.summarize_tests(batch, self.roster.dictionary)
+        records = get_records(batch)
+        return [
+            InspectedTest(summary, record.tobytes())
+            for summary, record in zip(summaries, records, strict=True)
+        ]
