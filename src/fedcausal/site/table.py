@@ -1,7 +1,7 @@
 """Read access to the frozen records of one cohort."""
 
-from collections.abc import Sequence
-from typing import Protocol
+from collections.abc import Mapping, Sequence
+from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,8 +9,11 @@ from numpy.typing import NDArray
 # The code of a missing discrete value. A missing continuous value is NaN.
 MISSING_CODE = 255
 
+# No block has more rows than this.
+BLOCK_ROW_COUNT = 65536
+
 # float32 for a continuous variable (finite or NaN), uint8 level codes for a discrete one.
-Column = NDArray[np.float32] | NDArray[np.uint8]
+Column = NDArray[Any]
 
 
 class CohortTable(Protocol):
@@ -28,3 +31,35 @@ class CohortTable(Protocol):
 
     def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
         """Return one contiguous, read-only array for each name, all of the same length."""
+
+
+class MemoryTable:
+    """A `CohortTable` over whole columns that are held in memory."""
+
+    def __init__(self, columns: Mapping[str, Column], block_row_count: int = BLOCK_ROW_COUNT) -> None:
+        lengths = {len(column) for column in columns.values()}
+        if len(lengths) > 1:
+            raise ValueError(f"columns have different lengths: {sorted(lengths)}")
+        self.columns: dict[str, Column] = {}
+        for name in sorted(columns):
+            if columns[name].dtype not in (np.float32, np.uint8):
+                raise TypeError(f"column {name!r} has dtype {columns[name].dtype}, not float32 or uint8")
+            self.columns[name] = np.ascontiguousarray(columns[name]).view()
+            self.columns[name].flags.writeable = False
+        self.variable_names = tuple(self.columns)
+        self.row_count = lengths.pop() if lengths else 0
+        self.block_count = -(-self.row_count // block_row_count)
+        self._block_row_count = block_row_count
+
+    def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
+        start = block_index * self._block_row_count
+        return [self.columns[name][start : start + self._block_row_count] for name in variable_names]
+
+
+def load_table(table: CohortTable) -> MemoryTable:
+    """Read every block of a table that has at least one row into memory."""
+    names = table.variable_names
+    blocks = [table.read_block(block_index, names) for block_index in range(table.block_count)]
+    return MemoryTable(
+        {name: np.concatenate([block[index] for block in blocks]) for index, name in enumerate(names)}
+    )

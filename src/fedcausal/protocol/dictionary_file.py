@@ -1,0 +1,163 @@
+"""Reads and writes variables.csv, as typed by hand or saved from a spreadsheet."""
+
+import csv
+import io
+import math
+import re
+from pathlib import Path
+from typing import get_args
+
+from fedcausal.protocol.dictionary import (
+    MAX_LEVEL_COUNT,
+    MAX_VARIABLE_COUNT,
+    Dictionary,
+    Variable,
+    VariableType,
+    build_dictionary,
+)
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.files import write_atomically
+from fedcausal.protocol.text_values import (
+    MISSING_SPELLINGS,
+    DecimalMarks,
+    NumberError,
+    find_header,
+    fold_text,
+    parse_number,
+)
+
+BINARY_LEVELS = ("0", "1")
+MAX_NAME_LENGTH = 128
+_MAX_FILE_SIZE = 16 << 20
+_HEADER = ("name", "type", "levels", "lower", "upper")
+_LEVEL_SEPARATOR = "|"
+# A spreadsheet evaluates a cell that starts with one of these; a leading apostrophe keeps it text.
+_FORMULA_START = re.compile(r"'*[=+\-@]")
+
+
+def read_dictionary(path: Path) -> Dictionary:
+    """Raise InputError, with the line and the cause, unless every row is a valid variable."""
+    text = _read_text(path)
+    header = find_header(text, _HEADER)
+    columns = [] if header is None else [fold_text(cell) for cell in header.cells]
+    if header is None or "name" not in columns or "type" not in columns:
+        raise InputError(f"{path} has no header row; expected {','.join(_HEADER)}")
+    for column in _HEADER:
+        if columns.count(column) > 1:
+            raise InputError(f"{path}, line {header.line}: column {column!r} appears twice")
+    reader = csv.reader(
+        io.StringIO(text, newline=None), delimiter=header.delimiter, skipinitialspace=True, strict=True
+    )
+    variables: dict[str, Variable] = {}
+    try:
+        for cells in reader:
+            if reader.line_num > header.line and any(cell.strip() for cell in cells):
+                if any(cell.strip() for cell in cells[len(columns) :]):
+                    raise InputError(f"the row has {len(cells)} fields and the header has {len(columns)}")
+                variable = _parse_variable(dict(zip(columns, cells, strict=False)), header.decimal_marks)
+                if variables.setdefault(fold_text(variable.name), variable) is not variable:
+                    raise InputError(f"variable {variable.name!r} is declared twice (letter case is ignored)")
+                if len(variables) > MAX_VARIABLE_COUNT:
+                    raise InputError(f"a dictionary has at most {MAX_VARIABLE_COUNT} variables")
+    except (InputError, csv.Error) as error:
+        raise InputError(f"{path}, line {reader.line_num}: {error}") from error
+    if not variables:
+        raise InputError(f"{path} declares no variable")
+    return build_dictionary(variables.values())
+
+
+def _read_text(path: Path) -> str:
+    try:
+        if path.stat().st_size > _MAX_FILE_SIZE:
+            raise InputError(f"{path} is larger than {_MAX_FILE_SIZE >> 20} MiB, too large for a dictionary")
+        return path.read_text(encoding="utf-8-sig")
+    except OSError as error:
+        raise InputError(f"cannot read the dictionary {path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise InputError(f"{path} is not UTF-8 text; save it as 'CSV UTF-8'") from error
+
+
+def _parse_variable(row: dict[str, str], decimal_marks: DecimalMarks) -> Variable:
+    name, type_text, levels_text, lower_text, upper_text = (
+        _unescape_cell(row.get(column, "").strip()) for column in _HEADER
+    )
+    if not 0 < len(name) <= MAX_NAME_LENGTH or not name.replace("\xa0", " ").isprintable():
+        raise InputError(f"a name has 1 to {MAX_NAME_LENGTH} printable characters; found {name[:200]!r}")
+    variable_type = next(
+        (option for option in get_args(VariableType) if option == fold_text(type_text)), None
+    )
+    if variable_type is None:
+        raise InputError(
+            f"{name!r} has type {type_text!r}; expected one of {', '.join(get_args(VariableType))}"
+        )
+    levels = _parse_levels(name, variable_type, levels_text)
+    lower = _parse_bound(name, "lower", lower_text, decimal_marks)
+    upper = _parse_bound(name, "upper", upper_text, decimal_marks)
+    if variable_type != "continuous":
+        # Bounds of a discrete variable, such as 0 and 1, repeat what its levels say.
+        return Variable(name, variable_type, levels)
+    if lower is not None and upper is not None and lower >= upper:
+        raise InputError(f"{name!r} has lower bound {lower:g}, which is not below its upper bound {upper:g}")
+    return Variable(name, variable_type, levels, lower, upper)
+
+
+def _parse_levels(name: str, variable_type: VariableType, text: str) -> tuple[str, ...]:
+    is_blank = fold_text(text) in MISSING_SPELLINGS
+    levels = () if is_blank else tuple(level.strip() for level in text.split(_LEVEL_SEPARATOR))
+    folded = tuple(fold_text(level) for level in levels)
+    if variable_type == "continuous":
+        if levels:
+            raise InputError(f"{name!r} is continuous and cannot have levels; found {text!r}")
+        return ()
+    if variable_type == "binary":
+        if folded not in ((), BINARY_LEVELS, ("false", "true"), ("no", "yes")):
+            raise InputError(f"{name!r} is binary (0 or 1); for levels {text!r} use type categorical")
+        return BINARY_LEVELS
+    if not 2 <= len(levels) <= MAX_LEVEL_COUNT:
+        raise InputError(
+            f"{name!r} needs 2 to {MAX_LEVEL_COUNT} levels separated by {_LEVEL_SEPARATOR!r}; found {len(levels)}"
+        )
+    if "" in levels:
+        raise InputError(f"{name!r} has an empty level in {text!r}")
+    if len(set(levels)) < len(levels):
+        raise InputError(f"{name!r} has a repeated level in {text!r}")
+    return levels
+
+
+def _parse_bound(name: str, column: str, text: str, decimal_marks: DecimalMarks) -> float | None:
+    unbounded = ("-inf", "-infinity") if column == "lower" else ("inf", "+inf", "infinity")
+    if fold_text(text) in MISSING_SPELLINGS or fold_text(text) in unbounded:
+        return None
+    try:
+        bound = parse_number(text, decimal_marks)
+    except NumberError as error:
+        raise InputError(f"the {column} bound of {name!r}, {text!r}, {error}") from error
+    if not math.isfinite(bound) or abs(bound) > 1e38:
+        raise InputError(f"the {column} bound of {name!r}, {text!r}, is outside -1e38 to 1e38")
+    return bound
+
+
+def _escape_cell(text: str) -> str:
+    return f"'{text}" if _FORMULA_START.match(text) else text
+
+
+def _unescape_cell(text: str) -> str:
+    return text[1:] if text.startswith("'") and _FORMULA_START.match(text) else text
+
+
+def format_dictionary(dictionary: Dictionary) -> str:
+    output = io.StringIO()
+    writer = csv.writer(output, lineterminator="\n")
+    writer.writerow(_HEADER)
+    for variable in dictionary.variables:
+        levels = "" if variable.type == "binary" else _LEVEL_SEPARATOR.join(variable.levels)
+        bounds = [
+            "" if bound is None else repr(bound).removesuffix(".0")
+            for bound in (variable.lower, variable.upper)
+        ]
+        writer.writerow([_escape_cell(variable.name), variable.type, _escape_cell(levels), *bounds])
+    return output.getvalue()
+
+
+def write_dictionary(path: Path, dictionary: Dictionary) -> None:
+    write_atomically(path, format_dictionary(dictionary).encode())

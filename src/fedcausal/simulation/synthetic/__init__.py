@@ -1,0 +1,1 @@
+"""Synthetic consortia with a known causal graph."""

@@ -1,0 +1,119 @@
+"""The random causal graph. Nodes are numbered in causal order: latents, hubs, core modules, other modules."""
+
+from dataclasses import dataclass
+
+from numpy.random import Generator
+
+from fedcausal.simulation.synthetic.spec import GraphSpec
+
+# Shares of the edges whose second endpoint is drawn from the core, and from all variables.
+_CORE_EDGE_SHARE = 0.2
+_UNRESTRICTED_EDGE_SHARE = 0.05
+_ATTEMPTS_PER_EDGE = 50
+
+
+@dataclass(frozen=True)
+class Structure:
+    parents: list[list[int]]
+    latents: range
+    hubs: range
+    # The non-hub variables that every site holds.
+    core: range
+    core_modules: list[range]
+    optional_modules: list[range]
+
+    @property
+    def observed(self) -> range:
+        return range(self.hubs.start, len(self.parents))
+
+    def are_adjacent(self, first: int, second: int) -> bool:
+        """Whether one node causes the other directly, or a latent node causes both."""
+        shared_parents = set(self.parents[first]) & set(self.parents[second])
+        is_confounded = any(parent in self.latents for parent in shared_parents)
+        return is_confounded or first in self.parents[second] or second in self.parents[first]
+
+    def list_children(self, node: int) -> list[int]:
+        return [child for child, parents in enumerate(self.parents) if node in parents]
+
+    def find_ancestors(self, nodes: list[int]) -> set[int]:
+        """Return `nodes` and all their ancestors."""
+        ancestors = set(nodes)
+        for node in range(max(nodes, default=-1), -1, -1):
+            if node in ancestors:
+                ancestors.update(self.parents[node])
+        return ancestors
+
+
+def draw_structure(spec: GraphSpec, rng: Generator) -> Structure:
+    latents = range(round(spec.latents_per_variable * spec.variable_count))
+    hubs = range(latents.stop, latents.stop + min(spec.hub_count, spec.variable_count // 4))
+    node_count = latents.stop + spec.variable_count
+    core = range(hubs.stop, max(hubs.stop + 1, hubs.start + round(spec.core_share * spec.variable_count)))
+    structure = Structure(
+        parents=[[] for _ in range(node_count)],
+        latents=latents,
+        hubs=hubs,
+        core=core,
+        core_modules=_split_modules(core, spec.module_size),
+        optional_modules=_split_modules(range(core.stop, node_count), spec.module_size),
+    )
+    for rank, hub in enumerate(hubs):
+        children = range(hubs.stop, node_count)
+        child_count = round(len(children) * spec.hub_child_share / (1 + 0.6 * rank))
+        for child in rng.choice(children, child_count, replace=False):
+            structure.parents[child].append(hub)
+    _add_module_edges(structure, spec, rng)
+    for latent in latents:
+        _attach_latent(structure, latent, rng)
+    return structure
+
+
+def _split_modules(nodes: range, module_size: int) -> list[range]:
+    if not nodes:
+        return []
+    module_count = max(1, round(len(nodes) / module_size))
+    bounds = [nodes.start + len(nodes) * index // module_count for index in range(module_count + 1)]
+    return [range(bounds[index], bounds[index + 1]) for index in range(module_count)]
+
+
+def _draw_pair(structure: Structure, rng: Generator) -> tuple[int, int]:
+    """Draw two non-hub variables, usually of one module, and return them in causal order."""
+    candidates = range(structure.hubs.stop, len(structure.parents))
+    first = candidates[rng.integers(len(candidates))]
+    draw = rng.random()
+    if draw < _CORE_EDGE_SHARE:
+        candidates = structure.core
+    elif draw > _CORE_EDGE_SHARE + _UNRESTRICTED_EDGE_SHARE:
+        modules = structure.core_modules + structure.optional_modules
+        candidates = next(module for module in modules if first in module)
+    second = candidates[rng.integers(len(candidates))]
+    return min(first, second), max(first, second)
+
+
+def _add_module_edges(structure: Structure, spec: GraphSpec, rng: Generator) -> None:
+    remaining_count = round(spec.mean_degree * (spec.variable_count - len(structure.hubs)) / 2)
+    for _ in range(_ATTEMPTS_PER_EDGE * remaining_count):
+        parent, child = _draw_pair(structure, rng)
+        parents = structure.parents[child]
+        if parent != child and parent not in parents and len(parents) < spec.max_parent_count:
+            parents.append(parent)
+            remaining_count -= 1
+            if remaining_count == 0:
+                return
+
+
+def _attach_latent(structure: Structure, latent: int, rng: Generator) -> None:
+    """Confound two variables of which neither is the other's ancestor or has a latent parent already.
+
+    Such a latent adds one bidirected edge to the MAG and no inducing path, whose edge could be
+    arbitrarily weak.
+    """
+    for _ in range(_ATTEMPTS_PER_EDGE):
+        pair = _draw_pair(structure, rng)
+        is_confounded = any(
+            parent in structure.latents for node in pair for parent in structure.parents[node]
+        )
+        if not is_confounded and pair[0] not in structure.find_ancestors([pair[1]]):
+            for node in pair:
+                structure.parents[node].append(latent)
+            return

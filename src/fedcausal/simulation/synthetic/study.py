@@ -1,0 +1,107 @@
+"""Writes a simulated consortium as a study directory, in bounded memory."""
+
+import shutil
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from fedcausal.protocol.dictionary import Dictionary, Variable
+from fedcausal.protocol.dictionary_file import write_dictionary
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.files import write_atomically
+from fedcausal.simulation.synthetic.model import Model
+from fedcausal.simulation.synthetic.truth import build_truth
+from fedcausal.site.table import MISSING_CODE, CohortTable, Column
+
+# A larger site is a directory of parts, which threads write independently.
+_PART_BLOCK_COUNT = 16
+
+
+def write_study(
+    directory: Path,
+    model: Model,
+    *,
+    site_names: Sequence[str] | None = None,
+    thread_count: int = 4,
+    report_progress: Callable[[int], None] = lambda row_count: None,
+) -> None:
+    """Write variables.csv, truth.json and the records of `site_names`, by default of every site.
+
+    `directory` must be empty or hold the same simulation. A site appears under sites/ only once it is
+    complete. `report_progress` receives the row count of each block written, from any thread.
+    """
+    tables = {name: model.get_table(name) for name in site_names or model.site_names}
+    truth_content = msgspec.json.format(msgspec.json.encode(build_truth(model)), indent=1)
+    _check_directory(directory, truth_content)
+    sites_directory = directory / "sites"
+    sites_directory.mkdir(parents=True, exist_ok=True)
+    write_atomically(directory / "truth.json", truth_content)
+    write_dictionary(directory / "variables.csv", model.dictionary)
+    executor = ThreadPoolExecutor(thread_count)
+    try:
+        pending = []
+        for name, table in tables.items():
+            parts = [
+                range(start, min(start + _PART_BLOCK_COUNT, table.block_count))
+                for start in range(0, table.block_count, _PART_BLOCK_COUNT)
+            ]
+            destination = sites_directory / (name if len(parts) > 1 else f"{name}.parquet")
+            if destination.exists():
+                report_progress(table.row_count)
+                continue
+            staging = sites_directory / f".{name}.incomplete"
+            staging.mkdir(exist_ok=True)
+            paths = [staging / f"part-{index:04d}.parquet" for index in range(len(parts))]
+            futures = [
+                executor.submit(write_parquet, path, table, model.dictionary, blocks, report_progress)
+                for path, blocks in zip(paths, parts, strict=True)
+            ]
+            pending.append((futures, staging, staging if len(parts) > 1 else paths[0], destination))
+        for futures, staging, result, destination in pending:
+            for future in futures:
+                future.result()
+            result.rename(destination)
+            shutil.rmtree(staging, ignore_errors=True)
+    finally:
+        executor.shutdown(cancel_futures=True)
+
+
+def _check_directory(directory: Path, truth_content: bytes) -> None:
+    if directory.exists() and not directory.is_dir():
+        raise InputError(f"{directory} is not a directory")
+    truth_path = directory / "truth.json"
+    has_files = any(path.is_file() for path in directory.rglob("*"))
+    if has_files and not (truth_path.is_file() and truth_path.read_bytes() == truth_content):
+        raise InputError(f"{directory} holds files of another study; choose an empty or new directory")
+
+
+def write_parquet(
+    path: Path,
+    table: CohortTable,
+    dictionary: Dictionary,
+    block_indices: range | None = None,
+    report_progress: Callable[[int], None] = lambda row_count: None,
+) -> None:
+    """Write blocks of `table`, by default all, as one Parquet file with one row group for each."""
+    names = table.variable_names
+    variables = [dictionary.get_variable(name) for name in names]
+    types = {"continuous": pa.float32(), "binary": pa.uint8()}
+    level_type = pa.dictionary(pa.uint8(), pa.string())
+    schema = pa.schema([(variable.name, types.get(variable.type, level_type)) for variable in variables])
+    with pq.ParquetWriter(path, schema, compression="zstd", write_statistics=False) as writer:
+        for block_index in range(table.block_count) if block_indices is None else block_indices:
+            columns = table.read_block(block_index, names)
+            writer.write_batch(pa.record_batch(list(map(_convert_column, variables, columns)), schema=schema))
+            report_progress(len(columns[0]))
+
+
+def _convert_column(variable: Variable, column: Column) -> pa.Array:
+    if not variable.is_discrete:
+        return pa.array(column, from_pandas=True)
+    is_missing = column == MISSING_CODE
+    codes = pa.array(column, mask=is_missing if is_missing.any() else None)
+    return codes if variable.type == "binary" else pa.DictionaryArray.from_arrays(codes, variable.levels)

@@ -1,0 +1,99 @@
+"""The content of truth.json."""
+
+from itertools import combinations
+from pathlib import Path
+
+import msgspec
+
+from fedcausal.protocol.encoding import check_format_version
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.graph_document import MarkName
+from fedcausal.simulation.synthetic.model import Model
+from fedcausal.simulation.synthetic.spec import Scenario
+
+TRUTH_FORMAT_VERSION = 1
+
+
+class TrueEdge(msgspec.Struct, frozen=True):
+    source: str
+    target: str
+    source_mark: MarkName
+    target_mark: MarkName
+
+
+class TrueSite(msgspec.Struct, frozen=True):
+    name: str
+    row_count: int
+    variables: tuple[str, ...]
+
+
+class SiteSpecificPair(msgspec.Struct, frozen=True):
+    """Two non-adjacent variables that a measurement error makes dependent at one site."""
+
+    x: str
+    y: str
+    site: str
+
+
+class Truth(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = TRUTH_FORMAT_VERSION
+    seed: int
+    scenario: Scenario
+    variables: tuple[str, ...]
+    latent_variables: tuple[str, ...]
+    # (cause, effect) pairs over observed and latent variables, in causal order of the effects.
+    dag_edges: tuple[tuple[str, str], ...]
+    # The maximal ancestral graph (MAG) over the observed variables.
+    edges: tuple[TrueEdge, ...]
+    # (cause, effect) pairs whose sign differs between sites.
+    heterogeneous_pairs: tuple[tuple[str, str], ...]
+    weak_pairs: tuple[tuple[str, str], ...]
+    site_specific_pairs: tuple[SiteSpecificPair, ...]
+    sites: tuple[TrueSite, ...]
+
+
+def build_truth(model: Model) -> Truth:
+    """The latents create no inducing path, so the MAG has the direct effects and one edge for each latent."""
+    names, structure = model.node_names, model.structure
+    dag_edges = [(parent, child) for child, parents in enumerate(structure.parents) for parent in parents]
+    edges = [
+        TrueEdge(names[parent], names[child], "tail", "arrow")
+        for parent, child in dag_edges
+        if parent not in structure.latents
+    ]
+    edges += [
+        TrueEdge(names[first], names[second], "arrow", "arrow")
+        for latent in structure.latents
+        for first, second in combinations(structure.list_children(latent), 2)
+    ]
+
+    def name_pairs(pairs: list[tuple[int, int]]) -> tuple[tuple[str, str], ...]:
+        return tuple((names[first], names[second]) for first, second in pairs)
+
+    return Truth(
+        seed=model.seed,
+        scenario=model.scenario,
+        variables=model.dictionary.names,
+        latent_variables=tuple(names[node] for node in structure.latents),
+        dag_edges=name_pairs(dag_edges),
+        edges=tuple(edges),
+        heterogeneous_pairs=name_pairs(model.heterogeneous_edges),
+        weak_pairs=name_pairs(model.weak_edges),
+        site_specific_pairs=tuple(
+            SiteSpecificPair(min(names[first], names[second]), max(names[first], names[second]), site)
+            for first, second, site in model.site_specific_pairs
+        ),
+        sites=tuple(
+            TrueSite(site.name, site.row_count, tuple(sorted(names[node] for node in site.nodes)))
+            for site in model.sites
+        ),
+    )
+
+
+def read_truth(path: Path) -> Truth:
+    try:
+        truth = msgspec.json.decode(path.read_bytes(), type=Truth)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InputError(f"cannot read the simulated truth from {path}: {error}") from error
+    check_format_version(str(path), truth.format_version, TRUTH_FORMAT_VERSION)
+    return truth
