@@ -48,6 +48,8 @@ class MarkReason(msgspec.Struct, frozen=True, omit_defaults=True):
     # The variables that the rule matched, such as the triple or the path.
     variables: tuple[str, ...] = ()
     tests: tuple[TestKey, ...] = ()
+    # The other marks that the rule used. (a, b) is the mark at b on the edge between a and b.
+    premises: tuple[tuple[str, str], ...] = ()
 
 
 class Edge(msgspec.Struct, frozen=True, omit_defaults=True):

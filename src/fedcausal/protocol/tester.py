@@ -1,11 +1,12 @@
 """The interface between a search and a conditional-independence tester."""
 
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Protocol
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 # Pads the rows of `TestBatch.z` and `TestBatch.restriction` on the right.
 NO_VARIABLE = -1
@@ -66,3 +67,24 @@ class Tester(Protocol):
 
     def run_tests(self, batch: TestBatch) -> TestOutcomes:
         """Return the outcomes. An outcome depends on its key alone, not on the batch or call order."""
+
+
+def pad_sets(sets: Sequence[Collection[int]]) -> NDArray[np.int16]:
+    """Lay out sets of variables like `TestBatch.z`."""
+    width = max(map(len, sets), default=0)
+    rows = [sorted(members) + [NO_VARIABLE] * (width - len(members)) for members in sets]
+    return np.array(rows, np.int16).reshape(len(sets), width)
+
+
+def create_batch(
+    x: ArrayLike,
+    y: ArrayLike,
+    z: NDArray[np.int16],
+    restriction: NDArray[np.int16] | None = None,
+    method: Method = Method.MOMENT,
+) -> TestBatch:
+    """Order each pair so that x < y. The rows of `z` and `restriction` must be in order already."""
+    first, second = np.asarray(x, np.int16), np.asarray(y, np.int16)
+    if restriction is None:
+        restriction = np.empty((len(first), 0), np.int16)
+    return TestBatch(np.minimum(first, second), np.maximum(first, second), z, restriction, method)

@@ -1,0 +1,40 @@
+"""Sets of small non-negative integers as the bits of a Python integer."""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+def create_bitset(members: Iterable[int]) -> int:
+    bitset = 0
+    for member in members:
+        bitset |= 1 << member
+    return bitset
+
+
+def list_members(bitset: int) -> list[int]:
+    """Return the members in ascending order."""
+    members = []
+    while bitset:
+        lowest = bitset & -bitset
+        members.append(lowest.bit_length() - 1)
+        bitset ^= lowest
+    return members
+
+
+def pack_rows(matrix: NDArray[np.bool_]) -> list[int]:
+    """Return one bitset for each row, holding the indices of its true columns."""
+    return [int.from_bytes(row.tobytes(), "little") for row in np.packbits(matrix, axis=1, bitorder="little")]
+
+
+def find_reachable(successors: Sequence[int], start: int, allowed: int = -1) -> int:
+    """Return the bitset `start` and every node that it reaches through nodes of the bitset `allowed`."""
+    reached = frontier = start
+    while frontier:
+        following = 0
+        for node in list_members(frontier):
+            following |= successors[node]
+        frontier = following & allowed & ~reached
+        reached |= frontier
+    return reached

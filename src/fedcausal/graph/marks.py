@@ -1,0 +1,81 @@
+"""A graph with a mark at each end of each edge, such as a partial ancestral graph."""
+
+from collections import deque
+from collections.abc import Iterable, Iterator
+from enum import IntEnum
+
+from fedcausal.graph.bitsets import create_bitset, find_reachable, list_members
+
+
+class Mark(IntEnum):
+    """The mark at B on an edge between A and B."""
+
+    CIRCLE = 1
+    # B is not an ancestor of A.
+    ARROW = 2
+    # B is an ancestor of A, or of a variable that selects the records.
+    TAIL = 3
+
+
+# (a, b) is the end at b of the edge between a and b.
+End = tuple[int, int]
+
+
+class MarkedGraph:
+    def __init__(self, node_count: int, pairs: Iterable[tuple[int, int]]) -> None:
+        """Create edges with circles at both ends. `pairs` is sorted, which keeps neighbours sorted."""
+        # marks[a][b] is the mark at b on the edge between a and b.
+        self.marks: list[dict[int, Mark]] = [{} for _ in range(node_count)]
+        for a, b in pairs:
+            self.marks[a][b] = self.marks[b][a] = Mark.CIRCLE
+
+    def iterate_ends(self, mark: Mark) -> Iterator[End]:
+        return ((a, b) for a, row in enumerate(self.marks) for b, found in row.items() if found is mark)
+
+    def list_descendant_neighbors(self, node: int) -> list[int]:
+        """Return the neighbours whose edge has a tail at `node`."""
+        return [other for other in self.marks[node] if self.marks[other][node] is Mark.TAIL]
+
+    def is_directed(self, a: int, b: int) -> bool:
+        return self.marks[a].get(b) is Mark.ARROW and self.marks[b][a] is Mark.TAIL
+
+    def is_possibly_directed(self, a: int, b: int) -> bool:
+        return self.marks[a][b] is not Mark.TAIL and self.marks[b][a] is not Mark.ARROW
+
+    def find_descendants(self) -> list[int]:
+        """Return for each node the bitset of itself and the nodes that its tails lead to."""
+        children = [create_bitset(self.list_descendant_neighbors(node)) for node in range(len(self.marks))]
+        return [find_reachable(children, 1 << node) for node in range(len(children))]
+
+    def find_tail_path(self, start: int, stop: int) -> list[int]:
+        """Return a shortest path with a tail at the start of each edge. One must exist."""
+        previous, queue = {start: start}, deque([start])
+        while stop not in previous:
+            node = queue.popleft()
+            for child in self.list_descendant_neighbors(node):
+                if child not in previous:
+                    previous[child] = node
+                    queue.append(child)
+        path = [stop]
+        while path[-1] != start:
+            path.append(previous[path[-1]])
+        return path[::-1]
+
+
+def list_tail_ends(path: list[int]) -> tuple[End, ...]:
+    """Return the end at the start of each edge of `path`."""
+    return tuple(zip(path[1:], path[:-1], strict=True))
+
+
+def find_ancestral_violations(graph: MarkedGraph) -> Iterator[tuple[End, ...]]:
+    """Yield sets of marks that no ancestral graph has together.
+
+    These are a directed or almost directed cycle, and an arrowhead into an undirected edge.
+    """
+    descendants = graph.find_descendants()
+    for a, b in graph.iterate_ends(Mark.ARROW):
+        if descendants[b] >> a & 1:
+            yield ((a, b), *list_tail_ends(graph.find_tail_path(b, a)))
+        for c in list_members(descendants[b] & create_bitset(graph.marks[b])):
+            if graph.marks[b][c] is Mark.TAIL and graph.marks[c][b] is Mark.TAIL:
+                yield ((a, b), (b, c), (c, b))

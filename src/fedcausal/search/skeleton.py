@@ -1,0 +1,136 @@
+"""The adjacencies of a search, with the tests behind them."""
+
+import numba
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch, TestOutcomes, Verdict
+from fedcausal.search.result import Progress, ProgressCallback
+from fedcausal.search.runner import IndexKey, TestRunner, unpad_set
+
+
+class PairTests:
+    """One chosen test for each pair. The arrays are symmetric in their first two axes."""
+
+    def __init__(self, variable_count: int, max_depth: int) -> None:
+        shape = (variable_count, variable_count)
+        self.given = np.full((*shape, max_depth), NO_VARIABLE, np.int16)
+        self.method = np.zeros(shape, np.uint8)
+        self.effect = np.zeros(shape, np.float32)
+        self.effect_upper = np.zeros(shape, np.float32)
+        self.site_specific = np.zeros(shape, np.bool_)
+
+    def get_key(self, x: int, y: int) -> IndexKey:
+        return IndexKey(x, y, unpad_set(self.given[x, y]), (), Method(self.method[x, y]))
+
+    def store_rows(self, batch: TestBatch, outcomes: TestOutcomes, rows: NDArray[np.intp]) -> None:
+        """Choose the tests in `rows`, which hold each pair at most once."""
+        given = np.full((len(rows), self.given.shape[2]), NO_VARIABLE, np.int16)
+        given[:, : batch.z.shape[1]] = batch.z[rows]
+        for pairs in ((batch.x[rows], batch.y[rows]), (batch.y[rows], batch.x[rows])):
+            self.given[pairs] = given
+            self.method[pairs] = batch.method
+            self.effect[pairs] = outcomes.effect[rows]
+            self.effect_upper[pairs] = outcomes.effect_upper[rows]
+            self.site_specific[pairs] = outcomes.site_specific[rows]
+
+
+class Skeleton:
+    """A pair is never observed, or else adjacent (for now), or else separated. Matrices are symmetric."""
+
+    def __init__(self, runner: TestRunner, max_depth: int, report_progress: ProgressCallback | None) -> None:
+        self.runner = runner
+        self.max_depth = max_depth
+        self._report_progress = report_progress
+        self.variable_count = variable_count = len(runner.pair_depths)
+        shape = (variable_count, variable_count)
+        self.is_observed = np.zeros(shape, np.bool_)
+        self.is_adjacent = np.zeros(shape, np.bool_)
+        # Pairs that no test removes: required edges and restored pairs.
+        self.is_protected = np.zeros(shape, np.bool_)
+        self.marginal_effect = np.zeros(shape, np.float32)
+        # For a separated pair its separating test; for an adjacent pair its test of smallest effect.
+        self.weakest = PairTests(variable_count, max_depth)
+        # The tests that were INCONCLUSIVE or UNTESTABLE, with their verdicts.
+        self.undecided: list[tuple[TestBatch, NDArray[np.uint8]]] = []
+        # The independent test of each protected pair that has one, by (x, y) with x < y.
+        self.overruled: dict[tuple[int, int], IndexKey] = {}
+
+    def list_edges(self) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        """Return the adjacent pairs as (x, y) with x < y, in ascending order."""
+        x, y = np.nonzero(np.triu(self.is_adjacent))
+        return x, y
+
+    def get_neighbors(self, variable: int) -> NDArray[np.intp]:
+        return np.flatnonzero(self.is_adjacent[variable])
+
+    def find_separated(self) -> NDArray[np.bool_]:
+        return self.is_observed & ~self.is_adjacent
+
+    def run_tests(self, batch: TestBatch, phase: str) -> TestOutcomes:
+        """Return the outcomes without changing the skeleton."""
+        if self._report_progress is not None and len(batch):
+            edge_count = int(self.is_adjacent.sum()) // 2
+            self._report_progress(Progress(phase, batch.z.shape[1], self.runner.test_count, edge_count))
+        return self.runner.run_tests(batch)
+
+    def add_pairs(self, batch: TestBatch, outcomes: TestOutcomes) -> None:
+        """Start from the unconditional test of each pair."""
+        rows = np.flatnonzero(outcomes.verdict != Verdict.UNTESTABLE)
+        for pairs in ((batch.x[rows], batch.y[rows]), (batch.y[rows], batch.x[rows])):
+            self.is_observed[pairs] = self.is_adjacent[pairs] = True
+            self.marginal_effect[pairs] = outcomes.effect[rows]
+        self.weakest.store_rows(batch, outcomes, rows)
+        self.record_outcomes(batch, outcomes)
+
+    def record_outcomes(self, batch: TestBatch, outcomes: TestOutcomes) -> None:
+        """Separate each adjacent pair that has an independent test, and update the other pairs' evidence.
+
+        The batch has no restriction and is at most `max_depth` wide.
+        """
+        verdict = outcomes.verdict
+        is_open = self.is_adjacent[batch.x, batch.y]
+        is_weaker = outcomes.effect < self.weakest.effect[batch.x, batch.y]
+        is_weaker &= is_open & (verdict == Verdict.DEPENDENT)
+        self.weakest.store_rows(batch, outcomes, self.select_best_rows(batch, is_weaker, outcomes.effect))
+
+        is_independent = is_open & (verdict == Verdict.INDEPENDENT)
+        rows = self.select_best_rows(batch, is_independent, outcomes.effect_upper)
+        is_protected = self.is_protected[batch.x[rows], batch.y[rows]]
+        for row in rows[is_protected]:
+            x, y = int(batch.x[row]), int(batch.y[row])
+            self.overruled.setdefault((x, y), IndexKey(x, y, unpad_set(batch.z[row]), (), batch.method))
+        rows = rows[~is_protected]
+        self.weakest.store_rows(batch, outcomes, rows)
+        self.is_adjacent[batch.x[rows], batch.y[rows]] = self.is_adjacent[batch.y[rows], batch.x[rows]] = False
+
+        rows = np.flatnonzero(verdict >= Verdict.INCONCLUSIVE)
+        rows = rows[self.is_adjacent[batch.x[rows], batch.y[rows]]]
+        if len(rows):
+            self.undecided.append((batch.select_rows(rows), verdict[rows]))
+
+    def restore_pairs(self, batch: TestBatch, outcomes: TestOutcomes) -> None:
+        """Make the pair of each dependent test adjacent for good, with that test as its weakest."""
+        rows = self.select_best_rows(batch, outcomes.verdict == Verdict.DEPENDENT, outcomes.effect)
+        self.weakest.store_rows(batch, outcomes, rows)
+        for pairs in ((batch.x[rows], batch.y[rows]), (batch.y[rows], batch.x[rows])):
+            self.is_observed[pairs] = self.is_adjacent[pairs] = self.is_protected[pairs] = True
+
+    def select_best_rows(
+        self, batch: TestBatch, is_eligible: NDArray[np.bool_], scores: NDArray[np.float32]
+    ) -> NDArray[np.intp]:
+        """Return for each pair its eligible row of lowest score; of equal rows, the first."""
+        rows = np.flatnonzero(is_eligible)
+        pairs = batch.x[rows].astype(np.intp) * self.variable_count + batch.y[rows]
+        return rows[_find_group_minima(pairs, scores[rows], self.variable_count**2)]
+
+
+@numba.njit(cache=True, nogil=True)
+def _find_group_minima(
+    groups: NDArray[np.intp], scores: NDArray[np.float32], group_count: int
+) -> NDArray[np.int32]:
+    best_rows = np.full(group_count, -1, np.int32)
+    for row, group in enumerate(groups):
+        if best_rows[group] < 0 or scores[row] < scores[best_rows[group]]:
+            best_rows[group] = row
+    return best_rows[best_rows >= 0]
