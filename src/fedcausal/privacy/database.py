@@ -1,0 +1,40 @@
+"""SQLite files whose content can be rebuilt, so that a damaged file is set aside instead of trusted."""
+
+import sqlite3
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from fedcausal.protocol.encoding import check_format_version
+
+
+def open_database(path: Path, schema: str, format_version: int, *, is_durable: bool) -> sqlite3.Connection:
+    """With `is_durable`, a commit returns after fsync. The caller serializes use between threads."""
+    with ExitStack() as cleanup:
+        database = sqlite3.connect(path, timeout=60, check_same_thread=False)
+        cleanup.callback(database.close)
+        database.execute("PRAGMA journal_mode = WAL")
+        database.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
+        (stored_version,) = database.execute("PRAGMA user_version").fetchone()
+        if stored_version == 0:
+            database.executescript(f"BEGIN; {schema}; PRAGMA user_version = {format_version}; COMMIT")
+        else:
+            check_format_version(str(path), stored_version, format_version)
+        cleanup.pop_all()
+    return database
+
+
+def is_corruption(error: sqlite3.Error) -> bool:
+    """Tell damage from a full disk, a lock or a permission, for which the file must be kept."""
+    # The sqlite3 module raises an error without a code for text that is not UTF-8.
+    code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
+    return code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+
+
+def set_aside_database(path: Path) -> Path:
+    """Rename the database and its write-ahead log, and return the new path."""
+    new_path = path.with_name(f"{path.name}.corrupt-{time.time_ns()}")
+    for suffix in ("-shm", "-wal", ""):
+        if (file := Path(f"{path}{suffix}")).exists():
+            file.rename(f"{new_path}{suffix}")
+    return new_path

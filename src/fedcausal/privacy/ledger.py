@@ -1,0 +1,159 @@
+"""A site's local copy of its signed, hash-chained ledger of charges."""
+
+import logging
+import sqlite3
+import time
+from collections.abc import Generator, Sequence
+from contextlib import closing
+from pathlib import Path
+
+from fedcausal.privacy.accounting import Accountant
+from fedcausal.privacy.database import is_corruption, open_database, set_aside_database
+from fedcausal.protocol.credentials import get_public_key, sign_content
+from fedcausal.protocol.errors import FedcausalError, InputError
+from fedcausal.protocol.site_messages import (
+    LEDGER_FORMAT_VERSION,
+    Charge,
+    LedgerEntry,
+    SearchKind,
+    SignedLedgerEntry,
+    decode_message,
+    encode_message,
+    encode_signed_entry,
+    verify_ledger_entry,
+)
+
+_SCHEMA = (
+    "CREATE TABLE IF NOT EXISTS entries (sequence_number INTEGER PRIMARY KEY, signed_entry BLOB NOT NULL)"
+)
+
+_logger = logging.getLogger(__name__)
+
+
+class LedgerError(FedcausalError):
+    """The site cannot establish what it has spent, so it releases nothing."""
+
+
+class LedgerChain:
+    """The verified state of a ledger, in memory."""
+
+    def __init__(self, site_name: str, signing_key: bytes) -> None:
+        self.accountant = Accountant()
+        self.site_name = site_name
+        self._signing_key = signing_key
+        self._public_key = get_public_key(signing_key)
+        # By sequence number.
+        self._digests = [""]
+        self._commitments: dict[str, dict[str, bytes]] = {}
+
+    @property
+    def head_sequence_number(self) -> int:
+        return len(self._digests) - 1
+
+    @property
+    def head_digest(self) -> str:
+        return self._digests[-1]
+
+    def contains_entry(self, sequence_number: int, digest: str) -> bool:
+        return 0 <= sequence_number < len(self._digests) and self._digests[sequence_number] == digest
+
+    def get_commitment(self, cohort_id: str, query_id: str) -> bytes | None:
+        """Return the commitment to the answer that was charged for the query, if any."""
+        return self._commitments.get(cohort_id, {}).get(query_id)
+
+    def build_entry(
+        self, snapshot_index: int, kind: SearchKind, charges: Sequence[Charge]
+    ) -> SignedLedgerEntry:
+        """Return a signed successor of the head for charges to one cohort. The chain is not changed."""
+        rhos = (charge.rho for charge in charges)
+        entry = LedgerEntry(
+            site=self.site_name,
+            sequence_number=self.head_sequence_number + 1,
+            previous_digest=self.head_digest,
+            created_at=int(time.time()),
+            snapshot_index=snapshot_index,
+            kind=kind,
+            charges=tuple(charges),
+            spent_rho=self.accountant.project_rho(snapshot_index, charges[0].cohort_id, rhos),
+        )
+        content = encode_message(entry)
+        signature = sign_content(self._signing_key, encode_signed_entry(content))
+        return SignedLedgerEntry(content, self._public_key, signature)
+
+    def verify_successor(self, signed_entry: SignedLedgerEntry) -> LedgerEntry:
+        sequence_number = self.head_sequence_number + 1
+        try:
+            entry = verify_ledger_entry(signed_entry)
+        except InputError as error:
+            raise LedgerError(f"ledger entry {sequence_number} is invalid: {error}") from error
+        expected = (self.site_name, sequence_number, self.head_digest)
+        if (entry.site, entry.sequence_number, entry.previous_digest) != expected:
+            raise LedgerError(f"ledger entry {sequence_number} does not extend the chain of this site")
+        return entry
+
+    def add_entry(self, signed_entry: SignedLedgerEntry, entry: LedgerEntry) -> None:
+        self._digests.append(signed_entry.digest)
+        self.accountant.add_charges(entry.snapshot_index, entry.kind, entry.charges)
+        # An entry under another key, from before a lost secret or forged, counts as spent but pays for nothing.
+        if signed_entry.public_key == self._public_key:
+            for charge in entry.charges:
+                self._commitments.setdefault(charge.cohort_id, {})[charge.query_id] = charge.commitment
+
+
+class Ledger:
+    """A chain and its durable file. One process writes to it, from one thread at a time."""
+
+    def __init__(self, path: Path, site_name: str, signing_key: bytes) -> None:
+        """A damaged file is set aside. The replicas' copy and the checkpoint then restore the chain."""
+        try:
+            self.chain = read_chain(path, site_name, signing_key)
+        except LedgerError as error:
+            _logger.error(
+                "ledger_set_aside", extra={"cause": str(error), "path": str(set_aside_database(path))}
+            )
+            self.chain = LedgerChain(site_name, signing_key)
+        self._database = open_database(path, _SCHEMA, LEDGER_FORMAT_VERSION, is_durable=True)
+
+    def close(self) -> None:
+        self._database.close()
+
+    def append_entry(self, signed_entry: SignedLedgerEntry) -> None:
+        entry = self.chain.verify_successor(signed_entry)
+        with self._database:
+            row = (entry.sequence_number, encode_message(signed_entry))
+            self._database.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", row)
+        self.chain.add_entry(signed_entry, entry)
+
+    def get_entry(self, sequence_number: int) -> SignedLedgerEntry:
+        statement = "SELECT signed_entry FROM entries WHERE sequence_number = ?"
+        (content,) = self._database.execute(statement, (sequence_number,)).fetchone()
+        return decode_message(content, SignedLedgerEntry)
+
+
+def read_entries(path: Path) -> Generator[SignedLedgerEntry, None, None]:
+    """Yield the stored entries without verifying them. Safe while a site is running."""
+    if not path.exists():
+        return
+    try:
+        with closing(open_database(path, _SCHEMA, LEDGER_FORMAT_VERSION, is_durable=True)) as database:
+            statement = "SELECT CAST(signed_entry AS BLOB) FROM entries ORDER BY sequence_number"
+            for (content,) in database.execute(statement):
+                yield _decode_stored_entry(path, content)
+    except sqlite3.Error as error:
+        error_type = LedgerError if is_corruption(error) else FedcausalError
+        raise error_type(f"cannot read ledger {path}: {error}") from error
+
+
+def read_chain(path: Path, site_name: str, signing_key: bytes) -> LedgerChain:
+    chain = LedgerChain(site_name, signing_key)
+    with closing(read_entries(path)) as signed_entries:
+        for signed_entry in signed_entries:
+            chain.add_entry(signed_entry, chain.verify_successor(signed_entry))
+    return chain
+
+
+def _decode_stored_entry(path: Path, content: bytes | None) -> SignedLedgerEntry:
+    try:
+        return decode_message(content or b"", SignedLedgerEntry)
+    except InputError as error:
+        raise LedgerError(f"cannot read ledger {path}: {error}") from error

@@ -1,0 +1,229 @@
+"""The running site: three threads that poll for work, compute and charge answers, and upload them."""
+
+import logging
+import queue
+import threading
+import time
+import traceback
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
+from typing import TypeVar
+
+from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
+from fedcausal.protocol.site_messages import (
+    MAX_HELD_BATCH_COUNT,
+    TARGET_PAGE_BYTES,
+    ChargedAnswer,
+    Offer,
+    Refusal,
+    Submission,
+    WorkBatch,
+    WorkPoll,
+    compute_dictionary_digest,
+)
+from fedcausal.site.coordinator_link import CoordinatorLink
+from fedcausal.site.offer import RefusalError, SnapshotLoader
+from fedcausal.site.release import ComputedBatch, Releaser
+
+_RETRY_DELAY = 0.2
+_REJECTION_DELAY = 2.0
+_STUDY_CHECK_INTERVAL = 600.0
+# What an answer's key, signature and salt add to its body, at most.
+_ANSWER_OVERHEAD_BYTES = 512
+
+_Result = TypeVar("_Result")
+_logger = logging.getLogger(__name__)
+
+
+class _StoppedError(Exception):
+    """Unwinds a thread once the agent is stopping."""
+
+
+class SiteAgent:
+    def __init__(
+        self, link: CoordinatorLink, loader: SnapshotLoader, releaser: Releaser, stop_event: threading.Event
+    ) -> None:
+        self._link = link
+        self._loader = loader
+        self._releaser = releaser
+        self._stop_event = stop_event
+        # By batch id. Only the polling thread adds a batch; one that is no longer here is dropped.
+        self._held_batches: dict[str, WorkBatch] = {}
+        self._compute_queue: queue.Queue[WorkBatch | None] = queue.Queue()
+        self._upload_queue: queue.Queue[tuple[WorkBatch, list[ChargedAnswer] | RefusalError] | None] = (
+            queue.Queue()
+        )
+        self._sent_offer: Offer | None = None
+        self._progress_count = 0
+        self._next_study_check = 0.0
+        self._failure: BaseException | None = None
+
+    def run(self, stop_timeout: float) -> None:
+        """Serve until the stop event is set, or raise the error that ended a thread.
+
+        A thread still busy after `stop_timeout` seconds is abandoned, which is as safe as a crash.
+        """
+        loops = (self._poll_continuously, self._compute_continuously, self._upload_continuously)
+        threads = [threading.Thread(target=self._run_loop, args=(loop,), daemon=True) for loop in loops]
+        for thread in threads:
+            thread.start()
+        try:
+            self._stop_event.wait()
+            if self._failure:
+                raise self._failure
+        finally:
+            self._stop_event.set()
+            self._compute_queue.put(None)
+            self._upload_queue.put(None)
+            deadline = time.monotonic() + stop_timeout
+            for thread in threads:
+                thread.join(max(deadline - time.monotonic(), 0))
+
+    def _run_loop(self, loop: Callable[[], None]) -> None:
+        try:
+            loop()
+        except _StoppedError:
+            pass
+        except BaseException as error:
+            self._failure = self._failure or error
+            self._stop_event.set()
+
+    def _retry_request(self, send_request: Callable[[], _Result]) -> _Result:
+        """Outlast any outage, and a revoked token until the steward installs a new invitation."""
+        while not self._stop_event.is_set():
+            try:
+                return send_request()
+            except UnavailableError as error:
+                _logger.warning("coordinator_unavailable", extra={"cause": str(error)})
+                self._stop_event.wait(_RETRY_DELAY)
+            except (AuthorizationError, NotFoundError) as error:
+                _logger.error("credential_rejected", extra={"cause": str(error)})
+                self._sent_offer = None
+                self._stop_event.wait(_REJECTION_DELAY)
+            self._link.reload_credential()
+        raise _StoppedError
+
+    def _poll_continuously(self) -> None:
+        while True:
+            self._retry_request(self._poll_once)
+
+    def _poll_once(self) -> None:
+        offer = self._loader.get_snapshot().offer
+        if self._loader.activity.is_set():
+            self._loader.activity.clear()
+            self._progress_count += 1
+        try:
+            self._publish_offer(offer)
+            update = self._link.poll_work(WorkPoll(tuple(self._held_batches.copy()), self._progress_count))
+        except InputError as error:
+            _logger.error("message_rejected", extra={"cause": str(error)})
+            self._stop_event.wait(_REJECTION_DELAY)
+            return
+        for batch_id in update.dropped_batch_ids:
+            self._held_batches.pop(batch_id, None)
+        for batch in update.batches:
+            if batch.batch_id not in self._held_batches and len(self._held_batches) < MAX_HELD_BATCH_COUNT:
+                self._held_batches[batch.batch_id] = batch
+                self._compute_queue.put(batch)
+
+    def _publish_offer(self, offer: Offer) -> None:
+        if offer != self._sent_offer:
+            self._link.put_offer(offer)
+            self._sent_offer = offer
+            _logger.info(
+                "offer_published", extra={"status": offer.status, "cohort_count": len(offer.cohorts)}
+            )
+        if offer.cohorts and time.monotonic() >= self._next_study_check:
+            if compute_dictionary_digest(self._link.get_study().dictionary) != offer.dictionary_digest:
+                _logger.warning("dictionary_changed", extra={"action": "run `fedcausal site snapshot` again"})
+            self._next_study_check = time.monotonic() + _STUDY_CHECK_INTERVAL
+
+    def _is_held(self, batch: WorkBatch) -> bool:
+        return self._held_batches.get(batch.batch_id) is batch
+
+    def _compute_continuously(self) -> None:
+        while (batch := self._compute_queue.get()) is not None and not self._stop_event.is_set():
+            if self._is_held(batch):
+                try:
+                    self._upload_queue.put((batch, self._answer_batch(batch)))
+                except RefusalError as refusal:
+                    self._upload_queue.put((batch, refusal.with_traceback(None)))
+                self._loader.activity.set()
+
+    def _answer_batch(self, batch: WorkBatch) -> list[ChargedAnswer]:
+        # A pass runs to its end even if the batch is dropped, because a new leader usually issues it again.
+        computed = self._compute_batch(batch)
+        return self._retry_request(
+            lambda: self._releaser.release_batch(computed) if self._is_held(batch) else []
+        )
+
+    def _compute_batch(self, batch: WorkBatch) -> ComputedBatch:
+        try:
+            return self._releaser.compute_batch(batch)
+        except RefusalError:
+            raise
+        except Exception as error:
+            # A refresh may have deleted the cohort during the pass.
+            self._loader.get_snapshot().get_answerer(batch.cohort_id)
+            _logger.error("computation_failed", extra=_describe_failure(error))
+            raise RefusalError("site_error", "the computation failed; see the site's log") from None
+
+    def _upload_continuously(self) -> None:
+        while (item := self._upload_queue.get()) is not None:
+            batch, outcome = item
+            try:
+                if isinstance(outcome, RefusalError):
+                    raise outcome
+                self._upload_answers(batch, outcome)
+            except RefusalError as refusal:
+                self._upload_refusal(batch, refusal)
+            if self._is_held(batch):
+                self._held_batches.pop(batch.batch_id, None)
+            self._loader.activity.set()
+
+    def _upload_answers(self, batch: WorkBatch, answers: list[ChargedAnswer]) -> None:
+        def send_page(page: tuple[ChargedAnswer, ...]) -> None:
+            # A withdrawal also stops answers that are already charged.
+            self._loader.get_snapshot().get_answerer(batch.cohort_id)
+            try:
+                self._link.post_submission(Submission(answers=page))
+            except InputError as error:
+                _logger.error("answers_rejected", extra={"batch_id": batch.batch_id, "cause": str(error)})
+                raise RefusalError("site_error", "the coordinator rejected the answers") from None
+
+        for page in _split_pages(answers):
+            self._retry_request(partial(send_page, page))
+            self._loader.activity.set()
+        if answers:
+            _logger.info("answers_released", extra={"batch_id": batch.batch_id, "answer_count": len(answers)})
+
+    def _upload_refusal(self, batch: WorkBatch, error: RefusalError) -> None:
+        refusal = Refusal(batch.batch_id, error.reason, error.detail[:1000])
+        _logger.warning(
+            "batch_refused",
+            extra={"batch_id": batch.batch_id, "reason": error.reason, "detail": refusal.detail},
+        )
+        try:
+            self._retry_request(lambda: self._link.post_submission(Submission(refusals=(refusal,))))
+        except InputError as rejection:
+            _logger.error("message_rejected", extra={"cause": str(rejection)})
+
+
+def _split_pages(answers: Sequence[ChargedAnswer]) -> Iterator[tuple[ChargedAnswer, ...]]:
+    start = byte_count = 0
+    for end, charged in enumerate(answers, 1):
+        byte_count += len(charged.answer.body) + _ANSWER_OVERHEAD_BYTES
+        if byte_count >= TARGET_PAGE_BYTES or end == len(answers):
+            yield tuple(answers[start:end])
+            start, byte_count = end, 0
+
+
+def _describe_failure(error: Exception) -> dict[str, str]:
+    """An arbitrary exception's message may quote a record, so only its type and location are logged."""
+    frame = traceback.extract_tb(error.__traceback__)[-1]
+    cause = getattr(error, "public_message", None) or getattr(error, "strerror", None) or ""
+    return {
+        "error_type": type(error).__name__,
+        "location": f"{frame.filename}:{frame.lineno}",
+        "cause": cause,
+    }

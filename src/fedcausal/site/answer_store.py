@@ -1,0 +1,83 @@
+"""Computed answers. They can be recomputed, so damage costs a pass over the records and nothing else."""
+
+import hashlib
+import logging
+import sqlite3
+from collections.abc import Collection, Iterable, Mapping
+from pathlib import Path
+
+from fedcausal.privacy.database import is_corruption, open_database, set_aside_database
+
+ANSWER_STORE_FORMAT_VERSION = 1
+
+_SCHEMA = """CREATE TABLE IF NOT EXISTS answers (
+    cohort_id TEXT NOT NULL, query_id TEXT NOT NULL, checksum BLOB NOT NULL, body BLOB NOT NULL,
+    PRIMARY KEY (cohort_id, query_id))"""
+
+_logger = logging.getLogger(__name__)
+
+
+class AnswerStore:
+    """Used by one thread. Holding an answer does not mean that it has been charged."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._database: sqlite3.Connection | None = None
+
+    def close(self) -> None:
+        if self._database is not None:
+            self._database.close()
+            self._database = None
+
+    def get_bodies(self, cohort_id: str, query_ids: Iterable[str]) -> dict[str, bytes]:
+        """Return the intact answers among `query_ids`."""
+        statement = "SELECT checksum, CAST(body AS BLOB) FROM answers WHERE cohort_id = ? AND query_id = ?"
+        bodies = {}
+        try:
+            database = self._open_database()
+            for query_id in query_ids:
+                row = database.execute(statement, (cohort_id, query_id)).fetchone()
+                if row and row[0] == _compute_checksum(cohort_id, query_id, row[1] or b""):
+                    bodies[query_id] = row[1] or b""
+        except sqlite3.Error as error:
+            self._handle_error(error)
+        return bodies
+
+    def put_bodies(self, cohort_id: str, bodies: Mapping[str, bytes]) -> None:
+        rows = (
+            (cohort_id, query_id, _compute_checksum(cohort_id, query_id, body), body)
+            for query_id, body in bodies.items()
+        )
+        try:
+            with self._open_database() as database:
+                database.executemany("INSERT OR REPLACE INTO answers VALUES (?, ?, ?, ?)", rows)
+        except sqlite3.Error as error:
+            self._handle_error(error)
+
+    def retain_cohorts(self, cohort_ids: Collection[str]) -> None:
+        """Delete the answers of every other cohort."""
+        placeholders = ",".join("?" * len(cohort_ids))
+        try:
+            with self._open_database() as database:
+                database.execute(
+                    f"DELETE FROM answers WHERE cohort_id NOT IN ({placeholders})", [*cohort_ids]
+                )
+        except sqlite3.Error as error:
+            self._handle_error(error)
+
+    def _open_database(self) -> sqlite3.Connection:
+        if self._database is None:
+            self._database = open_database(self._path, _SCHEMA, ANSWER_STORE_FORMAT_VERSION, is_durable=False)
+        return self._database
+
+    def _handle_error(self, error: sqlite3.Error) -> None:
+        _logger.warning("answer_store_failed", extra={"cause": str(error)})
+        self.close()
+        if is_corruption(error):
+            set_aside_database(self._path)
+
+
+def _compute_checksum(cohort_id: str, query_id: str, body: bytes) -> bytes:
+    checksum = hashlib.sha256(f"{cohort_id} {query_id} ".encode())
+    checksum.update(body)
+    return checksum.digest()

@@ -1,0 +1,80 @@
+"""The requests that a site sends. Every byte that leaves a site passes through `_send_message`."""
+
+from pathlib import Path
+
+import msgspec
+
+from fedcausal.protocol import site_messages as messages
+from fedcausal.protocol.connection import Connection, read_credential
+from fedcausal.protocol.errors import UnavailableError
+
+# A leader that is silent for this long is paused or cut off, and the request moves to another replica.
+_RESPONSE_TIMEOUT = 2.0
+_MAX_RESPONSE_TIMEOUT = 120.0
+# The slowest expected rate at which the replicas commit a request body.
+_COMMIT_BYTES_PER_SECOND = 2e6
+
+
+class CoordinatorLink:
+    """Raises UnavailableError when no replica serves a request within `retry_timeout` seconds."""
+
+    def __init__(self, credential_path: Path, retry_timeout: float) -> None:
+        self._credential_path = credential_path
+        self._retry_timeout = retry_timeout
+        self._connection = Connection(read_credential(credential_path), retry_timeout)
+        self._response_timeouts: dict[str, float] = {}
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def reload_credential(self) -> None:
+        """Requests in flight finish on the previous connection, which is then garbage collected."""
+        credential = read_credential(self._credential_path)
+        if credential != self._connection.credential:
+            self._connection = Connection(credential, self._retry_timeout)
+
+    def get_study(self) -> messages.Study:
+        return messages.decode_message(self._send_message("GET", messages.STUDY_PATH)[1], messages.Study)
+
+    def put_offer(self, offer: messages.Offer) -> None:
+        self._send_message("PUT", messages.OFFER_PATH, offer)
+
+    def get_ledger_page(self, after: int) -> messages.LedgerPage:
+        _, content = self._send_message("GET", messages.LEDGER_PATH, after=after)
+        return messages.decode_message(content, messages.LedgerPage)
+
+    def append_ledger_entry(self, signed_entry: messages.SignedLedgerEntry) -> bool:
+        """Return whether the entry is committed. If not, the chain head has moved."""
+        return self._send_message("POST", messages.LEDGER_PATH, signed_entry)[0] != 409
+
+    def poll_work(self, poll: messages.WorkPoll) -> messages.WorkUpdate:
+        return messages.decode_message(
+            self._send_message("POST", messages.WORK_PATH, poll)[1], messages.WorkUpdate
+        )
+
+    def post_submission(self, submission: messages.Submission) -> None:
+        self._send_message("POST", messages.ANSWERS_PATH, submission)
+
+    def _send_message(
+        self, method: str, path: str, message: msgspec.Struct | None = None, **parameters: int
+    ) -> tuple[int, bytes]:
+        content = None if message is None else messages.encode_message(message)
+        base_timeout = self._response_timeouts.get(path, _RESPONSE_TIMEOUT)
+        hold_duration = messages.POLL_DURATION if path == messages.WORK_PATH else 0.0
+        try:
+            response = self._connection.send_request(
+                method,
+                path,
+                content=content,
+                content_type=messages.CONTENT_TYPE,
+                params=parameters or None,
+                response_timeout=base_timeout
+                + hold_duration
+                + len(content or b"") / _COMMIT_BYTES_PER_SECOND,
+            )
+        except UnavailableError:
+            # A leader that is merely slow must eventually get enough time.
+            self._response_timeouts[path] = min(2 * base_timeout, _MAX_RESPONSE_TIMEOUT)
+            raise
+        self._response_timeouts.pop(path, None)
+        return response.status_code, response.content

@@ -1,0 +1,161 @@
+"""A site's directory: its secret, credential, configuration, frozen cohorts and state."""
+
+import fcntl
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from fedcausal.privacy.accounting import Budget
+from fedcausal.privacy.keys import SECRET_BYTE_COUNT, SiteKeys
+from fedcausal.protocol.connection import Credential, read_credential
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.encoding import check_format_version
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.files import write_atomically
+from fedcausal.protocol.roster import NoisePlan
+
+SITE_FORMAT_VERSION = 1
+
+# A steward can raise a plan's `min_record_count`, but never lower it below this value.
+MIN_RECORD_COUNT = 10
+
+
+class Approval(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    variable_names: tuple[str, ...]
+    budget: Budget = Budget()
+    noise_plan: NoisePlan = NoisePlan()
+    allows_evidence_bundles: bool = True
+
+    def __post_init__(self) -> None:
+        plan, lifetime_rho = self.noise_plan, self.budget.lifetime_rho
+        if not MIN_RECORD_COUNT <= plan.min_record_count <= 1_000_000:
+            raise ValueError(
+                f"min_record_count must be {MIN_RECORD_COUNT} to 1000000, not {plan.min_record_count}"
+            )
+        if not 1e-6 <= plan.search_rho <= 1e6:
+            raise ValueError(f"search_rho must be 1e-06 to 1e+06, not {plan.search_rho}")
+        if not 0 < lifetime_rho <= 1e9:
+            raise ValueError(f"lifetime_rho must be above 0 and at most 1e+09, not {lifetime_rho}")
+        if not 0 <= (fraction := self.budget.exploratory_fraction) <= 1:
+            raise ValueError(f"exploratory_fraction must be 0 to 1, not {fraction}")
+
+
+class CohortEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    # Under the site's cohorts/ directory.
+    directory_name: Annotated[str, Meta(pattern=r"\A[0-9a-f]+\Z")]
+    content_digest: str
+    # Unix time in seconds.
+    frozen_at: int
+
+
+class Snapshot(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    # As it was when the first cohort was frozen. A running site never takes one from the coordinator.
+    dictionary: Dictionary
+    # Mutually disjoint, oldest first.
+    cohorts: tuple[CohortEntry, ...]
+
+
+class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    format_version: int = SITE_FORMAT_VERSION
+    site_name: str = ""
+    # Where the steward keeps the ledger checkpoint. None keeps it beside the ledger.
+    checkpoint_path: str | None = None
+    is_withdrawn: bool = False
+    approval: Approval | None = None
+    snapshot: Snapshot | None = None
+
+
+class _VersionedFile(msgspec.Struct):
+    format_version: int
+
+
+@dataclass(frozen=True)
+class SiteDirectory:
+    path: Path
+
+    @property
+    def config_path(self) -> Path:
+        return self.path / "site.json"
+
+    @property
+    def secret_path(self) -> Path:
+        return self.path / "secret"
+
+    @property
+    def credential_path(self) -> Path:
+        return self.path / "credential.json"
+
+    @property
+    def cohorts_directory(self) -> Path:
+        return self.path / "cohorts"
+
+    @property
+    def state_directory(self) -> Path:
+        """Everything in it is restored from the replicas or recomputed when it is lost."""
+        return self.path / "state"
+
+    @property
+    def ledger_path(self) -> Path:
+        return self.state_directory / "ledger.sqlite"
+
+    @property
+    def answers_path(self) -> Path:
+        return self.state_directory / "answers.sqlite"
+
+    def get_checkpoint_path(self, config: SiteConfig) -> Path:
+        return Path(config.checkpoint_path or self.state_directory / "checkpoint.json")
+
+    def read_config_content(self) -> bytes:
+        try:
+            return self.config_path.read_bytes()
+        except FileNotFoundError as error:
+            raise InputError(f"{self.path} is not a site directory; run `fedcausal site enrol`") from error
+        except OSError as error:
+            raise InputError(f"cannot read {self.config_path}: {error.strerror}") from error
+
+    def read_config(self) -> SiteConfig:
+        content = self.read_config_content()
+        try:
+            version = msgspec.json.decode(content, type=_VersionedFile).format_version
+            check_format_version(str(self.config_path), version, SITE_FORMAT_VERSION)
+            return msgspec.json.decode(content, type=SiteConfig)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise InputError(f"cannot read {self.config_path}: {error}") from error
+
+    def write_config(self, config: SiteConfig) -> None:
+        write_atomically(self.config_path, msgspec.json.format(msgspec.json.encode(config)), mode=0o600)
+
+    def read_keys(self) -> SiteKeys:
+        return SiteKeys(read_secret(self.secret_path))
+
+    def read_credential(self) -> Credential:
+        return read_credential(self.credential_path)
+
+    @contextmanager
+    def hold_lock(self, purpose: str, *, should_wait: bool = True) -> Iterator[None]:
+        """Exclude other processes that use the same `purpose`. The lock ends with the process."""
+        if not self.path.is_dir():
+            raise InputError(f"{self.path} is not a site directory; run `fedcausal site enrol`")
+        with open(self.path / f".{purpose}.lock", "w") as lock_file:
+            try:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | (0 if should_wait else fcntl.LOCK_NB))
+            except BlockingIOError as error:
+                raise InputError(f"another `fedcausal site {purpose}` is running in {self.path}") from error
+            yield
+
+
+def read_secret(path: Path) -> bytes:
+    try:
+        secret = bytes.fromhex(path.read_text())
+    except OSError as error:
+        raise InputError(f"cannot read site secret {path}: {error.strerror}") from error
+    except ValueError:
+        secret = b""
+    if len(secret) != SECRET_BYTE_COUNT:
+        raise InputError(f"site secret {path} must hold {2 * SECRET_BYTE_COUNT} hexadecimal digits")
+    return secret

@@ -1,0 +1,103 @@
+"""The steward's changes that read no records: enrolment, approval and withdrawal."""
+
+import secrets
+from collections.abc import Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fedcausal.privacy.accounting import Budget
+from fedcausal.privacy.keys import SECRET_BYTE_COUNT, SiteKeys
+from fedcausal.protocol.connection import Credential, write_credential
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.files import write_atomically
+from fedcausal.protocol.roster import NoisePlan
+from fedcausal.site.directory import Approval, SiteConfig, SiteDirectory, read_secret
+from fedcausal.site.replicated_ledger import Checkpoint, read_checkpoint, write_checkpoint
+
+
+def enrol_site(
+    site_directory: Path,
+    invitation: Credential,
+    secret: bytes | None = None,
+    checkpoint_path: Path | None = None,
+) -> None:
+    """Create the site directory or, if it exists, install a new invitation and keep everything else.
+
+    `secret` restores a site from the steward's backup; by default a new site gets a random one.
+    """
+    if invitation.role != "site":
+        raise InputError(f"the invitation of {invitation.name!r} has role {invitation.role!r}, not 'site'")
+    if secret is not None:
+        SiteKeys(secret)
+    directory = SiteDirectory(site_directory)
+    site_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with directory.hold_lock("config"):
+        is_enrolled = directory.config_path.exists()
+        config = directory.read_config() if is_enrolled else SiteConfig(site_name=invitation.name)
+        if config.site_name != invitation.name:
+            raise InputError(
+                f"{site_directory} holds the ledger of site {config.site_name!r}, "
+                f"but the invitation is for {invitation.name!r}"
+            )
+        _install_secret(directory, secret, is_enrolled)
+        if checkpoint_path is not None:
+            config = replace(config, checkpoint_path=str(_create_checkpoint(checkpoint_path)))
+        write_credential(directory.credential_path, invitation)
+        directory.write_config(config)
+
+
+def build_approval(
+    config: SiteConfig,
+    variable_names: Sequence[str],
+    budget: Budget,
+    noise_plan: NoisePlan,
+    allows_evidence_bundles: bool,
+) -> Approval:
+    if config.snapshot is None:
+        raise InputError("the site has no snapshot; run `fedcausal site snapshot` first")
+    for name in variable_names:
+        config.snapshot.dictionary.get_index(name)
+    if not variable_names:
+        raise InputError("an approval needs at least one variable")
+    try:
+        return Approval(tuple(sorted(set(variable_names))), budget, noise_plan, allows_evidence_bundles)
+    except ValueError as error:
+        raise InputError(str(error)) from error
+
+
+def approve_study(site_directory: Path, approval: Approval) -> None:
+    """Replace the approval and end a withdrawal. What has been spent still counts against the budget."""
+    directory = SiteDirectory(site_directory)
+    with directory.hold_lock("config"):
+        directory.write_config(replace(directory.read_config(), approval=approval, is_withdrawn=False))
+
+
+def withdraw_site(site_directory: Path) -> None:
+    directory = SiteDirectory(site_directory)
+    with directory.hold_lock("config"):
+        directory.write_config(replace(directory.read_config(), is_withdrawn=True))
+
+
+def _install_secret(directory: SiteDirectory, secret: bytes | None, is_enrolled: bool) -> None:
+    path = directory.secret_path
+    if path.exists():
+        if secret not in (None, read_secret(path)):
+            raise InputError(f"{path} already holds another secret; it is never replaced")
+        return
+    if secret is None and is_enrolled:
+        raise InputError(f"{path} is missing; restore it with --secret, or enrol in a new directory")
+    write_atomically(
+        path, (secret or secrets.token_bytes(SECRET_BYTE_COUNT)).hex().encode() + b"\n", mode=0o600
+    )
+
+
+def _create_checkpoint(path: Path) -> Path:
+    """Keep an existing checkpoint: after a lost disk, it is the evidence of what was spent."""
+    if path.exists():
+        read_checkpoint(path)
+    elif not path.parent.is_dir():
+        raise InputError(f"the directory of checkpoint {path} does not exist")
+    else:
+        write_checkpoint(path, Checkpoint())
+    return path.resolve()

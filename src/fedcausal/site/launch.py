@@ -1,0 +1,56 @@
+"""The process of a site whose files are all local: freeze them, approve the whole study, and serve.
+
+Usage: python -m fedcausal.site.launch SITE_DIRECTORY DATA_PATH [options]
+"""
+
+import argparse
+import sys
+from pathlib import Path
+
+from fedcausal.privacy.accounting import Budget
+from fedcausal.protocol.dictionary_file import read_dictionary
+from fedcausal.protocol.errors import FedcausalError
+from fedcausal.protocol.roster import NoisePlan
+from fedcausal.site.directory import SiteDirectory
+from fedcausal.site.enrolment import approve_study, build_approval
+from fedcausal.site.service import serve_until_signal
+from fedcausal.site.snapshots import fetch_dictionary, take_snapshot
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("site_directory", type=Path)
+    parser.add_argument("data_path", type=Path)
+    parser.add_argument("--dictionary", type=Path, help="variables.csv; by default the coordinator's")
+    parser.add_argument("--threads", type=int, default=1)
+    parser.add_argument("--lifetime-rho", type=float, default=Budget().lifetime_rho)
+    parser.add_argument("--search-rho", type=float, default=NoisePlan().search_rho)
+    arguments = parser.parse_args()
+    try:
+        _prepare_site(arguments)
+        serve_until_signal(arguments.site_directory, arguments.threads)
+    except FedcausalError as error:
+        print(f"Error: {error}", file=sys.stderr)
+        sys.exit(error.exit_code)
+    except KeyboardInterrupt:
+        sys.exit(130)
+
+
+def _prepare_site(arguments: argparse.Namespace) -> None:
+    """Do only the steps that an earlier start has not done."""
+    directory = SiteDirectory(arguments.site_directory)
+    if directory.read_config().snapshot is None:
+        from fedcausal.site.data.source import open_source
+
+        path = arguments.dictionary
+        dictionary = read_dictionary(path) if path else fetch_dictionary(directory.path)
+        take_snapshot(directory.path, open_source(arguments.data_path, dictionary), dictionary)
+    config = directory.read_config()
+    if config.snapshot and config.approval is None and not config.is_withdrawn:
+        budget, noise_plan = Budget(arguments.lifetime_rho), NoisePlan(arguments.search_rho)
+        names = config.snapshot.dictionary.names
+        approve_study(directory.path, build_approval(config, names, budget, noise_plan, True))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,80 @@
+"""Starts a site: takes its lock, catches up its ledger, and runs the agent."""
+
+import logging
+import signal
+import threading
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+
+from fedcausal.privacy.ledger import Ledger, LedgerError
+from fedcausal.protocol.errors import UnavailableError
+from fedcausal.protocol.json_logging import configure_json_logging
+from fedcausal.site.agent import SiteAgent
+from fedcausal.site.answer_store import AnswerStore
+from fedcausal.site.coordinator_link import CoordinatorLink
+from fedcausal.site.directory import SiteConfig, SiteDirectory
+from fedcausal.site.offer import SnapshotLoader
+from fedcausal.site.release import Releaser
+from fedcausal.site.replicated_ledger import Checkpoint, ReplicatedLedger, read_checkpoint, write_checkpoint
+
+# How long one request tries the replicas before the outage is logged and the request starts again.
+_RETRY_TIMEOUT = 5.0
+_STOP_TIMEOUT = 1.5
+
+_logger = logging.getLogger(__name__)
+
+
+def serve_until_signal(site_directory: Path, thread_count: int) -> None:
+    """Serve, with JSON logs on standard error, until SIGTERM or SIGINT."""
+    configure_json_logging()
+    # The default handler of SIGINT raises KeyboardInterrupt, which stops the agent's threads.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with suppress(KeyboardInterrupt):
+        serve_site(site_directory, threading.Event(), thread_count)
+
+
+def serve_site(site_directory: Path, stop_event: threading.Event, thread_count: int = 1) -> None:
+    """Answer queries until `stop_event` is set. Nothing is offered before the ledger has caught up."""
+    directory = SiteDirectory(site_directory)
+    config, keys = directory.read_config(), directory.read_keys()
+    with directory.hold_lock("serve", should_wait=False), ExitStack() as stack:
+        directory.state_directory.mkdir(mode=0o700, exist_ok=True)
+        loader = SnapshotLoader(directory, keys, thread_count, stop_event)
+        link = stack.enter_context(closing(CoordinatorLink(directory.credential_path, _RETRY_TIMEOUT)))
+        store = stack.enter_context(closing(AnswerStore(directory.answers_path)))
+        ledger = stack.enter_context(
+            closing(Ledger(directory.ledger_path, config.site_name, keys.signing_key))
+        )
+        replicated_ledger = ReplicatedLedger(ledger, link, _prepare_checkpoint(directory, config))
+        releaser = Releaser(keys, replicated_ledger, store, loader.get_snapshot)
+        if _wait_until_caught_up(replicated_ledger, link, stop_event):
+            _logger.info(
+                "site_started",
+                extra={"site": config.site_name, "ledger_entry_count": ledger.chain.head_sequence_number},
+            )
+            SiteAgent(link, loader, releaser, stop_event).run(_STOP_TIMEOUT)
+
+
+def _wait_until_caught_up(
+    ledger: ReplicatedLedger, link: CoordinatorLink, stop_event: threading.Event
+) -> bool:
+    while not stop_event.is_set():
+        try:
+            ledger.catch_up()
+            return True
+        except UnavailableError as error:
+            _logger.warning("coordinator_unavailable", extra={"cause": str(error)})
+            link.reload_credential()
+    return False
+
+
+def _prepare_checkpoint(directory: SiteDirectory, config: SiteConfig) -> Path:
+    """A checkpoint beside the ledger is lost with it. One that the steward keeps must be readable."""
+    path = directory.get_checkpoint_path(config)
+    try:
+        read_checkpoint(path)
+    except LedgerError:
+        if config.checkpoint_path:
+            raise
+        write_checkpoint(path, Checkpoint())
+    return path
