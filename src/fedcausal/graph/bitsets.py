@@ -38,3 +38,10 @@ def find_reachable(successors: Sequence[int], start: int, allowed: int = -1) -> 
         frontier = following & allowed & ~reached
         reached |= frontier
     return reached
+
+
+def unpack_rows(bitsets: Sequence[int], column_count: int) -> NDArray[np.bool_]:
+    """The inverse of `pack_rows`."""
+    byte_count = column_count // 8 + 1
+    packed = np.frombuffer(b"".join(bitset.to_bytes(byte_count, "little") for bitset in bitsets), np.uint8)
+    return np.unpackbits(packed.reshape(-1, byte_count), axis=1, count=column_count, bitorder="little") == 1

@@ -111,7 +111,9 @@ def _rank_candidates(
                 shared_sites |= common_sites[word] & site_words[z, word]
             if not shared_sites:
                 continue
-            score = max(weakest_effect[x, z] * marginal_effect[y, z], marginal_effect[x, z] * weakest_effect[y, z])
+            score = max(
+                weakest_effect[x, z] * marginal_effect[y, z], marginal_effect[x, z] * weakest_effect[y, z]
+            )
             index = min(counts[row], width)
             while index > 0 and best_scores[index - 1] < score:
                 best_scores[index], best_variables[index] = best_scores[index - 1], best_variables[index - 1]
@@ -139,7 +141,9 @@ def _get_combinations(count: int, depth: int) -> NDArray[np.intp]:
 
 def _count_subsets(counts: NDArray[np.int64], depth: int) -> int:
     values, repeats = np.unique(counts, return_counts=True)
-    return sum(comb(value, depth) * repeat for value, repeat in zip(values.tolist(), repeats.tolist(), strict=True))
+    return sum(
+        comb(value, depth) * repeat for value, repeat in zip(values.tolist(), repeats.tolist(), strict=True)
+    )
 
 
 def _create_subset_batch(lists: CandidateLists, used_counts: NDArray[np.int64], depth: int) -> TestBatch:

@@ -68,11 +68,12 @@ class SiteCoverage:
             sites &= self._variable_sites[variable]
         return sites
 
-    def find_observed(self, batch: TestBatch) -> NDArray[np.bool_]:
+    def find_common_sites(self, batch: TestBatch) -> NDArray[np.uint64]:
+        """Return the sites that hold all the variables of each test, laid out like `site_words`."""
         common = self.site_words.take(batch.x, axis=0)
         for column in (batch.y, *batch.z.T, *batch.restriction.T):
             common &= self.site_words.take(column, axis=0)
-        return common.any(axis=1)
+        return common
 
 
 class TestRunner:
@@ -95,7 +96,8 @@ class TestRunner:
     def run_tests(self, batch: TestBatch) -> TestOutcomes:
         hashes = hash_keys(batch)
         positions = self._index.find_positions(hashes)
-        absent_rows = np.flatnonzero((positions == ABSENT) & self.coverage.find_observed(batch))
+        is_observed = self.coverage.find_common_sites(batch).any(axis=1)
+        absent_rows = np.flatnonzero((positions == ABSENT) & is_observed)
         absent_hashes = hashes[absent_rows]
         new_rows = absent_rows[find_first_occurrences(absent_hashes)]
         for start in range(0, len(new_rows), MAX_BATCH_TEST_COUNT):

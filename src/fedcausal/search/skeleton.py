@@ -102,7 +102,9 @@ class Skeleton:
             self.overruled.setdefault((x, y), IndexKey(x, y, unpad_set(batch.z[row]), (), batch.method))
         rows = rows[~is_protected]
         self.weakest.store_rows(batch, outcomes, rows)
-        self.is_adjacent[batch.x[rows], batch.y[rows]] = self.is_adjacent[batch.y[rows], batch.x[rows]] = False
+        self.is_adjacent[batch.x[rows], batch.y[rows]] = self.is_adjacent[batch.y[rows], batch.x[rows]] = (
+            False
+        )
 
         rows = np.flatnonzero(verdict >= Verdict.INCONCLUSIVE)
         rows = rows[self.is_adjacent[batch.x[rows], batch.y[rows]]]

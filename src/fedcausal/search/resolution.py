@@ -1,0 +1,147 @@
+"""Tests the remaining candidate separators of each edge, and finds the edges that stay unresolved."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+from itertools import combinations
+from typing import Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.graph.bitsets import create_bitset, list_members, pack_rows, unpack_rows
+from fedcausal.protocol.tester import Verdict
+from fedcausal.search.candidates import (
+    EXHAUSTIVE_CANDIDATE_COUNT,
+    EXHAUSTIVE_SUBSET_COUNT,
+    CandidateLists,
+    CandidateRanker,
+    get_max_candidate_count,
+    search_subsets,
+)
+from fedcausal.search.runner import unpad_set
+from fedcausal.search.separators import PoolFinder
+
+Pair = tuple[int, int]
+
+
+class Obstacle(NamedTuple):
+    """A set that could separate a pair, and why its test has no verdict."""
+
+    cause: Literal["never_observed", "inconclusive", "untestable"]
+    given: tuple[int, ...]
+
+
+@dataclass(frozen=True)
+class EdgeResolver:
+    ranker: CandidateRanker
+    finder: PoolFinder
+
+    def _list_open_pairs(self) -> list[Pair]:
+        skeleton = self.ranker.skeleton
+        x, y = np.nonzero(np.triu(skeleton.is_adjacent & ~skeleton.is_protected))
+        return list(zip(x.tolist(), y.tolist(), strict=True))
+
+    def search_separators(self) -> NDArray[np.bool_]:
+        """Test subsets of Possible-D-Sep, and of all possible ancestors where no site holds a pool.
+
+        Return [x, y]: a bound left some subsets untested.
+        """
+        skeleton = self.ranker.skeleton
+        neighbors = pack_rows(skeleton.is_adjacent)
+        rows: list[tuple[int, int, int, bool]] = []
+        for x, y in self._list_open_pairs():
+            pools = self.finder.find_pools(x, y)
+            is_blocked = False
+            for case in pools.cases:
+                testable = [
+                    pool for pool in case if self._find_unobserved_set(x, y, pool, pools.ancestors) is None
+                ]
+                is_blocked |= not testable
+                # The skeleton search has covered the subsets of each end's neighbours.
+                if testable and all(pool & ~neighbors[x] and pool & ~neighbors[y] for pool in testable):
+                    pool = min(testable, key=int.bit_count) & self.finder.find_connectors(
+                        x, y, pools.ancestors
+                    )
+                    rows.append((x, y, pool, pool.bit_count() > EXHAUSTIVE_CANDIDATE_COUNT))
+            if is_blocked:
+                rows.append(
+                    (x, y, pools.ancestors & self.finder.find_connectors(x, y, pools.ancestors), True)
+                )
+        is_cut_off = np.zeros_like(skeleton.is_adjacent)
+        lists = self._rank_pools(
+            [row[:3] for row in rows], get_max_candidate_count(2, EXHAUSTIVE_SUBSET_COUNT)
+        )
+        is_guided = np.array([row[3] for row in rows], np.bool_)
+        for depth in range(1, skeleton.max_depth + 1):
+            is_open = skeleton.is_adjacent[lists.x, lists.y]
+            lists, is_guided = lists.select_rows(is_open), is_guided[is_open]
+            is_partial = search_subsets(skeleton, lists, is_guided, depth, "possible_d_sep")
+            is_cut_off[lists.x[is_partial], lists.y[is_partial]] = True
+        return is_cut_off
+
+    def _rank_pools(self, rows: list[tuple[int, int, int]], width: int) -> CandidateLists:
+        x, y = np.array([row[:2] for row in rows], np.intp).reshape(-1, 2).T
+        pools = unpack_rows([row[2] for row in rows], self.ranker.skeleton.variable_count)
+        return self.ranker.rank_candidates(x, y, pools, np.arange(len(rows))[:, np.newaxis], width)
+
+    def _find_unobserved_set(self, x: int, y: int, pool: int, ancestors: int) -> tuple[int, ...] | None:
+        """Return a smallest subset of `pool`, within the search bounds, that no site holds with x and y."""
+        skeleton = self.ranker.skeleton
+        get_sites = skeleton.runner.coverage.get_sites
+        if skeleton.max_depth == 0 or get_sites((x, y, *list_members(pool))):
+            return None
+        pool &= self.finder.find_connectors(x, y, ancestors)
+        members = list_members(pool)
+        for member in members:
+            if not get_sites((x, y, member)):
+                return (member,)
+        if len(members) > EXHAUSTIVE_CANDIDATE_COUNT:
+            members = sorted(
+                unpad_set(self._rank_pools([(x, y, pool)], EXHAUSTIVE_CANDIDATE_COUNT).ranked[0])
+            )
+        if get_sites((x, y, *members)):
+            return None
+        subsets = (
+            subset for size in range(2, skeleton.max_depth + 1) for subset in combinations(members, size)
+        )
+        return next((subset for subset in subsets if not get_sites((x, y, *subset))), None)
+
+    def find_obstacles(self) -> dict[Pair, Obstacle]:
+        """Return the unresolved pairs: those with a case in which every pool has a set without a verdict."""
+        undecided = self._group_undecided_tests()
+        obstacles = {}
+        for x, y in self._list_open_pairs():
+            pools = self.finder.find_pools(x, y)
+            for case in pools.cases:
+                found = [self._find_obstacle(x, y, pool, pools.ancestors, undecided[x, y]) for pool in case]
+                if None not in found and found[0] is not None:
+                    obstacles[x, y] = found[0]
+                    break
+        return obstacles
+
+    def _find_obstacle(
+        self, x: int, y: int, pool: int, ancestors: int, undecided: Iterable[tuple[int, Obstacle]]
+    ) -> Obstacle | None:
+        unobserved = self._find_unobserved_set(x, y, pool, ancestors)
+        if unobserved is not None:
+            return Obstacle("never_observed", unobserved)
+        in_pool = [(given, obstacle) for given, obstacle in undecided if not given & ~pool]
+        connectors = self.finder.find_connectors(x, y, ancestors) if in_pool else 0
+        return next((obstacle for given, obstacle in in_pool if not given & ~connectors), None)
+
+    def _group_undecided_tests(self) -> dict[Pair, list[tuple[int, Obstacle]]]:
+        """Return each edge's tests that a site could run but that have no verdict, with their bitsets."""
+        skeleton = self.ranker.skeleton
+        groups = defaultdict(list)
+        for batch, verdicts in skeleton.undecided:
+            is_kept = skeleton.is_adjacent[batch.x, batch.y]
+            is_kept &= skeleton.runner.coverage.find_common_sites(batch).any(axis=1)
+            columns = (column[is_kept].tolist() for column in (batch.x, batch.y, batch.z, verdicts))
+            for x, y, padded, verdict in zip(*columns, strict=True):
+                given = tuple(variable for variable in padded if variable >= 0)
+                obstacle = Obstacle(
+                    "inconclusive" if verdict == Verdict.INCONCLUSIVE else "untestable", given
+                )
+                groups[x, y].append((create_bitset(given), obstacle))
+        return groups

@@ -1,0 +1,331 @@
+"""Zhang's orientation rules R0 to R10, and two more for knowledge, overlap and PC.
+
+Each rule reads a mark as a statement about ancestry, and asks for a NONCOLLIDER fact where Zhang asks for
+an unshielded triple. No rule assumes that an edge exists, so each is sound on unresolved pairs too.
+In the drawings, `*` is any mark, `o` a circle, and (B) a non-collider between its two neighbours.
+"""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from fedcausal.graph.bitsets import create_bitset, list_members
+from fedcausal.graph.marks import End, Mark, MarkedGraph, list_tail_ends
+from fedcausal.search.facts import Fact, FactKind
+
+ARROW, CIRCLE, TAIL = Mark.ARROW, Mark.CIRCLE, Mark.TAIL
+Path = tuple[int, ...]
+
+
+class Inference(NamedTuple):
+    rule: str
+    end: End
+    mark: Mark
+    variables: tuple[int, ...]
+    premises: tuple[End, ...] = ()
+    facts: tuple[Fact, ...] = ()
+
+
+class FactIndex:
+    def __init__(self, node_count: int, facts: Iterable[Fact]) -> None:
+        """`facts` is in descending order of credibility, so a mark is credited to its best support."""
+        self.colliders: list[Fact] = []
+        self.unconfounded: list[Fact] = []
+        # noncolliders[b][a][c] says that b is an ancestor of a or of c.
+        self.noncolliders: list[dict[int, dict[int, Fact]]] = [{} for _ in range(node_count)]
+        for fact in facts:
+            if fact.kind is FactKind.NONCOLLIDER:
+                a, b, c = fact.variables
+                self.noncolliders[b].setdefault(a, {})[c] = self.noncolliders[b].setdefault(c, {})[a] = fact
+            else:
+                (self.colliders if fact.kind is FactKind.COLLIDER else self.unconfounded).append(fact)
+
+    def get_continuations(self, a: int, b: int) -> dict[int, Fact]:
+        """Return each c for which b is a non-collider between a and c."""
+        return self.noncolliders[b].get(a, {})
+
+    def list_walk_facts(self, walk: Sequence[int]) -> tuple[Fact, ...]:
+        return tuple(self.noncolliders[b][a][c] for a, b, c in zip(walk, walk[1:], walk[2:], strict=False))
+
+
+@dataclass(frozen=True)
+class RuleInput:
+    graph: MarkedGraph
+    facts: FactIndex
+    # For each node, the bitset of the nodes from which a test separates it.
+    separated: Sequence[int]
+    # Returns the discriminating paths that tests decide: see `triples.decide_paths`.
+    decide_paths: Callable[[Sequence[Path]], dict[Path, Fact]]
+
+
+def apply_rule_0(state: RuleInput) -> Iterator[Inference]:
+    """A *-* B *-* C, with B a collider, gives A *-> B <-* C."""
+    for fact in state.facts.colliders:
+        a, b, c = fact.variables
+        for other in (a, c):
+            if state.graph.marks[other][b] is not ARROW:
+                yield Inference("R0", (other, b), ARROW, fact.variables, (), (fact,))
+
+
+def apply_rule_1(state: RuleInput) -> Iterator[Inference]:
+    """A *-> (B) o-* C gives B --> C."""
+    marks = state.graph.marks
+    for a, b in state.graph.iterate_ends(ARROW):
+        for c, fact in state.facts.get_continuations(a, b).items():
+            if marks[c][b] is not TAIL:
+                yield Inference("R1", (c, b), TAIL, (a, b, c), ((a, b),), (fact,))
+            if marks[b][c] is not ARROW:
+                yield Inference("R1", (b, c), ARROW, (a, b, c), ((a, b),), (fact,))
+
+
+def apply_rule_2(state: RuleInput) -> Iterator[Inference]:
+    """A --> B *-> C or A *-> B --> C, with A *-o C, gives A *-> C."""
+    marks = state.graph.marks
+    for a, c in state.graph.iterate_ends(CIRCLE):
+        for b in sorted(marks[a].keys() & marks[c].keys()):
+            if marks[b][a] is TAIL and marks[b][c] is ARROW:
+                yield Inference("R2", (a, c), ARROW, (a, b, c), ((b, a), (b, c)))
+            elif marks[a][b] is ARROW and marks[c][b] is TAIL:
+                yield Inference("R2", (a, c), ARROW, (a, b, c), ((a, b), (c, b)))
+
+
+def apply_rule_3(state: RuleInput) -> Iterator[Inference]:
+    """A *-> B <-* C and A *-* (D) *-* C, with D *-o B, gives D *-> B."""
+    marks = state.graph.marks
+    for d, b in state.graph.iterate_ends(CIRCLE):
+        sources = [a for a in sorted(marks[b].keys() & marks[d].keys()) if marks[a][b] is ARROW]
+        for a in sources:
+            continuations = state.facts.get_continuations(a, d)
+            for c in sources:
+                if a < c and c in continuations:
+                    yield Inference("R3", (d, b), ARROW, (a, b, c, d), ((a, b), (c, b)), (continuations[c],))
+
+
+def apply_rule_4(state: RuleInput) -> Iterator[Inference]:
+    """X *-> ... <-> A <-* B o-* C, with every node between X and B a parent of C, and X separated from C.
+
+    Gives B --> C if B separates X from C, and A <-> B <-> C if it connects them.
+    """
+    paths = [
+        path for c, b in state.graph.iterate_ends(CIRCLE) for path in _find_discriminating_paths(state, b, c)
+    ]
+    for path, fact in state.decide_paths(paths).items():
+        a, b, c = path[-3:]
+        premises = tuple(
+            end
+            for previous, node, following in zip(path, path[1:-2], path[2:], strict=False)
+            for end in ((previous, node), (following, node), (c, node), (node, c))
+        )
+        conclusions = (
+            [((c, b), ARROW), ((a, b), ARROW)] if fact.kind is FactKind.COLLIDER else [((c, b), TAIL)]
+        )
+        for end, mark in (*conclusions, ((b, c), ARROW)):
+            yield Inference("R4", end, mark, path, premises, (fact,))
+
+
+def _find_discriminating_paths(state: RuleInput, b: int, c: int) -> Iterator[Path]:
+    graph, marks = state.graph, state.graph.marks
+    starts = [
+        a
+        for a in sorted(marks[b].keys() & marks[c].keys())
+        if marks[b][a] is ARROW and graph.is_directed(a, c)
+    ]
+    queue: deque[Path] = deque((a, b, c) for a in starts)
+    visited = {b, c, *starts}
+    while queue:
+        path = queue.popleft()
+        for node, mark in marks[path[0]].items():
+            if node in visited or marks[node][path[0]] is not ARROW:
+                continue
+            if state.separated[c] >> node & 1:
+                yield (node, *path)
+            if mark is ARROW and graph.is_directed(node, c):
+                visited.add(node)
+                queue.append((node, *path))
+
+
+class _Walks:
+    """The walks that start a, b and pass only through non-colliders, along the edges that are allowed.
+
+    If a is an ancestor of b, and b not of a, then a is an ancestor of every node on them.
+    """
+
+    def __init__(self, facts: FactIndex, a: int, b: int, is_allowed: Callable[[int, int], bool]) -> None:
+        self._previous: dict[End, End | None] = {(a, b): None}
+        # The first step that arrives at each node.
+        self.arrivals: dict[int, End] = {b: (a, b)}
+        queue = deque([(a, b)])
+        while queue:
+            step = queue.popleft()
+            for node in facts.get_continuations(*step):
+                following = (step[1], node)
+                if following not in self._previous and is_allowed(*following):
+                    self._previous[following] = step
+                    self.arrivals.setdefault(node, following)
+                    queue.append(following)
+
+    def has_step(self, step: End) -> bool:
+        return step in self._previous
+
+    def get_walk(self, step: End) -> Path:
+        nodes = [step[1]]
+        current: End | None = step
+        while current is not None:
+            nodes.append(current[0])
+            current = self._previous[current]
+        return tuple(reversed(nodes))
+
+
+def apply_rule_5(state: RuleInput) -> Iterator[Inference]:
+    """A cycle of o-o edges on which every node is a non-collider has tails at all its ends."""
+    marks, facts = state.graph.marks, state.facts
+
+    def has_circles(a: int, b: int) -> bool:
+        return marks[a][b] is CIRCLE and marks[b][a] is CIRCLE
+
+    for a, b in state.graph.iterate_ends(CIRCLE):
+        if a < b and has_circles(a, b) and facts.get_continuations(b, a) and facts.get_continuations(a, b):
+            walks = _Walks(facts, a, b, has_circles)
+            last = next((node for node in facts.get_continuations(b, a) if walks.has_step((node, a))), None)
+            if last is not None:
+                cycle = walks.get_walk((last, a))
+                for end in ((a, b), (b, a)):
+                    yield Inference("R5", end, TAIL, cycle, (), facts.list_walk_facts((*cycle, b)))
+
+
+def apply_rule_6(state: RuleInput) -> Iterator[Inference]:
+    """A --- B o-* C gives B --* C."""
+    marks = state.graph.marks
+    for a, b in state.graph.iterate_ends(TAIL):
+        if marks[b][a] is TAIL:
+            for c in marks[b]:
+                if marks[c][b] is CIRCLE:
+                    yield Inference("R6", (c, b), TAIL, (a, b, c), ((a, b), (b, a)))
+
+
+def apply_rule_7(state: RuleInput) -> Iterator[Inference]:
+    """A --o (B) o-* C gives B --* C."""
+    marks = state.graph.marks
+    for b, a in state.graph.iterate_ends(TAIL):
+        if marks[a][b] is CIRCLE:
+            for c, fact in state.facts.get_continuations(a, b).items():
+                if marks[c][b] is CIRCLE:
+                    yield Inference("R7", (c, b), TAIL, (a, b, c), ((b, a),), (fact,))
+
+
+def apply_rule_8(state: RuleInput) -> Iterator[Inference]:
+    """A --* B --* C, with A o-* C, gives A --* C."""
+    marks = state.graph.marks
+    for c, a in state.graph.iterate_ends(CIRCLE):
+        for b in sorted(marks[a].keys() & marks[c].keys()):
+            if marks[b][a] is TAIL and marks[c][b] is TAIL:
+                yield Inference("R8", (c, a), TAIL, (a, b, c), ((b, a), (c, b)))
+
+
+def _find_walks_from(state: RuleInput, a: int) -> dict[int, _Walks]:
+    """Return the possibly directed walks from `a` by their second node."""
+    is_allowed = state.graph.is_possibly_directed
+    return {b: _Walks(state.facts, a, b, is_allowed) for b in state.facts.noncolliders[a] if is_allowed(a, b)}
+
+
+def _list_circle_neighbors(graph: MarkedGraph, a: int) -> list[int]:
+    return [c for c in graph.marks[a] if graph.marks[c][a] is CIRCLE]
+
+
+def apply_rule_9(state: RuleInput) -> Iterator[Inference]:
+    """A o-> C, with a possibly directed path C, (A), (B), ..., C of non-colliders, gives A --> C."""
+    for a, row in enumerate(state.graph.marks):
+        targets = [c for c in _list_circle_neighbors(state.graph, a) if row[c] is ARROW]
+        walks = _find_walks_from(state, a) if targets else {}
+        for c in targets:
+            for b in state.facts.get_continuations(c, a):
+                if b in walks and c in walks[b].arrivals:
+                    walk = walks[b].get_walk(walks[b].arrivals[c])
+                    yield Inference("R9", (c, a), TAIL, walk, (), state.facts.list_walk_facts((c, *walk)))
+                    break
+
+
+def apply_rule_10(state: RuleInput) -> Iterator[Inference]:
+    """A o-* C and M *-* (A) *-* W give A --* C, if paths of non-colliders lead from A through each of
+    M and W to an ancestor of C. That ancestor may be C, which includes Meek's fourth rule.
+    """
+    graph, facts = state.graph, state.facts
+    descendants = graph.find_descendants()
+    for a in range(len(descendants)):
+        targets = create_bitset(_list_circle_neighbors(graph, a))
+        walks = _find_walks_from(state, a) if targets else {}
+        reached = dict.fromkeys(walks, 0)
+        for m, walks_through in walks.items():
+            for node in walks_through.arrivals:
+                reached[m] |= descendants[node]
+        for m in walks:
+            for w, fact in facts.get_continuations(m, a).items():
+                for c in list_members(targets & reached[m] & reached.get(w, 0)):
+                    targets ^= 1 << c
+                    first, second = (_trace_ancestor(state, walks[node], descendants, c) for node in (m, w))
+                    variables = tuple(dict.fromkeys((*first[0], *second[0], c)))
+                    yield Inference(
+                        "R10", (c, a), TAIL, variables, first[1] + second[1], (fact, *first[2], *second[2])
+                    )
+
+
+def _trace_ancestor(
+    state: RuleInput, walks: _Walks, descendants: list[int], c: int
+) -> tuple[Path, tuple[End, ...], tuple[Fact, ...]]:
+    """Return the shortest of `walks` that ends at an ancestor of c, the tails from there, and its facts."""
+    walk = walks.get_walk(next(step for node, step in walks.arrivals.items() if descendants[node] >> c & 1))
+    return walk, list_tail_ends(state.graph.find_tail_path(walk[-1], c)), state.facts.list_walk_facts(walk)
+
+
+def apply_ancestry_rule(state: RuleInput) -> Iterator[Inference]:
+    """R2 and R8 along paths of any length: ancestry is transitive.
+
+    A --* ... --* C gives A --* C, and A --* ... --* P *-> Q --* ... --* C gives A *-> C.
+    """
+    graph = state.graph
+    descendants = graph.find_descendants()
+    arrows = list(graph.iterate_ends(ARROW))
+    # The nodes that are not ancestors of each node, as far as one of its own arrowheads shows.
+    nonancestors = [0] * len(descendants)
+    for p, q in arrows:
+        nonancestors[p] |= descendants[q]
+    for a, c in graph.iterate_ends(CIRCLE):
+        if descendants[c] >> a & 1:
+            path = graph.find_tail_path(c, a)
+            yield Inference("ancestry", (a, c), TAIL, tuple(path), list_tail_ends(path))
+        p = next((p for p in list_members(descendants[a]) if nonancestors[p] >> c & 1), -1)
+        if p >= 0:
+            q = next(q for q, mark in graph.marks[p].items() if mark is ARROW and descendants[q] >> c & 1)
+            before, after = graph.find_tail_path(a, p), graph.find_tail_path(q, c)
+            premises = (*list_tail_ends(before), (p, q), *list_tail_ends(after))
+            yield Inference("ancestry", (a, c), ARROW, (*before, *after), premises)
+
+
+def apply_no_confounding_rule(state: RuleInput) -> Iterator[Inference]:
+    """For PC: A *-> B gives A --> B, and so does A --* B."""
+    marks = state.graph.marks
+    for fact in state.facts.unconfounded:
+        for a, b in (fact.variables, fact.variables[::-1]):
+            if marks[a][b] is ARROW and marks[b][a] is not TAIL:
+                yield Inference("no_confounding", (b, a), TAIL, (a, b), ((a, b),), (fact,))
+            elif marks[b][a] is TAIL and marks[a][b] is not ARROW:
+                yield Inference("no_confounding", (a, b), ARROW, (a, b), ((b, a),), (fact,))
+
+
+# A mark is credited to the first rule in this order that gives it.
+RULES = (
+    apply_rule_0,
+    apply_rule_1,
+    apply_no_confounding_rule,
+    apply_rule_2,
+    apply_rule_3,
+    apply_rule_8,
+    apply_rule_4,
+    apply_rule_9,
+    apply_rule_10,
+    apply_ancestry_rule,
+    apply_rule_5,
+    apply_rule_6,
+    apply_rule_7,
+)

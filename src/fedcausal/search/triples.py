@@ -1,0 +1,180 @@
+"""Decides colliders and non-colliders, each by a pair of tests that differ in the middle variable.
+
+Membership of the separating set is not enough. A chain of weak effects is separated by the empty set,
+and with overlapping variables the two edges of the triple may not exist. A triple that the tests
+do not decide yields no fact, and so no mark.
+"""
+
+from collections.abc import Sequence
+from itertools import combinations, pairwise
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch, TestOutcomes, Verdict, create_batch
+from fedcausal.search.facts import Fact, FactKind
+from fedcausal.search.runner import IndexKey, create_moment_batch
+from fedcausal.search.skeleton import Skeleton
+
+# Along a chain the effects multiply. An indirect decision needs the product to exceed the
+# separating test's upper bound by this factor.
+INDIRECT_EFFECT_FACTOR = 2.0
+
+
+def list_unshielded_triples(skeleton: Skeleton) -> NDArray[np.intp]:
+    """Return rows (x, middle, y) with x < y: x and y are separated, and both are adjacent to middle."""
+    is_separated = np.triu(skeleton.find_separated())
+    parts = [np.empty((0, 3), np.intp)]
+    for middle in range(skeleton.variable_count):
+        neighbors = skeleton.get_neighbors(middle)
+        first, second = np.nonzero(is_separated[np.ix_(neighbors, neighbors)])
+        parts.append(np.column_stack((neighbors[first], np.full(len(first), middle), neighbors[second])))
+    return np.concatenate(parts)
+
+
+def _sort_sets(sets: NDArray[np.integer]) -> NDArray[np.int16]:
+    """Lay out rows like `TestBatch.z`. As an unsigned number, NO_VARIABLE sorts last."""
+    ordered = np.sort(sets.astype(np.uint16), axis=1).astype(np.int16)
+    return ordered[:, : int((ordered != NO_VARIABLE).any(axis=0).sum())]
+
+
+def _minimize_separators(skeleton: Skeleton, x: NDArray[np.intp], y: NDArray[np.intp]) -> None:
+    """Shrink each pair's separating set until no member is redundant. Then each is an ancestor of the pair."""
+    pairs = np.unique(x * skeleton.variable_count + y)
+    x, y = np.divmod(
+        pairs[skeleton.weakest.method.reshape(-1)[pairs] == Method.MOMENT], skeleton.variable_count
+    )
+    while len(x):
+        given = skeleton.weakest.given[x, y]
+        rows, columns = np.nonzero(given != NO_VARIABLE)
+        subsets = given[rows]
+        subsets[np.arange(len(rows)), columns] = NO_VARIABLE
+        batch = create_batch(x[rows], y[rows], _sort_sets(subsets))
+        outcomes = skeleton.run_tests(batch, "colliders")
+        best_rows = skeleton.select_best_rows(
+            batch, outcomes.verdict == Verdict.INDEPENDENT, outcomes.effect_upper
+        )
+        skeleton.weakest.store_rows(batch, outcomes, best_rows)
+        x, y = x[rows[best_rows]], y[rows[best_rows]]
+
+
+def decide_triples(skeleton: Skeleton, triples: NDArray[np.intp]) -> list[Fact]:
+    """Return the facts that the tests establish. In each row (x, middle, y), x and y are separated."""
+    x, middle, y = triples.T
+    _minimize_separators(skeleton, np.minimum(x, y), np.maximum(x, y))
+    given = skeleton.weakest.given[x, y]
+    is_middle = given == middle[:, np.newaxis]
+    is_member = is_middle.any(axis=1)
+    others = _sort_sets(np.where(is_middle, NO_VARIABLE, given))
+
+    # Moment tests were wrong about a pair that a row-level test separated.
+    is_direct = (skeleton.weakest.method[x, y] == Method.MOMENT) & (
+        (others != NO_VARIABLE).sum(axis=1) < skeleton.max_depth
+    )
+    credibility = np.full(len(triples), np.nan)
+    credibility[is_direct] = _compare_directly(
+        skeleton, triples[is_direct], others[is_direct], is_member[is_direct]
+    )
+    is_indirect = np.isnan(credibility)
+    credibility[is_indirect] = _compare_indirectly(skeleton, triples[is_indirect], others[is_indirect])
+
+    rows = np.flatnonzero(credibility > -np.inf)
+    return [
+        Fact(FactKind.NONCOLLIDER if member else FactKind.COLLIDER, tuple(triple), gap, indirect)
+        for triple, member, gap, indirect in zip(
+            *(column[rows].tolist() for column in (triples, is_member, credibility, is_indirect)), strict=True
+        )
+    ]
+
+
+def _compare_directly(
+    skeleton: Skeleton, triples: NDArray[np.intp], others: NDArray[np.int16], is_member: NDArray[np.bool_]
+) -> NDArray[np.float64]:
+    """Test x and y with and without middle, on the same sites.
+
+    Return the credibility: -inf if the tests contradict the fact, and NaN if one has no verdict.
+    """
+    x, middle, y = triples.T
+    coverage = skeleton.runner.coverage
+    without = create_batch(x, y, _sort_sets(others))
+    is_restricting = (coverage.find_common_sites(without) & ~coverage.site_words[middle]).any(axis=1)
+    restriction = _sort_sets(np.where(is_restricting, middle, NO_VARIABLE)[:, np.newaxis])
+    with_middle = skeleton.run_tests(
+        create_batch(x, y, _sort_sets(np.column_stack((others, middle)))), "colliders"
+    )
+    without_middle = skeleton.run_tests(TestBatch(without.x, without.y, without.z, restriction), "colliders")
+    credibility = np.where(
+        is_member, _get_gap(without_middle, with_middle), _get_gap(with_middle, without_middle)
+    )
+    is_decided = np.maximum(with_middle.verdict, without_middle.verdict) < Verdict.INCONCLUSIVE
+    return np.where(is_decided, credibility, np.nan)
+
+
+def _get_gap(dependent: TestOutcomes, independent: TestOutcomes) -> NDArray[np.float32]:
+    is_expected = (dependent.verdict == Verdict.DEPENDENT) & (independent.verdict == Verdict.INDEPENDENT)
+    return np.where(is_expected, dependent.effect_lower - independent.effect_upper, -np.inf)
+
+
+def _compare_indirectly(
+    skeleton: Skeleton, triples: NDArray[np.intp], others: NDArray[np.int16]
+) -> NDArray[np.float64]:
+    """Test middle with each end, given the rest of the separating set. No site needs all three.
+
+    If both are dependent, x and y are dependent either with middle or without it (weak transitivity).
+    """
+    x, middle, y = triples.T
+    batch = create_batch(np.concatenate((x, y)), np.tile(middle, 2), np.tile(_sort_sets(others), (2, 1)))
+    outcomes = skeleton.run_tests(batch, "colliders")
+    effects = np.where(outcomes.verdict == Verdict.DEPENDENT, outcomes.effect_lower, 0).reshape(2, -1)
+    gap = effects.prod(axis=0) - INDIRECT_EFFECT_FACTOR * skeleton.weakest.effect_upper[x, y]
+    return np.where(gap > 0, gap, -np.inf)
+
+
+def decide_paths(skeleton: Skeleton, paths: Sequence[tuple[int, ...]]) -> dict[tuple[int, ...], Fact]:
+    """Decide the last inner variable of each discriminating path (x, ..., middle, y).
+
+    A COLLIDER fact means here that middle is an ancestor of no variable of the path, and a NONCOLLIDER
+    fact that it is an ancestor of y.
+    """
+    triples = np.array([(path[0], path[-2], path[-1]) for path in paths], np.intp).reshape(-1, 3)
+    facts = {fact.variables: fact for fact in decide_triples(skeleton, triples)}
+    candidates: dict[tuple[int, ...], Fact] = {}
+    for path in paths:
+        fact = facts.get((path[0], path[-2], path[-1]))
+        given = skeleton.weakest.get_key(path[0], path[-1]).given
+        if fact is not None and set(path[1:-2]) <= set(given):
+            is_collider = fact.kind is FactKind.COLLIDER
+            candidates[path] = fact._replace(
+                further_tests=() if is_collider else _list_edge_tests(path, given)
+            )
+    keys = [key for fact in candidates.values() for key in fact.further_tests]
+    verdicts = skeleton.run_tests(create_moment_batch(keys), "orientation").verdict
+    dependent = {key for key, verdict in zip(keys, verdicts, strict=True) if verdict == Verdict.DEPENDENT}
+    return {path: fact for path, fact in candidates.items() if dependent.issuperset(fact.further_tests)}
+
+
+def _list_edge_tests(path: tuple[int, ...], given: tuple[int, ...]) -> tuple[IndexKey, ...]:
+    """List the tests that show each edge of `path` to exist among the variables of the separating test."""
+    variables = sorted({*path, *given})
+    return tuple(
+        IndexKey(a, b, subset)
+        for a, b in pairwise(path)
+        for size in range(len(given) + 1)
+        for subset in combinations([variable for variable in variables if variable not in (a, b)], size)
+    )
+
+
+def list_fact_tests(skeleton: Skeleton, fact: Fact) -> tuple[IndexKey, ...]:
+    if fact.kind is FactKind.UNCONFOUNDED:
+        return ()
+    x, middle, y = fact.variables
+    separation = skeleton.weakest.get_key(x, y)
+    others = tuple(variable for variable in separation.given if variable != middle)
+    if fact.is_indirect:
+        compared = (IndexKey(x, middle, others), IndexKey(middle, y, others))
+    else:
+        coverage = skeleton.runner.coverage
+        is_restricting = coverage.get_sites((x, y, *others)) & ~coverage.get_sites((middle,))
+        restriction = (middle,) if is_restricting else ()
+        compared = (IndexKey(x, y, others, restriction), IndexKey(x, y, tuple(sorted((*others, middle)))))
+    return tuple(dict.fromkeys((separation, *compared, *fact.further_tests)))

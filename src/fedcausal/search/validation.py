@@ -1,0 +1,31 @@
+"""Checks of search settings that need the dictionary."""
+
+from collections.abc import Sequence
+
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.settings import SearchSettings
+from fedcausal.search.knowledge import IndexedKnowledge, find_indices
+
+# Six variables already have tens of millions of ancestral graphs.
+MAX_IOD_VARIABLE_COUNT = 6
+
+
+def select_variables(settings: SearchSettings, variable_names: Sequence[str]) -> list[int]:
+    """Return the ascending indices of the variables of the search."""
+    if settings.variables is None:
+        return list(range(len(variable_names)))
+    indices = {name: index for index, name in enumerate(variable_names)}
+    return sorted(set(find_indices(settings.variables, indices, "variables")))
+
+
+def check_settings(settings: SearchSettings, variable_names: Sequence[str]) -> None:
+    """Raise InputError if no search can run with `settings`."""
+    variable_count = len(select_variables(settings, variable_names))
+    if settings.variables is not None and variable_count < 2:
+        raise InputError(f"variables must name at least 2 different variables, not {variable_count}")
+    if settings.algorithm == "iod" and variable_count > MAX_IOD_VARIABLE_COUNT:
+        raise InputError(
+            f"algorithm 'iod' takes at most {MAX_IOD_VARIABLE_COUNT} variables, not {variable_count}: "
+            "select fewer variables, or use algorithm 'fci'"
+        )
+    IndexedKnowledge(settings.knowledge, variable_names)
