@@ -5,23 +5,17 @@
 """
 
 import asyncio
-import hashlib
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal, Protocol
 
+from fedcausal.protocol.encoding import compute_digest as compute_digest
 from fedcausal.protocol.errors import FedcausalError, UnavailableError
 
 MAX_PAYLOAD_BYTES = 1 << 20
 MAX_SEGMENT_BYTES = 256 << 20
 MAX_SEGMENTS_PER_ENTRY = 4096
-REPLICA_DNS_NAME = "coordinator.fedcausal.internal"
-
-
-def compute_digest(content: bytes) -> str:
-    """Return the name of a segment: its SHA-256 in lower-case hexadecimal."""
-    return hashlib.sha256(content).hexdigest()
 
 
 class NotLeaderError(UnavailableError):
@@ -106,6 +100,8 @@ class ReplicaStatus:
     applied_slot: int
     members: Mapping[str, str]
     """Replica id to "host:port"."""
+    forced_removals: tuple[str, ...]
+    """Former members that `force_remove_members` removed."""
     unreachable_members: tuple[str, ...]
     missing_segment_count: int
     is_degraded: bool
@@ -161,5 +157,17 @@ class ReplicatedLog(Protocol):
     async def add_member(self, replica_id: str, address: str) -> None:
         """On the leader, add a running replica that has an empty data directory. Ids are never reused."""
 
+    async def replace_member(self, removed_id: str, replica_id: str, address: str) -> None:
+        """On the leader, remove a member and add another in one step."""
+
     async def remove_member(self, replica_id: str) -> None:
         """On the leader, remove a member. Its certificate is refused from then on."""
+
+    async def force_remove_members(self, replica_ids: Collection[str], timeout: float = 30.0) -> None:
+        """On any replica of a cluster without a quorum, remove members that are gone for good.
+
+        Entries that only they held are lost. The log records the override in `forced_removals`.
+        """
+
+    async def create_backup(self, output_directory: Path) -> int:
+        """Write the confirmed state and its live segments to a new directory, and return the slot."""

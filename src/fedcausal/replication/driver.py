@@ -1,0 +1,324 @@
+"""Connects the consensus core to the clock, the disk, the network and the state machine."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+from fedcausal.replication.core import Core
+from fedcausal.replication.database import Identity, LogDatabase
+from fedcausal.replication.frames import FrameError, Hello, HelloReply, Message, Presence, TransferMessage
+from fedcausal.replication.interface import (
+    Leadership,
+    ReplicaConfig,
+    StateMachine,
+    StorageError,
+    UnknownOutcomeError,
+)
+from fedcausal.replication.leader import Leader
+from fedcausal.replication.log import DiskState, DiskWrite, SegmentIndex
+from fedcausal.replication.segments import SegmentStore, verify_file
+from fedcausal.replication.tasks import TaskSet
+from fedcausal.replication.transfer import SegmentTransfer
+from fedcausal.replication.transport import Transport
+
+_TICK_SECONDS = 0.025
+# Time for which this process was not running says nothing about its peers.
+_MAX_TICK_SECONDS = 0.1
+_MAX_APPLY_SECONDS = 0.02
+_PRESENCE_SECONDS = 0.25
+_PRESENCE_TIMEOUT_SECONDS = 2.0
+_FETCH_RETRY_SECONDS = 0.1
+_MAX_REQUIRED_FETCHES = 256
+_ABSENT_ROUNDS_UNTIL_LOST = 3
+_REBOOT_SECONDS = 3.0
+
+_logger = logging.getLogger(__name__)
+_Result = TypeVar("_Result")
+
+
+class Driver:
+    """After a disk error, the core goes silent and boots again; the boot gate makes that safe."""
+
+    def __init__(self, config: ReplicaConfig, state_machine: StateMachine, tasks: TaskSet) -> None:
+        self.state_machine = state_machine
+        self.store = SegmentStore(config.data_directory)
+        self.transport = Transport(config, self)
+        self.transfer = SegmentTransfer(self.store, self.transport, tasks, self._list_sources)
+        self.applied_ballot = 0
+        self.applied_slot = 0
+        self.joining_addresses: dict[str, str] = {}
+        """Replicas to connect to before they become members."""
+        self.missing_segment_count = 0
+        self.storage_error: str | None = None
+        self.leadership = Leadership(None, None)
+        self.leadership_listeners: list[Callable[[Leadership], None]] = []
+        self._replica_id = config.replica_id
+        self._tasks = tasks
+        self._segment_index = SegmentIndex(self.store.digests)
+        self._database = LogDatabase(config.data_directory, Identity(config.cluster_id, config.replica_id))
+        self._database_executor = ThreadPoolExecutor(1, "log-database")
+        self._clock = 0.0
+        self._presence: dict[str, tuple[float, Presence]] = {}
+        self._required_fetches: set[str] = set()
+        self._proposals: dict[int, asyncio.Future[Any]] = {}
+        self._change_event = asyncio.Event()
+        self._is_flush_scheduled = False
+        self._is_running = False
+        self.core = self._create_core(DiskState())
+
+    def _create_core(self, disk: DiskState) -> Core:
+        return Core(self._replica_id, disk, self._segment_index, random.Random())
+
+    async def _run_on_disk(self, function: Callable[..., _Result], *arguments: Any) -> _Result:
+        return await asyncio.get_running_loop().run_in_executor(self._database_executor, function, *arguments)
+
+    async def _boot_core(self) -> None:
+        disk = await self._run_on_disk(self._database.load, lambda d: verify_file(self.store.get_path(d)))
+        self.core = self._create_core(disk)
+
+    async def start(self) -> None:
+        await self._run_on_disk(self.store.load_index)
+        await self._boot_core()
+        while self._is_apply_due() and self.storage_error is None:
+            await self._apply_chosen()
+        await self.transport.start()
+        self._is_running = True
+        for coroutine in (self._run_timer(), self._run_presence(), self._run_applier()):
+            self._tasks.start_task(coroutine)
+
+    async def stop(self) -> None:
+        self._is_running = False
+        self.core.step_down()
+        self._update_leadership()
+        await self.transport.stop()
+        await self._tasks.cancel_tasks()
+        await self._run_on_disk(self._database.close)
+        await self._run_on_disk(self.store.close)
+        self._database_executor.shutdown()
+
+    async def wait_until(self, predicate: Callable[[], object]) -> None:
+        while not predicate():
+            await self._change_event.wait()
+
+    async def wait_for_confirmed_entries(self) -> None:
+        """Return once every entry that was confirmed before this call is applied."""
+        while True:
+            core, read_id = self.core, self.core.request_read()
+            self.schedule_flush()
+            while core is self.core and core.confirmed_read[0] < read_id:
+                await self._change_event.wait()
+            if core.confirmed_read[0] >= read_id:
+                break
+        slot = core.confirmed_read[1]
+        await self.wait_until(lambda: self.applied_slot >= slot)
+
+    def _notify_change(self) -> None:
+        self._change_event.set()
+        self._change_event = asyncio.Event()
+
+    def await_proposal(self, slot: int, result: asyncio.Future[Any]) -> None:
+        """Complete `result` when the entry just proposed at `slot` is applied or leadership ends."""
+        self._proposals[slot] = result
+        self.schedule_flush()
+
+    def get_presence(self, peer_id: str) -> Presence | None:
+        """Return the peer's latest report, or None if it is unreachable."""
+        received_time, presence = self._presence.get(peer_id, (0.0, None))
+        return presence if self._clock - received_time < _PRESENCE_TIMEOUT_SECONDS else None
+
+    def has_observed_peers(self) -> bool:
+        return self._clock >= _PRESENCE_TIMEOUT_SECONDS
+
+    def _list_sources(self) -> list[str]:
+        leader_id = self.core.get_leader_id()
+        peer_ids = [peer for peer in self.transport.list_connected_peers() if self.get_presence(peer)]
+        return sorted(peer_ids, key=lambda peer_id: peer_id != leader_id)
+
+    def is_refused(self, peer_id: str) -> bool:
+        return self.core.is_refused(peer_id)
+
+    async def receive_message(self, peer_id: str, message: Message) -> None:
+        if isinstance(message, Hello | HelloReply):
+            raise FrameError(f"unexpected {type(message).__name__} after the handshake")
+        if isinstance(message, Presence):
+            self._presence[peer_id] = (self._clock, message)
+        elif isinstance(message, TransferMessage):
+            await self.transfer.receive_message(peer_id, message)
+        elif self.storage_error is None:
+            self.core.receive(peer_id, message)
+            self.schedule_flush()
+
+    def handle_disconnect(self, peer_id: str) -> None:
+        self._presence.pop(peer_id, None)
+        self.transfer.handle_disconnect(peer_id)
+        self.core.suspect_peer(peer_id)
+
+    async def _run_timer(self) -> None:
+        while True:
+            start_time = time.monotonic()
+            self.schedule_flush()
+            await asyncio.sleep(_TICK_SECONDS)
+            elapsed = min(time.monotonic() - start_time, _MAX_TICK_SECONDS)
+            self._clock += elapsed
+            if self.storage_error is None:
+                self.core.advance_time(elapsed)
+                self._check_proposed_segments()
+
+    async def _run_presence(self) -> None:
+        while True:
+            addresses = dict(self.joining_addresses)
+            for membership in self.core.log.get_active_memberships():
+                addresses |= membership.addresses
+            self.transport.update_peers(addresses)
+            is_voter = self.core.is_voter and self.storage_error is None and self.transfer.write_error is None
+            for peer_id in self.transport.list_connected_peers():
+                self.transport.send(peer_id, Presence(is_voter, self.missing_segment_count))
+            await asyncio.sleep(_PRESENCE_SECONDS if self.core.is_voter else _TICK_SECONDS * 2)
+
+    def schedule_flush(self) -> None:
+        """Run the core once for everything that arrives in this iteration of the event loop."""
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self._tasks.start_task(self._flush())
+
+    async def _flush(self) -> None:
+        self._is_flush_scheduled = False
+        core, write = self.core, None
+        if self._is_running and self.storage_error is None:
+            for peer_id, message in core.take_messages():
+                self.transport.send(peer_id, message)
+            write = core.log.take_write()
+            self._start_required_fetches()
+        self._update_leadership()
+        self._notify_change()
+        if write is not None:
+            await self._persist(core, write)
+
+    async def _persist(self, core: Core, write: DiskWrite) -> None:
+        try:
+            await self._run_on_disk(self._database.write, write)
+        except StorageError as error:
+            self.fail_storage(str(error))
+        else:
+            core.log.complete_write()
+            self.schedule_flush()
+
+    def fail_storage(self, cause: str) -> None:
+        """Stop taking part in consensus. Local reads go on, and the disk is tried again later."""
+        if self.storage_error is None:
+            _logger.error("replica %r stops voting: %s", self._replica_id, cause)
+            self.storage_error = cause
+            self.core.step_down()
+            self._update_leadership()
+            self._tasks.start_task(self._reboot_core())
+
+    async def _reboot_core(self) -> None:
+        while self.storage_error is not None:
+            await asyncio.sleep(_REBOOT_SECONDS)
+            try:
+                await self._boot_core()
+                self.storage_error = None
+            except StorageError as error:
+                self.storage_error = str(error)
+
+    def _check_proposed_segments(self) -> None:
+        """A leader cannot replicate past an unchosen entry whose segment it has lost."""
+        log = self.core.log
+        if isinstance(self.core.role, Leader) and log.chosen_slot < log.last_slot:
+            for entry in log.get_entries(log.chosen_slot + 1, log.last_slot):
+                if not self.store.digests.issuperset(entry.segments):
+                    self.fail_storage("a segment of an entry that is not yet chosen is absent or corrupt")
+
+    def _start_required_fetches(self) -> None:
+        if len(self._required_fetches) > _MAX_REQUIRED_FETCHES // 2:
+            return
+        missing_digests = self.core.list_missing_segments()
+        if not missing_digests:
+            self._segment_index.lost.clear()
+        # Lost segments come last, so that they never keep the others from being fetched.
+        for digest in sorted(missing_digests, key=self._segment_index.lost.__contains__):
+            if digest not in self._required_fetches and len(self._required_fetches) < _MAX_REQUIRED_FETCHES:
+                self._required_fetches.add(digest)
+                self._tasks.start_task(self._fetch_required(digest))
+
+    async def _fetch_required(self, digest: str) -> None:
+        for _ in range(_ABSENT_ROUNDS_UNTIL_LOST):
+            lacking_peers = await self.transfer.fetch(digest)
+            if lacking_peers is None:
+                break
+            await asyncio.sleep(
+                _FETCH_RETRY_SECONDS if self.transfer.write_error is None else _REBOOT_SECONDS
+            )
+            members = set(self.core.list_members())
+            if not members or members - lacking_peers - self.core.abandoned - {self._replica_id}:
+                break
+        else:
+            self._segment_index.lost.add(digest)
+        self._required_fetches.discard(digest)
+        self.schedule_flush()
+
+    def _is_apply_due(self) -> bool:
+        return self.applied_slot < self.core.log.chosen_slot
+
+    async def _run_applier(self) -> None:
+        while True:
+            await self.wait_until(lambda: self._is_apply_due() and self.storage_error is None)
+            await self._apply_chosen()
+            self._update_leadership()
+            self._notify_change()
+            await asyncio.sleep(0)
+
+    async def _apply_chosen(self) -> None:
+        log = self.core.log
+        if self.applied_slot < log.snapshot.slot:
+            await self._restore_snapshot()
+            return
+        # A later leader may have filled a proposal's slot with another entry.
+        self._update_leadership()
+        deadline = time.monotonic() + _MAX_APPLY_SECONDS
+        while self.applied_slot < log.chosen_slot and time.monotonic() < deadline:
+            slot = self.applied_slot + 1
+            entry = log.get_entry(slot)
+            value = None if entry.payload is None else self.state_machine.apply(slot, entry.payload)
+            self.applied_ballot, self.applied_slot = entry.ballot, slot
+            result = self._proposals.pop(slot, None)
+            if result is not None and not result.done():
+                result.set_result(value)
+
+    async def _restore_snapshot(self) -> None:
+        snapshot = self.core.log.snapshot
+        if snapshot.state_digest is not None:
+            state = await self.store.read(snapshot.state_digest)
+            if state is None:
+                self.fail_storage(f"the snapshot of slot {snapshot.slot} is absent or corrupt")
+                return
+            self.state_machine.restore_snapshot(state)
+        self.applied_ballot, self.applied_slot = snapshot.ballot, snapshot.slot
+
+    def get_term(self) -> int | None:
+        """Return the ballot while this replica leads and has applied the entries of earlier ballots."""
+        role = self.core.role
+        is_leading = isinstance(role, Leader) and self.applied_slot >= role.first_slot and self.core.is_voter
+        return self.core.log.promised_ballot if is_leading else None
+
+    def _update_leadership(self) -> None:
+        leadership = Leadership(self.core.get_leader_id(), self.get_term())
+        if leadership == self.leadership:
+            return
+        for slot, result in self._proposals.items():
+            if not result.done():
+                message = (
+                    f"leadership ended before slot {slot} was confirmed; the entry may still take effect"
+                )
+                result.set_exception(UnknownOutcomeError(message))
+        self._proposals.clear()
+        self.leadership = leadership
+        _logger.info(
+            "replica %r: leader %r, own term %s", self._replica_id, leadership.leader_id, leadership.term
+        )
+        for listener in self.leadership_listeners:
+            listener(leadership)

@@ -1,0 +1,156 @@
+"""A replica's state while it leads one ballot."""
+
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
+
+from fedcausal.replication.log import Log
+from fedcausal.replication.records import Accept, Accepted, Entry, ReadReply, ReadRequest, Standing
+
+MAX_MESSAGE_BYTES = 512 << 10
+MAX_UNACKNOWLEDGED_BYTES = 8 << 20
+
+QuorumTest = Callable[[Mapping[str, Standing]], bool]
+
+
+@dataclass
+class Progress:
+    """What the leader knows about one boot of one replica, itself included."""
+
+    next_slot: int
+    reply_time: float
+    standing: Standing | None = None
+    durable_slot: int = 0
+    sequence: int = 0
+    gate_slot: int | None = None
+    resend_sequence: int = 0
+    """Gaps reported for earlier messages are already being filled."""
+    sent_chosen_slot: int = 0
+    sent_snapshot: object = None
+
+
+class Leader:
+    def __init__(self, replica_id: str, log: Log, has_quorum: QuorumTest, now: float) -> None:
+        self.ballot = log.promised_ballot
+        self.first_slot = log.append(Entry(self.ballot))
+        """Choosing this no-op chooses every entry of earlier ballots in the log."""
+        self.start_time = now
+        self.is_heartbeat_due = True
+        self._replica_id = replica_id
+        self._log = log
+        self._has_quorum = has_quorum
+        self._progress: dict[str, Progress] = {}
+        self._sequence = 0
+        self._pending_reads: dict[tuple[str, int], list[tuple[int, ReadRequest]]] = {}
+
+    def update_progress(self, members: Iterable[str], standing: Standing, now: float) -> None:
+        """Track exactly `members`, and record the leader's own acknowledgement."""
+        self._progress = {
+            member: self._progress.get(member) or Progress(self._log.last_slot, now) for member in members
+        }
+        own_progress = Progress(0, now, standing, self._log.durable_slot, self._sequence + 1)
+        self._progress[self._replica_id] = own_progress
+
+    def receive_accepted(self, sender: str, message: Accepted, now: float) -> None:
+        progress = self._progress.get(sender)
+        if progress is None:
+            return
+        if progress.standing is None or progress.standing.boot_id != message.standing.boot_id:
+            progress = self._progress[sender] = Progress(progress.next_slot, now, message.standing)
+            if not message.standing.is_voter:
+                progress.gate_slot = self._log.append(Entry(self.ballot))
+        elif message.standing.is_voter:
+            progress.standing, progress.gate_slot = message.standing, None
+        progress.reply_time = now
+        progress.sequence = max(progress.sequence, message.sequence)
+        progress.durable_slot = max(progress.durable_slot, message.durable_slot)
+        if message.resend_slot is not None and message.sequence >= progress.resend_sequence:
+            progress.next_slot = message.resend_slot
+            progress.resend_sequence = self._sequence + 1
+        progress.next_slot = min(max(progress.next_slot, progress.durable_slot + 1), self._log.last_slot + 1)
+
+    def _select_standings(self, predicate: Callable[[Progress], bool]) -> dict[str, Standing]:
+        return {
+            member: progress.standing
+            for member, progress in self._progress.items()
+            if progress.standing is not None and predicate(progress)
+        }
+
+    def get_standings_since(self, time: float) -> dict[str, Standing]:
+        return self._select_standings(lambda progress: progress.reply_time >= time)
+
+    def _find_quorum_value(self, get_value: Callable[[Progress], int], minimum: int) -> int | None:
+        """Return the highest value of at least `minimum` that a quorum has reached."""
+        values = {get_value(progress) for progress in self._progress.values()}
+        for value in sorted((value for value in values if value >= minimum), reverse=True):
+            if self._has_quorum(self._select_standings(lambda p, value=value: get_value(p) >= value)):  # type: ignore[misc]
+                return value
+        return None
+
+    def advance_chosen_slot(self) -> None:
+        # An entry of an earlier ballot can still be replaced while a quorum holds it.
+        minimum = max(self.first_slot, self._log.chosen_slot + 1)
+        slot = self._find_quorum_value(lambda progress: progress.durable_slot, minimum)
+        if slot is not None:
+            self._log.chosen_slot = slot
+
+    def receive_read_request(self, sender: str, request: ReadRequest) -> None:
+        requests = self._pending_reads.setdefault((sender, request.boot_id), [])
+        if not requests or request.read_id > requests[-1][1].read_id:
+            requests.append((self._sequence + 1, request))
+            self.is_heartbeat_due = True
+
+    def take_read_replies(self) -> list[tuple[str, ReadReply]]:
+        """Answer the reads after whose arrival a quorum confirmed this ballot."""
+        if not self._pending_reads or self._log.chosen_slot < self.first_slot:
+            return []
+        confirmed_sequence = self._find_quorum_value(lambda progress: progress.sequence, 1) or 0
+        replies = []
+        for key, requests in list(self._pending_reads.items()):
+            confirmed_count = sum(sequence <= confirmed_sequence for sequence, _ in requests)
+            if confirmed_count:
+                replies.append((key[0], ReadReply(requests[confirmed_count - 1][1], self._log.chosen_slot)))
+                del requests[:confirmed_count]
+            if not requests:
+                del self._pending_reads[key]
+        return replies
+
+    def take_accepts(self) -> list[tuple[str, Accept]]:
+        messages = []
+        for member, progress in self._progress.items():
+            if member == self._replica_id:
+                continue
+            is_due = self.is_heartbeat_due or progress.sent_chosen_slot < self._log.chosen_slot
+            while is_due or self._can_send_entry(progress):
+                messages.append((member, self._create_accept(progress)))
+                is_due = False
+        self.is_heartbeat_due = False
+        return messages
+
+    def _can_send_entry(self, progress: Progress) -> bool:
+        if progress.next_slot > self._log.last_slot:
+            return False
+        acknowledged_slot = self.first_slot if progress.standing is None else progress.durable_slot
+        return self._log.get_size(acknowledged_slot, progress.next_slot - 1) < MAX_UNACKNOWLEDGED_BYTES
+
+    def _create_accept(self, progress: Progress) -> Accept:
+        log, snapshot = self._log, None
+        # The segments of compacted entries and of a replaced snapshot are about to be deleted.
+        is_behind = progress.standing is not None and progress.durable_slot < log.snapshot.slot
+        if progress.next_slot <= log.snapshot.slot or (
+            is_behind and progress.sent_snapshot is not log.snapshot
+        ):
+            snapshot = progress.sent_snapshot = log.snapshot
+            progress.next_slot = snapshot.slot + 1
+        previous_slot = progress.next_slot - 1
+        while self._can_send_entry(progress):
+            progress.next_slot += 1
+            if log.get_size(previous_slot, progress.next_slot - 1) >= MAX_MESSAGE_BYTES:
+                break
+        entries = log.get_entries(previous_slot + 1, progress.next_slot - 1)
+        gate = None
+        if progress.standing is not None and progress.gate_slot is not None:
+            gate = (progress.standing.boot_id, progress.gate_slot)
+        self._sequence += 1
+        progress.sent_chosen_slot = log.chosen_slot
+        position = log.get_position(previous_slot)
+        return Accept(self.ballot, self._sequence, position, entries, snapshot, log.chosen_slot, gate)

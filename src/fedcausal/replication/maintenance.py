@@ -1,0 +1,146 @@
+"""Background work that bounds the disk and repairs it: compaction, garbage collection and scrubbing."""
+
+import asyncio
+import contextlib
+import logging
+import random
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection, Iterator
+from dataclasses import dataclass
+
+from fedcausal.protocol.errors import UnavailableError
+from fedcausal.replication.driver import Driver
+from fedcausal.replication.records import Snapshot
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class MaintenanceSchedule:
+    check_seconds: float = 2.0
+    """Interval of the checks for absent segments and a long log; also the delay before a compaction."""
+    snapshot_bytes: int = 8 << 20
+    """Log size that triggers a snapshot, unless the previous snapshot is larger."""
+    collection_seconds: float = 300.0
+    """Interval of garbage collection. A segment is deleted when two passes find it unreferenced."""
+    scrub_seconds: float = 86_400.0
+    """Time over which every segment is hashed once, in random order."""
+
+
+class Maintenance:
+    def __init__(
+        self, driver: Driver, schedule: MaintenanceSchedule, read_barrier: Callable[[], Awaitable[None]]
+    ) -> None:
+        self._pin_counts: Counter[str] = Counter()
+        self._driver = driver
+        self._schedule = schedule
+        self._read_barrier = read_barrier
+        self._snapshot_lock = asyncio.Lock()
+        self._snapshot_size = 0
+        self._garbage: set[str] = set()
+
+    def list_live_segments(self) -> frozenset[str]:
+        live = self._driver.state_machine.get_live_segments()
+        return live.hot | live.archive
+
+    @contextlib.contextmanager
+    def pin_segments(self, digests: Collection[str]) -> Iterator[None]:
+        """Keep segments that the log does not refer to from being collected."""
+        self._pin_counts.update(digests)
+        try:
+            yield
+        finally:
+            for digest in digests:
+                self._pin_counts[digest] -= 1
+                if not self._pin_counts[digest]:
+                    del self._pin_counts[digest]
+
+    async def run_compaction(self) -> None:
+        while True:
+            await asyncio.sleep(self._schedule.check_seconds)
+            log = self._driver.core.log
+            log_size = log.get_size(log.snapshot.slot, log.chosen_slot)
+            state_digest = log.snapshot.state_digest
+            is_damaged = state_digest is not None and state_digest not in self._driver.store.digests
+            if is_damaged or log_size > max(self._schedule.snapshot_bytes, self._snapshot_size):
+                await self._compact_log()
+
+    async def _compact_log(self) -> None:
+        async with self._snapshot_lock:
+            driver = self._driver
+            log, slot = driver.core.log, driver.applied_slot
+            if driver.storage_error is not None or not 0 < log.snapshot.slot <= slot <= log.chosen_slot:
+                return
+            state = driver.state_machine.create_snapshot()
+            hot_segments = tuple(sorted(driver.state_machine.get_live_segments().hot))
+            ballot, membership = log.get_position(slot)[0], log.get_membership(slot)
+            digest = await driver.store.compute_digest(state)
+            with self.pin_segments([digest]):
+                try:
+                    await driver.store.write(digest, state)
+                except OSError as error:
+                    _logger.error("cannot write the snapshot of slot %d: %s", slot, error)
+                    return
+                # Followers that are a little behind get the entries meanwhile and need no snapshot.
+                await asyncio.sleep(self._schedule.check_seconds)
+                if driver.core.log is log and log.snapshot.slot <= slot:
+                    log.install_snapshot(Snapshot(slot, ballot, membership, digest, hot_segments))
+                    self._snapshot_size = len(state)
+                    driver.schedule_flush()
+
+    async def run_collection(self) -> None:
+        while True:
+            await asyncio.sleep(self._schedule.collection_seconds)
+            # Compacting releases the segments that only old entries refer to.
+            log = self._driver.core.log
+            if log.list_segments() - self.list_live_segments() - {log.snapshot.state_digest}:
+                await self._compact_log()
+            await self._collect_garbage()
+
+    def _list_garbage(self) -> set[str]:
+        driver = self._driver
+        referenced = driver.core.list_referenced_segments() | self.list_live_segments()
+        return driver.store.digests - referenced - self._pin_counts.keys()
+
+    async def _collect_garbage(self) -> None:
+        driver = self._driver
+        candidates = self._list_garbage()
+        try:
+            # An old state does not know the newer segments, of which this may be the only copy.
+            await self._read_barrier()
+        except UnavailableError:
+            return
+        if not driver.core.is_voter or not driver.core.log.is_snapshot_durable():
+            return
+        candidates &= self._list_garbage()
+        deletions = driver.store.delete(candidates & self._garbage)
+        self._garbage = candidates - self._garbage
+        for outcome in await asyncio.gather(*deletions, return_exceptions=True):
+            if outcome is not None:
+                _logger.error("cannot delete a segment: %s", outcome)
+
+    def _list_missing_segments(self) -> frozenset[str]:
+        missing = self.list_live_segments() - self._driver.store.digests
+        self._driver.missing_segment_count = len(missing)
+        return missing
+
+    async def run_repair(self) -> None:
+        while True:
+            if missing := self._list_missing_segments():
+                await self._driver.transfer.repair(missing)
+                self._list_missing_segments()
+            await asyncio.sleep(self._schedule.check_seconds)
+
+    async def run_scrub(self) -> None:
+        store = self._driver.store
+        while True:
+            digests = random.sample(sorted(store.digests), len(store.digests))
+            start_time = time.monotonic()
+            for index, digest in enumerate(digests, 1):
+                with contextlib.suppress(OSError):
+                    await store.verify(digest)
+                await asyncio.sleep(
+                    start_time + self._schedule.scrub_seconds * index / len(digests) - time.monotonic()
+                )
+            await asyncio.sleep(self._schedule.check_seconds)

@@ -1,0 +1,137 @@
+"""Immutable files named by their SHA-256."""
+
+import asyncio
+import errno
+import hashlib
+import logging
+import os
+import re
+from collections.abc import Callable, Collection
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, TypeVar
+
+from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.files import sync_directory, write_atomically
+
+SEGMENT_DIRECTORY_NAME = "segments"
+
+_DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
+_THREAD_COUNT = 8
+_DAMAGE_ERRORS = (errno.ENOENT, errno.EIO)
+
+_logger = logging.getLogger(__name__)
+_Result = TypeVar("_Result")
+
+
+def check_digest(digest: str) -> None:
+    if not _DIGEST_PATTERN.fullmatch(digest):
+        raise InputError(f"segment digest {digest[:80]!r} is not 64 lower-case hexadecimal digits")
+
+
+def verify_file(path: Path) -> bool:
+    """Return whether the file is readable and its name is its digest."""
+    try:
+        with path.open("rb") as file:
+            return hashlib.file_digest(file, "sha256").hexdigest() == path.name
+    except OSError as error:
+        if error.errno in _DAMAGE_ERRORS:
+            return False
+        raise
+
+
+def _read_file(path: Path) -> bytes | None:
+    try:
+        content = path.read_bytes()
+    except OSError as error:
+        if error.errno in _DAMAGE_ERRORS:
+            return None
+        raise
+    return content if compute_digest(content) == path.name else None
+
+
+def _write_file(path: Path, content: bytes) -> None:
+    path.parent.mkdir(exist_ok=True)
+    write_atomically(path, content)
+
+
+class SegmentStore:
+    """`digests` indexes the durable segments. A read that finds one damaged removes it from the index."""
+
+    def __init__(self, data_directory: Path) -> None:
+        self.digests: set[str] = set()
+        self._directory = data_directory / SEGMENT_DIRECTORY_NAME
+        # Reads have their own threads, so that they never queue behind fsyncs.
+        self._read_executor = ThreadPoolExecutor(_THREAD_COUNT, "segment-read")
+        self._write_executor = ThreadPoolExecutor(_THREAD_COUNT, "segment-write")
+        self._modifications: dict[str, asyncio.Future[None]] = {}
+
+    def load_index(self) -> None:
+        """List the directory and delete unfinished writes. Blocks; call it before any other method."""
+        self._directory.mkdir(exist_ok=True)
+        for name in os.listdir(self._directory):
+            if _DIGEST_PATTERN.fullmatch(name):
+                self.digests.add(name)
+            elif _DIGEST_PATTERN.search(name):
+                (self._directory / name).unlink()
+        sync_directory(self._directory)
+        sync_directory(self._directory.parent)
+
+    def close(self) -> None:
+        """Block until running operations end."""
+        for executor in (self._read_executor, self._write_executor):
+            executor.shutdown(cancel_futures=True)
+
+    def get_path(self, digest: str) -> Path:
+        check_digest(digest)
+        return self._directory / digest
+
+    async def compute_digest(self, content: bytes) -> str:
+        if len(content) < 1 << 16:
+            return compute_digest(content)
+        return await asyncio.get_running_loop().run_in_executor(self._read_executor, compute_digest, content)
+
+    async def read(self, digest: str) -> bytes | None:
+        return await self._inspect(digest, _read_file)
+
+    async def verify(self, digest: str) -> bool:
+        return bool(await self._inspect(digest, verify_file))
+
+    async def _inspect(self, digest: str, read: Callable[[Path], _Result]) -> _Result | None:
+        path = self.get_path(digest)
+        if digest not in self.digests:
+            return None
+        result = await asyncio.get_running_loop().run_in_executor(self._read_executor, read, path)
+        if (result is None or result is False) and digest in self.digests:
+            _logger.error("segment %s is absent or corrupt; it will be fetched from a peer", path)
+            self.digests.discard(digest)
+        return result
+
+    async def write(self, digest: str, content: bytes) -> None:
+        """Store `content`, whose digest the caller computed. Returns after the fsync; raises `OSError`."""
+        await self._wait_for_modification(digest)
+        if await self.verify(digest) and digest in self.digests:
+            return
+        await self._wait_for_modification(digest)
+        await asyncio.shield(self._start_modification(digest, _write_file, content))
+        self.digests.add(digest)
+
+    def delete(self, digests: Collection[str]) -> list[asyncio.Future[None]]:
+        """Remove the segments from the index at once, except those being written, and start unlinking."""
+        idle_digests = [digest for digest in digests if digest not in self._modifications]
+        self.digests.difference_update(idle_digests)
+        return [self._start_modification(digest, Path.unlink, True) for digest in idle_digests]
+
+    async def _wait_for_modification(self, digest: str) -> None:
+        while digest in self._modifications:
+            await asyncio.wait([self._modifications[digest]])
+
+    def _start_modification(
+        self, digest: str, function: Callable[..., None], argument: Any
+    ) -> asyncio.Future[None]:
+        loop = asyncio.get_running_loop()
+        future = loop.run_in_executor(self._write_executor, function, self.get_path(digest), argument)
+        self._modifications[digest] = future
+        future.add_done_callback(lambda _: self._modifications.pop(digest))
+        return future

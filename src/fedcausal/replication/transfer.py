@@ -1,0 +1,215 @@
+"""Copies segments between replicas. Replication, catch-up and repair all pull by digest."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import secrets
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator
+from dataclasses import dataclass, field
+
+from fedcausal.replication.frames import (
+    FetchRequest,
+    FrameError,
+    RepairReply,
+    RepairRequest,
+    SegmentChunk,
+    TransferMessage,
+)
+from fedcausal.replication.segments import SegmentStore
+from fedcausal.replication.tasks import TaskSet
+from fedcausal.replication.transport import Transport
+
+_CHUNK_BYTES = 256 << 10
+_MAX_CONCURRENT_FETCHES = 64
+_MAX_CONCURRENT_UPLOADS = 4
+_MAX_UNWRITTEN_BYTES = 512 << 20
+_MAX_DOWNLOAD_BYTES = 4 << 30
+_IDLE_TIMEOUT_SECONDS = 5.0
+_REPAIR_BATCH_SIZE = 1024
+_REPAIR_CONCURRENCY = 16
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _Request:
+    peer_id: str
+    result: asyncio.Future[bytes | bool]
+    """The segment, or whether the peer has the requested segments."""
+    chunks: list[bytes] = field(default_factory=list)
+    received_bytes: int = 0
+
+
+class SegmentTransfer:
+    def __init__(
+        self, store: SegmentStore, transport: Transport, tasks: TaskSet, list_sources: Callable[[], list[str]]
+    ) -> None:
+        self.write_error: OSError | None = None
+        """Set while the latest write of a fetched segment failed."""
+        self._store = store
+        self._transport = transport
+        self._tasks = tasks
+        self._list_sources = list_sources
+        self._request_ids = itertools.count(secrets.randbits(60))
+        self._requests: dict[int, _Request] = {}
+        self._fetches: dict[str, asyncio.Task[frozenset[str] | None]] = {}
+        self._chunk_counts: dict[str, int] = defaultdict(int)
+        self._fetch_semaphore = asyncio.Semaphore(_MAX_CONCURRENT_FETCHES)
+        self._upload_semaphores: dict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(_MAX_CONCURRENT_UPLOADS)
+        )
+        self._unwritten_bytes = 0
+
+    async def receive_message(self, peer_id: str, message: TransferMessage) -> None:
+        match message:
+            case FetchRequest():
+                self._tasks.start_task(self._upload_segment(peer_id, message))
+            case RepairRequest():
+                self._tasks.start_task(self._serve_repair(peer_id, message))
+            case RepairReply() if (request := self._get_request(peer_id, message.request_id)) is not None:
+                request.result.set_result(message.is_complete)
+            case SegmentChunk():
+                self._receive_chunk(peer_id, message)
+                while self._unwritten_bytes > _MAX_UNWRITTEN_BYTES:
+                    await asyncio.sleep(0.01)
+                    self._chunk_counts[peer_id] += 1
+
+    def handle_disconnect(self, peer_id: str) -> None:
+        for request in self._requests.values():
+            if request.peer_id == peer_id and not request.result.done():
+                request.result.set_exception(ConnectionError(f"lost the connection to replica {peer_id!r}"))
+
+    def _get_request(self, peer_id: str, request_id: int) -> _Request | None:
+        request = self._requests.get(request_id)
+        return request if request and request.peer_id == peer_id and not request.result.done() else None
+
+    def _receive_chunk(self, peer_id: str, chunk: SegmentChunk) -> None:
+        self._chunk_counts[peer_id] += 1
+        request = self._get_request(peer_id, chunk.request_id)
+        if request is None:
+            return
+        if chunk.segment_size is None:
+            request.result.set_result(False)
+            return
+        if chunk.segment_size > _MAX_DOWNLOAD_BYTES:
+            raise FrameError(
+                f"segment of {chunk.segment_size} bytes exceeds the limit of {_MAX_DOWNLOAD_BYTES}"
+            )
+        request.chunks.append(chunk.content)
+        request.received_bytes += len(chunk.content)
+        if request.received_bytes >= chunk.segment_size:
+            request.result.set_result(b"".join(request.chunks))
+
+    async def _upload_segment(self, peer_id: str, request: FetchRequest) -> None:
+        with contextlib.suppress(OSError):
+            async with self._upload_semaphores[peer_id]:
+                content = await self._store.read(request.digest)
+                if content is None:
+                    await self._transport.send_bulk(peer_id, SegmentChunk(request.request_id, None, b""))
+                    return
+                for offset in range(0, max(len(content), 1), _CHUNK_BYTES):
+                    chunk = SegmentChunk(
+                        request.request_id, len(content), content[offset : offset + _CHUNK_BYTES]
+                    )
+                    await self._transport.send_bulk(peer_id, chunk)
+                    await asyncio.sleep(0)
+
+    async def _serve_repair(self, peer_id: str, request: RepairRequest) -> None:
+        self._transport.send(peer_id, RepairReply(request.request_id, await self.repair(request.digests)))
+
+    @contextlib.contextmanager
+    def _open_request(self, peer_id: str) -> Iterator[tuple[int, asyncio.Future[bytes | bool]]]:
+        if peer_id not in self._transport.list_connected_peers():
+            raise ConnectionError(f"replica {peer_id!r} is not connected")
+        request_id = next(self._request_ids)
+        request = self._requests[request_id] = _Request(peer_id, asyncio.get_running_loop().create_future())
+        try:
+            yield request_id, request.result
+        finally:
+            del self._requests[request_id]
+            if request.result.done() and not request.result.cancelled():
+                request.result.exception()
+
+    async def _download_segment(self, peer_id: str, digest: str) -> bytes | None:
+        """Return None if the peer has no intact copy. Raises `OSError` if it is disconnected or silent."""
+        with self._open_request(peer_id) as (request_id, result):
+            self._transport.send(peer_id, FetchRequest(request_id, digest))
+            idle_seconds = 0
+            while not result.done():
+                chunk_count = self._chunk_counts[peer_id]
+                await asyncio.wait([result], timeout=1)
+                idle_seconds = idle_seconds + 1 if chunk_count == self._chunk_counts[peer_id] else 0
+                is_silent = idle_seconds >= _IDLE_TIMEOUT_SECONDS or peer_id not in self._list_sources()
+                if is_silent and idle_seconds and not result.done():
+                    raise TimeoutError(f"replica {peer_id!r} sent no segment data for {idle_seconds} s")
+            content = result.result()
+        return content if isinstance(content, bytes) else None
+
+    async def fetch(self, digest: str) -> frozenset[str] | None:
+        """Store the segment and return None, or return the peers that answered that they lack it."""
+        if digest not in self._fetches:
+            self._fetches[digest] = self._tasks.start_task(self._fetch_once(digest))
+            self._fetches[digest].add_done_callback(lambda _: self._fetches.pop(digest))
+        task = self._fetches[digest]
+        await asyncio.wait([task])
+        return frozenset() if task.cancelled() else task.result()
+
+    async def _fetch_once(self, digest: str) -> frozenset[str] | None:
+        lacking_peers = set()
+        async with self._fetch_semaphore:
+            for peer_id in self._list_sources():
+                if digest in self._store.digests:
+                    break
+                try:
+                    content = await self._download_segment(peer_id, digest)
+                except OSError:
+                    continue
+                if content is None:
+                    lacking_peers.add(peer_id)
+                else:
+                    await self._store_download(digest, content)
+        return None if digest in self._store.digests else frozenset(lacking_peers)
+
+    async def _store_download(self, digest: str, content: bytes) -> None:
+        self._unwritten_bytes += len(content)
+        try:
+            if await self._store.compute_digest(content) == digest:
+                await self._store.write(digest, content)
+                self.write_error = None
+        except OSError as error:
+            if self.write_error is None:
+                _logger.error("cannot store segment %s: %s", digest, error)
+            self.write_error = error
+        finally:
+            self._unwritten_bytes -= len(content)
+
+    async def repair(self, digests: Iterable[str]) -> bool:
+        """Verify the local copies, fetch the absent or corrupt ones, and return whether all are here."""
+        remaining = iter(digests)
+
+        async def repair_remaining() -> bool:
+            is_complete = True
+            for digest in remaining:
+                try:
+                    is_complete &= await self._store.verify(digest) or await self.fetch(digest) is None
+                except OSError:
+                    is_complete = False
+            return is_complete
+
+        return all(await asyncio.gather(*(repair_remaining() for _ in range(_REPAIR_CONCURRENCY))))
+
+    async def repair_on_peer(self, peer_id: str, digests: Collection[str]) -> bool:
+        """Like `repair`, on another replica. The caller sets the timeout."""
+        ordered = tuple(digests)
+        try:
+            for start in range(0, len(ordered), _REPAIR_BATCH_SIZE):
+                with self._open_request(peer_id) as (request_id, result):
+                    batch = ordered[start : start + _REPAIR_BATCH_SIZE]
+                    self._transport.send(peer_id, RepairRequest(request_id, batch))
+                    if await result is not True:
+                        return False
+        except OSError:
+            return False
+        return True

@@ -1,0 +1,265 @@
+"""One-way message streams between replicas, over mutual TLS.
+
+Each replica dials two connections to each peer, so that segment data never delays a heartbeat.
+"""
+
+import asyncio
+import contextlib
+import logging
+import socket
+import ssl
+from collections.abc import Mapping
+from typing import Protocol, get_args
+
+from fedcausal.protocol.credentials import REPLICA_DNS_NAME
+from fedcausal.protocol.errors import InputError
+from fedcausal.replication import frames
+from fedcausal.replication.frames import Channel, FrameError, Hello, HelloReply, Message
+from fedcausal.replication.interface import ReplicaConfig
+
+_HANDSHAKE_TIMEOUT_SECONDS = 5.0
+_CONNECT_TIMEOUT_SECONDS = 1.5
+_RECONNECT_SECONDS = 0.1
+_MAX_RECONNECT_SECONDS = 1.0
+_UNACKNOWLEDGED_TIMEOUT_SECONDS = 5
+_MAX_BUFFERED_BYTES = 32 << 20
+_STREAM_BUFFER_BYTES = 1 << 20
+_CONNECTION_ERRORS = (OSError, asyncio.IncompleteReadError, FrameError)
+
+_logger = logging.getLogger(__name__)
+
+
+class PeerHandler(Protocol):
+    def is_refused(self, peer_id: str) -> bool: ...
+
+    async def receive_message(self, peer_id: str, message: Message) -> None: ...
+
+    def handle_disconnect(self, peer_id: str) -> None:
+        """Messages to or from the peer may have been lost."""
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or not 0 < int(port) < 65536:
+        raise InputError(f"replica address {address!r} is not host:port")
+    return host.strip("[]"), int(port)
+
+
+def _create_context(config: ReplicaConfig, protocol: ssl._SSLMethod) -> ssl.SSLContext:
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.verify_mode = ssl.CERT_REQUIRED
+    try:
+        context.load_verify_locations(config.authority_path)
+        context.load_cert_chain(config.certificate_path, config.key_path)
+    except OSError as error:
+        paths = f"{config.authority_path}, {config.certificate_path} and {config.key_path}"
+        raise InputError(f"cannot load the replica's credentials from {paths}: {error}") from error
+    return context
+
+
+def _get_peer_id(writer: asyncio.StreamWriter) -> str:
+    certificate = writer.get_extra_info("peercert") or {}
+    names = [value for part in certificate.get("subject", ()) for key, value in part if key == "commonName"]
+    if len(names) != 1 or ("DNS", REPLICA_DNS_NAME) not in certificate.get("subjectAltName", ()):
+        raise FrameError("the peer's certificate is not a replica certificate")
+    return str(names[0])
+
+
+def _limit_retransmission(writer: asyncio.StreamWriter) -> None:
+    """Redial after a partition, instead of waiting for TCP's exponential backoff."""
+    connection = writer.get_extra_info("socket")
+    if connection is not None and hasattr(socket, "TCP_USER_TIMEOUT"):
+        connection.setsockopt(
+            socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_TIMEOUT_SECONDS * 1000
+        )
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+
+
+class Transport:
+    def __init__(self, config: ReplicaConfig, handler: PeerHandler) -> None:
+        self.refusals: dict[str, HelloReply] = {}
+        """The peers that refused the latest connection attempt."""
+        self._config = config
+        self._handler = handler
+        self._server_context = _create_context(config, ssl.PROTOCOL_TLS_SERVER)
+        self._client_context = _create_context(config, ssl.PROTOCOL_TLS_CLIENT)
+        self._server: asyncio.Server | None = None
+        self._logged_addresses: Mapping[str, str] = {}
+        self._announced_addresses: dict[str, str] = {}
+        self._dialers: dict[tuple[str, Channel], asyncio.Task[None]] = {}
+        self._outbound: dict[tuple[str, Channel], asyncio.StreamWriter] = {}
+        self._inbound: dict[tuple[str, Channel], asyncio.StreamWriter] = {}
+        self._receivers: set[asyncio.Task[None]] = set()
+        self._redial_events: dict[tuple[str, Channel], asyncio.Event] = {}
+
+    async def start(self) -> None:
+        host, port = parse_address(self._config.bind_address)
+        try:
+            self._server = await asyncio.start_server(
+                self._accept_connection,
+                host,
+                port,
+                ssl=self._server_context,
+                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS,
+                limit=_STREAM_BUFFER_BYTES,
+            )
+        except OSError as error:
+            raise InputError(f"cannot listen on bind_address {self._config.bind_address}: {error}") from error
+
+    async def stop(self) -> None:
+        server, self._server = self._server, None
+        if server is not None:
+            server.close()
+        tasks = [*self._dialers.values(), *self._receivers]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    def update_peers(self, logged_addresses: Mapping[str, str]) -> None:
+        """Stay connected to these replicas and to those that dialled in, unless they are refused."""
+        self._logged_addresses = logged_addresses
+        peer_ids = {*logged_addresses, *self._announced_addresses} - {self._config.replica_id}
+        peer_ids = {peer_id for peer_id in peer_ids if not self._handler.is_refused(peer_id)}
+        for key in [key for key in self._dialers if key[0] not in peer_ids]:
+            self._dialers.pop(key).cancel()
+            self.refusals.pop(key[0], None)
+        for key, writer in list(self._inbound.items()):
+            if self._handler.is_refused(key[0]):
+                writer.transport.abort()
+        for key in [(peer_id, channel) for peer_id in peer_ids for channel in get_args(Channel)]:
+            if key not in self._dialers and self._server is not None:
+                self._redial_events[key] = asyncio.Event()
+                self._dialers[key] = asyncio.create_task(self._keep_connected(*key))
+
+    def list_connected_peers(self) -> list[str]:
+        """Return the peers to which a request can be sent and from which segment data can arrive."""
+        peer_ids = [peer_id for peer_id, channel in self._outbound if channel == "control"]
+        return [peer_id for peer_id in peer_ids if (peer_id, "bulk") in self._inbound]
+
+    def send(self, peer_id: str, message: Message) -> None:
+        """Queue a control message. It is dropped if the peer is disconnected or does not read."""
+        writer = self._outbound.get((peer_id, "control"))
+        if writer is None or writer.is_closing():
+            return
+        if writer.transport.get_write_buffer_size() > _MAX_BUFFERED_BYTES:
+            writer.transport.abort()
+        else:
+            writer.write(frames.encode_frame(message))
+
+    async def send_bulk(self, peer_id: str, message: Message) -> None:
+        """Send with flow control. Raises `OSError` if the peer is disconnected."""
+        writer = self._outbound.get((peer_id, "bulk"))
+        if writer is None or writer.is_closing():
+            raise ConnectionError(f"replica {peer_id!r} is not connected")
+        writer.write(frames.encode_frame(message))
+        await writer.drain()
+
+    def _get_address(self, replica_id: str) -> str:
+        addresses = {**self._announced_addresses, **self._logged_addresses, **self._config.addresses}
+        return addresses.get(replica_id, self._config.bind_address)
+
+    async def _keep_connected(self, peer_id: str, channel: Channel) -> None:
+        delay, redial_event = _RECONNECT_SECONDS, self._redial_events[peer_id, channel]
+        while True:
+            redial_event.clear()
+            try:
+                await self._run_outbound(peer_id, channel)
+                delay = _RECONNECT_SECONDS
+            except (*_CONNECTION_ERRORS, InputError) as error:
+                is_misconfigured = isinstance(error, FrameError | InputError | ssl.SSLCertVerificationError)
+                is_reported = is_misconfigured and channel == "control" and delay < _MAX_RECONNECT_SECONDS
+                level = logging.WARNING if is_reported else logging.DEBUG
+                _logger.log(level, "cannot connect to replica %r: %r", peer_id, error)
+                delay = min(2 * delay, _MAX_RECONNECT_SECONDS)
+            await asyncio.sleep(_RECONNECT_SECONDS / 5)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(delay):
+                    await redial_event.wait()
+
+    async def _run_outbound(self, peer_id: str, channel: Channel) -> None:
+        config = self._config
+        async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
+            reader, writer = await asyncio.open_connection(*parse_address(self._get_address(peer_id)))
+        try:
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_SECONDS):
+                await writer.start_tls(self._client_context, server_hostname=REPLICA_DNS_NAME)
+                if (actual_id := _get_peer_id(writer)) != peer_id:
+                    raise FrameError(f"its address presents the certificate of replica {actual_id!r}")
+                address = self._get_address(config.replica_id)
+                writer.write(
+                    frames.encode_frame(Hello(frames.PROTOCOL_VERSION, config.cluster_id, channel, address))
+                )
+                reply = await frames.read_frame(reader, frames.MAX_HANDSHAKE_BYTES)
+            if not isinstance(reply, HelloReply):
+                raise FrameError(f"expected HelloReply, received {type(reply).__name__}")
+            if reply.refusal is not None:
+                self.refusals[peer_id] = reply
+                raise FrameError(reply.refusal)
+            self.refusals.pop(peer_id, None)
+            _limit_retransmission(writer)
+            self._outbound[peer_id, channel] = writer
+            with contextlib.suppress(OSError):
+                await reader.read(1)
+        finally:
+            writer.transport.abort()
+            if self._outbound.pop((peer_id, channel), None) is not None:
+                self._handler.handle_disconnect(peer_id)
+
+    def _accept_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        task = asyncio.create_task(self._run_inbound(reader, writer))
+        self._receivers.add(task)
+        task.add_done_callback(self._receivers.discard)
+        task.add_done_callback(lambda _: writer.transport.abort())
+        if self._server is None:
+            task.cancel()
+
+    def _check_hello(self, peer_id: str, hello: Hello) -> HelloReply:
+        config = self._config
+        if hello.protocol_version != frames.PROTOCOL_VERSION:
+            return HelloReply(f"protocol version {hello.protocol_version} is not {frames.PROTOCOL_VERSION}")
+        if hello.cluster_id != config.cluster_id:
+            return HelloReply(f"cluster id {hello.cluster_id[:80]!r} is not {config.cluster_id!r}")
+        if peer_id == config.replica_id:
+            return HelloReply(f"both replicas have the id {peer_id!r}")
+        if self._handler.is_refused(peer_id):
+            return HelloReply(f"replica {peer_id!r} was removed from the cluster", is_removed=True)
+        return HelloReply(None)
+
+    async def _run_inbound(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        try:
+            peer_id = _get_peer_id(writer)
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_SECONDS):
+                hello = await frames.read_frame(reader, frames.MAX_HANDSHAKE_BYTES)
+                if not isinstance(hello, Hello):
+                    raise FrameError(f"expected Hello, received {type(hello).__name__}")
+                reply = self._check_hello(peer_id, hello)
+                writer.write(frames.encode_frame(reply))
+                if reply.refusal is not None:
+                    await reader.read(1)
+                    return
+            _limit_retransmission(writer)
+            self._register_inbound(peer_id, hello, writer)
+            try:
+                while True:
+                    await self._handler.receive_message(peer_id, await frames.read_frame(reader))
+            finally:
+                if self._inbound.get((peer_id, hello.channel)) is writer:
+                    del self._inbound[peer_id, hello.channel]
+                    self._handler.handle_disconnect(peer_id)
+        except _CONNECTION_ERRORS as error:
+            level = logging.WARNING if isinstance(error, FrameError) else logging.DEBUG
+            _logger.log(level, "closed the connection from %s: %r", writer.get_extra_info("peername"), error)
+
+    def _register_inbound(self, peer_id: str, hello: Hello, writer: asyncio.StreamWriter) -> None:
+        key = (peer_id, hello.channel)
+        if key in self._inbound:
+            self._inbound[key].transport.abort()
+            self._handler.handle_disconnect(peer_id)
+        self._inbound[key] = writer
+        self._announced_addresses[peer_id] = hello.address
+        self.update_peers(self._logged_addresses)
+        if key in self._redial_events:
+            self._redial_events[key].set()
