@@ -6,7 +6,7 @@ from fedcausal.protocol.encoding import compute_digest, encode_canonical
 
 
 class CountQuery(msgspec.Struct, frozen=True, tag="count", forbid_unknown_fields=True):
-    """The cohort's noisy record count, as the int64 array "record_count" of shape (1,)."""
+    """The cohort's noisy record count, as the int64 array "record_count" of shape (1,), and its deviation."""
 
 
 class MarginalQuery(msgspec.Struct, frozen=True, tag="marginal", forbid_unknown_fields=True):
@@ -18,6 +18,9 @@ class MomentQuery(msgspec.Struct, frozen=True, tag="moment", forbid_unknown_fiel
 
 
 Query = CountQuery | MarginalQuery | MomentQuery
+
+# Each query's share of `NoisePlan.search_rho`. The remaining 40% is for row-level queries.
+RHO_SHARES: dict[type, float] = {CountQuery: 0.01, MarginalQuery: 0.1, MomentQuery: 0.49}
 
 
 def compute_query_id(query: Query) -> str:

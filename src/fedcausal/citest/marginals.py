@@ -1,0 +1,131 @@
+"""The content of a marginal answer, and the grid on which continuous values are binned."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numba import njit
+from numpy.typing import NDArray
+
+from fedcausal.protocol.dictionary import Variable
+from fedcausal.protocol.encoding import Arrays
+
+QUANTILE_PROBABILITIES = np.array([0.001, 0.01, 0.05, 0.16, 0.3, 0.5, 0.7, 0.84, 0.95, 0.99, 0.999])
+# Indices of the median and of the points one standard deviation from it in a normal distribution.
+LOWER_INDEX, MEDIAN_INDEX, UPPER_INDEX = 3, 5, 7
+
+
+@dataclass(frozen=True)
+class Marginal:
+    """The noisy distribution of one variable in one cohort."""
+
+    variable: Variable
+    # 0 if the variable is suppressed.
+    observed_count: int
+    # 0 if the count is within the noise.
+    missing_count: int
+    # Discrete variables: one count for each level, 0 if the level is suppressed.
+    level_counts: NDArray[np.int64]
+    # Continuous variables: if most values are exactly 0, their count, and `quantiles` excludes them.
+    zero_count: int
+    quantiles: NDArray[np.float64]
+
+    def get_quantiles(self, probabilities: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Return quantiles of all observed values of a continuous variable, zeros included."""
+        zero_share = self.zero_count / max(self.observed_count, 1)
+        values, ranks = self.quantiles, QUANTILE_PROBABILITIES * (1 - zero_share)
+        if self.zero_count:
+            negative_count = int((values < 0).sum())
+            start = ranks[negative_count - 1] if negative_count else 0.0
+            ranks = np.insert(ranks + zero_share * (values >= 0), negative_count, [start, start + zero_share])
+            values = np.insert(values, negative_count, [0.0, 0.0])
+        upper = np.searchsorted(ranks, probabilities).clip(1, len(ranks) - 1)
+        widths = np.maximum(ranks[upper] - ranks[upper - 1], 1e-12)
+        fractions = ((probabilities - ranks[upper - 1]) / widths).clip(0, 1)
+        return values[upper - 1] + fractions * (values[upper] - values[upper - 1])
+
+
+def encode_marginals(marginals: Sequence[Marginal], noise_factor: float) -> Arrays:
+    """`noise_factor` is the noise's standard deviation at sensitivity 1 and the query's whole rho."""
+    continuous = [marginal for marginal in marginals if not marginal.variable.is_discrete]
+    return {
+        "noise_factor": np.array([noise_factor]),
+        "observed_counts": np.array([marginal.observed_count for marginal in marginals], np.int64),
+        "missing_counts": np.array([marginal.missing_count for marginal in marginals], np.int64),
+        "level_counts": np.concatenate([np.empty(0, np.int64), *(item.level_counts for item in marginals)]),
+        "zero_counts": np.array([marginal.zero_count for marginal in continuous], np.int64),
+        "quantiles": np.array([item.quantiles for item in continuous]).reshape(
+            -1, len(QUANTILE_PROBABILITIES)
+        ),
+    }
+
+
+def decode_marginals(variables: Sequence[Variable], arrays: Arrays) -> list[Marginal]:
+    """`variables` are those of the cohort, in order."""
+    level_counts, quantiles = np.array(arrays["level_counts"]), np.array(arrays["quantiles"])
+    marginals = []
+    level_start = continuous_index = 0
+    for index, variable in enumerate(variables):
+        level_stop = level_start + len(variable.levels)
+        marginals.append(
+            Marginal(
+                variable,
+                observed_count=int(arrays["observed_counts"][index]),
+                missing_count=int(arrays["missing_counts"][index]),
+                level_counts=level_counts[level_start:level_stop],
+                zero_count=0 if variable.is_discrete else int(arrays["zero_counts"][continuous_index]),
+                quantiles=np.empty(0) if variable.is_discrete else quantiles[continuous_index],
+            )
+        )
+        level_start = level_stop
+        continuous_index += not variable.is_discrete
+    return marginals
+
+
+@dataclass(frozen=True)
+class Grid:
+    """Cells that cover the real line and are uniform in u / (1 + |u|), with u = (x - center) / scale.
+
+    Code `cell_count` is a missing value. Code `cell_count + 1` is an exact 0 if `separates_zero`.
+    """
+
+    center: float
+    scale: float
+    cell_count: int
+    separates_zero: bool
+
+    def encode_values(self, values: NDArray[np.float32], codes: NDArray[np.uint16]) -> None:
+        center, inverse_scale = np.float32(self.center), np.float32(1 / self.scale)
+        _encode_values(values, center, inverse_scale, self.cell_count, self.separates_zero, codes)
+
+    def decode_positions(self, positions: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Return the value at each position, where cell i spans the positions from i to i + 1."""
+        compressed = positions.clip(0.25, self.cell_count - 0.25) * (2 / self.cell_count) - 1
+        return self.center + self.scale * compressed / (1 - np.abs(compressed))
+
+
+def fit_grid(quantiles: NDArray[np.float64], cell_count: int, separates_zero: bool) -> Grid:
+    """Return a grid with half of its cells within two standard deviations of the median."""
+    center = float(np.float32(min(max(quantiles[MEDIAN_INDEX], -3e38), 3e38)))
+    scale = max(quantiles[UPPER_INDEX] - quantiles[LOWER_INDEX], abs(center) * 2.0**-22, 1e-36)
+    return Grid(center, float(min(scale, 1e37)), cell_count, separates_zero)
+
+
+@njit(cache=True, nogil=True, error_model="numpy")
+def _encode_values(
+    values: NDArray[np.float32],
+    center: np.float32,
+    inverse_scale: np.float32,
+    cell_count: int,
+    separates_zero: bool,
+    codes: NDArray[np.uint16],
+) -> None:
+    half, limit = np.float32(cell_count / 2), np.float32(1e4)
+    missing_code, zero_code = np.float32(cell_count), np.float32(cell_count + 1)
+    for index in range(len(values)):
+        value = values[index]
+        scaled = min(max((value - center) * inverse_scale, -limit), limit)
+        position = half + half * scaled / (np.float32(1) + abs(scaled))
+        position = position if value == value else missing_code
+        position = zero_code if separates_zero & (value == 0) else position
+        codes[index] = np.int32(position)
