@@ -7,6 +7,9 @@ from pathlib import Path
 
 from fedcausal.protocol.encoding import check_format_version
 
+# SQLite quotes a damaged schema in its error message, which the sqlite3 module then fails to decode.
+DATABASE_ERRORS = (sqlite3.Error, UnicodeDecodeError)
+
 
 def open_database(path: Path, schema: str, format_version: int, *, is_durable: bool) -> sqlite3.Connection:
     """With `is_durable`, a commit returns after fsync. The caller serializes use between threads."""
@@ -24,9 +27,9 @@ def open_database(path: Path, schema: str, format_version: int, *, is_durable: b
     return database
 
 
-def is_corruption(error: sqlite3.Error) -> bool:
+def is_corruption(error: Exception) -> bool:
     """Tell damage from a full disk, a lock or a permission, for which the file must be kept."""
-    # The sqlite3 module raises an error without a code for text that is not UTF-8.
+    # Only an error about text that is not UTF-8 lacks a code.
     code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
     return code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 

@@ -1,14 +1,13 @@
 """A site's local copy of its signed, hash-chained ledger of charges."""
 
 import logging
-import sqlite3
 import time
 from collections.abc import Generator, Sequence
 from contextlib import closing
 from pathlib import Path
 
 from fedcausal.privacy.accounting import Accountant
-from fedcausal.privacy.database import is_corruption, open_database, set_aside_database
+from fedcausal.privacy.database import DATABASE_ERRORS, is_corruption, open_database, set_aside_database
 from fedcausal.protocol.credentials import get_public_key, sign_content
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.protocol.site_messages import (
@@ -94,7 +93,7 @@ class LedgerChain:
     def add_entry(self, signed_entry: SignedLedgerEntry, entry: LedgerEntry) -> None:
         self._digests.append(signed_entry.digest)
         self.accountant.add_charges(entry.snapshot_index, entry.kind, entry.charges)
-        # An entry under another key, from before a lost secret or forged, counts as spent but pays for nothing.
+        # An entry under another key (a lost secret, or a forgery) counts as spent but pays for nothing.
         if signed_entry.public_key == self._public_key:
             for charge in entry.charges:
                 self._commitments.setdefault(charge.cohort_id, {})[charge.query_id] = charge.commitment
@@ -119,9 +118,12 @@ class Ledger:
 
     def append_entry(self, signed_entry: SignedLedgerEntry) -> None:
         entry = self.chain.verify_successor(signed_entry)
-        with self._database:
-            row = (entry.sequence_number, encode_message(signed_entry))
-            self._database.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", row)
+        row = (entry.sequence_number, encode_message(signed_entry))
+        try:
+            with self._database:
+                self._database.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", row)
+        except DATABASE_ERRORS as error:
+            raise LedgerError(f"cannot store ledger entry {entry.sequence_number}: {error}") from error
         self.chain.add_entry(signed_entry, entry)
 
     def get_entry(self, sequence_number: int) -> SignedLedgerEntry:
@@ -136,10 +138,12 @@ def read_entries(path: Path) -> Generator[SignedLedgerEntry, None, None]:
         return
     try:
         with closing(open_database(path, _SCHEMA, LEDGER_FORMAT_VERSION, is_durable=True)) as database:
+            if database.execute("PRAGMA quick_check").fetchone() != ("ok",):
+                raise LedgerError(f"cannot read ledger {path}: the database fails its integrity check")
             statement = "SELECT CAST(signed_entry AS BLOB) FROM entries ORDER BY sequence_number"
             for (content,) in database.execute(statement):
                 yield _decode_stored_entry(path, content)
-    except sqlite3.Error as error:
+    except DATABASE_ERRORS as error:
         error_type = LedgerError if is_corruption(error) else FedcausalError
         raise error_type(f"cannot read ledger {path}: {error}") from error
 
