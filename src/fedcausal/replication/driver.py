@@ -48,7 +48,6 @@ class Driver:
         self.store = SegmentStore(config.data_directory)
         self.transport = Transport(config, self)
         self.transfer = SegmentTransfer(self.store, self.transport, tasks, self._list_sources)
-        self.applied_ballot = 0
         self.applied_slot = 0
         self.joining_addresses: dict[str, str] = {}
         """Replicas to connect to before they become members."""
@@ -79,6 +78,7 @@ class Driver:
     async def _boot_core(self) -> None:
         disk = await self._run_on_disk(self._database.load, lambda d: verify_file(self.store.get_path(d)))
         self.core = self._create_core(disk)
+        self.transport.set_origin(disk.snapshot.membership.origin)
 
     async def start(self) -> None:
         await self._run_on_disk(self.store.load_index)
@@ -189,7 +189,9 @@ class Driver:
         self._is_flush_scheduled = False
         core, write = self.core, None
         if self._is_running and self.storage_error is None:
-            for peer_id, message in core.take_messages():
+            messages = core.take_messages()
+            self.transport.set_origin(core.log.snapshot.membership.origin)
+            for peer_id, message in messages:
                 self.transport.send(peer_id, message)
             write = core.log.take_write()
             self._start_required_fetches()
@@ -284,7 +286,7 @@ class Driver:
             slot = self.applied_slot + 1
             entry = log.get_entry(slot)
             value = None if entry.payload is None else self.state_machine.apply(slot, entry.payload)
-            self.applied_ballot, self.applied_slot = entry.ballot, slot
+            self.applied_slot = slot
             result = self._proposals.pop(slot, None)
             if result is not None and not result.done():
                 result.set_result(value)
@@ -297,7 +299,7 @@ class Driver:
                 self.fail_storage(f"the snapshot of slot {snapshot.slot} is absent or corrupt")
                 return
             self.state_machine.restore_snapshot(state)
-        self.applied_ballot, self.applied_slot = snapshot.ballot, snapshot.slot
+        self.applied_slot = snapshot.slot
 
     def get_term(self) -> int | None:
         """Return the ballot while this replica leads and has applied the entries of earlier ballots."""

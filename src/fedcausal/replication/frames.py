@@ -18,6 +18,8 @@ Channel = Literal["control", "bulk"]
 class Hello(Struct, frozen=True, tag=True, array_like=True):
     protocol_version: int
     cluster_id: str
+    origin: str
+    """See `Membership.origin`; empty while the sender's log is empty."""
     channel: Channel
     address: str
     """Where the sender listens, for a recipient whose log does not name it yet."""

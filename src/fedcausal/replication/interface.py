@@ -168,6 +168,3 @@ class ReplicatedLog(Protocol):
 
         Entries that only they held are lost. The log records the override in `forced_removals`.
         """
-
-    async def create_backup(self, output_directory: Path) -> int:
-        """Write the confirmed state and its live segments to a new directory, and return the slot."""

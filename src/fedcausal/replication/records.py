@@ -3,6 +3,7 @@
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 Counter = Annotated[int, Meta(ge=0, le=1 << 62)]
@@ -11,6 +12,8 @@ Counter = Annotated[int, Meta(ge=0, le=1 << 62)]
 class Membership(Struct, frozen=True):
     addresses: dict[str, str]
     """Replica id to "host:port", for every member."""
+    origin: str = ""
+    """Digest of the founding members and initial state. Logs of different origins never mix."""
     removed: tuple[str, ...] = ()
     """Ids of former members. They are refused and never reused."""
     forced: tuple[str, ...] = ()
@@ -19,10 +22,12 @@ class Membership(Struct, frozen=True):
     def remove_members(self, replica_ids: frozenset[str], *, is_forced: bool = False) -> "Membership":
         leaving = tuple(sorted(replica_ids & self.addresses.keys()))
         addresses = {member: address for member, address in self.addresses.items() if member not in leaving}
-        return Membership(addresses, self.removed + leaving, self.forced + (leaving if is_forced else ()))
+        return Membership(
+            addresses, self.origin, self.removed + leaving, self.forced + (leaving if is_forced else ())
+        )
 
     def add_member(self, replica_id: str, address: str) -> "Membership":
-        return Membership({**self.addresses, replica_id: address}, self.removed, self.forced)
+        return replace(self, addresses={**self.addresses, replica_id: address})
 
 
 class Entry(Struct, frozen=True, array_like=True):

@@ -7,8 +7,7 @@ from collections.abc import AsyncIterator, Callable, Collection, Sequence
 from pathlib import Path
 from typing import Any
 
-from fedcausal.protocol.errors import InputError, UnavailableError
-from fedcausal.protocol.files import write_atomically
+from fedcausal.protocol.errors import UnavailableError
 from fedcausal.replication import administration, membership
 from fedcausal.replication.appender import Appender
 from fedcausal.replication.driver import Driver
@@ -21,7 +20,7 @@ from fedcausal.replication.interface import (
     StorageError,
 )
 from fedcausal.replication.maintenance import Maintenance, MaintenanceSchedule
-from fedcausal.replication.segments import SEGMENT_DIRECTORY_NAME, check_digest
+from fedcausal.replication.segments import check_digest
 from fedcausal.replication.status import build_status
 from fedcausal.replication.tasks import TaskSet
 
@@ -173,36 +172,3 @@ class Replica:
     async def force_remove_members(self, replica_ids: Collection[str], timeout: float = 30.0) -> None:
         async with self._limit_time(timeout, "reach every remaining member (the override stays in effect)"):
             await membership.force_remove_members(self._driver, frozenset(replica_ids))
-
-    async def create_backup(self, output_directory: Path) -> int:
-        await self.read_barrier()
-        driver = self._driver
-        state, live = driver.state_machine.create_snapshot(), driver.state_machine.get_live_segments()
-        ballot, slot = driver.applied_ballot, driver.applied_slot
-        digests = sorted(live.hot | live.archive)
-        with self._maintenance.pin_segments(digests):
-            state_digest = await driver.store.compute_digest(state)
-            manifest = administration.BackupManifest(
-                administration.BACKUP_FORMAT_VERSION,
-                self._config.cluster_id,
-                slot,
-                ballot,
-                state_digest,
-                tuple(sorted(live.hot)),
-                tuple(sorted(live.archive)),
-            )
-            try:
-                output_directory.mkdir(mode=0o700, parents=True)
-                (output_directory / SEGMENT_DIRECTORY_NAME).mkdir()
-                for digest in digests:
-                    path = await self.get_segment_path(digest)
-                    await asyncio.to_thread(administration.copy_segment, path, output_directory)
-                await asyncio.to_thread(
-                    write_atomically, output_directory / SEGMENT_DIRECTORY_NAME / state_digest, state
-                )
-                await asyncio.to_thread(administration.write_backup_manifest, output_directory, manifest)
-            except OSError as error:
-                raise InputError(
-                    f"cannot write a backup to output_directory {output_directory}: {error}"
-                ) from error
-        return slot

@@ -51,7 +51,7 @@ def _read_file(path: Path) -> bytes | None:
     return content if compute_digest(content) == path.name else None
 
 
-def _write_file(path: Path, content: bytes) -> None:
+def write_segment_file(path: Path, content: bytes) -> None:
     path.parent.mkdir(exist_ok=True)
     write_atomically(path, content)
 
@@ -114,7 +114,7 @@ class SegmentStore:
         if await self.verify(digest) and digest in self.digests:
             return
         await self._wait_for_modification(digest)
-        await asyncio.shield(self._start_modification(digest, _write_file, content))
+        await asyncio.shield(self._start_modification(digest, write_segment_file, content))
         self.digests.add(digest)
 
     def delete(self, digests: Collection[str]) -> list[asyncio.Future[None]]:

@@ -86,6 +86,7 @@ class Transport:
         self._handler = handler
         self._server_context = _create_context(config, ssl.PROTOCOL_TLS_SERVER)
         self._client_context = _create_context(config, ssl.PROTOCOL_TLS_CLIENT)
+        self._origin = ""
         self._server: asyncio.Server | None = None
         self._logged_addresses: Mapping[str, str] = {}
         self._announced_addresses: dict[str, str] = {}
@@ -117,6 +118,13 @@ class Transport:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+
+    def set_origin(self, origin: str) -> None:
+        """Repeat every handshake when an empty log receives its first snapshot."""
+        if origin and origin != self._origin:
+            self._origin = origin
+            for writer in (*self._outbound.values(), *self._inbound.values()):
+                writer.transport.abort()
 
     def update_peers(self, logged_addresses: Mapping[str, str]) -> None:
         """Stay connected to these replicas and to those that dialled in, unless they are refused."""
@@ -188,9 +196,11 @@ class Transport:
                 await writer.start_tls(self._client_context, server_hostname=REPLICA_DNS_NAME)
                 if (actual_id := _get_peer_id(writer)) != peer_id:
                     raise FrameError(f"its address presents the certificate of replica {actual_id!r}")
-                address = self._get_address(config.replica_id)
+                address, origin = self._get_address(config.replica_id), self._origin
                 writer.write(
-                    frames.encode_frame(Hello(frames.PROTOCOL_VERSION, config.cluster_id, channel, address))
+                    frames.encode_frame(
+                        Hello(frames.PROTOCOL_VERSION, config.cluster_id, origin, channel, address)
+                    )
                 )
                 reply = await frames.read_frame(reader, frames.MAX_HANDSHAKE_BYTES)
             if not isinstance(reply, HelloReply):
@@ -199,6 +209,8 @@ class Transport:
                 self.refusals[peer_id] = reply
                 raise FrameError(reply.refusal)
             self.refusals.pop(peer_id, None)
+            if origin != self._origin:
+                return
             _limit_retransmission(writer)
             self._outbound[peer_id, channel] = writer
             with contextlib.suppress(OSError):
@@ -222,6 +234,11 @@ class Transport:
             return HelloReply(f"protocol version {hello.protocol_version} is not {frames.PROTOCOL_VERSION}")
         if hello.cluster_id != config.cluster_id:
             return HelloReply(f"cluster id {hello.cluster_id[:80]!r} is not {config.cluster_id!r}")
+        if hello.origin and self._origin and hello.origin != self._origin:
+            return HelloReply(
+                "the two replicas were initialized or restored from different states; "
+                "to make one join the other's cluster, start it with an empty data directory"
+            )
         if peer_id == config.replica_id:
             return HelloReply(f"both replicas have the id {peer_id!r}")
         if self._handler.is_refused(peer_id):
@@ -244,7 +261,10 @@ class Transport:
             self._register_inbound(peer_id, hello, writer)
             try:
                 while True:
-                    await self._handler.receive_message(peer_id, await frames.read_frame(reader))
+                    message = await frames.read_frame(reader)
+                    if writer.is_closing():
+                        return
+                    await self._handler.receive_message(peer_id, message)
             finally:
                 if self._inbound.get((peer_id, hello.channel)) is writer:
                     del self._inbound[peer_id, hello.channel]
