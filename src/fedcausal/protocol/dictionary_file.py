@@ -19,10 +19,11 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import write_atomically
 from fedcausal.protocol.text_values import (
     MISSING_SPELLINGS,
-    DecimalMarks,
     NumberError,
+    NumberFormat,
     find_header,
     fold_text,
+    infer_number_format,
     parse_number,
 )
 
@@ -37,6 +38,24 @@ _FORMULA_START = re.compile(r"'*[=+\-@]")
 
 def read_dictionary(path: Path) -> Dictionary:
     """Raise InputError, with the line and the cause, unless every row is a valid variable."""
+    rows, delimiter = _read_rows(path)
+    if not 0 < len(rows) <= MAX_VARIABLE_COUNT:
+        raise InputError(f"{path} declares {len(rows)} variables; expected 1 to {MAX_VARIABLE_COUNT}")
+    bounds = [row.get(column, "") for row in rows.values() for column in ("lower", "upper")]
+    number_format = infer_number_format(bounds, delimiter)
+    variables: dict[str, Variable] = {}
+    for line, row in rows.items():
+        try:
+            variable = _parse_variable(row, number_format)
+            if variables.setdefault(fold_text(variable.name), variable) is not variable:
+                raise InputError(f"variable {variable.name!r} is declared twice (letter case is ignored)")
+        except InputError as error:
+            raise InputError(f"{path}, line {line}: {error}") from error
+    return build_dictionary(variables.values())
+
+
+def _read_rows(path: Path) -> tuple[dict[int, dict[str, str]], str]:
+    """Return the cells of each non-blank row by line number and column name, and the delimiter."""
     text = _read_text(path)
     header = find_header(text, _HEADER)
     columns = [] if header is None else [fold_text(cell) for cell in header.cells]
@@ -45,25 +64,18 @@ def read_dictionary(path: Path) -> Dictionary:
     for column in _HEADER:
         if columns.count(column) > 1:
             raise InputError(f"{path}, line {header.line}: column {column!r} appears twice")
-    reader = csv.reader(
-        io.StringIO(text, newline=None), delimiter=header.delimiter, skipinitialspace=True, strict=True
-    )
-    variables: dict[str, Variable] = {}
+    lines = list(io.StringIO(text))[header.line :]
+    reader = csv.reader(lines, delimiter=header.delimiter, skipinitialspace=True)
+    rows = {}
     try:
         for cells in reader:
-            if reader.line_num > header.line and any(cell.strip() for cell in cells):
-                if any(cell.strip() for cell in cells[len(columns) :]):
-                    raise InputError(f"the row has {len(cells)} fields and the header has {len(columns)}")
-                variable = _parse_variable(dict(zip(columns, cells, strict=False)), header.decimal_marks)
-                if variables.setdefault(fold_text(variable.name), variable) is not variable:
-                    raise InputError(f"variable {variable.name!r} is declared twice (letter case is ignored)")
-                if len(variables) > MAX_VARIABLE_COUNT:
-                    raise InputError(f"a dictionary has at most {MAX_VARIABLE_COUNT} variables")
-    except (InputError, csv.Error) as error:
-        raise InputError(f"{path}, line {reader.line_num}: {error}") from error
-    if not variables:
-        raise InputError(f"{path} declares no variable")
-    return build_dictionary(variables.values())
+            if any(cell.strip() for cell in cells[len(columns) :]):
+                raise csv.Error(f"the row has {len(cells)} fields and the header has {len(columns)}")
+            if any(cell.strip() for cell in cells):
+                rows[header.line + reader.line_num] = dict(zip(columns, cells, strict=False))
+    except csv.Error as error:
+        raise InputError(f"{path}, line {header.line + reader.line_num}: {error}") from error
+    return rows, header.delimiter
 
 
 def _read_text(path: Path) -> str:
@@ -77,7 +89,7 @@ def _read_text(path: Path) -> str:
         raise InputError(f"{path} is not UTF-8 text; save it as 'CSV UTF-8'") from error
 
 
-def _parse_variable(row: dict[str, str], decimal_marks: DecimalMarks) -> Variable:
+def _parse_variable(row: dict[str, str], number_format: NumberFormat) -> Variable:
     name, type_text, levels_text, lower_text, upper_text = (
         _unescape_cell(row.get(column, "").strip()) for column in _HEADER
     )
@@ -91,8 +103,8 @@ def _parse_variable(row: dict[str, str], decimal_marks: DecimalMarks) -> Variabl
             f"{name!r} has type {type_text!r}; expected one of {', '.join(get_args(VariableType))}"
         )
     levels = _parse_levels(name, variable_type, levels_text)
-    lower = _parse_bound(name, "lower", lower_text, decimal_marks)
-    upper = _parse_bound(name, "upper", upper_text, decimal_marks)
+    lower = _parse_bound(name, "lower", lower_text, number_format)
+    upper = _parse_bound(name, "upper", upper_text, number_format)
     if variable_type != "continuous":
         # Bounds of a discrete variable, such as 0 and 1, repeat what its levels say.
         return Variable(name, variable_type, levels)
@@ -115,7 +127,7 @@ def _parse_levels(name: str, variable_type: VariableType, text: str) -> tuple[st
         return BINARY_LEVELS
     if not 2 <= len(levels) <= MAX_LEVEL_COUNT:
         raise InputError(
-            f"{name!r} needs 2 to {MAX_LEVEL_COUNT} levels separated by {_LEVEL_SEPARATOR!r}; found {len(levels)}"
+            f"{name!r} needs 2 to {MAX_LEVEL_COUNT} levels separated by '|'; found {len(levels)}"
         )
     if "" in levels:
         raise InputError(f"{name!r} has an empty level in {text!r}")
@@ -124,12 +136,12 @@ def _parse_levels(name: str, variable_type: VariableType, text: str) -> tuple[st
     return levels
 
 
-def _parse_bound(name: str, column: str, text: str, decimal_marks: DecimalMarks) -> float | None:
+def _parse_bound(name: str, column: str, text: str, number_format: NumberFormat) -> float | None:
     unbounded = ("-inf", "-infinity") if column == "lower" else ("inf", "+inf", "infinity")
     if fold_text(text) in MISSING_SPELLINGS or fold_text(text) in unbounded:
         return None
     try:
-        bound = parse_number(text, decimal_marks)
+        bound = parse_number(text, number_format)
     except NumberError as error:
         raise InputError(f"the {column} bound of {name!r}, {text!r}, {error}") from error
     if not math.isfinite(bound) or abs(bound) > 1e38:

@@ -3,12 +3,11 @@
 import csv
 import re
 import unicodedata
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, get_args
 
-# The characters that may be the decimal mark of a file: one if it is known, otherwise both.
-DecimalMarks = Literal[".", ",", ".,"]
+DecimalMark = Literal[".", ","]
 
 # In the form that `fold_text` gives. SAS and Stata write ".", and MySQL and PostgreSQL write "\N".
 MISSING_SPELLINGS = frozenset(["", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", ".", "\\n"])
@@ -16,7 +15,7 @@ MISSING_SPELLINGS = frozenset(["", "na", "n/a", "#n/a", "<na>", "nan", "null", "
 _DELIMITERS = ",;\t|"
 _MAX_PREAMBLE_LINE_COUNT = 20
 _PLAIN_NUMBER = re.compile(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)(e[+-]?[0-9]+)?")
-_GROUPED_NUMBER = r"[+-]?[1-9][0-9]{{0,2}}({separator}[0-9]{{3}})+({mark}[0-9]*)?"
+_GROUPED_NUMBER = r"[+-]?[1-9][0-9]{{0,2}}([{separator}][0-9]{{3}})+([{mark}][0-9]*)?"
 
 
 class NumberError(ValueError):
@@ -34,10 +33,16 @@ class Header:
     delimiter: str
     cells: list[str]
 
-    @property
-    def decimal_marks(self) -> DecimalMarks:
-        """Locales that write decimal commas also write semicolons or tabs between fields."""
-        return "." if self.delimiter == "," else ".,"
+
+@dataclass(frozen=True)
+class NumberFormat:
+    """How to read a text such as 1,234, whose only separator may mark decimals or thousands.
+
+    It is a fraction if the separator is `decimal_mark`, and an integer only if the other mark is declared.
+    """
+
+    decimal_mark: DecimalMark | None
+    is_declared: bool = False
 
 
 def fold_text(text: str) -> str:
@@ -45,12 +50,17 @@ def fold_text(text: str) -> str:
     return " ".join(unicodedata.normalize("NFKC", text).replace("\ufeff", "").casefold().split())
 
 
+def fold_column_name(name: str) -> str:
+    """Return a key that also equates the word separators that export tools substitute for each other."""
+    return re.sub(r"[ _.\-]+", "_", fold_text(name))
+
+
 def find_header(text: str, expected_names: Collection[str] | None) -> Header | None:
     """Find the line and delimiter that give the most `expected_names`, or without them the most fields.
 
     Titles, comments and blank lines may precede the header.
     """
-    expected = None if expected_names is None else {fold_text(name) for name in expected_names}
+    expected = None if expected_names is None else {fold_column_name(name) for name in expected_names}
     best_header, best_score = None, 0
     lines = re.split(r"\r\n|\r|\n", text, maxsplit=_MAX_PREAMBLE_LINE_COUNT + 1)
     for index, line in enumerate(lines[: _MAX_PREAMBLE_LINE_COUNT + 1]):
@@ -59,30 +69,57 @@ def find_header(text: str, expected_names: Collection[str] | None) -> Header | N
                 cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
             except csv.Error:
                 continue
-            score = sum(bool(key) if expected is None else key in expected for key in map(fold_text, cells))
+            score = sum(
+                bool(key) if expected is None else key in expected for key in map(fold_column_name, cells)
+            )
             if score > best_score:
                 best_header, best_score = Header(index + 1, delimiter, cells), score
     return best_header
 
 
-def parse_number(text: str, decimal_marks: DecimalMarks) -> float:
-    """Parse a decimal number, which may group its thousands, or raise NumberError. Never guess the mark."""
+def _read_under_each_mark(text: str) -> dict[DecimalMark, float]:
     folded = fold_text(text).replace("\u2212", "-")
-    values = {value for mark in decimal_marks if (value := _parse_with_mark(folded, mark)) is not None}
-    if len(values) > 1:
-        raise AmbiguousNumberError("is ambiguous: its separator may mark decimals or thousands")
-    if not values:
-        qualifier = f" with the decimal mark {decimal_marks!r}" if len(decimal_marks) == 1 else ""
-        raise NumberError(f"is not a finite number{qualifier}")
-    return values.pop()
+    return {
+        mark: value for mark in get_args(DecimalMark) if (value := _read_number(folded, mark)) is not None
+    }
 
 
-def _parse_with_mark(text: str, mark: str) -> float | None:
+def _read_number(text: str, mark: DecimalMark) -> float | None:
     other_mark = "," if mark == "." else "."
     for separator in (other_mark, " ", "'", "\u2019"):
-        if re.fullmatch(_GROUPED_NUMBER.format(separator=re.escape(separator), mark=re.escape(mark)), text):
+        if separator in text and re.fullmatch(_GROUPED_NUMBER.format(separator=separator, mark=mark), text):
             text = text.replace(separator, "")
     if other_mark in text:
         return None
     text = text.replace(mark, ".")
     return float(text) if _PLAIN_NUMBER.fullmatch(text) else None
+
+
+def infer_number_format(texts: Iterable[str], delimiter: str | None) -> NumberFormat:
+    """Take the decimal mark from the `texts` that can be read under one mark only, if they agree.
+
+    Without such a text the mark is a point, except in a file whose `delimiter` is not a comma: locales
+    with decimal commas write those.
+    """
+    readings = (_read_under_each_mark(text) for text in texts if "." in text or "," in text)
+    marks = {mark for reading in readings if len(reading) == 1 for mark in reading}
+    if not marks and delimiter in (",", None):
+        return NumberFormat(".")
+    return NumberFormat(marks.pop() if len(marks) == 1 else None)
+
+
+def parse_number(text: str, number_format: NumberFormat) -> float:
+    """Parse a decimal number, which may group its thousands, or raise NumberError."""
+    readings = _read_under_each_mark(text)
+    mark = number_format.decimal_mark
+    if not readings:
+        raise NumberError("is not a finite number")
+    if mark is not None and number_format.is_declared:
+        if mark not in readings:
+            raise NumberError(f"does not use the declared decimal mark {mark!r}")
+        return readings[mark]
+    if len(set(readings.values())) == 1:
+        return next(iter(readings.values()))
+    if mark is None or mark not in text:
+        raise AmbiguousNumberError("is ambiguous: its separator may mark decimals or thousands")
+    return readings[mark]

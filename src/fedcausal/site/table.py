@@ -63,3 +63,7 @@ def load_table(table: CohortTable) -> MemoryTable:
     return MemoryTable(
         {name: np.concatenate([block[index] for block in blocks]) for index, name in enumerate(names)}
     )
+
+
+def find_missing(column: Column) -> NDArray[np.bool_]:
+    return column == MISSING_CODE if column.dtype == np.uint8 else np.isnan(column)

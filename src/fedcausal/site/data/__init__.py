@@ -1,0 +1,1 @@
+"""Reads, validates and freezes the records that a site exports."""

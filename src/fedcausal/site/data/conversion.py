@@ -1,0 +1,275 @@
+"""Converts the Arrow arrays of an export to validated columns."""
+
+import math
+import re
+from collections.abc import Callable, Hashable, Iterable
+from decimal import Decimal
+from functools import lru_cache
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from fedcausal.protocol.dictionary import Variable
+from fedcausal.protocol.text_values import (
+    MISSING_SPELLINGS,
+    AmbiguousNumberError,
+    NumberError,
+    NumberFormat,
+    fold_text,
+    parse_number,
+)
+from fedcausal.site.data.mapping import VariableMapping
+from fedcausal.site.table import MISSING_CODE, Column
+
+_INVALID_CODE = 254
+_CACHED_VALUE_COUNT = 1024
+_BINARY_SPELLINGS = {
+    **dict.fromkeys(["0", "false", "f", "no", "n"], 0),
+    **dict.fromkeys(["1", "true", "t", "yes", "y"], 1),
+}
+# "None" is too often a level that the dictionary forgot, such as no treatment, to be read as missing.
+_DISCRETE_MISSING_SPELLINGS = MISSING_SPELLINGS - {"none"}
+# Three zeros after the separator could be a group of thousands.
+_INTEGER_TEXT = re.compile(r"([+-]?[0-9]{1,30})([.,](0|00|0000+))?")
+
+
+class InvalidValueError(Exception):
+    """`cause` names no data; `detail` may. `row_index` is None if the whole column is at fault."""
+
+    def __init__(self, row_index: int | None, cause: str, detail: str) -> None:
+        super().__init__(detail)
+        self.row_index, self.cause, self.detail = row_index, cause, detail
+
+
+def is_text_type(data_type: pa.DataType) -> bool:
+    return get_value_type(data_type) in (
+        pa.string(),
+        pa.large_string(),
+        pa.string_view(),
+        pa.binary(),
+        pa.large_binary(),
+    )
+
+
+def is_number_type(data_type: pa.DataType) -> bool:
+    checks = (pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal)
+    return any(check(get_value_type(data_type)) for check in checks)
+
+
+def get_value_type(data_type: pa.DataType) -> pa.DataType:
+    return data_type.value_type if pa.types.is_dictionary(data_type) else data_type
+
+
+def format_value(value: object) -> str:
+    """Return a cell as text, the same whether the export stored it as text or as a number."""
+    if isinstance(value, float | Decimal):
+        return f"{value:.0f}" if float(value).is_integer() else f"{float(value):.7g}"
+    text = value.decode(errors="replace") if isinstance(value, bytes) else str(value)
+    text = text.strip()
+    # A quote that follows a stray space is not seen as a quote by the parser.
+    return text[1:-1].strip() if len(text) > 1 and text[0] == text[-1] == '"' else text
+
+
+def _expand_dictionary(encoded: pa.DictionaryArray, values: Column, missing_value: float) -> Column:
+    """Return, for each row, the element of `values` that belongs to its dictionary entry."""
+    indices = encoded.indices
+    if indices.null_count:
+        indices = indices.cast(pa.int32()).fill_null(len(values))
+    return np.append(values, values.dtype.type(missing_value)).take(indices.to_numpy(), mode="clip")
+
+
+def _quote_value(array: pa.Array, row_index: int) -> str:
+    text = format_value(array[row_index].as_py())
+    suffix = " (not UTF-8 text; set `encoding` in the mapping file)" if "\ufffd" in text else ""
+    return repr(text[:60]) + suffix
+
+
+def _check_type(array: pa.Array, variable: Variable) -> None:
+    is_flag = variable.is_discrete and pa.types.is_boolean(array.type)
+    if not (is_number_type(array.type) or is_text_type(array.type) or is_flag):
+        detail = f"its type is {array.type}, which cannot hold a {variable.type} variable"
+        raise InvalidValueError(None, "the wrong type", detail)
+
+
+def _parse_integer(text: str) -> int | None:
+    match = _INTEGER_TEXT.fullmatch(text)
+    return int(match[1]) if match else None
+
+
+class LevelConverter:
+    """Matches a value exactly, then ignoring letter case, then as an integer, where only one code fits."""
+
+    def __init__(self, variable: Variable, mapping: VariableMapping) -> None:
+        self._variable = variable
+        self._is_mapped = bool(mapping.codes)
+        codes = {level: code for code, level in enumerate(variable.levels)}
+        if mapping.codes:
+            # Unmapped values are errors: a site's "1" need not be the dictionary's "1".
+            codes = {text.strip(): codes[str(level)] for text, level in mapping.codes.items()}
+        elif variable.type == "binary":
+            codes = dict(_BINARY_SPELLINGS)
+        self._expected = "|".join(mapping.codes or variable.levels)
+        codes = {**{format_value(text): MISSING_CODE for text in mapping.missing}, **codes}
+        self._lookups = [(key, _index_codes(codes, key)) for key in (str, fold_text, _parse_integer)]
+        self._find_code = lru_cache(_CACHED_VALUE_COUNT, typed=True)(self._match_value)
+
+    def convert(self, array: pa.Array) -> Column:
+        if array.null_count == len(array):
+            return np.full(len(array), MISSING_CODE, np.uint8)
+        _check_type(array, self._variable)
+        encoded = _encode_dictionary(array)
+        codes = np.array([self._find_code(value) for value in encoded.dictionary.to_pylist()], np.uint8)
+        column = _expand_dictionary(encoded, codes, MISSING_CODE)
+        if _INVALID_CODE in codes and _INVALID_CODE in column:
+            row_index = int(np.argmax(column == _INVALID_CODE))
+            kind = "one of the mapping's codes" if self._is_mapped else "a declared level"
+            detail = (
+                f"{_quote_value(array, row_index)} is not {kind} ({self._expected[:300]}); "
+                "correct the value, or add it to `codes` or `missing` in the mapping file"
+            )
+            raise InvalidValueError(row_index, "an undeclared level", detail)
+        return column
+
+    def _match_value(self, value: object) -> int:
+        if value is None or (isinstance(value, float) and math.isnan(value)):
+            return MISSING_CODE
+        text = format_value(value)
+        for compute_key, codes in self._lookups:
+            if compute_key(text) in codes:
+                return codes[compute_key(text)]
+        return MISSING_CODE if fold_text(text) in _DISCRETE_MISSING_SPELLINGS else _INVALID_CODE
+
+
+def _index_codes(codes: dict[str, int], compute_key: Callable[[str], Hashable]) -> dict[Hashable, int]:
+    index: dict[Hashable, int] = {}
+    for text, code in codes.items():
+        key = compute_key(text)
+        if key is not None:
+            index[key] = code if index.get(key, code) == code else _INVALID_CODE
+    return index
+
+
+def _encode_dictionary(array: pa.Array) -> pa.DictionaryArray:
+    if pa.types.is_boolean(array.type) or pa.types.is_integer(array.type):
+        # Small integers are their own indices, which is several times faster than hashing them.
+        extremes = pc.min_max(array)
+        minimum, maximum = extremes["min"].as_py(), extremes["max"].as_py()
+        if minimum >= 0 and maximum < 256:
+            values = [False, True] if pa.types.is_boolean(array.type) else np.arange(maximum + 1)
+            return pa.DictionaryArray.from_arrays(array.cast(pa.uint8()), values, safe=False)
+    return array if pa.types.is_dictionary(array.type) else array.dictionary_encode()
+
+
+class NumberConverter:
+    def __init__(self, variable: Variable, mapping: VariableMapping, number_format: NumberFormat) -> None:
+        self._variable = variable
+        self._mapping = mapping
+        self._number_format = number_format
+        self._numbers_by_text = {
+            **dict.fromkeys(MISSING_SPELLINGS, math.nan),
+            **{fold_text(format_value(text)): math.nan for text in mapping.missing},
+            **{fold_text(text): float(number) for text, number in mapping.codes.items()},
+        }
+        # Codes such as -99, which also match -99.0 and columns that are stored as numbers.
+        self._replacements = dict(self._list_numeric_codes())
+
+    def _list_numeric_codes(self) -> Iterable[tuple[float, float]]:
+        for text, replacement in self._numbers_by_text.items():
+            try:
+                yield parse_number(text, NumberFormat(".")), replacement
+            except NumberError:
+                continue
+
+    def convert(self, array: pa.Array) -> Column:
+        if array.null_count == len(array):
+            return np.full(len(array), np.nan, np.float32)
+        _check_type(array, self._variable)
+        if is_text_type(array.type):
+            values = self._parse_texts(array)
+        else:
+            values = array if array.type == pa.float32() else array.cast(pa.float64(), safe=False)
+            values = self._replace_codes(values.to_numpy(zero_copy_only=False))
+        with np.errstate(over="ignore"):
+            if (self._mapping.scale, self._mapping.offset) != (1.0, 0.0):
+                values = values.astype(np.float64) * self._mapping.scale + self._mapping.offset
+            return self._enforce_bounds(values.astype(np.float32, copy=False), array)
+
+    def _replace_codes(self, values: Column) -> Column:
+        replaced = values
+        for code, replacement in self._replacements.items():
+            replaced = np.where(values == code, replacement, replaced)
+        return replaced
+
+    def _parse_texts(self, array: pa.Array) -> NDArray[np.float64]:
+        """Parse each distinct text once: plain numbers in bulk, and the rest one by one."""
+        encoded = _encode_dictionary(array)
+        texts = encoded.dictionary.cast(pa.large_binary())
+        mark = self._number_format.decimal_mark
+        fraction = "" if mark is None else f"([{mark}][0-9]*)?"
+        is_plain = pc.match_substring_regex(texts, rf"^-?[0-9]+{fraction}([eE][+-]?[0-9]{{1,2}})?$")
+        plain = pc.if_else(is_plain, texts, None)
+        plain = pc.replace_substring(plain, ",", ".") if mark == "," else plain
+        numbers = self._replace_codes(plain.cast(pa.float64()).to_numpy(zero_copy_only=False)).copy()
+        for index in np.flatnonzero(pc.invert(is_plain).fill_null(False)).tolist():
+            try:
+                numbers[index] = self._parse_text(format_value(texts[index].as_py()))
+            except NumberError as error:
+                row_index = pc.index(encoded.indices, index).as_py()
+                if row_index >= 0:
+                    raise _describe_number_error(error, array, row_index) from None
+        return _expand_dictionary(encoded, numbers, np.nan)
+
+    def _parse_text(self, text: str) -> float:
+        if fold_text(text) in self._numbers_by_text:
+            return self._numbers_by_text[fold_text(text)]
+        number = parse_number(text, self._number_format)
+        return self._replacements.get(number, number)
+
+    def _enforce_bounds(self, column: Column, array: pa.Array) -> Column:
+        limit = np.finfo(np.float32).max
+        lower = -limit if self._variable.lower is None else np.float32(self._variable.lower)
+        upper = limit if self._variable.upper is None else np.float32(self._variable.upper)
+        is_outside = (column < lower) | (column > upper)
+        if not is_outside.any():
+            return column
+        if self._mapping.out_of_bounds == "missing":
+            return np.where(is_outside, np.float32(np.nan), column)
+        if np.isinf(column).any():
+            row_index = int(np.argmax(np.isinf(column)))
+            detail = f"{_quote_value(array, row_index)} is infinite or beyond {limit:.1e}"
+            raise InvalidValueError(row_index, "an infinite value", detail)
+        if self._mapping.out_of_bounds == "clip":
+            return column.clip(lower, upper)
+        row_index = int(np.argmax(is_outside))
+        bound = (
+            f"below the lower bound {lower:g}"
+            if column[row_index] < lower
+            else f"above the upper bound {upper:g}"
+        )
+        is_converted = (self._mapping.scale, self._mapping.offset) != (1.0, 0.0)
+        converted = f" ({column[row_index]:g} after conversion)" if is_converted else ""
+        detail = (
+            f"{_quote_value(array, row_index)}{converted} is {bound}; correct the value, or set "
+            "`scale`, `missing` or `out_of_bounds` in the mapping file"
+        )
+        raise InvalidValueError(row_index, "a value outside the declared bounds", detail)
+
+
+def _describe_number_error(error: NumberError, array: pa.Array, row_index: int) -> InvalidValueError:
+    problem = f"{_quote_value(array, row_index)} {error}"
+    if isinstance(error, AmbiguousNumberError):
+        detail = f'{problem}; set decimal_mark = "." or "," in the mapping file'
+        return InvalidValueError(row_index, "an ambiguous number", detail)
+    detail = f"{problem}; correct the value, or add it to `codes` or `missing` in the mapping file"
+    return InvalidValueError(row_index, "a value that is not a number", detail)
+
+
+Converter = LevelConverter | NumberConverter
+
+
+def create_converter(variable: Variable, mapping: VariableMapping, number_format: NumberFormat) -> Converter:
+    if variable.is_discrete:
+        return LevelConverter(variable, mapping)
+    return NumberConverter(variable, mapping, number_format)

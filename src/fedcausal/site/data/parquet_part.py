@@ -1,0 +1,79 @@
+"""Reads one Parquet file."""
+
+from collections.abc import Iterator, Sequence
+from functools import partial
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from fedcausal.site.data.blocks import group_into_blocks
+from fedcausal.site.data.conversion import format_value, is_text_type
+from fedcausal.site.data.part import RowRange, translate_read_errors
+from fedcausal.site.table import BLOCK_ROW_COUNT
+
+_SAMPLE_ROW_COUNT = 1000
+_STREAM_BUFFER_SIZE = 1 << 16
+
+
+class ParquetPart:
+    delimiter: str | None = None
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        with translate_read_errors(path), pq.ParquetFile(path) as file:
+            self._metadata = file.metadata
+            schema = file.schema_arrow
+        self.column_names: list[str] = schema.names
+        self._text_names = {field.name for field in schema if is_text_type(field.type)}
+        group_count = self._metadata.num_row_groups
+        self._row_counts = [self._metadata.row_group(index).num_rows for index in range(group_count)]
+        self.is_random_access = max(self._row_counts, default=0) <= BLOCK_ROW_COUNT
+
+    def iterate_row_ranges(self, column_indices: Sequence[int]) -> Iterator[RowRange]:
+        start = 0
+        if self.is_random_access:
+            for groups in group_into_blocks(range(len(self._row_counts)), self._row_counts.__getitem__):
+                row_count = sum(self._row_counts[group] for group in groups)
+                yield RowRange(start, row_count, partial(self._read_row_groups, groups))
+                start += row_count
+        else:
+            for table in self._stream_tables(column_indices, BLOCK_ROW_COUNT):
+                yield RowRange(start, table.num_rows, partial(self._select_columns, table))
+                start += table.num_rows
+
+    def sample_texts(self, column_indices: Sequence[int]) -> set[str]:
+        indices = [index for index in column_indices if self.column_names[index] in self._text_names]
+        table = next(self._stream_tables(indices, _SAMPLE_ROW_COUNT), None) if indices else None
+        columns = [] if table is None else table.columns
+        return {format_value(value) for column in columns for value in column.drop_null().to_pylist()}
+
+    def describe_row(self, row_index: int) -> str:
+        return f"row {row_index + 1}"
+
+    def _open_file(self, names: list[str], buffer_size: int) -> pq.ParquetFile:
+        """A ParquetFile is not thread-safe, so each read opens its own."""
+        return pq.ParquetFile(
+            self.path,
+            metadata=self._metadata,
+            read_dictionary=[name for name in names if name in self._text_names],
+            buffer_size=buffer_size,
+            pre_buffer=False,
+            page_checksum_verification=True,
+        )
+
+    def _read_row_groups(self, groups: list[int], column_indices: Sequence[int]) -> list[pa.ChunkedArray]:
+        names = sorted({self.column_names[index] for index in column_indices})
+        with translate_read_errors(self.path), self._open_file(names, 0) as file:
+            return self._select_columns(
+                file.read_row_groups(groups, names, use_threads=False), column_indices
+            )
+
+    def _stream_tables(self, column_indices: Sequence[int], row_count: int) -> Iterator[pa.Table]:
+        names = sorted({self.column_names[index] for index in column_indices})
+        with translate_read_errors(self.path), self._open_file(names, _STREAM_BUFFER_SIZE) as file:
+            for batch in file.iter_batches(row_count, columns=names):
+                yield pa.Table.from_batches([batch])
+
+    def _select_columns(self, table: pa.Table, column_indices: Sequence[int]) -> list[pa.ChunkedArray]:
+        return [table.column(self.column_names[index]) for index in column_indices]

@@ -1,0 +1,54 @@
+"""The interface to one file of an export."""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from lzma import LZMAError
+from pathlib import Path
+from typing import Protocol
+from zipfile import BadZipFile
+from zlib import error as ZlibError
+
+import pyarrow as pa
+
+from fedcausal.site.data.errors import DataError
+
+
+@dataclass(frozen=True)
+class RowRange:
+    """Consecutive rows of one file, at most a block."""
+
+    # The number of rows of the file before this range.
+    start: int
+    row_count: int
+    # Takes column indices; may be called from any thread.
+    read_columns: Callable[[Sequence[int]], list[pa.ChunkedArray]]
+
+
+class Part(Protocol):
+    path: Path
+    column_names: list[str]
+    # None unless the file is delimited text.
+    delimiter: str | None
+    # Whether `iterate_row_ranges` reads no data itself, so that all ranges can be kept.
+    is_random_access: bool
+
+    def iterate_row_ranges(self, column_indices: Sequence[int]) -> Iterator[RowRange]: ...
+
+    def sample_texts(self, column_indices: Sequence[int]) -> set[str]:
+        """Return the distinct text values in the first rows of these columns."""
+
+    def describe_row(self, row_index: int) -> str:
+        """Return the position of a row as the steward's tools show it, such as "line 7"."""
+
+
+@contextmanager
+def translate_read_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except UnicodeError as error:
+        raise DataError(
+            f"{path} is not in the expected encoding; set `encoding` in the mapping file"
+        ) from error
+    except (OSError, EOFError, pa.ArrowException, LZMAError, BadZipFile, ZlibError) as error:
+        raise DataError(f"cannot read {path}: {error}") from error

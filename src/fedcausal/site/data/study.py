@@ -1,0 +1,26 @@
+"""The layout of a study directory."""
+
+from pathlib import Path
+
+from fedcausal.protocol.errors import InputError
+from fedcausal.site.data.files import FORMAT_ADVICE, get_export_name, is_ignored
+
+
+def list_sites(study_directory: Path) -> dict[str, Path]:
+    """Return each site's file or directory of parts under sites/, in ascending order of site name."""
+    sites_directory = study_directory / "sites"
+    if not sites_directory.is_dir():
+        raise InputError(f"{study_directory} is not a study directory: it has no sites/ directory")
+    sites: dict[str, Path] = {}
+    for path in sorted(sites_directory.iterdir()):
+        if is_ignored(path.name):
+            continue
+        name = get_export_name(path)
+        if name == path.name and not path.is_dir():
+            raise InputError(f"{path} has an unknown format; {FORMAT_ADVICE}")
+        if name in sites:
+            raise InputError(f"site {name!r} has two exports, {sites[name]} and {path}; keep one")
+        sites[name] = path
+    if not sites:
+        raise InputError(f"{sites_directory} holds no site; {FORMAT_ADVICE}")
+    return dict(sorted(sites.items()))
