@@ -3,6 +3,8 @@
 from collections import deque
 from collections.abc import Iterable, Iterator
 from enum import IntEnum
+from functools import reduce
+from operator import or_
 
 from fedcausal.graph.bitsets import create_bitset, find_reachable, list_members
 
@@ -46,6 +48,13 @@ class MarkedGraph:
         """Return for each node the bitset of itself and the nodes that its tails lead to."""
         children = [create_bitset(self.list_descendant_neighbors(node)) for node in range(len(self.marks))]
         return [find_reachable(children, 1 << node) for node in range(len(children))]
+
+    def find_nonancestors(self, descendants: list[int]) -> list[int]:
+        """Return for each node the bitset of the nodes that the marks show not to be its ancestors."""
+        own = [0] * len(descendants)
+        for a, b in self.iterate_ends(Mark.ARROW):
+            own[a] |= descendants[b]
+        return [reduce(or_, (own[node] for node in list_members(bitset))) for bitset in descendants]
 
     def find_tail_path(self, start: int, stop: int) -> list[int]:
         """Return a shortest path with a tail at the start of each edge. One must exist."""

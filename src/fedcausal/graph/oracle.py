@@ -33,4 +33,4 @@ class SeparationOracle:
         common = site_bytes[batch.x] & site_bytes[batch.y]
         for column in (*batch.z.T, *batch.restriction.T):
             common &= site_bytes[np.where(column == NO_VARIABLE, batch.x, column)]
-        return common.any(axis=1)
+        return np.count_nonzero(common, axis=1) > 0

@@ -8,19 +8,24 @@ import numpy as np
 from fedcausal.graph.bitsets import pack_rows
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.tester import Tester
-from fedcausal.search import notes
+from fedcausal.search import iod, notes
 from fedcausal.search.adjacency import find_adjacencies
 from fedcausal.search.candidates import CandidateRanker
 from fedcausal.search.facts import Fact, FactKind
 from fedcausal.search.knowledge import IndexedKnowledge
 from fedcausal.search.orientation import Orientation, OrientationProblem, orient_edges
 from fedcausal.search.report import Reporter
-from fedcausal.search.resolution import EdgeResolver, Obstacle, Pair
+from fedcausal.search.resolution import EdgeResolver, Obstacle
 from fedcausal.search.result import ProgressCallback, SearchResult
 from fedcausal.search.runner import TestRunner
 from fedcausal.search.separators import PoolFinder
-from fedcausal.search.skeleton import Skeleton
-from fedcausal.search.triples import decide_paths, decide_triples, list_unshielded_triples
+from fedcausal.search.skeleton import Pair, Skeleton, list_pairs
+from fedcausal.search.triples import (
+    decide_paths,
+    decide_triples,
+    list_margin_triples,
+    list_unshielded_triples,
+)
 from fedcausal.search.validation import check_settings, select_variables
 
 # Rounds of the Possible-D-Sep search. A further round runs only if the one before removed an edge.
@@ -43,74 +48,86 @@ def search_graph(
         Skeleton(TestRunner(tester), settings.max_depth, report_progress), variable_names, settings
     )
     search.find_skeleton()
+    if settings.algorithm == "iod":
+        iod.search_all_subsets(search.skeleton, search.variables)
     if refine_skeleton is not None:
         refine_skeleton(search.skeleton)
-    return search.create_result(*search.resolve_edges())
+    result = search.create_result(*search.resolve_edges())
+    if settings.algorithm == "iod":
+        classes = iod.find_consistent_graphs(search.skeleton, search.variables, search.knowledge)
+        return iod.add_consistent_graphs(result, classes)
+    return result
 
 
 class _Search:
     def __init__(self, skeleton: Skeleton, variable_names: Sequence[str], settings: SearchSettings) -> None:
         self.skeleton = skeleton
         self._names = variable_names
-        self._variables = np.array(select_variables(settings, variable_names), np.intp)
+        self.variables = np.array(select_variables(settings, variable_names), np.intp)
         self._allow_confounding = settings.algorithm != "pc"
-        self._knowledge = IndexedKnowledge(settings.knowledge, variable_names)
-        self._ranker = CandidateRanker(skeleton, self._knowledge.may_precede)
-        is_selected = np.isin(np.arange(len(variable_names)), self._variables)
-        self._is_required = self._knowledge.is_required | self._knowledge.is_required.T
+        self.knowledge = IndexedKnowledge(settings.knowledge, variable_names)
+        self._ranker = CandidateRanker(skeleton, self.knowledge.may_precede)
+        is_selected = np.isin(np.arange(len(variable_names)), self.variables)
+        self._is_required = self.knowledge.is_required | self.knowledge.is_required.T
         self._is_required &= np.outer(is_selected, is_selected)
+        # [x, y]: the skeleton search left subsets of the neighbours of x untested.
+        self._is_cut_off = np.zeros_like(skeleton.is_adjacent)
+        # [x, y]: subsets that the marks leave possible are untested.
         self._is_guided = np.zeros_like(skeleton.is_adjacent)
 
     def find_skeleton(self) -> None:
         self.skeleton.is_protected |= self._is_required
         self.skeleton.is_adjacent |= self._is_required
-        self._is_guided |= find_adjacencies(self._ranker, self._variables)
+        self._is_cut_off = find_adjacencies(self._ranker, self.variables)
 
     def resolve_edges(self) -> tuple[Orientation, dict[Pair, Obstacle]]:
         """Orient the edges, and test the separators that the marks leave possible."""
         orientation, resolver = self._orient_edges()
         for _ in range(MAX_SEPARATOR_ROUND_COUNT):
             edge_count = self.skeleton.is_adjacent.sum()
-            self._is_guided |= resolver.search_separators()
+            self._is_guided = resolver.search_separators(self._is_cut_off)
             if self.skeleton.is_adjacent.sum() == edge_count:
                 break
             orientation, resolver = self._orient_edges()
         obstacles = resolver.find_obstacles()
         if not self._allow_confounding:
-            adjacent = (pair for pair in self._list_pairs() if pair not in obstacles)
+            adjacent = (pair for pair in list_pairs(self.skeleton.is_adjacent) if pair not in obstacles)
             orientation, _ = self._orient_edges(Fact(FactKind.UNCONFOUNDED, pair) for pair in adjacent)
         return orientation, obstacles
 
-    def _list_pairs(self) -> list[Pair]:
-        x, y = self.skeleton.list_edges()
-        return list(zip(x.tolist(), y.tolist(), strict=True))
-
     def _orient_edges(self, assumptions: Iterable[Fact] = ()) -> tuple[Orientation, EdgeResolver]:
-        skeleton, pairs = self.skeleton, self._list_pairs()
+        skeleton = self.skeleton
+        triples = np.concatenate((list_unshielded_triples(skeleton), list_margin_triples(skeleton)))
+        facts = decide_triples(skeleton, triples)
+        # A margin triple adds a separated pair, which carries marks but is not published as an edge.
+        is_linked = skeleton.is_adjacent.copy()
+        x, middle = np.array([fact.variables[:2] for fact in facts], np.intp).reshape(-1, 2).T
+        is_linked[x, middle] = is_linked[middle, x] = True
+        pairs = list_pairs(is_linked)
         problem = OrientationProblem(
             pairs=pairs,
-            facts=[*decide_triples(skeleton, list_unshielded_triples(skeleton)), *assumptions],
+            facts=[*facts, *assumptions],
             separated=pack_rows(skeleton.find_separated()),
             decide_paths=partial(decide_paths, skeleton),
-            known_marks=list(self._knowledge.infer_marks(pairs)),
-            forbidden_descendants=self._knowledge.forbidden_descendants,
+            known_marks=list(self.knowledge.infer_marks(pairs)),
+            forbidden_descendants=self.knowledge.forbidden_descendants,
         )
         orientation = orient_edges(problem)
-        finder = PoolFinder(skeleton, orientation, self._knowledge.may_precede, self._allow_confounding)
+        finder = PoolFinder(skeleton, orientation, self.knowledge.may_precede, self._allow_confounding)
         return orientation, EdgeResolver(self._ranker, finder)
 
     def create_result(self, orientation: Orientation, obstacles: dict[Pair, Obstacle]) -> SearchResult:
-        skeleton, names, pairs = self.skeleton, self._names, self._list_pairs()
+        skeleton, names, pairs = self.skeleton, self._names, list_pairs(self.skeleton.is_adjacent)
         reporter = Reporter(names, skeleton, orientation)
         flags = {"required": self._is_required, "guided": self._is_guided | self._is_guided.T}
         search_notes = (
-            *notes.describe_untested_variables(names, skeleton, self._variables),
+            *notes.describe_untested_variables(names, skeleton, self.variables),
             *notes.describe_fixed_variables(names, skeleton),
             *notes.describe_selection(names, orientation.graph),
             *notes.describe_bounds(skeleton, flags["guided"]),
         )
         return SearchResult(
-            variables=reporter.get_names(self._variables),
+            variables=reporter.get_names(self.variables),
             edges=tuple(
                 reporter.create_edge(
                     *pair, obstacles.get(pair), tuple(name for name in flags if flags[name][pair])
@@ -119,7 +136,7 @@ class _Search:
             ),
             weakest_tests=tuple(reporter.get_weakest_test(*pair) for pair in pairs),
             separated=reporter.list_separations(),
-            never_observed=reporter.list_never_observed(self._variables),
+            never_observed=reporter.list_never_observed(self.variables),
             conflicts=reporter.list_conflicts(self._is_required),
             notes=search_notes,
             test_count=skeleton.runner.test_count,

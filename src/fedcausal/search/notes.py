@@ -30,7 +30,7 @@ def describe_fixed_variables(names: Sequence[str], skeleton: Skeleton) -> Iterat
     """Name each variable whose tests are all undefined given some set, although sites hold the set."""
     suspects = _list_suspects(skeleton)
     get_sites = skeleton.runner.coverage.get_sites
-    keys = []
+    keys: list[IndexKey] = []
     for variable, given in suspects:
         sites = get_sites((variable, *given))
         others = (

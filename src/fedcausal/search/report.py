@@ -56,9 +56,17 @@ class Reporter:
         inference = self.orientation.reasons.get(end)
         if inference is None:
             return None
-        premises = tuple((self.names[a], self.names[b]) for a, b in dict.fromkeys(inference.premises))
+        # A mark on a separated pair is not published, so its own support is listed instead.
+        facts, premises, pending = list(inference.facts), [], list(dict.fromkeys(inference.premises))
+        for a, b in pending:
+            if self.skeleton.is_adjacent[a, b]:
+                premises.append((self.names[a], self.names[b]))
+            else:
+                support = self.orientation.reasons[a, b]
+                facts.extend(support.facts)
+                pending.extend(premise for premise in support.premises if premise not in pending)
         return MarkReason(
-            inference.rule, self.get_names(inference.variables), self._list_tests(inference.facts), premises
+            inference.rule, self.get_names(inference.variables), self._list_tests(facts), tuple(premises)
         )
 
     def create_edge(self, x: int, y: int, obstacle: Obstacle | None, flags: tuple[str, ...]) -> Edge:
@@ -146,9 +154,6 @@ class Reporter:
             f"No graph agrees with all of these and the knowledge, if any: {'; '.join(statements)}. "
             f"No mark uses {' or '.join(self._describe_facts(contradiction.discarded))}."
         )
-        variables = {
-            variable
-            for item in (*contradiction.facts, *contradiction.knowledge)
-            for variable in item.variables
-        }
+        variables = {variable for fact in contradiction.facts for variable in fact.variables}
+        variables.update(variable for inference in contradiction.knowledge for variable in inference.end)
         return Conflict(description, self.get_names(sorted(variables)), self._list_tests(contradiction.facts))

@@ -21,8 +21,7 @@ from fedcausal.search.candidates import (
 )
 from fedcausal.search.runner import unpad_set
 from fedcausal.search.separators import PoolFinder
-
-Pair = tuple[int, int]
+from fedcausal.search.skeleton import Pair, list_pairs
 
 
 class Obstacle(NamedTuple):
@@ -39,13 +38,13 @@ class EdgeResolver:
 
     def _list_open_pairs(self) -> list[Pair]:
         skeleton = self.ranker.skeleton
-        x, y = np.nonzero(np.triu(skeleton.is_adjacent & ~skeleton.is_protected))
-        return list(zip(x.tolist(), y.tolist(), strict=True))
+        return list_pairs(skeleton.is_adjacent & ~skeleton.is_protected)
 
-    def search_separators(self) -> NDArray[np.bool_]:
+    def search_separators(self, is_cut_off: NDArray[np.bool_]) -> NDArray[np.bool_]:
         """Test subsets of Possible-D-Sep, and of all possible ancestors where no site holds a pool.
 
-        Return [x, y]: a bound left some subsets untested.
+        `is_cut_off[x, y]` says that subsets of the neighbours of x are untested for the pair.
+        Return [x, y]: a bound left subsets of a pool untested.
         """
         skeleton = self.ranker.skeleton
         neighbors = pack_rows(skeleton.is_adjacent)
@@ -53,13 +52,13 @@ class EdgeResolver:
         for x, y in self._list_open_pairs():
             pools = self.finder.find_pools(x, y)
             is_blocked = False
+            searched_pools = [0 if is_cut_off[a, b] else neighbors[a] for a, b in ((x, y), (y, x))]
             for case in pools.cases:
                 testable = [
                     pool for pool in case if self._find_unobserved_set(x, y, pool, pools.ancestors) is None
                 ]
                 is_blocked |= not testable
-                # The skeleton search has covered the subsets of each end's neighbours.
-                if testable and all(pool & ~neighbors[x] and pool & ~neighbors[y] for pool in testable):
+                if testable and all(pool & ~searched for pool in testable for searched in searched_pools):
                     pool = min(testable, key=int.bit_count) & self.finder.find_connectors(
                         x, y, pools.ancestors
                     )
@@ -68,7 +67,7 @@ class EdgeResolver:
                 rows.append(
                     (x, y, pools.ancestors & self.finder.find_connectors(x, y, pools.ancestors), True)
                 )
-        is_cut_off = np.zeros_like(skeleton.is_adjacent)
+        is_incomplete = np.zeros_like(skeleton.is_adjacent)
         lists = self._rank_pools(
             [row[:3] for row in rows], get_max_candidate_count(2, EXHAUSTIVE_SUBSET_COUNT)
         )
@@ -77,8 +76,8 @@ class EdgeResolver:
             is_open = skeleton.is_adjacent[lists.x, lists.y]
             lists, is_guided = lists.select_rows(is_open), is_guided[is_open]
             is_partial = search_subsets(skeleton, lists, is_guided, depth, "possible_d_sep")
-            is_cut_off[lists.x[is_partial], lists.y[is_partial]] = True
-        return is_cut_off
+            is_incomplete[lists.x[is_partial], lists.y[is_partial]] = True
+        return is_incomplete
 
     def _rank_pools(self, rows: list[tuple[int, int, int]], width: int) -> CandidateLists:
         x, y = np.array([row[:2] for row in rows], np.intp).reshape(-1, 2).T

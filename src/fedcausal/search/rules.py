@@ -1,4 +1,4 @@
-"""Zhang's orientation rules R0 to R10, and two more for knowledge, overlap and PC.
+"""Zhang's orientation rules R0 to R10, and three more for knowledge, overlap and PC.
 
 Each rule reads a mark as a statement about ancestry, and asks for a NONCOLLIDER fact where Zhang asks for
 an unshielded triple. No rule assumes that an edge exists, so each is sound on unresolved pairs too.
@@ -285,21 +285,39 @@ def apply_ancestry_rule(state: RuleInput) -> Iterator[Inference]:
     """
     graph = state.graph
     descendants = graph.find_descendants()
-    arrows = list(graph.iterate_ends(ARROW))
-    # The nodes that are not ancestors of each node, as far as one of its own arrowheads shows.
-    nonancestors = [0] * len(descendants)
-    for p, q in arrows:
-        nonancestors[p] |= descendants[q]
+    nonancestors = graph.find_nonancestors(descendants)
     for a, c in graph.iterate_ends(CIRCLE):
         if descendants[c] >> a & 1:
             path = graph.find_tail_path(c, a)
             yield Inference("ancestry", (a, c), TAIL, tuple(path), list_tail_ends(path))
-        p = next((p for p in list_members(descendants[a]) if nonancestors[p] >> c & 1), -1)
-        if p >= 0:
-            q = next(q for q, mark in graph.marks[p].items() if mark is ARROW and descendants[q] >> c & 1)
+        if nonancestors[a] >> c & 1:
+            p, q = next(
+                (p, q)
+                for p in list_members(descendants[a])
+                for q, mark in graph.marks[p].items()
+                if mark is ARROW and descendants[q] >> c & 1
+            )
             before, after = graph.find_tail_path(a, p), graph.find_tail_path(q, c)
             premises = (*list_tail_ends(before), (p, q), *list_tail_ends(after))
             yield Inference("ancestry", (a, c), ARROW, (*before, *after), premises)
+
+
+def apply_descendant_rule(state: RuleInput) -> Iterator[Inference]:
+    """B o-* (D) gives B <-* D, if a path of non-colliders leads from B through D to a non-descendant of B.
+
+    It is the counterpart of R9 for arrowheads.
+    """
+    graph = state.graph
+    for b, row in enumerate(graph.marks):
+        sources = [a for a in row if graph.marks[a][b] is ARROW]
+        for d in _list_circle_neighbors(graph, b) if sources else ():
+            walks = _Walks(state.facts, b, d, graph.is_possibly_directed)
+            a = next((a for a in sources if a in walks.arrivals), None)
+            if a is not None:
+                walk = walks.get_walk(walks.arrivals[a])
+                yield Inference(
+                    "descendant", (d, b), ARROW, walk, ((a, b),), state.facts.list_walk_facts(walk)
+                )
 
 
 def apply_no_confounding_rule(state: RuleInput) -> Iterator[Inference]:
@@ -325,6 +343,7 @@ RULES = (
     apply_rule_9,
     apply_rule_10,
     apply_ancestry_rule,
+    apply_descendant_rule,
     apply_rule_5,
     apply_rule_6,
     apply_rule_7,

@@ -15,7 +15,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.graph.bitsets import create_bitset, find_reachable, list_members, pack_rows
+from fedcausal.graph.bitsets import create_bitset, find_reachable, list_members, pack_rows, unpack_rows
 from fedcausal.graph.marks import Mark
 from fedcausal.search.orientation import Orientation
 from fedcausal.search.skeleton import Skeleton
@@ -44,9 +44,10 @@ class PoolFinder:
         is_possible = np.outer(is_active, is_active) & ~skeleton.find_separated()
         np.fill_diagonal(is_possible, False)
         # [a, b]: the mark at b may be a tail, or an arrowhead.
-        may_be_tail, may_be_arrow = is_possible & may_precede.T, is_possible.copy()
-        for end, inference in orientation.reasons.items():
-            (may_be_tail if inference.mark is Mark.ARROW else may_be_arrow)[end] = False
+        descendants = orientation.graph.find_descendants()
+        nonancestors = orientation.graph.find_nonancestors(descendants)
+        may_be_tail = is_possible & may_precede.T & ~unpack_rows(nonancestors, len(descendants))
+        may_be_arrow = is_possible & ~unpack_rows(descendants, len(descendants)).T
         self._neighbors = pack_rows(is_possible)
         self._parents = pack_rows(may_be_tail)
         self._incoming = pack_rows(may_be_arrow.T)

@@ -8,6 +8,13 @@ from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch, TestOutcom
 from fedcausal.search.result import Progress, ProgressCallback
 from fedcausal.search.runner import IndexKey, TestRunner, unpad_set
 
+Pair = tuple[int, int]
+
+
+def list_pairs(matrix: NDArray[np.bool_]) -> list[Pair]:
+    """Return the true elements of a symmetric matrix as (x, y) with x < y, in ascending order."""
+    return [(x, y) for x, y in np.argwhere(np.triu(matrix)).tolist()]
+
 
 class PairTests:
     """One chosen test for each pair. The arrays are symmetric in their first two axes."""
@@ -54,7 +61,7 @@ class Skeleton:
         # The tests that were INCONCLUSIVE or UNTESTABLE, with their verdicts.
         self.undecided: list[tuple[TestBatch, NDArray[np.uint8]]] = []
         # The independent test of each protected pair that has one, by (x, y) with x < y.
-        self.overruled: dict[tuple[int, int], IndexKey] = {}
+        self.overruled: dict[Pair, IndexKey] = {}
 
     def list_edges(self) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
         """Return the adjacent pairs as (x, y) with x < y, in ascending order."""

@@ -19,6 +19,8 @@ from fedcausal.search.skeleton import Skeleton
 # Along a chain the effects multiply. An indirect decision needs the product to exceed the
 # separating test's upper bound by this factor.
 INDIRECT_EFFECT_FACTOR = 2.0
+# The number of margin triples for each end of an edge, those with the strongest effects first.
+MARGIN_TRIPLE_COUNT = 3
 
 
 def list_unshielded_triples(skeleton: Skeleton) -> NDArray[np.intp]:
@@ -29,6 +31,29 @@ def list_unshielded_triples(skeleton: Skeleton) -> NDArray[np.intp]:
         neighbors = skeleton.get_neighbors(middle)
         first, second = np.nonzero(is_separated[np.ix_(neighbors, neighbors)])
         parts.append(np.column_stack((neighbors[first], np.full(len(first), middle), neighbors[second])))
+    return np.concatenate(parts)
+
+
+def list_margin_triples(skeleton: Skeleton) -> NDArray[np.intp]:
+    """Return rows (x, middle, y) that are unshielded only at the sites that hold all three.
+
+    Middle and y are adjacent. A set separates x from middle, but no site holds it with the triple,
+    so no unshielded triple of the skeleton can stand in for this one.
+    """
+    site_words = skeleton.runner.coverage.site_words
+    is_separated = skeleton.find_separated()
+    parts = [np.empty((0, 3), np.intp)]
+    for middle in range(skeleton.variable_count):
+        x = np.flatnonzero(
+            is_separated[middle] & (skeleton.weakest.given[middle, :, :1] != NO_VARIABLE).any(axis=1)
+        )
+        x = x[np.argsort(-skeleton.marginal_effect[middle, x], kind="stable")]
+        y = skeleton.get_neighbors(middle)
+        sites = np.bitwise_and.reduce(site_words[skeleton.weakest.given[middle, x]], axis=1) & site_words[x]
+        is_unobserved = ~((site_words[y] & site_words[middle])[:, np.newaxis] & sites).any(axis=2)
+        is_chosen = is_unobserved & is_separated[np.ix_(y, x)]
+        rows, columns = np.nonzero(is_chosen & (is_chosen.cumsum(axis=1) <= MARGIN_TRIPLE_COUNT))
+        parts.append(np.column_stack((x[columns], np.full(len(rows), middle), y[rows])))
     return np.concatenate(parts)
 
 

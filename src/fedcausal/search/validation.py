@@ -2,12 +2,12 @@
 
 from collections.abc import Sequence
 
+from fedcausal.graph.enumeration import MAX_NODE_COUNT
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.search.knowledge import IndexedKnowledge, find_indices
 
-# Six variables already have tens of millions of ancestral graphs.
-MAX_IOD_VARIABLE_COUNT = 6
+MAX_IOD_VARIABLE_COUNT = MAX_NODE_COUNT
 
 
 def select_variables(settings: SearchSettings, variable_names: Sequence[str]) -> list[int]:
@@ -21,8 +21,8 @@ def select_variables(settings: SearchSettings, variable_names: Sequence[str]) ->
 def check_settings(settings: SearchSettings, variable_names: Sequence[str]) -> None:
     """Raise InputError if no search can run with `settings`."""
     variable_count = len(select_variables(settings, variable_names))
-    if settings.variables is not None and variable_count < 2:
-        raise InputError(f"variables must name at least 2 different variables, not {variable_count}")
+    if variable_count < 2:
+        raise InputError(f"a search needs at least 2 different variables, not {variable_count}")
     if settings.algorithm == "iod" and variable_count > MAX_IOD_VARIABLE_COUNT:
         raise InputError(
             f"algorithm 'iod' takes at most {MAX_IOD_VARIABLE_COUNT} variables, not {variable_count}: "

@@ -1,0 +1,111 @@
+"""Reads Tetrad's text format for background knowledge."""
+
+import re
+from collections.abc import Iterator, Sequence
+from fnmatch import fnmatchcase
+from itertools import product
+
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.settings import Knowledge
+
+_SECTIONS = ("addtemporal", "forbiddirect", "requiredirect", "forbiddengroup", "requiredgroup")
+_TIER_LABEL = re.compile(r"(\d{1,9})(\*?)(-?)")
+_TOKEN = re.compile(r'"([^"]*)"|([^\s,]+)')
+
+# A line number and the tokens of that line.
+_Line = tuple[int, list[str]]
+
+
+def parse_tetrad_knowledge(text: str, variable_names: Sequence[str] = ()) -> Knowledge:
+    """Parse `text`. A name with `*` in it stands for the `variable_names` that it matches."""
+    sections = _split_sections(text)
+    tiers, forbidden_within_tiers = _parse_tiers(sections["addtemporal"], variable_names)
+    return Knowledge(
+        tiers=tiers,
+        forbidden_within_tiers=forbidden_within_tiers,
+        forbidden=_parse_edges(sections["forbiddirect"], sections["forbiddengroup"], variable_names),
+        required=_parse_edges(sections["requiredirect"], sections["requiredgroup"], variable_names),
+    )
+
+
+def _create_error(line_number: int, cause: str) -> InputError:
+    return InputError(f"knowledge file, line {line_number}: {cause}")
+
+
+def _iterate_lines(text: str) -> Iterator[_Line]:
+    for line_number, line in enumerate(text.splitlines(), start=1):
+        tokens = [quoted or bare for quoted, bare in _TOKEN.findall(line)]
+        if tokens and not line.lstrip().startswith(("//", "#")):
+            yield line_number, tokens
+
+
+def _split_sections(text: str) -> dict[str, list[_Line]]:
+    lines = _iterate_lines(text)
+    line_number, tokens = next(lines, (1, [""]))
+    if tokens[0].lower() != "/knowledge":
+        raise _create_error(line_number, f"expected '/knowledge', found {tokens[0]!r}")
+    sections: dict[str, list[_Line]] = {name: [] for name in _SECTIONS}
+    section = None
+    for line_number, tokens in lines:
+        if len(tokens) == 1 and tokens[0].lower() in sections:
+            section = sections[tokens[0].lower()]
+        elif section is None:
+            raise _create_error(line_number, f"expected one of {', '.join(_SECTIONS)}, found {tokens[0]!r}")
+        else:
+            section.append((line_number, tokens))
+    return sections
+
+
+def _expand_names(line_number: int, tokens: Sequence[str], variable_names: Sequence[str]) -> list[str]:
+    names = []
+    for token in tokens:
+        is_pattern = "*" in token and token not in variable_names
+        matches = [name for name in variable_names if fnmatchcase(name, token)] if is_pattern else [token]
+        if not matches:
+            raise _create_error(line_number, f"the pattern {token!r} matches no variable")
+        names.extend(matches)
+    return names
+
+
+def _parse_tiers(
+    lines: Sequence[_Line], variable_names: Sequence[str]
+) -> tuple[tuple[tuple[str, ...], ...], tuple[int, ...]]:
+    """Only the order of the tier numbers counts, so files that start at 0 and at 1 read alike."""
+    tiers: dict[int, list[str]] = {}
+    closed_numbers = set()
+    for line_number, (label, *tokens) in lines:
+        match = _TIER_LABEL.fullmatch(label)
+        if match is None:
+            raise _create_error(line_number, f"expected a tier number such as 1 or 1*, found {label!r}")
+        if match[3]:
+            raise _create_error(
+                line_number,
+                f"{label!r} lets a tier cause only the next tier, which an ancestral graph cannot express: remove '-'",
+            )
+        tiers.setdefault(int(match[1]), []).extend(_expand_names(line_number, tokens, variable_names))
+        if match[2]:
+            closed_numbers.add(int(match[1]))
+    numbers = sorted(tiers)
+    return tuple(tuple(tiers[number]) for number in numbers), tuple(
+        sorted(map(numbers.index, closed_numbers))
+    )
+
+
+def _parse_edges(
+    direct_lines: Sequence[_Line], group_lines: Sequence[_Line], variable_names: Sequence[str]
+) -> tuple[tuple[str, str], ...]:
+    if len(group_lines) % 2:
+        raise _create_error(group_lines[-1][0], "a line of causes needs a line of effects after it")
+    # Alternately the causes and the effects.
+    sides = list(group_lines)
+    for line_number, tokens in direct_lines:
+        if len(tokens) != 2:
+            raise _create_error(line_number, f"expected a cause and an effect, found {len(tokens)} names")
+        sides += [(line_number, tokens[:1]), (line_number, tokens[1:])]
+    names = [_expand_names(line_number, tokens, variable_names) for line_number, tokens in sides]
+    edges = (
+        edge
+        for causes, effects in zip(names[::2], names[1::2], strict=True)
+        for edge in product(causes, effects)
+    )
+    return tuple(dict.fromkeys((cause, effect) for cause, effect in edges if cause != effect))
