@@ -1,0 +1,171 @@
+"""`fedcausal graph`: show, export and compare published graphs."""
+
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from fedcausal.cli.analyst_options import GRAPH_HELP, CredentialOption, JsonOption
+from fedcausal.cli.analyst_output import print_json, print_line, print_table, print_warning
+from fedcausal.graph.formats.names import ExportFormat, UndeterminedAs
+
+graph_app = typer.Typer(help="Show, export and compare published graphs.", no_args_is_help=True)
+
+GraphArgument = Annotated[str, typer.Argument(help=GRAPH_HELP)]
+
+_SUFFIX_FORMATS: dict[str, ExportFormat] = {
+    ".json": "json",
+    ".txt": "tetrad",
+    ".dagitty": "dagitty",
+    ".dot": "dot",
+    ".gv": "dot",
+    ".svg": "svg",
+    ".graphml": "graphml",
+}
+
+
+@graph_app.command("show")
+def show_graph(
+    graph: GraphArgument = "latest",
+    credential: CredentialOption = None,
+    variable: Annotated[str | None, typer.Option(help="List only this variable's edges.")] = None,
+    as_json: Annotated[bool, typer.Option("--json", help="Print graph.json.")] = False,
+) -> None:
+    """List a graph's edges, with the weakest test of each."""
+    from fedcausal.cli.analyst_source import open_source
+    from fedcausal.evidence.explanation import check_variables
+    from fedcausal.graph.formats.pairs import format_edge, orient_pair
+
+    source = open_source(graph, credential)
+    document = source.document
+    check_variables([variable] if variable else [], document.variables)
+    if as_json:
+        return print_json(document)
+    adjacent_count = sum(edge.status == "adjacent" for edge in document.edges)
+    print_line(source.title, style="bold")
+    print_line(
+        f"Roster {document.roster_version}: {len(document.sites)} sites, {len(document.variables)} variables"
+    )
+    print_line(
+        f"Pairs: {adjacent_count:,} adjacent, {len(document.edges) - adjacent_count:,} unresolved, "
+        f"{len(document.separated):,} separated, {len(document.never_observed):,} never observed together"
+    )
+    for site in document.excluded_sites:
+        print_line(f"Excluded: {site.name} ({site.reason}) {site.detail}", style="yellow")
+    for conflict in document.conflicts:
+        print_line(f"Conflict: {conflict.description}", style="yellow")
+    for note in document.notes:
+        print_line(f"Note: {note}", style="dim")
+    print_line()
+    rows = [
+        (
+            format_edge(orient_pair(edge)),
+            edge.status,
+            f"{edge.weakest_test.effect:.3f}" if edge.weakest_test else "",
+            " ".join(edge.flags),
+        )
+        for edge in document.edges
+        if variable in (None, edge.source, edge.target)
+    ]
+    print_table(("Edge", "Status", "Weakest effect", "Flags"), sorted(rows))
+
+
+@graph_app.command("export")
+def export_graph_command(
+    graph: GraphArgument = "latest",
+    credential: CredentialOption = None,
+    export_format: Annotated[
+        ExportFormat | None,
+        typer.Option("--format", "-f", help="The default follows --output's suffix, else csv."),
+    ] = None,
+    output: Annotated[
+        Path | None, typer.Option("--output", "-o", help="The default is standard output.")
+    ] = None,
+    undetermined_as: Annotated[
+        UndeterminedAs,
+        typer.Option(
+            help="How tetrad, pcalg, causal-learn and dagitty get unresolved and never-observed pairs."
+        ),
+    ] = "edge",
+) -> None:
+    """Write a graph in another tool's format."""
+    from fedcausal.cli.analyst_source import open_source
+    from fedcausal.client import write_output
+    from fedcausal.graph.formats.export import export_graph
+
+    export_format = export_format or _SUFFIX_FORMATS.get(output.suffix.lower() if output else "", "csv")
+    text, caveats = export_graph(open_source(graph, credential).document, export_format, undetermined_as)
+    if output:
+        write_output(output, text.encode())
+    else:
+        sys.stdout.buffer.write(text.encode())
+    for caveat in caveats:
+        print_warning(caveat)
+
+
+@graph_app.command("diff")
+def show_diff(
+    old: GraphArgument,
+    new: GraphArgument = "latest",
+    credential: CredentialOption = None,
+    exit_code: Annotated[bool, typer.Option("--exit-code", help="Exit with 1 if a pair differs.")] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """List the pairs that changed, and whether the data, the roster or the settings differ."""
+    from fedcausal.cli.analyst_source import open_source
+    from fedcausal.evidence.graph_diff import compare_graphs
+
+    old_source, new_source = open_source(old, credential), open_source(new, credential)
+    diff = compare_graphs(
+        old_source.document, new_source.document, old_source.get_roster(), new_source.get_roster()
+    )
+    if as_json:
+        print_json(diff)
+    else:
+        print_line(
+            f"{len(diff.changes)} pairs changed; {diff.unchanged_edge_count} edges did not", style="bold"
+        )
+        for change in diff.input_changes:
+            print_line(f"{change.kind.capitalize()}: {change.description}")
+        if not diff.input_changes:
+            print_line("The data, the roster and the settings are the same.")
+        if diff.changes:
+            rows = [(c.kind.replace("_", " "), c.x, c.y, c.before, c.after) for c in diff.changes]
+            print_table(("Change", "X", "Y", "Before", "After"), rows)
+    if exit_code and diff.changes:
+        raise typer.Exit(1)
+
+
+@graph_app.command("stability")
+def show_stability(
+    graph: GraphArgument = "latest", credential: CredentialOption = None, as_json: JsonOption = False
+) -> None:
+    """List the edges that depend on one site or on the thresholds. This costs no budget."""
+    from fedcausal.cli.analyst_source import open_source
+    from fedcausal.evidence.stability import describe_stability
+
+    edges = open_source(graph, credential).get_stability()
+    if as_json:
+        return print_json(edges)
+    unstable = [edge for edge in edges if not edge.is_stable]
+    print_line(
+        f"{len(edges) - len(unstable)} of {len(edges)} edges hold without any one site and under stricter thresholds",
+        style="bold",
+    )
+    if unstable:
+        print_table(
+            ("X", "Y", "Finding"), [(e.test.x, e.test.y, " ".join(describe_stability(e))) for e in unstable]
+        )
+
+
+@graph_app.command("download")
+def download_graph(
+    output_directory: Annotated[Path, typer.Option("--output", "-o", help="The directory to write to.")],
+    search_id: Annotated[str, typer.Argument()] = "latest",
+    credential: CredentialOption = None,
+) -> None:
+    """Write a published graph's graph.json, report.html and evidence.zip."""
+    from fedcausal.client import Client
+
+    print_line(repr(Client(credential).download_results(search_id, output_directory)))

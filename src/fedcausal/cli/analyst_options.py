@@ -1,0 +1,122 @@
+"""Options that several commands share."""
+
+import functools
+import inspect
+from collections.abc import Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, Literal
+
+import typer
+
+from fedcausal.protocol.errors import InputError
+
+if TYPE_CHECKING:
+    from fedcausal.protocol.settings import SearchSettings
+
+CredentialOption = Annotated[
+    Path | None,
+    typer.Option("--credential", "-c", envvar="FEDCAUSAL_CREDENTIAL", help="Your credential file."),
+]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+GRAPH_HELP = "A search id, latest, or a path: an output directory, graph.json or evidence.zip."
+
+
+def _declare_setting(help_text: str, *names: str) -> Any:
+    return typer.Option(*names, help=help_text, rich_help_panel="Search settings", show_default=False)
+
+
+def build_settings(
+    settings_file: Annotated[
+        Path | None, _declare_setting("A JSON file of settings. The options below override it.", "--settings")
+    ] = None,
+    alpha: Annotated[float | None, _declare_setting("The significance level.")] = None,
+    min_effect: Annotated[
+        float | None, _declare_setting("The smallest partial correlation that counts as dependence.")
+    ] = None,
+    max_depth: Annotated[
+        int | None, _declare_setting("The largest conditioning set.", "--max-depth", "--depth")
+    ] = None,
+    algorithm: Annotated[
+        Literal["fci", "pc", "iod"] | None,
+        _declare_setting("fci (the default), pc (no latent confounders) or iod (every consistent PAG)."),
+    ] = None,
+    variables: Annotated[str | None, _declare_setting("Search only these, separated by commas.")] = None,
+    knowledge_file: Annotated[
+        Path | None, _declare_setting("Background knowledge: Tetrad text, or a .json file.", "--knowledge")
+    ] = None,
+    site_timeout: Annotated[
+        float | None, _declare_setting("Seconds to wait for a silent site before excluding it or pausing.")
+    ] = None,
+    exploratory: Annotated[
+        bool, _declare_setting("Do not replace the official graph.", "--exploratory")
+    ] = False,
+) -> "SearchSettings":
+    import msgspec
+
+    from fedcausal.client import override_settings
+    from fedcausal.protocol.settings import SearchSettings
+
+    try:
+        base = SearchSettings()
+        if settings_file:
+            base = msgspec.json.decode(_read_text(settings_file), type=SearchSettings)
+    except msgspec.DecodeError as error:
+        raise InputError(f"settings file {settings_file} is invalid: {error}") from error
+    overrides = {
+        "alpha": alpha,
+        "min_effect": min_effect,
+        "max_depth": max_depth,
+        "algorithm": algorithm,
+        "variables": None if variables is None else split_names(variables),
+        "knowledge": knowledge_file and _read_knowledge(knowledge_file),
+        "site_timeout": site_timeout,
+        "kind": "exploratory" if exploratory else None,
+    }
+    return override_settings(base, **{name: value for name, value in overrides.items() if value is not None})
+
+
+def with_search_settings(command: Callable[..., None]) -> Callable[..., None]:
+    """Replace the `settings` parameter of a typer command by the options of `build_settings`."""
+    options = inspect.signature(build_settings).parameters
+    parameters = [p for p in inspect.signature(command).parameters.values() if p.name != "settings"]
+    parameters = [p.replace(kind=p.KEYWORD_ONLY) for p in (*parameters, *options.values())]
+
+    @functools.wraps(command)
+    def run_command(**arguments: Any) -> None:
+        settings = build_settings(**{name: arguments.pop(name) for name in options})
+        command(settings=settings, **arguments)
+
+    run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
+    run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
+    return run_command
+
+
+def split_names(text: str) -> list[str]:
+    """Split a comma-separated list. A name that holds a comma goes in double quotes."""
+    import csv
+
+    return [name.strip() for row in csv.reader([text], skipinitialspace=True) for name in row if name.strip()]
+
+
+def _read_knowledge(path: Path) -> object:
+    import msgspec
+
+    from fedcausal.protocol.settings import Knowledge
+    from fedcausal.search.tetrad_knowledge import parse_tetrad_knowledge
+
+    text = _read_text(path)
+    try:
+        return (
+            msgspec.json.decode(text, type=Knowledge)
+            if path.suffix == ".json"
+            else parse_tetrad_knowledge(text)
+        )
+    except (msgspec.DecodeError, InputError) as error:
+        raise InputError(f"knowledge file {path} is invalid: {error}") from error
+
+
+def _read_text(path: Path) -> str:
+    try:
+        return path.read_text(encoding="utf-8-sig")
+    except (OSError, UnicodeDecodeError) as error:
+        raise InputError(f"cannot read {path}: {error}") from error

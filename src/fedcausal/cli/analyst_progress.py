@@ -1,0 +1,67 @@
+"""A search's progress on standard error: one line for each phase and depth."""
+
+import time
+from typing import TYPE_CHECKING
+
+from fedcausal.cli.analyst_output import create_console, escape_controls, print_warning
+
+if TYPE_CHECKING:
+    from fedcausal.protocol.api import SearchProgress, SearchStatus
+
+_MAX_NAMED_SITE_COUNT = 4
+
+
+def describe_progress(progress: "SearchProgress") -> str:
+    parts = [progress.phase.replace("_", " ") or "starting"]
+    if progress.depth is not None:
+        parts[0] += f", depth {progress.depth}"
+    if progress.test_count:
+        parts.append(f"{progress.test_count:,} tests")
+    if progress.edge_count is not None:
+        parts.append(f"{progress.edge_count:,} pairs not separated")
+    if sites := progress.pending_sites:
+        parts.append(
+            f"waiting for {', '.join(sites) if len(sites) <= _MAX_NAMED_SITE_COUNT else f'{len(sites)} sites'}"
+        )
+    return "; ".join(parts)
+
+
+class ProgressDisplay:
+    """A context manager. A terminal also gets a live line with the current counts."""
+
+    def __init__(self) -> None:
+        self._console = create_console(stderr=True)
+        self._spinner = self._console.status("")
+        self._start_time = time.monotonic()
+        self._step: object = None
+        self._excluded_sites: set[str] = set()
+
+    def __enter__(self) -> "ProgressDisplay":
+        self._spinner.start()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._spinner.stop()
+
+    def show_progress(self, progress: "SearchProgress") -> None:
+        self._show_step((progress.phase, progress.depth), describe_progress(progress))
+
+    def show_status(self, status: "SearchStatus") -> None:
+        for site in status.excluded_sites:
+            if site.name not in self._excluded_sites:
+                self._excluded_sites.add(site.name)
+                print_warning(f"site {site.name} is excluded ({site.reason}). {site.detail}")
+        if status.state == "running":
+            self.show_progress(status.progress)
+        else:
+            text = f"paused: {status.pause_reason}" if status.state == "paused" else status.state
+            self._show_step(text, text)
+
+    def _show_step(self, step: object, text: str) -> None:
+        from rich.text import Text
+
+        text = escape_controls(text)
+        self._spinner.update(Text(text))
+        if step != self._step:
+            self._step = step
+            self._console.print(f"{time.monotonic() - self._start_time:7.1f} s  {text}", style="dim")

@@ -1,0 +1,168 @@
+"""`fedcausal search`: submit, follow, cancel and schedule searches."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from fedcausal.cli.analyst_options import CredentialOption, JsonOption, with_search_settings
+from fedcausal.cli.analyst_output import format_time, print_json, print_line, print_table
+from fedcausal.cli.analyst_progress import ProgressDisplay, describe_progress
+from fedcausal.protocol.errors import InputError, NotFoundError
+
+if TYPE_CHECKING:
+    from fedcausal.client import Client
+    from fedcausal.protocol.api import SearchStatus
+    from fedcausal.protocol.settings import SearchSettings
+
+search_app = typer.Typer(help="Submit, follow, cancel and schedule searches.", no_args_is_help=True)
+
+
+@search_app.command("submit")
+@with_search_settings
+def submit_search(
+    settings: "SearchSettings",
+    credential: CredentialOption = None,
+    search_id: Annotated[
+        str | None, typer.Option("--id", help="Name the search. Repeating the command is then safe.")
+    ] = None,
+    wait: Annotated[bool, typer.Option(help="Show progress until the graph is published.")] = True,
+    output_directory: Annotated[
+        Path | None,
+        typer.Option("--output", "-o", help="Write graph.json, report.html and evidence.zip here."),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Submit a search. It runs on the cluster, so Ctrl-C stops only the waiting."""
+    if output_directory and not wait:
+        raise InputError("--output needs the published graph, so it cannot be combined with --no-wait")
+    client = _connect(credential)
+    status = client.submit_search(settings, search_id)
+    if wait:
+        print_line(f"Submitted search {status.search_id}", stderr=True)
+        status = _wait_for_search(client, status.search_id)
+    if output_directory:
+        client.download_results(status.search_id, output_directory)
+    _print_status(status, as_json)
+
+
+@search_app.command("status")
+def show_status(
+    search_id: Annotated[str | None, typer.Argument(help="The default is the newest search.")] = None,
+    credential: CredentialOption = None,
+    wait: Annotated[bool, typer.Option("--wait", help="Show progress until the search ends.")] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Show a search's state, progress and excluded sites."""
+    client = _connect(credential)
+    statuses = [client.get_search(search_id)] if search_id else client.list_searches(limit=1)
+    if not statuses:
+        raise NotFoundError("no search has been submitted")
+    _print_status(_wait_for_search(client, statuses[0].search_id) if wait else statuses[0], as_json)
+
+
+@search_app.command("list")
+def list_searches(
+    credential: CredentialOption = None,
+    limit: Annotated[int, typer.Option(min=1, max=1000)] = 20,
+    as_json: JsonOption = False,
+) -> None:
+    """List searches, newest first."""
+    statuses = _connect(credential).list_searches(limit)
+    if as_json:
+        return print_json(statuses)
+    rows = [
+        (s.search_id, s.state, s.settings.kind, format_time(s.submitted_at), s.submitted_by) for s in statuses
+    ]
+    print_table(("Search", "State", "Kind", "Submitted", "By"), rows)
+
+
+@search_app.command("cancel")
+def cancel_search(search_id: str, credential: CredentialOption = None, as_json: JsonOption = False) -> None:
+    """Cancel a search. The last published graph stays."""
+    status = _connect(credential).cancel_search(search_id)
+    if status.state != "cancelled":
+        raise InputError(f"search {search_id} cannot be cancelled: it has already ended as {status.state}")
+    _print_status(status, as_json)
+
+
+@search_app.command("schedule")
+@with_search_settings
+def set_schedule(
+    settings: "SearchSettings",
+    name: str,
+    utc_time: Annotated[str, typer.Option("--at", help="The time of day in UTC, as HH:MM.")] = "02:00",
+    credential: CredentialOption = None,
+) -> None:
+    """Run a search every day. The same name replaces the schedule."""
+    _connect(credential).set_schedule(name, utc_time, settings)
+    print_line(f"Search {name}-YYYY-MM-DD will run every day at {utc_time} UTC")
+
+
+@search_app.command("schedules")
+def list_schedules(credential: CredentialOption = None, as_json: JsonOption = False) -> None:
+    """List the daily searches."""
+    schedules = _connect(credential).list_schedules()
+    if as_json:
+        return print_json(schedules)
+    rows = [(name, s.utc_time, s.settings.algorithm, s.settings.kind) for name, s in schedules.items()]
+    print_table(("Schedule", "UTC time", "Algorithm", "Kind"), rows)
+
+
+@search_app.command("unschedule")
+def delete_schedule(name: str, credential: CredentialOption = None) -> None:
+    """Delete a daily search."""
+    _connect(credential).delete_schedule(name)
+    print_line(f"Deleted schedule {name}")
+
+
+@search_app.command("sites")
+def list_sites(credential: CredentialOption = None, as_json: JsonOption = False) -> None:
+    """List the sites with their state and privacy budget."""
+    sites = _connect(credential).list_sites()
+    if as_json:
+        return print_json(sites)
+    rows = [
+        (
+            site.name,
+            site.state,
+            "" if site.noisy_record_count is None else f"{site.noisy_record_count:,}",
+            "" if site.lifetime_rho is None else f"{site.spent_rho:.4f} of {site.lifetime_rho:g}",
+        )
+        for site in sites
+    ]
+    print_table(("Site", "State", "Records (noisy)", "Budget spent (rho)"), rows)
+
+
+def _connect(credential: Path | None) -> "Client":
+    from fedcausal.client import Client
+
+    return Client(credential)
+
+
+def _wait_for_search(client: "Client", search_id: str) -> "SearchStatus":
+    try:
+        with ProgressDisplay() as display:
+            return client.wait_for_search(search_id, display.show_status)
+    except KeyboardInterrupt:
+        print_line(f"The search continues. To stop it: fedcausal search cancel {search_id}", stderr=True)
+        raise
+
+
+def _print_status(status: "SearchStatus", as_json: bool) -> None:
+    if as_json:
+        return print_json(status)
+    print_line(f"Search {status.search_id}: {status.state}", style="bold")
+    print_line(
+        f"Submitted {format_time(status.submitted_at)} by {status.submitted_by} ({status.settings.kind})"
+    )
+    if status.finished_at:
+        print_line(f"Ended after {status.finished_at - status.submitted_at:.1f} s")
+    if status.state in ("running", "paused"):
+        print_line(f"Progress: {describe_progress(status.progress)}")
+    if status.roster_version:
+        print_line(f"Roster {status.roster_version}, {len(status.sites)} sites")
+    for site in status.excluded_sites:
+        print_line(f"Excluded: {site.name} ({site.reason}) {site.detail}")
+    if cause := status.pause_reason or status.error:
+        print_line(f"Cause: {cause}", style="yellow")

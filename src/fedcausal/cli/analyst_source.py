@@ -1,0 +1,68 @@
+"""The graph that a command names: on the cluster or on disk. Commands import this module when they run."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from fedcausal.cli.analyst_output import format_time, print_warning
+from fedcausal.client import Client
+from fedcausal.evidence.explanation import Explanation, PairExplainer
+from fedcausal.evidence.local_graph import LocalGraph
+from fedcausal.evidence.stability import EdgeStability, assess_edges
+from fedcausal.protocol.api import LATEST
+from fedcausal.protocol.graph_document import TestKey, TestSummary
+from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.settings import Thresholds
+
+
+class ClusterSource:
+    def __init__(self, client: Client, search_id: str) -> None:
+        self._client = client
+        graph = client.get_graph(search_id)
+        # Later requests name the search, so that a newer publication cannot mix with this one.
+        self._search_id = graph.search_id
+        self.document = graph.document
+        self.title = f"Search {graph.search_id}, published {format_time(graph.published_at)}"
+        if graph.possibly_not_latest:
+            print_warning("the cluster has no quorum, so this graph is possibly not the latest")
+
+    def get_roster(self) -> Roster | None:
+        return self._client.get_roster(self._search_id)
+
+    def explain_pair(self, x: str, y: str) -> Explanation:
+        return self._client.explain_pair(x, y, self._search_id)
+
+    def get_stability(self) -> list[EdgeStability]:
+        return self._client.get_stability(self._search_id)
+
+    def decide_tests(self, keys: Sequence[TestKey], thresholds: Thresholds) -> list[TestSummary]:
+        return [
+            test.summary for test in self._client.decide_tests(self.document.roster_version, keys, thresholds)
+        ]
+
+
+class FileSource:
+    def __init__(self, path: Path) -> None:
+        self._graph = LocalGraph(path)
+        self.document = self._graph.document
+        self.title = str(self._graph.path)
+
+    def get_roster(self) -> Roster | None:
+        return self._graph.roster
+
+    def explain_pair(self, x: str, y: str) -> Explanation:
+        inspector = self._graph.load_inspector() if self._graph.bundle_path else None
+        return PairExplainer(self.document, inspector).explain_pair(x, y)
+
+    def get_stability(self) -> list[EdgeStability]:
+        return assess_edges(self.document, self._graph.load_inspector())
+
+    def decide_tests(self, keys: Sequence[TestKey], thresholds: Thresholds) -> list[TestSummary]:
+        return [test.summary for test in self._graph.load_inspector().decide_tests(keys, thresholds)]
+
+
+def open_source(name: str, credential: Path | None) -> ClusterSource | FileSource:
+    """`name` is a path, a search id or "latest"."""
+    path = Path(name)
+    if name != LATEST and (path.exists() or path.name != name or path.suffix in (".json", ".zip")):
+        return FileSource(path)
+    return ClusterSource(Client(credential), name)

@@ -1,0 +1,270 @@
+"""The Python client for analysts. docs/analysts.md has examples."""
+
+import datetime
+import html
+import os
+import secrets
+import time
+import warnings
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from fedcausal.evidence.explanation import Explanation
+from fedcausal.evidence.graph_diff import GraphDiff
+from fedcausal.evidence.stability import EdgeStability
+from fedcausal.graph.formats.export import export_graph
+from fedcausal.graph.formats.names import ExportFormat, UndeterminedAs
+from fedcausal.graph.formats.tables import EDGE_COLUMNS, list_edge_rows
+from fedcausal.protocol import api
+from fedcausal.protocol.connection import Connection, Credential, read_credential
+from fedcausal.protocol.errors import FedcausalError, InputError, UnavailableError
+from fedcausal.protocol.files import write_atomically
+from fedcausal.protocol.graph_document import GraphDocument, MethodName, TestKey, encode_graph
+from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.settings import SearchSettings, Thresholds
+from fedcausal.web import endpoints
+
+if TYPE_CHECKING:
+    import networkx
+    import pandas
+
+CREDENTIAL_VARIABLE = "FEDCAUSAL_CREDENTIAL"
+_POLL_SECONDS = 0.25
+# For a response that a replica computes from a roster's answers and tests.
+_COMPUTE_TIMEOUT = 600.0
+
+ProgressCallback = Callable[[api.SearchStatus], None]
+
+
+class SearchFailedError(FedcausalError):
+    """The search failed or was cancelled, so it has no graph."""
+
+    exit_code = 6
+
+
+class Graph(msgspec.Struct, frozen=True):
+    """A published graph. A notebook shows it as a drawing."""
+
+    search_id: str
+    published_at: float
+    # The replica could not reach a quorum, so a newer official graph may exist.
+    possibly_not_latest: bool
+    document: GraphDocument
+
+    def export(self, export_format: ExportFormat, undetermined_as: UndeterminedAs = "edge") -> str:
+        """Return the text of the format. Warn about whatever the format cannot hold."""
+        text, caveats = export_graph(self.document, export_format, undetermined_as)
+        for caveat in caveats:
+            warnings.warn(caveat, stacklevel=2)
+        return text
+
+    def to_frame(self) -> "pandas.DataFrame":
+        """Return one row for each pair that is not separated."""
+        import pandas
+
+        return pandas.DataFrame(list_edge_rows(self.document), columns=EDGE_COLUMNS)
+
+    def to_networkx(self) -> "networkx.DiGraph":
+        """Needs networkx. An edge's marks and status are in its attributes."""
+        import networkx
+
+        return networkx.parse_graphml(self.export("graphml"))
+
+    def __repr__(self) -> str:
+        adjacent_count = sum(edge.status == "adjacent" for edge in self.document.edges)
+        return (
+            f"Graph {self.search_id}: {len(self.document.variables)} variables, {adjacent_count} edges, "
+            f"{len(self.document.sites)} sites, roster {self.document.roster_version}"
+            + (" (possibly not the latest)" if self.possibly_not_latest else "")
+        )
+
+    def _repr_html_(self) -> str:
+        return f"<p>{html.escape(repr(self))}</p>{self.export('svg')}"
+
+
+class Client:
+    """Connects to whichever replica can serve. Where a graph is named, the default is the latest official one."""
+
+    def __init__(
+        self, credential: Credential | Path | str | None = None, retry_timeout: float = 30.0
+    ) -> None:
+        """`credential` defaults to the file that FEDCAUSAL_CREDENTIAL names."""
+        credential = credential or os.environ.get(CREDENTIAL_VARIABLE)
+        if not credential:
+            raise InputError(f"no credential file: pass one with --credential, or set {CREDENTIAL_VARIABLE}")
+        if not isinstance(credential, Credential):
+            credential = read_credential(Path(credential))
+        self._connection = Connection(credential, retry_timeout)
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def run_search(
+        self,
+        settings: SearchSettings | None = None,
+        on_progress: ProgressCallback | None = None,
+        **overrides: Any,
+    ) -> Graph:
+        """Submit a search, wait for it and return its graph."""
+        status = self.submit_search(settings, **overrides)
+        return self.get_graph(self.wait_for_search(status.search_id, on_progress).search_id)
+
+    def submit_search(
+        self, settings: SearchSettings | None = None, search_id: str | None = None, **overrides: Any
+    ) -> api.SearchStatus:
+        """`overrides` are fields of the settings, such as alpha=0.001. Repeating a `search_id` is safe."""
+        now = datetime.datetime.now(datetime.UTC)
+        search_id = search_id or f"{now:%Y%m%d-%H%M%S}-{secrets.token_hex(3)}"
+        settings = override_settings(settings or SearchSettings(), **overrides)
+        return api.SUBMIT_SEARCH.call(self._connection, settings, search_id=search_id)
+
+    def wait_for_search(
+        self, search_id: str, on_progress: ProgressCallback | None = None, timeout: float | None = None
+    ) -> api.SearchStatus:
+        """Return once the search is published. Waiting outlasts a pause and an outage of the cluster.
+
+        Raise SearchFailedError if it fails or is cancelled, and UnavailableError after `timeout` seconds.
+        """
+        deadline = None if timeout is None else time.monotonic() + timeout
+        status = None
+        while True:
+            try:
+                status = api.GET_SEARCH.call(
+                    self._connection, api.StatusRequest(_POLL_SECONDS), search_id=search_id
+                )
+            except UnavailableError as error:
+                if status is None:
+                    raise
+                status = msgspec.structs.replace(status, state="paused", pause_reason=str(error))
+            if on_progress:
+                on_progress(status)
+            if status.state == "published":
+                return status
+            if status.state in api.FINAL_SEARCH_STATES:
+                raise SearchFailedError(f"search {search_id} ended as {status.state}. {status.error}".strip())
+            if deadline is not None and time.monotonic() >= deadline:
+                raise UnavailableError(
+                    f"search {search_id} is still {status.state} after timeout={timeout:g} s"
+                )
+
+    def get_search(self, search_id: str) -> api.SearchStatus:
+        return api.GET_SEARCH.call(self._connection, search_id=search_id)
+
+    def list_searches(self, limit: int = 100, offset: int = 0) -> list[api.SearchStatus]:
+        """Newest first."""
+        return api.LIST_SEARCHES.call(self._connection, api.SearchListRequest(offset, limit))
+
+    def cancel_search(self, search_id: str) -> api.SearchStatus:
+        return api.CANCEL_SEARCH.call(self._connection, search_id=search_id)
+
+    def set_schedule(self, name: str, utc_time: str, settings: SearchSettings | None = None) -> None:
+        """Submit a search every day at `utc_time`, such as "02:00"."""
+        api.SET_SCHEDULE.call(
+            self._connection, api.Schedule(utc_time, settings or SearchSettings()), name=name
+        )
+
+    def list_schedules(self) -> dict[str, api.Schedule]:
+        return api.LIST_SCHEDULES.call(self._connection)
+
+    def delete_schedule(self, name: str) -> None:
+        api.DELETE_SCHEDULE.call(self._connection, name=name)
+
+    def list_sites(self) -> list[api.SiteStatus]:
+        return api.LIST_SITES.call(self._connection)
+
+    def get_graph(self, search_id: str = api.LATEST) -> Graph:
+        published = api.GET_GRAPH.call(self._connection, search_id=search_id)
+        return Graph(
+            published.search_id, published.published_at, published.possibly_not_latest, published.graph
+        )
+
+    def get_roster(self, search_id: str = api.LATEST) -> Roster:
+        return api.GET_GRAPH_ROSTER.call(self._connection, search_id=search_id)
+
+    def explain_pair(self, x: str, y: str, search_id: str = api.LATEST) -> Explanation:
+        request = api.PairRequest(x, y)
+        return endpoints.EXPLAIN_PAIR.call(self._connection, request, _COMPUTE_TIMEOUT, search_id=search_id)
+
+    def get_stability(self, search_id: str = api.LATEST) -> list[EdgeStability]:
+        return endpoints.GET_STABILITY.call(self._connection, None, _COMPUTE_TIMEOUT, search_id=search_id)
+
+    def compare_graphs(self, base_search_id: str, search_id: str = api.LATEST) -> GraphDiff:
+        request = endpoints.DiffRequest(base_search_id)
+        return endpoints.COMPARE_GRAPHS.call(self._connection, request, search_id=search_id)
+
+    def decide_tests(
+        self, roster_version: str, keys: Sequence[TestKey], thresholds: Thresholds | None = None
+    ) -> list[api.DecidedTest]:
+        """Read each test, with its site effects. An undecided one is computed from stored answers."""
+        request = api.TestRequest(tuple(keys), thresholds or Thresholds(), include_site_effects=True)
+        return api.DECIDE_TESTS.call(
+            self._connection, request, _COMPUTE_TIMEOUT, roster_version=roster_version
+        )
+
+    def find_tests(
+        self, roster_version: str, keys: Sequence[TestKey], thresholds: Thresholds | None = None
+    ) -> list[api.DecidedTest | None]:
+        """Read each test. None means that it is not decided."""
+        request = api.TestRequest(tuple(keys), thresholds or Thresholds())
+        return api.FIND_TESTS.call(self._connection, request, _COMPUTE_TIMEOUT, roster_version=roster_version)
+
+    def list_tests(self, roster_version: str, limit: int = 1000, offset: int = 0) -> api.TestPage:
+        """Return decided tests in the order of their decision, under the default thresholds."""
+        request = api.TestPageRequest(offset, limit)
+        return api.LIST_TESTS.call(self._connection, request, _COMPUTE_TIMEOUT, roster_version=roster_version)
+
+    def download_evidence(self, path: Path | str, search_id: str = api.LATEST) -> None:
+        content = api.GET_EVIDENCE_BUNDLE.call(self._connection, None, _COMPUTE_TIMEOUT, search_id=search_id)
+        write_output(Path(path), content)
+
+    def download_report(self, path: Path | str, search_id: str = api.LATEST) -> None:
+        content = endpoints.GET_REPORT.call(self._connection, None, _COMPUTE_TIMEOUT, search_id=search_id)
+        write_output(Path(path), content)
+
+    def download_results(self, search_id: str, output_directory: Path | str) -> Graph:
+        """Write graph.json, report.html and evidence.zip, all of one search."""
+        graph = self.get_graph(search_id)
+        self.download_evidence(Path(output_directory, "evidence.zip"), graph.search_id)
+        self.download_report(Path(output_directory, "report.html"), graph.search_id)
+        write_output(Path(output_directory, "graph.json"), encode_graph(graph.document))
+        return graph
+
+
+def override_settings(settings: SearchSettings, **overrides: object) -> SearchSettings:
+    """Return validated settings. A keyword names a field of `SearchSettings` or of `Thresholds`."""
+    try:
+        fields = msgspec.to_builtins(settings)
+        for name, value in msgspec.to_builtins(overrides).items():
+            (fields["thresholds"] if name in Thresholds.__struct_fields__ else fields)[name] = value
+        return msgspec.convert(fields, SearchSettings)
+    except (msgspec.ValidationError, TypeError) as error:
+        raise InputError(f"invalid search settings: {error}") from error
+
+
+def build_test_key(x: str, y: str, given: Iterable[str] = (), method: MethodName = "moment") -> TestKey:
+    """Return the canonical key for names in any order."""
+    return TestKey(min(x, y), max(x, y), tuple(sorted(set(given))), method=method)
+
+
+def build_test_frame(tests: Iterable[api.DecidedTest]) -> "pandas.DataFrame":
+    import pandas
+
+    rows = [msgspec.structs.asdict(test.summary) for test in tests]
+    return pandas.DataFrame([msgspec.structs.asdict(row.pop("key")) | row for row in rows])
+
+
+def write_output(path: Path, content: bytes) -> None:
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        write_atomically(path, content)
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error}") from error

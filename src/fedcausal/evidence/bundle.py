@@ -1,0 +1,172 @@
+"""evidence.zip: everything that a graph was computed from. docs/evidence.md describes the layout."""
+
+import zipfile
+import zlib
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import IO, TypeVar
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.protocol.answers import SignedAnswer
+from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.graph_document import GraphDocument, decode_graph, encode_graph
+from fedcausal.protocol.roster import Roster
+
+BUNDLE_FORMAT_VERSION = 1
+
+MANIFEST_NAME = "manifest.json"
+GRAPH_NAME = "graph.json"
+ROSTER_NAME = "roster.json"
+SETTINGS_NAME = "settings.json"
+KEYS_NAME = "keys.json"
+SITE_VARIABLES_NAME = "site_variables.json"
+ANSWER_PREFIX = "answers/"
+TEST_PREFIX = "tests/"
+
+# Row-level answers are small and many, so answers share members of about this size.
+_ANSWER_MEMBER_SIZE = 16 << 20
+_MAX_MEMBER_SIZE = 4 << 30
+
+T = TypeVar("T")
+
+
+class CohortKey(msgspec.Struct, frozen=True, order=True):
+    site: str
+    cohort_id: str
+    # The Ed25519 key that signs the cohort's answers. Base64 in JSON.
+    public_key: bytes
+
+
+class Manifest(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = BUNDLE_FORMAT_VERSION
+    roster_version: str
+    # Sites whose stewards did not allow their answers in bundles.
+    withheld_sites: tuple[str, ...]
+    # The SHA-256 digest of every other member, by name. Test segments are named in log order.
+    digests: dict[str, str]
+
+
+@dataclass(frozen=True)
+class BundleContent:
+    graph: GraphDocument
+    roster: Roster
+    keys: Sequence[CohortKey]
+    withheld_sites: Sequence[str]
+    # `TestEngine.site_variables`. A replay needs it where a site's answers are withheld.
+    site_variables: NDArray[np.bool_]
+    # Every answer that the tests rest on, and each cohort's count. Those of withheld sites are dropped.
+    answers: Iterable[SignedAnswer]
+    # In log order.
+    test_segments: Iterable[bytes | memoryview]
+
+
+def write_bundle(file: IO[bytes], content: BundleContent) -> None:
+    """Stream the bundle to `file`, which need not be seekable. Equal content gives equal bytes."""
+    digests = {}
+    with zipfile.ZipFile(file, "w") as archive:
+        for name, member in _generate_members(content):
+            _write_member(archive, name, member)
+            digests[name] = compute_digest(member)
+        manifest = Manifest(
+            roster_version=content.roster.version,
+            withheld_sites=tuple(sorted(content.withheld_sites)),
+            digests=digests,
+        )
+        _write_member(archive, MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)))
+
+
+def _generate_members(content: BundleContent) -> Iterator[tuple[str, bytes | memoryview]]:
+    yield GRAPH_NAME, encode_graph(content.graph)
+    yield ROSTER_NAME, encode_canonical(content.roster)
+    yield SETTINGS_NAME, msgspec.json.format(msgspec.json.encode(content.graph.settings))
+    yield KEYS_NAME, msgspec.json.format(msgspec.json.encode(sorted(content.keys)))
+    yield SITE_VARIABLES_NAME, msgspec.json.encode(content.site_variables.astype(int).tolist())
+    withheld_sites = frozenset(content.withheld_sites)
+    answers = (answer for answer in content.answers if answer.key.site not in withheld_sites)
+    for index, group in enumerate(_group_answers(answers)):
+        yield f"{ANSWER_PREFIX}{index:06d}.msgpack", msgspec.msgpack.encode(group)
+    for index, segment in enumerate(content.test_segments):
+        yield f"{TEST_PREFIX}{index:06d}.msgpack", segment
+
+
+def _group_answers(answers: Iterable[SignedAnswer]) -> Iterator[list[SignedAnswer]]:
+    group, size = [], 0
+    for answer in answers:
+        group.append(answer)
+        size += len(answer.body)
+        if size >= _ANSWER_MEMBER_SIZE:
+            yield group
+            group, size = [], 0
+    if group:
+        yield group
+
+
+def _write_member(archive: zipfile.ZipFile, name: str, member: bytes | memoryview) -> None:
+    # ZipInfo's default timestamp is constant. Noise and statistics are not worth compressing.
+    entry = zipfile.ZipInfo(name)
+    entry.external_attr = 0o644 << 16
+    archive.writestr(entry, member, zipfile.ZIP_DEFLATED if name.endswith(".json") else zipfile.ZIP_STORED, 1)
+
+
+class BundleReader:
+    """Decodes members. It checks no digest or signature: `evidence.verification` does."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        try:
+            self._archive = zipfile.ZipFile(path)
+        except (OSError, zipfile.BadZipFile, NotImplementedError) as error:
+            raise InputError(f"cannot read evidence bundle {path}: {error}") from error
+        version = self.read_json(MANIFEST_NAME, dict[str, object]).get("format_version")
+        check_format_version(f"evidence bundle {path}", version, BUNDLE_FORMAT_VERSION)  # type: ignore[arg-type]
+        self.manifest = self.read_json(MANIFEST_NAME, Manifest)
+
+    def __enter__(self) -> "BundleReader":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._archive.close()
+
+    def list_members(self, prefix: str = "") -> list[str]:
+        return sorted(
+            name for name in self._archive.namelist() if name.startswith(prefix) and name[-1:] != "/"
+        )
+
+    def read_member(self, name: str) -> bytes:
+        try:
+            if self._archive.getinfo(name).file_size > _MAX_MEMBER_SIZE:
+                raise InputError(f"{name} in {self._path} is larger than {_MAX_MEMBER_SIZE} bytes")
+            return self._archive.read(name)
+        except KeyError:
+            raise InputError(f"{name} is missing from {self._path}") from None
+        except (OSError, EOFError, RuntimeError, zipfile.BadZipFile, zlib.error) as error:
+            raise InputError(f"{name} in {self._path} is corrupt: {error}") from error
+
+    def read_json(self, name: str, value_type: type[T]) -> T:
+        try:
+            return msgspec.json.decode(self.read_member(name), type=value_type)
+        except msgspec.DecodeError as error:
+            raise InputError(f"{name} in {self._path} is malformed: {error}") from error
+
+    def read_graph(self) -> GraphDocument:
+        return decode_graph(self.read_member(GRAPH_NAME))
+
+    def read_roster(self) -> Roster:
+        return self.read_json(ROSTER_NAME, Roster)
+
+    def read_answers(self, name: str) -> list[SignedAnswer]:
+        try:
+            return msgspec.msgpack.decode(self.read_member(name), type=list[SignedAnswer])
+        except msgspec.DecodeError as error:
+            raise InputError(f"{name} in {self._path} is malformed: {error}") from error
+
+    def read_site_variables(self, roster: Roster) -> NDArray[np.bool_]:
+        rows = self.read_json(SITE_VARIABLES_NAME, list[list[int]])
+        if [len(row) for row in rows] != [len(roster.dictionary.names)] * len(roster.sites):
+            raise InputError(f"{SITE_VARIABLES_NAME} in {self._path} does not have the roster's shape")
+        return np.array(rows, bool)

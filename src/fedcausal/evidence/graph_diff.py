@@ -1,0 +1,133 @@
+"""What changed between two graphs, and which of their inputs differ."""
+
+from typing import Literal
+
+import msgspec
+
+from fedcausal.evidence.wording import join_names
+from fedcausal.graph.formats.pairs import format_marks
+from fedcausal.protocol.graph_document import GraphDocument
+from fedcausal.protocol.roster import Roster, RosterSite
+
+_MIRRORED_SYMBOLS = str.maketrans("<>", "><")
+# The other settings decide whether a search finishes, not what it finds from a given roster.
+_RESULT_SETTINGS = ("algorithm", "variables", "max_depth", "knowledge")
+
+
+class PairChange(msgspec.Struct, frozen=True):
+    x: str
+    y: str
+    kind: Literal["added", "removed", "reoriented", "status_changed"]
+    # The marks from x to y, such as "o->" or "o-o unresolved"; or "separated", "never_observed" or
+    # "not_searched".
+    before: str
+    after: str
+
+
+class InputChange(msgspec.Struct, frozen=True):
+    # "data": a site's snapshot. "roster": which sites, the dictionary or the test code.
+    kind: Literal["data", "roster", "settings"]
+    description: str
+
+
+class GraphDiff(msgspec.Struct, frozen=True):
+    changes: tuple[PairChange, ...]
+    input_changes: tuple[InputChange, ...]
+    unchanged_edge_count: int
+
+
+def compare_graphs(
+    old: GraphDocument, new: GraphDocument, old_roster: Roster | None = None, new_roster: Roster | None = None
+) -> GraphDiff:
+    """Without the rosters, a change of data is inferred from the roster versions."""
+    old_states, new_states = _list_states(old), _list_states(new)
+    old_variables, new_variables = set(old.variables), set(new.variables)
+    changes, unchanged_count = [], 0
+    for x, y in sorted(old_states.keys() | new_states.keys()):
+        before = old_states.get((x, y), "separated" if {x, y} <= old_variables else "not_searched")
+        after = new_states.get((x, y), "separated" if {x, y} <= new_variables else "not_searched")
+        if before != after:
+            changes.append(PairChange(x, y, _classify_change(before, after), before, after))
+        elif before != "never_observed":
+            unchanged_count += 1
+    input_changes = _compare_sites(old, new)
+    if old_roster and new_roster:
+        input_changes += _compare_rosters(old_roster, new_roster)
+    elif old.roster_version != new.roster_version and not input_changes:
+        description = (
+            "The sites are the same but the roster version is not: a snapshot or the dictionary changed."
+        )
+        input_changes.append(InputChange("data", description))
+    return GraphDiff(tuple(changes), (*input_changes, *_compare_settings(old, new)), unchanged_count)
+
+
+def _list_states(graph: GraphDocument) -> dict[tuple[str, str], str]:
+    states = {(min(pair), max(pair)): "never_observed" for pair in graph.never_observed}
+    for edge in graph.edges:
+        x, y, marks = edge.source, edge.target, format_marks(edge.source_mark, edge.target_mark)
+        if x > y:
+            x, y, marks = y, x, marks[::-1].translate(_MIRRORED_SYMBOLS)
+        states[x, y] = marks if edge.status == "adjacent" else f"{marks} unresolved"
+    return states
+
+
+def _classify_change(before: str, after: str) -> Literal["added", "removed", "reoriented", "status_changed"]:
+    # Only an adjacent pair's state is three characters long.
+    if len(before) == len(after) == 3:
+        return "reoriented"
+    if before in ("separated", "not_searched") and len(after) == 3:
+        return "added"
+    if after in ("separated", "not_searched") and len(before) == 3:
+        return "removed"
+    return "status_changed"
+
+
+def _compare_sites(old: GraphDocument, new: GraphDocument) -> list[InputChange]:
+    reasons = {site.name: f" ({site.reason})" for site in new.excluded_sites}
+    left = [f"Site {name} left{reasons.get(name, '')}." for name in old.sites if name not in new.sites]
+    joined = [f"Site {name} joined." for name in new.sites if name not in old.sites]
+    return [InputChange("roster", description) for description in left + joined]
+
+
+def _compare_rosters(old: Roster, new: Roster) -> list[InputChange]:
+    old_sites = {site.name: site for site in old.sites}
+    changes = [
+        InputChange("data", _describe_snapshot_change(old_sites[site.name], site))
+        for site in new.sites
+        if old_sites.get(site.name, site) != site
+    ]
+    if names := sorted({v.name for v in set(old.dictionary.variables) ^ set(new.dictionary.variables)}):
+        changes.append(InputChange("roster", f"The dictionary changed for {join_names(names)}."))
+    if old.test_code_version != new.test_code_version:
+        description = (
+            f"The test code changed from version {old.test_code_version} to {new.test_code_version}."
+        )
+        changes.append(InputChange("roster", description))
+    return changes
+
+
+def _describe_snapshot_change(old: RosterSite, new: RosterSite) -> str:
+    change = "added patients" if set(old.cohorts) < set(new.cohorts) else "has a new snapshot"
+    return (
+        f"Site {new.name} {change}: about {old.noisy_record_count:,} records before, "
+        f"{new.noisy_record_count:,} now."
+    )
+
+
+def _compare_settings(old: GraphDocument, new: GraphDocument) -> list[InputChange]:
+    old_values, new_values = (
+        {name: getattr(settings, name) for name in _RESULT_SETTINGS}
+        | msgspec.structs.asdict(settings.thresholds)
+        for settings in (old.settings, new.settings)
+    )
+    return [
+        InputChange("settings", _describe_setting_change(name, before, new_values[name]))
+        for name, before in old_values.items()
+        if before != new_values[name]
+    ]
+
+
+def _describe_setting_change(name: str, before: object, after: object) -> str:
+    if name in ("variables", "knowledge"):
+        return f"The setting {name} changed."
+    return f"The setting {name} changed from {before} to {after}."

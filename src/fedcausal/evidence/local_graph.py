@@ -1,0 +1,41 @@
+"""A graph on disk: graph.json, evidence.zip, or an output directory with both."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from fedcausal.evidence.bundle import BundleReader
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.graph_document import decode_graph
+from fedcausal.protocol.roster import Roster
+
+if TYPE_CHECKING:
+    from fedcausal.analysis.inspection import Inspector
+
+
+class LocalGraph:
+    def __init__(self, path: Path) -> None:
+        self.path = path / "graph.json" if path.is_dir() else path
+        # Both are None unless a bundle of this very graph is at hand.
+        self.bundle_path: Path | None = None
+        self.roster: Roster | None = None
+        is_bundle = self.path.suffix == ".zip"
+        if not is_bundle:
+            try:
+                self.document = decode_graph(self.path.read_bytes())
+            except (OSError, InputError) as error:
+                raise InputError(f"cannot read graph {self.path}: {error}") from error
+        bundle_path = self.path if is_bundle else self.path.with_name("evidence.zip")
+        if is_bundle or bundle_path.exists():
+            with BundleReader(bundle_path) as bundle:
+                bundled_document = bundle.read_graph()
+                if is_bundle or bundled_document == self.document:
+                    self.document, self.roster = bundled_document, bundle.read_roster()
+                    self.bundle_path = bundle_path
+
+    def load_inspector(self) -> "Inspector":
+        from fedcausal.evidence.stored_answers import load_inspector
+
+        if self.bundle_path is None:
+            raise InputError(f"this needs the graph's evidence.zip, which is not beside {self.path}")
+        with BundleReader(self.bundle_path) as bundle:
+            return load_inspector(bundle)

@@ -1,0 +1,116 @@
+"""Whether a bundle's decided tests follow from its answers."""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.analysis.inspection import Inspector
+from fedcausal.analysis.segments import decode_segment, view_record_bytes
+from fedcausal.citest.records import RECORD_DTYPE, Records
+from fedcausal.evidence.bundle import SITE_VARIABLES_NAME
+from fedcausal.evidence.checks import MAX_LISTED_PROBLEM_COUNT, Check, build_check
+from fedcausal.evidence.wording import describe_key, join_names
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.test_keys import list_keys
+from fedcausal.protocol.tester import NO_VARIABLE, TestBatch
+
+# Another CPU or BLAS may round differently. Records are float32, so this is about 1,000 units in the
+# last place, and far below any test's standard error.
+RELATIVE_TOLERANCE = 1e-4
+ABSOLUTE_TOLERANCE = 1e-6
+
+
+def remove_sites(roster: Roster, names: Sequence[str]) -> Roster:
+    sites = tuple(site for site in roster.sites if site.name not in names)
+    return Roster(roster.dictionary, sites, roster.test_code_version)
+
+
+def check_tests(
+    segments: Iterable[bytes], roster: Roster, inspector: Inspector, site_variables: NDArray[np.bool_]
+) -> Check:
+    """`inspector` has the roster without the withheld sites. A test that they contribute to is skipped."""
+    is_withheld = np.array([site not in inspector.roster.sites for site in roster.sites])
+    withheld_sites = [site.name for site, flag in zip(roster.sites, is_withheld, strict=True) if flag]
+    if is_withheld.all():
+        return Check("tests", "skipped", "every site's answers are withheld, so no test can be recomputed")
+    engine = inspector.load_engine()
+    problems = []
+    if not np.array_equal(engine.site_variables, site_variables[~is_withheld]):
+        problems.append(f"{SITE_VARIABLES_NAME} does not follow from the answers")
+    total_count = checked_count = identical_count = altered_count = 0
+    for segment in segments:
+        batch, stored = decode_segment(segment)
+        _check_key_ranges(batch, len(roster.dictionary.names))
+        total_count += len(batch)
+        rows = np.flatnonzero(~_find_contributions(batch, site_variables[is_withheld]))
+        if len(rows) == 0:
+            continue
+        batch, stored = batch.select_rows(rows), stored[rows]
+        recomputed = engine.compute_records(batch)
+        differing = np.flatnonzero((view_record_bytes(stored) != view_record_bytes(recomputed)).any(axis=1))
+        altered = differing[~_compare_records(stored[differing], recomputed[differing])]
+        checked_count += len(batch)
+        identical_count += len(batch) - len(differing)
+        altered_count += len(altered)
+        listed = altered[: max(0, MAX_LISTED_PROBLEM_COUNT - len(problems))]
+        problems += _describe_differences(
+            batch.select_rows(listed), stored[listed], recomputed[listed], roster
+        )
+    summary = (
+        f"{checked_count:,} of {total_count:,} tests recomputed: {identical_count:,} are identical, "
+        f"{checked_count - identical_count:,} within a relative tolerance of {RELATIVE_TOLERANCE:g}"
+    )
+    if checked_count < total_count:
+        summary += f"; the rest need the withheld answers of {join_names(withheld_sites)}"
+    return build_check("tests", summary, problems, checked_count < total_count, altered_count)
+
+
+def _stack_variables(batch: TestBatch) -> NDArray[np.int16]:
+    return np.column_stack([batch.x, batch.y, batch.z, batch.restriction])
+
+
+def _check_key_ranges(batch: TestBatch, variable_count: int) -> None:
+    """The compiled kernels do not check their indices."""
+    variables = _stack_variables(batch)
+    if ((variables < NO_VARIABLE) | (variables >= variable_count)).any() or not (
+        (batch.x >= 0) & (batch.x < batch.y)
+    ).all():
+        raise InputError("a test segment has a key with an invalid variable index")
+
+
+def _find_contributions(batch: TestBatch, site_variables: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return, for each test, whether one of the sites holds all its variables."""
+    contributes = np.zeros(len(batch), bool)
+    for held in site_variables:
+        # NO_VARIABLE indexes the appended element.
+        contributes |= np.append(held, True)[_stack_variables(batch)].all(axis=1)
+    return contributes
+
+
+def _compare_field(stored: NDArray[np.generic], recomputed: NDArray[np.generic]) -> NDArray[np.bool_]:
+    if stored.dtype.kind != "f":
+        return np.equal(stored, recomputed)
+    return np.isclose(stored, recomputed, rtol=RELATIVE_TOLERANCE, atol=ABSOLUTE_TOLERANCE)
+
+
+def _compare_records(stored: Records, recomputed: Records) -> NDArray[np.bool_]:
+    return np.all(
+        [_compare_field(stored[name], recomputed[name]) for name in RECORD_DTYPE.names or ()], axis=0
+    )
+
+
+def _describe_differences(
+    batch: TestBatch, stored: Records, recomputed: Records, roster: Roster
+) -> list[str]:
+    problems = []
+    for row, key in enumerate(list_keys(batch, roster.dictionary.names)):
+        name = next(
+            n for n in RECORD_DTYPE.names or () if not _compare_field(stored[n][row], recomputed[n][row])
+        )
+        problems.append(
+            f"the {key.method} test of {describe_key(key)}, has {name} {stored[name][row]:.6g}, "
+            f"but the answers give {recomputed[name][row]:.6g}"
+        )
+    return problems

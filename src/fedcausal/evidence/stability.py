@@ -1,0 +1,106 @@
+"""Whether an edge survives leaving out one site, or other thresholds.
+
+Each edge's weakest test is evaluated again. The search is not repeated, so marks are not assessed.
+"""
+
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from fedcausal.citest.description import SiteEffect
+from fedcausal.evidence.wording import format_count, join_names
+from fedcausal.protocol.graph_document import GraphDocument, TestKey, VerdictName
+from fedcausal.protocol.settings import Thresholds
+
+if TYPE_CHECKING:
+    from fedcausal.analysis.inspection import Inspector
+
+
+class ThresholdVerdict(msgspec.Struct, frozen=True):
+    alpha: float
+    min_effect: float
+    verdict: VerdictName
+
+
+class EdgeStability(msgspec.Struct, frozen=True):
+    test: TestKey
+    site_count: int
+    # Without any one of these sites, the effect is no longer credibly above `min_effect`.
+    critical_sites: tuple[str, ...]
+    # The smallest lower bound of the effect when one site is left out. None without site effects.
+    lowest_bound_without_site: float | None
+    threshold_verdicts: tuple[ThresholdVerdict, ...]
+
+    @property
+    def failed_thresholds(self) -> list[ThresholdVerdict]:
+        return [entry for entry in self.threshold_verdicts if entry.verdict != "dependent"]
+
+    @property
+    def is_stable(self) -> bool:
+        return not self.critical_sites and not self.failed_thresholds
+
+
+def list_stricter_thresholds(thresholds: Thresholds) -> list[Thresholds]:
+    """Looser thresholds cannot turn a dependent test into an independent one."""
+    alpha, min_effect = thresholds.alpha, thresholds.min_effect
+    base_effect = min_effect or Thresholds().min_effect
+    return [
+        *(Thresholds(alpha / divisor, min_effect) for divisor in (10, 100)),
+        *(Thresholds(alpha, min(0.99, factor * base_effect)) for factor in (1.5, 2)),
+    ]
+
+
+def assess_edges(graph: GraphDocument, inspector: "Inspector") -> list[EdgeStability]:
+    keys = [edge.weakest_test.key for edge in graph.edges if edge.status == "adjacent" and edge.weakest_test]
+    site_effects = [inspector.describe_test(key).sites for key in keys]
+    return assess_tests(keys, site_effects, graph.settings.thresholds, inspector)
+
+
+def assess_tests(
+    keys: Sequence[TestKey],
+    site_effects: Sequence[Sequence[SiteEffect]],
+    thresholds: Thresholds,
+    inspector: "Inspector",
+) -> list[EdgeStability]:
+    columns = [
+        [
+            ThresholdVerdict(other.alpha, other.min_effect, test.summary.verdict if test else "untestable")
+            for test in inspector.find_tests(keys, other)
+        ]
+        for other in list_stricter_thresholds(thresholds)
+    ]
+    return [
+        EdgeStability(
+            test=key,
+            site_count=len(sites),
+            critical_sites=tuple(
+                s.site for s in sites if s.effect_lower_without_site <= thresholds.min_effect
+            ),
+            lowest_bound_without_site=min((s.effect_lower_without_site for s in sites), default=None),
+            threshold_verdicts=verdicts,
+        )
+        for key, sites, verdicts in zip(keys, site_effects, zip(*columns, strict=True), strict=True)
+    ]
+
+
+def describe_stability(stability: EdgeStability) -> list[str]:
+    sentences = []
+    if stability.site_count == 1:
+        sentences.append("Only one site contributes, so no other site confirms the edge.")
+    elif sites := stability.critical_sites:
+        names = sites[0] if len(sites) == 1 else f"any one of {join_names(sites)}"
+        sentences.append(f"Without {names}, the effect is no longer credibly above the minimum.")
+    elif stability.site_count:
+        sentences.append(
+            f"The edge holds when any one of {format_count(stability.site_count, 'site')} is left out: "
+            f"the effect stays above {stability.lowest_bound_without_site:.3f}."
+        )
+    failed = stability.failed_thresholds
+    entries = [f"alpha {e.alpha:g} with minimum effect {e.min_effect:g}" for e in failed]
+    sentences.append(
+        f"It would not count as dependent at {'; nor at '.join(entries)}."
+        if failed
+        else "It holds with alpha 100 times smaller, and with the minimum effect doubled."
+    )
+    return sentences

@@ -1,0 +1,212 @@
+"""`fedcausal verify`: from the sites' signatures, through every test, to the published graph."""
+
+from collections import Counter
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedcausal.analysis.decided_tests import DecidedTests
+from fedcausal.analysis.inspection import Inspector
+from fedcausal.analysis.pipeline import build_graph
+from fedcausal.analysis.segments import decode_segment
+from fedcausal.evidence import bundle as layout
+from fedcausal.evidence.bundle import BundleReader, CohortKey
+from fedcausal.evidence.checks import MAX_LISTED_PROBLEM_COUNT, Check, build_check
+from fedcausal.evidence.graph_diff import compare_graphs
+from fedcausal.evidence.recomputation import check_tests, remove_sites
+from fedcausal.evidence.signature_checks import (
+    TrustedKeys,
+    check_signatures,
+    check_trusted_keys,
+    list_fingerprints,
+)
+from fedcausal.evidence.stored_answers import RecordInspector, StoredAnswers
+from fedcausal.evidence.wording import describe_key, join_names
+from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.errors import FedcausalError, InputError
+from fedcausal.protocol.graph_document import GraphDocument
+from fedcausal.protocol.roster import TEST_CODE_VERSION
+from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.test_keys import list_keys
+
+
+class VerificationReport(msgspec.Struct, frozen=True):
+    outcome: Literal["verified", "incomplete", "failed"]
+    conclusion: str
+    roster_version: str
+    # (site, SHA-256 of its public key).
+    fingerprints: list[tuple[str, str]]
+    checks: list[Check]
+
+
+def verify_bundle(path: Path, trusted_keys: TrustedKeys | None = None) -> VerificationReport:
+    """Raise InputError if `path` is not a bundle that this release can check."""
+    with BundleReader(path) as bundle:
+        checks, fingerprints = [_check_members(bundle)], []
+        try:
+            verifier = _Verifier(bundle)
+        except InputError as error:
+            checks.append(build_check("contents", "", [str(error)]))
+        else:
+            fingerprints = list_fingerprints(verifier.keys)
+            checks += verifier.run_checks(trusted_keys)
+    outcomes = {check.outcome for check in checks}
+    outcome: Literal["verified", "incomplete", "failed"] = (
+        "failed" if "failed" in outcomes else "verified" if outcomes == {"passed"} else "incomplete"
+    )
+    conclusion = _describe_outcome(outcome, bundle.manifest, trusted_keys is not None)
+    return VerificationReport(outcome, conclusion, bundle.manifest.roster_version, fingerprints, checks)
+
+
+def _describe_outcome(outcome: str, manifest: layout.Manifest, has_trusted_keys: bool) -> str:
+    if outcome == "failed":
+        return "FAILED: the bundle was altered or is missing evidence."
+    conclusion = f"VERIFIED: the graph of roster {manifest.roster_version} follows from the signed answers."
+    if outcome == "incomplete":
+        conclusion = (
+            f"INCOMPLETE: nothing wrong was found, but the answers of {join_names(manifest.withheld_sites)} "
+            "are withheld, so the tests that use them are taken on trust."
+        )
+    if not has_trusted_keys:
+        conclusion += " The keys come from the bundle itself: pass --trusted-keys to tie them to the sites."
+    return conclusion
+
+
+def _check_members(bundle: BundleReader) -> Check:
+    counts = Counter(bundle.list_members())
+    digests = bundle.manifest.digests
+    problems = [f"{name} appears {count} times" for name, count in counts.items() if count > 1]
+    problems += [
+        f"{name} is not in the manifest" for name in counts.keys() - {*digests, layout.MANIFEST_NAME}
+    ]
+    for name, digest in digests.items():
+        try:
+            if compute_digest(bundle.read_member(name)) != digest:
+                problems.append(f"{name} does not match its digest in the manifest")
+        except InputError as error:
+            problems.append(str(error))
+    return build_check("files", f"{len(digests)} files match the manifest", problems)
+
+
+class _Verifier:
+    def __init__(self, bundle: BundleReader) -> None:
+        self._bundle = bundle
+        self._graph = bundle.read_graph()
+        self._roster = bundle.read_roster()
+        self._settings = bundle.read_json(layout.SETTINGS_NAME, SearchSettings)
+        self.keys = bundle.read_json(layout.KEYS_NAME, list[CohortKey])
+        self._site_variables = bundle.read_site_variables(self._roster)
+        self._segments = [bundle.read_member(name) for name in bundle.list_members(layout.TEST_PREFIX)]
+        self._withheld_sites = bundle.manifest.withheld_sites
+        if self._roster.test_code_version != TEST_CODE_VERSION:
+            raise InputError(
+                f"the roster has test code version {self._roster.test_code_version}, but this release "
+                f"has version {TEST_CODE_VERSION}; verify with the release that published the graph"
+            )
+        self._bodies: dict[AnswerKey, bytes] = {}
+        # Tests that the replay needed and had to compute.
+        self._missing_segments: list[bytes] = []
+        self._inspector: Inspector | None = None
+
+    def run_checks(self, trusted_keys: TrustedKeys | None) -> Iterator[Check]:
+        yield self._check_roster()
+        if trusted_keys is not None:
+            yield check_trusted_keys(self.keys, trusted_keys, self._graph)
+        steps: dict[str, Callable[[], Check]] = {
+            "signatures": self._check_signatures,
+            "tests": self._check_tests,
+            "replay": self._check_replay,
+        }
+        for name, run_step in steps.items():
+            try:
+                yield run_step()
+            except FedcausalError as error:
+                yield build_check(name, "", [str(error)])
+
+    def _check_roster(self) -> Check:
+        version, site_names = self._roster.version, {site.name for site in self._roster.sites}
+        claims = {
+            layout.MANIFEST_NAME: self._bundle.manifest.roster_version,
+            layout.GRAPH_NAME: self._graph.roster_version,
+        }
+        problems = [
+            f"{name} names roster {claim}, but {layout.ROSTER_NAME} hashes to {version}"
+            for name, claim in claims.items()
+            if claim != version
+        ]
+        if self._settings != self._graph.settings:
+            problems.append(f"{layout.SETTINGS_NAME} differs from the settings in {layout.GRAPH_NAME}")
+        problems += [
+            f"withheld site {name} is not in the roster" for name in {*self._withheld_sites} - site_names
+        ]
+        thresholds = self._settings.thresholds
+        excluded = "".join(
+            f"; {site.name} is excluded ({site.reason})" for site in self._graph.excluded_sites
+        )
+        summary = (
+            f"{len(site_names)} sites{excluded}; {self._settings.algorithm} with alpha {thresholds.alpha:g}, "
+            f"minimum effect {thresholds.min_effect:g} and depth {self._settings.max_depth}"
+        )
+        return build_check("roster and settings", summary, problems)
+
+    def _check_signatures(self) -> Check:
+        names = self._bundle.list_members(layout.ANSWER_PREFIX)
+        answers = (answer for name in names for answer in self._bundle.read_answers(name))
+        check, self._bodies = check_signatures(answers, self.keys, self._roster, self._withheld_sites)
+        return check
+
+    def _check_tests(self) -> Check:
+        decided_tests = DecidedTests(self._segments, self._missing_segments.append)
+        self._inspector = RecordInspector(self._roster, decided_tests, self._site_variables)
+        inspector = Inspector(
+            remove_sites(self._roster, self._withheld_sites), StoredAnswers(self._bodies), decided_tests
+        )
+        check = check_tests(self._segments, self._roster, inspector, self._site_variables)
+        if not self._withheld_sites:
+            self._inspector = inspector
+        return check
+
+    def _check_replay(self) -> Check:
+        if self._inspector is None:
+            return Check("replay", "skipped", "the decided tests are unreadable")
+        replayed = build_graph(self._inspector, self._graph.excluded_sites, self._graph.settings)
+        if isinstance(self._inspector, RecordInspector):
+            # The notes about variables come from the answers.
+            replayed = msgspec.structs.replace(replayed, notes=self._graph.notes)
+        batches = [decode_segment(segment)[0] for segment in self._missing_segments]
+        problems = [
+            f"the bundle lacks the test of {describe_key(key)}"
+            for batch in batches
+            for key in list_keys(
+                batch.select_rows(slice(MAX_LISTED_PROBLEM_COUNT)), self._roster.dictionary.names
+            )
+        ]
+        differences = _describe_graph_differences(self._graph, replayed)
+        summary = f"the search, repeated on {replayed.test_count:,} decided tests, gives the same graph"
+        problem_count = len(differences) + sum(map(len, batches))
+        return build_check("replay", summary, differences + problems, problem_count=problem_count)
+
+
+def _describe_graph_differences(published: GraphDocument, replayed: GraphDocument) -> list[str]:
+    problems = [
+        f"{change.x} and {change.y} are {change.before} in {layout.GRAPH_NAME}, but {change.after} in the replay"
+        for change in compare_graphs(published, replayed).changes
+    ]
+    if problems:
+        return problems
+    for field in GraphDocument.__struct_fields__:
+        actual, expected = getattr(published, field), getattr(replayed, field)
+        if actual != expected:
+            elements = (
+                [a for a, e in zip(actual, expected, strict=False) if a != e][:1]
+                if type(actual) is tuple
+                else []
+            )
+            example = "".join(
+                f", such as {msgspec.json.encode(element).decode()[:160]}" for element in elements
+            )
+            problems.append(f"{field} in {layout.GRAPH_NAME} differs from the replay{example}")
+    return problems

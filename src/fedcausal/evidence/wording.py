@@ -1,0 +1,115 @@
+"""Sentences about tests, edges and marks, for a reader who knows statistics but not FCI."""
+
+import math
+from collections.abc import Sequence
+
+from fedcausal.graph.formats.pairs import Pair, format_marks
+from fedcausal.protocol.graph_document import MarkName, MarkReason, TestKey, TestSummary
+from fedcausal.protocol.settings import Thresholds
+
+_EDGE_MEANINGS = {
+    "-->": "{a} is a cause of {b}, directly or through variables outside the study. "
+    "They may also share an unmeasured cause.",
+    "<->": "Neither {a} nor {b} causes the other. They share an unmeasured cause.",
+    "o->": "{b} is not a cause of {a}. Either {a} causes {b}, or they share an unmeasured cause, or both.",
+    "o-o": "The direction is not determined: either may cause the other, or they share an unmeasured cause.",
+    "--o": "{a} is a cause of {b}, or of selection into the data.",
+    "---": "Both {a} and {b} influence selection into the data.",
+}
+_PC_UNDIRECTED_MEANING = "One causes the other, but the direction is not determined."
+
+_RULE_REASONS = {
+    "knowledge_tier": "The background knowledge puts the two variables in different time tiers.",
+    "knowledge_forbidden": "The background knowledge forbids this direction of cause.",
+    "knowledge_required": "The background knowledge requires this directed edge.",
+    "ancestry": "It follows from other causal relations that are already established.",
+    "no_confounding": "The other end has an arrowhead, and PC assumes no unmeasured common cause.",
+    "iod": "Every graph that is consistent with all the sites' tests has this mark.",
+    "R0": "It is a collider: two variables that can be separated become dependent once their common "
+    "neighbour is adjusted for, which happens only when that neighbour causes neither.",
+    "R1": "The tests show that the middle variable of a triple is not a collider. One edge already points "
+    "into it, so the other must point away.",
+    "R2": "The opposite mark would contradict a chain of causes that is already oriented.",
+    "R3": "A collider and a non-collider between the same two variables leave no other mark.",
+    "R4": "A discriminating path decides it, by whether the variable is in the set that separates the "
+    "path's ends.",
+    "R5": "It lies on a cycle without chords that only selection into the data can explain.",
+    "R6": "The variable already influences selection into the data, so no arrowhead can point at it.",
+    "R7": "A neighbouring tail and a non-collider leave no other mark.",
+    "R8": "A chain of causes already leads from the one variable to the other.",
+    "R9": "An arrowhead here would force a chain of causes that contradicts it.",
+    "R10": "Of two paths toward known causes of the other variable, at least one must be a chain of causes.",
+}
+
+_FLAG_SENTENCES = {
+    "heterogeneous": "The size or sign of the effect differs between sites.",
+    "site_specific": "One site shows a dependence that the others do not, so it does not count as an edge.",
+    "borderline": "The result is close to the threshold.",
+    "required": "The background knowledge requires this edge, whatever the tests show.",
+}
+
+
+def join_names(names: Sequence[str]) -> str:
+    return " and ".join(names) if len(names) <= 2 else f"{', '.join(names[:-1])} and {names[-1]}"
+
+
+def format_count(count: float, noun: str) -> str:
+    return f"{count:,.0f} {noun}{'' if count == 1 else 's'}"
+
+
+def format_p_value(log_p: float) -> str:
+    """Format from the natural logarithm, so that a small p-value never rounds to 0."""
+    if log_p > math.log(1e-3):
+        return f"{math.exp(log_p):.2g}"
+    exponent, fraction = divmod(log_p / math.log(10), 1)
+    return f"{min(10**fraction, 9.9):.1f}e{exponent:.0f}"
+
+
+def describe_key(key: TestKey) -> str:
+    adjustment = f"adjusted for {join_names(key.given)}" if key.given else "unadjusted"
+    restriction = f", at sites that also hold {join_names(key.restriction)}" if key.restriction else ""
+    return f"{key.x} and {key.y}, {adjustment}{restriction}"
+
+
+def describe_test(test: TestSummary, thresholds: Thresholds) -> str:
+    if test.verdict == "untestable":
+        return "The test could not be run: too few records have all its variables, or one is fixed by the others."
+    conclusion = {
+        "dependent": "credibly above",
+        "independent": "not credibly above",
+        "inconclusive": "too imprecise to compare with",
+    }[test.verdict]
+    return (
+        f"The effect is {test.effect:.3f} (interval {test.effect_lower:.3f} to {test.effect_upper:.3f}; "
+        f"p = {format_p_value(test.log_p)} for no effect), {conclusion} the minimum effect of "
+        f"{thresholds.min_effect:g}. It rests on about {format_count(test.record_count, 'record')} "
+        f"at {format_count(test.site_count, 'site')}."
+    )
+
+
+def describe_flags(flags: Sequence[str]) -> list[str]:
+    return [_FLAG_SENTENCES.get(flag, f"Flag: {flag}.") for flag in flags]
+
+
+def describe_edge_meaning(pair: Pair, algorithm: str) -> str:
+    marks = format_marks(pair.source_mark, pair.target_mark)
+    if algorithm == "pc" and marks != "<->":
+        meaning = f"{pair.source} causes {pair.target}." if marks == "-->" else _PC_UNDIRECTED_MEANING
+        return f"{meaning} The PC algorithm assumes that there is no unmeasured common cause."
+    return _EDGE_MEANINGS[marks].format(a=pair.source, b=pair.target)
+
+
+def describe_mark_claim(variable: str, other: str, mark: MarkName) -> str:
+    return {
+        "arrow": f"{variable} is not a cause of {other}.",
+        "tail": f"{variable} is a cause of {other}, or of selection into the data.",
+        "circle": f"The data do not say whether {variable} is a cause of {other}.",
+    }[mark]
+
+
+def describe_mark_reason(reason: MarkReason | None) -> str:
+    if reason is None:
+        return "No orientation rule decides this end."
+    sentence = _RULE_REASONS.get(reason.rule, "")
+    variables = f", on {', '.join(reason.variables)}" if reason.variables else ""
+    return f"{sentence} (Rule {reason.rule}{variables}.)".lstrip()

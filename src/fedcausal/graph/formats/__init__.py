@@ -1,0 +1,1 @@
+"""Writers for the graph formats of other tools."""

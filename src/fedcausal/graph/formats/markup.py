@@ -1,0 +1,115 @@
+"""XML formats: SVG and GraphML."""
+
+import math
+import re
+from xml.etree.ElementTree import Element, SubElement, indent, tostring
+
+from fedcausal.graph.formats.layout import FONT_SIZE, NODE_HEIGHT, Node, compute_layout
+from fedcausal.graph.formats.pairs import format_edge, orient_pair
+from fedcausal.graph.formats.tables import list_edge_rows
+from fedcausal.protocol.graph_document import GraphDocument
+
+_EDGE_COLOURS = {"adjacent": "#475569", "unresolved": "#b45309"}
+_PADDING = 20
+_CAPTION_WIDTH = 720
+_GRAPHML_TYPES = {str: "string", int: "long", float: "double"}
+# XML 1.0 cannot represent these characters, even as references.
+_INVALID_XML_CHARACTERS = re.compile("[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")
+
+
+def format_svg(graph: GraphDocument) -> str:
+    nodes = {node.name: node for node in compute_layout(graph)}
+    width = max([_CAPTION_WIDTH, *(node.x + node.width / 2 for node in nodes.values())]) + 2 * _PADDING
+    bottom = max((node.y for node in nodes.values()), default=0) + NODE_HEIGHT + _PADDING
+    height = bottom + 3 * _PADDING
+    root = Element("svg", xmlns="http://www.w3.org/2000/svg")
+    _set_attributes(root, viewBox=f"{-_PADDING} {-_PADDING} {width:.0f} {height:.0f}", width=round(width))
+    _set_attributes(root, font_family="system-ui, sans-serif", font_size=FONT_SIZE, style="max-width:100%")
+    _add_element(root, "rect", x=-_PADDING, y=-_PADDING, width=width, height=height, fill="white")
+    _add_markers(SubElement(root, "defs"))
+    for pair in map(orient_pair, graph.edges):
+        source, target = nodes[pair.source], nodes[pair.target]
+        (x1, y1), (x2, y2) = _find_boundary_point(source, target), _find_boundary_point(target, source)
+        line = _add_element(root, "line", x1=x1, y1=y1, x2=x2, y2=y2, stroke=_EDGE_COLOURS[pair.status])
+        for attribute, mark in (("marker-start", pair.source_mark), ("marker-end", pair.target_mark)):
+            if mark != "tail":
+                line.set(attribute, f"url(#{pair.status}-{mark})")
+        if pair.status == "unresolved":
+            line.set("stroke-dasharray", "5 4")
+        SubElement(line, "title").text = f"{format_edge(pair)} ({pair.status})"
+    for node in nodes.values():
+        _add_node(root, node)
+    _add_element(root, "text", x=0, y=bottom, fill="#64748b", font_size=11).text = (
+        f"Roster {graph.roster_version}. Dashed: unresolved. "
+        f"Not drawn: {len(graph.never_observed)} pairs that no site observes together."
+    )
+    return _serialize(root)
+
+
+def format_graphml(graph: GraphDocument) -> str:
+    """An edge's direction only names its two ends; the marks are in its attributes."""
+    rows = [{key: value for key, value in row.items() if value is not None} for row in list_edge_rows(graph)]
+    root = Element("graphml", xmlns="http://graphml.graphdrawing.org/xmlns")
+    keys = {
+        ("edge", key): _GRAPHML_TYPES[type(value)] for row in rows for key, value in list(row.items())[2:]
+    }
+    for (scope, key), type_name in {("graph", "roster_version"): "string", **keys}.items():
+        SubElement(root, "key", {"id": key, "for": scope, "attr.name": key, "attr.type": type_name})
+    body = SubElement(root, "graph", edgedefault="directed")
+    SubElement(body, "data", key="roster_version").text = graph.roster_version
+    for variable in graph.variables:
+        SubElement(body, "node", id=variable)
+    for row in rows:
+        edge = SubElement(body, "edge", source=row.pop("source"), target=row.pop("target"))
+        for key, value in row.items():
+            SubElement(edge, "data", key=key).text = str(value)
+    return '<?xml version="1.0" encoding="UTF-8"?>\n' + _serialize(root)
+
+
+def _add_markers(definitions: Element) -> None:
+    for status, colour in _EDGE_COLOURS.items():
+        geometry = {"markerWidth": 10, "markerHeight": 10, "refX": 10, "refY": 5}
+        arrow, circle = (
+            _add_element(
+                definitions, "marker", id=f"{status}-{mark}", orient="auto-start-reverse", **geometry
+            )
+            for mark in ("arrow", "circle")
+        )
+        _add_element(arrow, "path", d="M0 1L10 5L0 9z", fill=colour)
+        _add_element(circle, "circle", cx=6, cy=5, r=3.4, fill="white", stroke=colour)
+
+
+def _add_node(root: Element, node: Node) -> None:
+    group = SubElement(root, "g")
+    SubElement(group, "title").text = node.name
+    corner = {"x": node.x - node.width / 2, "y": node.y - NODE_HEIGHT / 2}
+    size = {"width": node.width, "height": NODE_HEIGHT}
+    _add_element(group, "rect", **corner, **size, rx=6, fill="#eef2ff", stroke="#a5b4fc")
+    text = _add_element(
+        group, "text", x=node.x, y=node.y + FONT_SIZE / 3, text_anchor="middle", fill="#0f172a"
+    )
+    text.text = node.label
+
+
+def _find_boundary_point(node: Node, other: Node) -> tuple[float, float]:
+    """Return where the line from the centre of `node` to `other` leaves the box of `node`."""
+    dx, dy = other.x - node.x, other.y - node.y
+    scale = 1 / max(math.fabs(dx) / (node.width / 2 + 1), math.fabs(dy) / (NODE_HEIGHT / 2 + 1))
+    return node.x + scale * dx, node.y + scale * dy
+
+
+def _add_element(parent: Element, tag: str, **attributes: object) -> Element:
+    element = SubElement(parent, tag)
+    _set_attributes(element, **attributes)
+    return element
+
+
+def _set_attributes(element: Element, **attributes: object) -> None:
+    for name, value in attributes.items():
+        element.set(name.replace("_", "-"), f"{value:.1f}" if isinstance(value, float) else str(value))
+
+
+def _serialize(root: Element) -> str:
+    indent(root)
+    text = tostring(root, encoding="unicode")
+    return _INVALID_XML_CHARACTERS.sub(lambda match: ascii(match[0])[1:-1], text) + "\n"

@@ -1,0 +1,69 @@
+"""Line-oriented graph formats: Tetrad, dagitty and Graphviz DOT."""
+
+import re
+from collections.abc import Mapping, Sequence
+
+from fedcausal.graph.formats.pairs import Pair, format_marks
+
+_DAGITTY_EDGES = {
+    "-->": "->",
+    "<->": "<->",
+    "o->": "@->",
+    "o-o": "@-@",
+    "--o": "--@",
+    "---": "--",
+}
+_DOT_ARROWS = {"tail": "none", "arrow": "normal", "circle": "odot"}
+_DOT_STYLES = {"adjacent": "solid", "unresolved": "dashed", "never_observed": "dotted"}
+
+
+def assign_tetrad_names(variables: Sequence[str]) -> dict[str, str]:
+    """Map each variable to a distinct name without the separators of Tetrad's format."""
+    names = {variable: re.sub(r"[\s;,()]", "_", variable) for variable in variables}
+    used_names = {variable for variable, name in names.items() if variable == name}
+    for variable, name in names.items():
+        if name != variable:
+            while name in used_names:
+                name += "_"
+            used_names.add(name)
+            names[variable] = name
+    return names
+
+
+def format_tetrad(names: Mapping[str, str], pairs: Sequence[Pair], undetermined: Sequence[Pair]) -> str:
+    """Tetrad stops at the blank line after the edges, so the list of `undetermined` pairs is for people."""
+    lines = ["Graph Nodes:", ";".join(names.values()), "", "Graph Edges:"]
+    for number, pair in enumerate(pairs, start=1):
+        marks = format_marks(pair.source_mark, pair.target_mark)
+        lines.append(f"{number}. {names[pair.source]} {marks} {names[pair.target]}")
+    if undetermined:
+        lines += ["", "Undetermined pairs (neither adjacent nor separated):"]
+        lines += [f"* {names[pair.source]} {names[pair.target]} {pair.status}" for pair in undetermined]
+    return "\n".join(lines) + "\n"
+
+
+def format_dagitty(variables: Sequence[str], pairs: Sequence[Pair]) -> str:
+    lines = [_quote(variable) for variable in variables]
+    for pair in pairs:
+        symbol = _DAGITTY_EDGES[format_marks(pair.source_mark, pair.target_mark)]
+        attributes = "" if pair.status == "adjacent" else f' [status="{pair.status}"]'
+        lines.append(f"{_quote(pair.source)} {symbol} {_quote(pair.target)}{attributes}")
+    return "pag {\n" + "".join(f"{line}\n" for line in lines) + "}\n"
+
+
+def format_dot(variables: Sequence[str], pairs: Sequence[Pair], roster_version: str) -> str:
+    lines = [f"comment={_quote(f'fedcausal roster {roster_version}')}", "node [shape=box, style=rounded]"]
+    for variable in variables:
+        # Graphviz expands character entities in a label.
+        lines.append(f"{_quote(variable)} [label={_quote(variable.replace('&', '&amp;'))}]")
+    for pair in pairs:
+        lines.append(
+            f"{_quote(pair.source)} -> {_quote(pair.target)} [dir=both, "
+            f"arrowtail={_DOT_ARROWS[pair.source_mark]}, arrowhead={_DOT_ARROWS[pair.target_mark]}, "
+            f"style={_DOT_STYLES[pair.status]}, status={pair.status}]"
+        )
+    return "digraph pag {\n" + "".join(f"  {line};\n" for line in lines) + "}\n"
+
+
+def _quote(name: str) -> str:
+    return '"' + name.replace("\\", "\\\\").replace('"', '\\"') + '"'

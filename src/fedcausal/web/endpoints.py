@@ -1,0 +1,31 @@
+"""The endpoints that present a published graph. They follow the conventions of `protocol.api`."""
+
+import msgspec
+
+from fedcausal.evidence.explanation import Explanation
+from fedcausal.evidence.graph_diff import GraphDiff
+from fedcausal.evidence.stability import EdgeStability
+from fedcausal.protocol.api import Endpoint, Name, PairRequest
+from fedcausal.web.graph_view import GraphView
+
+
+class DiffRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    # The search id of the older graph.
+    base: Name
+
+
+GET_GRAPH_VIEW: Endpoint[None, GraphView] = Endpoint(
+    "GET", "/v1/graphs/{search_id}/view", "Get a graph with a layout, for drawing", None, GraphView
+)
+EXPLAIN_PAIR: Endpoint[PairRequest, Explanation] = Endpoint(
+    "GET", "/v1/graphs/{search_id}/explanation", "Explain a pair of variables", PairRequest, Explanation
+)
+GET_STABILITY: Endpoint[None, list[EdgeStability]] = Endpoint(
+    "GET", "/v1/graphs/{search_id}/stability", "Assess every edge's stability", None, list[EdgeStability]
+)
+COMPARE_GRAPHS: Endpoint[DiffRequest, GraphDiff] = Endpoint(
+    "GET", "/v1/graphs/{search_id}/diff", "List what changed since another graph", DiffRequest, GraphDiff
+)
+GET_REPORT: Endpoint[None, bytes] = Endpoint(
+    "GET", "/v1/graphs/{search_id}/report.html", "Download the offline report", None, bytes
+)

@@ -1,0 +1,76 @@
+// Element builders. A string child always becomes a text node, so users' text is never parsed as HTML.
+
+function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
+    else if (value !== false && value != null) element.setAttribute(name, value === true ? "" : value);
+  }
+  return setChildren(element, children);
+}
+
+/** Replace the children. Arrays are flattened; null, undefined and false are skipped. */
+export function setChildren(element, ...children) {
+  element.replaceChildren(...children.flat(Infinity).filter((child) => child != null && child !== false));
+  return element;
+}
+
+export function createElement(tag, attributes = {}, ...children) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+export function createSvgElement(tag, attributes = {}, ...children) {
+  return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+export function createBadge(text, tone = text) {
+  return createElement("span", { class: "badge", "data-tone": tone }, text.replaceAll("_", " "));
+}
+
+export function createButton(label, onclick, className = "button") {
+  return createElement("button", { type: "button", class: className, onclick }, label);
+}
+
+export function createParagraph(text, className = null) {
+  return createElement("p", { class: className }, text);
+}
+
+export function createSection(title, ...children) {
+  return createElement("section", {}, createElement("h3", {}, title), children);
+}
+
+export function createField(label, input) {
+  return createElement("label", { class: "field" }, createElement("span", {}, label), input);
+}
+
+export function createSelect(options, selected, attributes = {}) {
+  const items = options.map(([value, label]) =>
+    createElement("option", { value, selected: value === selected }, label),
+  );
+  return createElement("select", attributes, items);
+}
+
+export function createTable(headers, rows) {
+  const head = createElement("tr", {}, headers.map((header) => createElement("th", {}, header)));
+  const body = rows.map((cells) => createElement("tr", {}, cells.map((cell) => createElement("td", {}, cell))));
+  return createElement("table", {}, createElement("thead", {}, head), createElement("tbody", {}, body));
+}
+
+export function createCard(title, ...children) {
+  return createElement("section", { class: "card" }, createElement("h2", {}, title), children);
+}
+
+export function createError(error) {
+  return createElement("p", { class: "error", role: "alert" }, error.message);
+}
+
+export function formatCount(count) {
+  return Math.round(count).toLocaleString("en");
+}
+
+export function formatCompactCount(count) {
+  return count.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 });
+}
+
+export function formatTime(seconds) {
+  return `${new Date(seconds * 1000).toISOString().slice(0, 16).replace("T", " ")} UTC`;
+}

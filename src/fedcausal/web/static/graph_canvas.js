@@ -1,0 +1,161 @@
+import { EDGE_KINDS, getEdgeKind } from "./marks.js";
+import { layOutNeighbourhood } from "./neighbourhood.js";
+
+export const HUB_DEGREE = 15;
+const FONT_SIZE = 13;
+const NODE_HEIGHT = 26;
+const FIT_PADDING = 36;
+const MAX_FIT_ZOOM = 1.2;
+const ARROW_SHAPES = { tail: "none", arrow: "triangle", circle: "circle" };
+
+function buildCanvasStyle() {
+  const markStyle = (end) => ({
+    [`${end}-arrow-shape`]: (edge) => ARROW_SHAPES[edge.data("edge")[`${end}_mark`]],
+    [`${end}-arrow-fill`]: (edge) => (edge.data("edge")[`${end}_mark`] === "circle" ? "hollow" : "filled"),
+    [`${end}-arrow-color`]: "data(colour)",
+    [`${end}-arrow-width`]: 1.4,
+    [`${end}-distance-from-node`]: 2,
+  });
+  const rules = {
+    node: {
+      label: "data(label)",
+      shape: "round-rectangle",
+      width: (node) => node.data("width") * node.data("scale"),
+      height: (node) => NODE_HEIGHT * node.data("scale"),
+      "font-size": (node) => FONT_SIZE * node.data("scale"),
+      "font-family": "system-ui, sans-serif",
+      "text-valign": "center",
+      color: "#0f172a",
+      "background-color": "#fff",
+      "border-color": "#b6c0d2",
+      "border-width": 1,
+      "overlay-opacity": 0,
+    },
+    "node.hub": { "background-color": "#e0e7ff", "border-color": "#818cf8", "z-index": 2 },
+    edge: {
+      "curve-style": "straight",
+      width: 1.6,
+      "line-color": "data(colour)",
+      "arrow-scale": 1.15,
+      "overlay-opacity": 0,
+      ...markStyle("source"),
+      ...markStyle("target"),
+    },
+    "edge[kind = 'unresolved']": { "line-style": "dashed" },
+    "edge.faint": { opacity: 0.13 },
+    "node.dimmed": { "text-opacity": 0.4, "border-opacity": 0.45 },
+    "edge.dimmed": { opacity: 0.16 },
+    "edge.faint.dimmed": { opacity: 0.05 },
+    "node.hovered": { "border-color": "#4338ca", "border-width": 2, "text-opacity": 1, "z-index": 3 },
+    "edge.hovered": { opacity: 1, width: 2.4 },
+    "node.chosen": { "background-color": "#3730a3", "border-color": "#3730a3", color: "#fff", "z-index": 4 },
+    "edge.chosen": { opacity: 1, width: 3, "underlay-color": "#fde68a", "underlay-opacity": 0.7, "underlay-padding": 7 },
+    ".hidden": { display: "none" },
+  };
+  return Object.entries(rules).map(([selector, style]) => ({ selector, style }));
+}
+
+/** The drawing. Elements have index ids, so that no variable name is ever parsed as a selector. */
+export class GraphCanvas {
+  constructor(container, view, onSelect) {
+    this.ids = new Map(view.nodes.map((node, index) => [node.name, `n${index}`]));
+    const nodes = view.nodes.map((node) => ({
+      data: { ...node, id: this.ids.get(node.name), scale: 1 },
+      position: { x: node.x, y: node.y },
+    }));
+    const edges = view.edges.map((edge, index) => {
+      const kind = getEdgeKind(edge);
+      const ends = { source: this.ids.get(edge.source), target: this.ids.get(edge.target) };
+      return { data: { id: `e${index}`, ...ends, edge, kind, colour: EDGE_KINDS[kind].colour } };
+    });
+    this.cy = cytoscape({
+      container,
+      elements: [...nodes, ...edges],
+      style: buildCanvasStyle(),
+      layout: { name: "preset", fit: false },
+      autounselectify: true,
+      boxSelectionEnabled: false,
+      minZoom: 0.05,
+      maxZoom: 3,
+    });
+    this.hubs = this.cy.nodes().filter((node) => node.degree() >= HUB_DEGREE).addClass("hub");
+    this.layoutKey = null;
+    this.listenToPointer(container, onSelect);
+    this.cy.on("zoom", () => this.scaleHubs());
+  }
+
+  listenToPointer(container, onSelect) {
+    this.cy.on("tap", ({ target }) => {
+      if (target === this.cy) return;
+      onSelect(target.isNode() ? [target.data("name")] : target.connectedNodes().map((node) => node.data("name")));
+    });
+    this.cy.on("mouseover", "node, edge", ({ target }) => {
+      (target.isNode() ? target.closedNeighborhood() : target).addClass("hovered");
+      container.title = target.data("name") ?? "";
+      container.classList.add("pointing");
+    });
+    this.cy.on("mouseout", "node, edge", () => {
+      this.cy.elements(".hovered").removeClass("hovered");
+      container.title = "";
+      container.classList.remove("pointing");
+    });
+  }
+
+  /** Hubs keep a readable size when the view is zoomed out, as landmarks. */
+  scaleHubs() {
+    const scale = Math.min(3, Math.max(1, Math.round(3.4 / this.cy.zoom()) / 4));
+    if (this.hubs.nonempty() && this.hubs.data("scale") !== scale) this.hubs.data("scale", scale);
+  }
+
+  getNode(name) {
+    return this.cy.getElementById(this.ids.get(name));
+  }
+
+  /** Draw the whole graph, or the neighbourhood of `centre`. Return the number of edges shown. */
+  update({ selection, centre, stepCount, isEdgeShown, fadeHubs }) {
+    const edges = this.cy.edges().filter((edge) => isEdgeShown(edge.data("edge")));
+    const positions = centre === null ? null : layOutNeighbourhood(this.getNode(centre), edges, stepCount);
+    const nodes = this.cy.nodes().filter((node) => !positions || positions.has(node.id()));
+    const shownEdges = edges.intersection(nodes.edgesWith(nodes));
+    const chosen = this.cy.collection(selection.map((name) => this.getNode(name)));
+    const layoutKey = positions ? JSON.stringify([...positions]) : "";
+    this.cy.batch(() => {
+      this.cy.elements().removeClass("faint dimmed chosen hovered").addClass("hidden");
+      nodes.union(shownEdges).removeClass("hidden");
+      if (fadeHubs) {
+        const centreEdges = positions ? this.getNode(centre).connectedEdges() : this.cy.collection();
+        this.hubs.connectedEdges().difference(centreEdges).addClass("faint");
+      }
+      chosen.union(chosen.edgesWith(chosen)).addClass("chosen");
+      if (!positions && chosen.nonempty()) this.dimOutside(chosen);
+      if (layoutKey !== this.layoutKey) {
+        nodes.positions((node) => positions?.get(node.id()) ?? { x: node.data("x"), y: node.data("y") });
+      }
+    });
+    if (layoutKey !== this.layoutKey) this.fit();
+    this.layoutKey = layoutKey;
+    return shownEdges.length;
+  }
+
+  dimOutside(chosen) {
+    const isContext = (node) => chosen.length === 1 || !node.hasClass("hub");
+    const context = chosen.filter(isContext).closedNeighborhood().union(chosen);
+    this.cy.elements().difference(context).addClass("dimmed");
+    context.removeClass("faint");
+  }
+
+  fit(elements = this.cy.elements().not(".hidden")) {
+    this.cy.resize();
+    this.cy.fit(elements, FIT_PADDING);
+    if (this.cy.zoom() > MAX_FIT_ZOOM) this.cy.zoom(MAX_FIT_ZOOM).center(elements);
+  }
+
+  zoomBy(factor) {
+    const renderedPosition = { x: this.cy.width() / 2, y: this.cy.height() / 2 };
+    this.cy.zoom({ level: this.cy.zoom() * factor, renderedPosition });
+  }
+
+  destroy() {
+    this.cy.destroy();
+  }
+}

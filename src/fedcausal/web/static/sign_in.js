@@ -1,0 +1,47 @@
+import { getJson, setToken } from "./api.js";
+import { createElement, createError, createField, createParagraph, setChildren } from "./dom.js";
+import { createEdgeIcon } from "./marks.js";
+
+async function readToken(file) {
+  const { token } = await new Response(file).json().catch(() => ({}));
+  if (typeof token !== "string") throw new Error(`${file.name} is not a fedcausal credential file.`);
+  return token;
+}
+
+/** Resolve once the cluster has accepted a token. */
+export function signIn() {
+  return new Promise((resolve) => {
+    const message = createElement("div");
+    const token = createElement("input", { type: "password", autocomplete: "off", required: true });
+
+    async function tryToken(pendingToken) {
+      try {
+        setToken((await pendingToken).trim());
+        await getJson("cluster");
+        resolve();
+      } catch (error) {
+        setToken(null);
+        setChildren(message, createError(error));
+      }
+    }
+
+    const onsubmit = (event) => {
+      event.preventDefault();
+      tryToken(token.value);
+    };
+    const onchange = (event) => event.target.files.length && tryToken(readToken(event.target.files[0]));
+    setChildren(
+      document.body,
+      createElement(
+        "form",
+        { class: "card sign-in", onsubmit },
+        createElement("h1", {}, createEdgeIcon("partial"), "fedcausal"),
+        createParagraph("Sign in with the credential file from your administrator. Only its token is sent.", "muted"),
+        createField("Credential file", createElement("input", { type: "file", accept: ".json", onchange })),
+        createField("Or its token", token),
+        createElement("button", { class: "button primary" }, "Sign in"),
+        message,
+      ),
+    );
+  });
+}

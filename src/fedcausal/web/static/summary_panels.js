@@ -1,0 +1,91 @@
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createParagraph,
+  createSection,
+  formatCompactCount,
+  formatCount,
+} from "./dom.js";
+import { createEdgeIcon, getEdgeKind } from "./marks.js";
+
+const LISTED_VARIABLE_COUNT = 8;
+
+function createStatistic(value, label) {
+  return createElement("div", {}, createElement("b", {}, value), createElement("span", {}, label));
+}
+
+function createList(title, items) {
+  const list = createElement("ul", {}, items.map((item) => createElement("li", {}, item)));
+  return items.length > 0 && createSection(title, list);
+}
+
+function createListRow(content, detail, onclick) {
+  const children = [createElement("span", {}, content), createElement("span", { class: "muted" }, detail)];
+  return createButton(children, onclick, "list-row");
+}
+
+function listMostConnected(view) {
+  const degrees = new Map();
+  for (const name of view.edges.flatMap((edge) => [edge.source, edge.target])) {
+    degrees.set(name, (degrees.get(name) ?? 0) + 1);
+  }
+  return [...degrees].sort((a, b) => b[1] - a[1]).slice(0, LISTED_VARIABLE_COUNT);
+}
+
+export function createOverviewPanel(view, select) {
+  const { algorithm, thresholds, max_depth: maxDepth } = view.settings;
+  const adjacentCount = view.edges.filter((edge) => edge.status === "adjacent").length;
+  const recordCount = view.sites.reduce((sum, site) => sum + site.noisy_record_count, 0);
+  return [
+    createElement("h2", {}, "Causal graph"),
+    createParagraph("Click an edge for its evidence, or a variable for its neighbourhood.", "muted"),
+    createElement(
+      "div",
+      { class: "statistics" },
+      createStatistic(formatCount(view.nodes.length), "variables"),
+      createStatistic(formatCount(view.sites.length), "sites"),
+      createStatistic(formatCompactCount(recordCount), "records"),
+      createStatistic(formatCount(adjacentCount), "edges"),
+      createStatistic(formatCount(view.edges.length - adjacentCount), "unresolved pairs"),
+      createStatistic(formatCount(view.never_observed_count), "pairs never observed"),
+    ),
+    createParagraph(
+      `${algorithm.toUpperCase()} separated ${formatCount(view.separated_count)} pairs in ` +
+        `${formatCount(view.test_count)} tests, with alpha ${thresholds.alpha}, minimum effect ` +
+        `${thresholds.min_effect} and up to ${maxDepth} conditioning variables.`,
+    ),
+    createList("Excluded sites", view.excluded_sites.map((s) => [s.name, " ", createBadge(s.reason, "paused"), " ", s.detail])),
+    createList("Conflicts", view.conflicts.map((conflict) => conflict.description)),
+    view.edges.length > 0 &&
+      createSection(
+        "Most connected",
+        listMostConnected(view).map(([name, degree]) => createListRow(name, `${degree} edges`, () => select([name]))),
+      ),
+    createList("Every consistent graph", view.consistent_graphs.map((edges) => edges.join("; ") || "No edges")),
+    createList("Notes", view.notes),
+  ];
+}
+
+export function createVariablePanel(view, name, select) {
+  const node = view.nodes.find((candidate) => candidate.name === name);
+  const groups = { Causes: [], Effects: [], "Other edges": [], Unresolved: [] };
+  const edges = view.edges.filter((edge) => edge.source === name || edge.target === name);
+  for (const edge of edges.sort((a, b) => b.effect - a.effect)) {
+    const [kind, isSource] = [getEdgeKind(edge), edge.source === name];
+    const other = isSource ? edge.target : edge.source;
+    const marks = isSource ? [edge.source_mark, edge.target_mark] : [edge.target_mark, edge.source_mark];
+    const group = { directed: isSource ? "Effects" : "Causes", unresolved: "Unresolved" }[kind] ?? "Other edges";
+    const label = [createEdgeIcon(kind, marks), " ", other];
+    groups[group].push(createListRow(label, edge.effect?.toFixed(3) ?? "", () => select([name, other])));
+  }
+  return [
+    createElement("h2", {}, name),
+    createParagraph(
+      `This variable is ${node.type}, and held by ${node.site_count} of ${view.sites.length} sites. ` +
+        (edges.length ? "Each number is the effect in the edge's weakest test." : "It has no edges."),
+      "muted",
+    ),
+    Object.entries(groups).map(([title, rows]) => rows.length > 0 && createSection(`${title} (${rows.length})`, rows)),
+  ];
+}
