@@ -3,10 +3,10 @@ import pytest
 
 from fedcausal.analysis import decided_tests
 from fedcausal.analysis.decided_tests import DecidedTests
-from fedcausal.analysis.key_index import hash_keys
 from fedcausal.analysis.segments import decode_segment, encode_segment
 from fedcausal.citest.records import RECORD_DTYPE
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.key_index import hash_keys
 from fedcausal.protocol.tester import Method, TestBatch
 
 

@@ -6,9 +6,9 @@ from collections.abc import Callable, Iterable
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.analysis.key_index import ABSENT, KeyIndex, find_first_occurrences, hash_keys
 from fedcausal.analysis.segments import decode_segment, encode_segment, view_record_bytes
 from fedcausal.citest.records import RECORD_DTYPE, Records
+from fedcausal.protocol.key_index import ABSENT, KeyIndex, find_first_occurrences, hash_keys
 from fedcausal.protocol.tester import Method, TestBatch
 
 # Bounds a segment's size, and the work that a failover repeats.

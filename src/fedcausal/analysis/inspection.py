@@ -5,7 +5,6 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedcausal.analysis.decided_tests import DecidedTests
 from fedcausal.citest.description import TestDescription
@@ -18,9 +17,6 @@ from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import Thresholds
 from fedcausal.protocol.test_keys import build_batches, list_keys
 from fedcausal.protocol.tester import TestBatch
-
-# Summaries do not use the variables that each site holds.
-_NO_SITE_VARIABLES: NDArray[np.bool_] = np.empty((0, 0), np.bool_)
 
 
 @dataclass(frozen=True)
@@ -93,7 +89,9 @@ class Inspector:
     def _summarize_batch(
         self, batch: TestBatch, thresholds: Thresholds, get_records: Callable[[TestBatch], Records]
     ) -> list[InspectedTest]:
-        tester = ThresholdTester(_NO_SITE_VARIABLES, get_records, thresholds)
+        # Summaries depend on the number of variables, not on which sites hold them.
+        site_variables = np.empty((0, len(self.roster.dictionary.names)), np.bool_)
+        tester = ThresholdTester(site_variables, get_records, thresholds)
         summaries = tester.summarize_tests(batch, self.roster.dictionary)
         records = get_records(batch)
         return [

@@ -12,6 +12,7 @@ from fedcausal.protocol.graph_document import Edge, GraphDocument, TestSummary
 from fedcausal.protocol.roster import ExcludedSite, Roster
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.search.engine import search_graph
+from fedcausal.search.refinement import SkeletonRefiner
 from fedcausal.search.result import ProgressCallback, SearchResult
 
 
@@ -26,9 +27,19 @@ def run_analysis(
 ) -> GraphDocument:
     """Run the search. Tests in `decided_tests` are re-read, so a repeated call is a replay."""
     inspector = Inspector(roster, source, decided_tests, thread_count)
-    engine = inspector.load_engine()
+    return build_graph(inspector, excluded_sites, settings, report_progress)
+
+
+def build_graph(
+    inspector: Inspector,
+    excluded_sites: Sequence[ExcludedSite],
+    settings: SearchSettings,
+    report_progress: ProgressCallback | None = None,
+) -> GraphDocument:
+    roster, engine = inspector.roster, inspector.load_engine()
     tester = ThresholdTester(engine.site_variables, inspector.decide_batch, settings.thresholds)
-    result = search_graph(tester, roster.dictionary.names, settings, report_progress)
+    refiner = SkeletonRefiner(roster.dictionary, engine.site_variables)
+    result = search_graph(tester, roster.dictionary.names, settings, report_progress, refiner.refine_skeleton)
     return GraphDocument(
         roster_version=roster.version,
         sites=tuple(site.name for site in roster.sites),
@@ -39,7 +50,7 @@ def run_analysis(
         separated=result.separated,
         never_observed=result.never_observed,
         conflicts=result.conflicts,
-        notes=(*engine.notes, *result.notes),
+        notes=(*engine.notes, *result.notes, *refiner.notes),
         test_count=result.test_count,
         consistent_graphs=result.consistent_graphs,
     )

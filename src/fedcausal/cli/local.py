@@ -1,0 +1,241 @@
+"""Commands for whoever holds all the files of a study: demo, run, reference and cluster up."""
+
+import contextlib
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from fedcausal.cli.analyst_options import with_search_settings
+from fedcausal.cli.analyst_output import print_line, print_table, print_warning
+from fedcausal.cli.analyst_progress import ProgressDisplay
+from fedcausal.protocol.errors import FedcausalError, InputError
+
+if TYPE_CHECKING:
+    from fedcausal.protocol.graph_document import GraphDocument
+    from fedcausal.protocol.settings import SearchSettings
+    from fedcausal.search.result import Progress
+    from fedcausal.simulation.faults import Fault
+
+StudyArgument = Annotated[
+    Path, typer.Argument(metavar="STUDY", help="A directory with variables.csv and sites/.")
+]
+OutputOption = Annotated[Path, typer.Option("--output", "-o", help="The directory for the results.")]
+ThreadsOption = Annotated[int | None, typer.Option(min=1, help="The number of cores to use; by default all.")]
+
+
+def demo_command(
+    output_directory: OutputOption = Path("fedcausal-demo"),
+    seed: Annotated[int, typer.Option(min=0, help="Selects the consortium and the privacy noise.")] = 0,
+) -> None:
+    """Simulate a consortium, search it on a local cluster, and compare the graph with the truth."""
+    from fedcausal.protocol.settings import SearchSettings
+    from fedcausal.simulation.synthetic.model import generate_model
+    from fedcausal.simulation.synthetic.scenarios import get_scenario
+    from fedcausal.simulation.synthetic.study import write_study
+
+    study_directory = output_directory / f"study-{seed}"
+    model = generate_model(get_scenario("demo"), seed)
+    variable_count = len(model.dictionary.variables)
+    print_line(
+        f"Simulating {len(model.site_names)} hospitals and {variable_count} variables in {study_directory}"
+    )
+    _create_output_directory(output_directory)
+    write_study(study_directory, model)
+    _run_study(study_directory, output_directory, SearchSettings(), seed)
+
+
+@with_search_settings
+def run_command(
+    study_directory: StudyArgument,
+    output_directory: OutputOption,
+    settings: "SearchSettings",
+    seed: Annotated[
+        int | None, typer.Option(help="Derive the sites' secrets, and so the noise, from this number.")
+    ] = None,
+    fault_seed: Annotated[
+        int | None, typer.Option(help="Kill, pause and restart nodes, and lose their disks, meanwhile.")
+    ] = None,
+    cluster_directory: Annotated[
+        Path | None, typer.Option(help="Keep the nodes' state and logs in this new directory.")
+    ] = None,
+    threads: ThreadsOption = None,
+) -> None:
+    """Search a study with 3 replicas and one process for each site, then stop them."""
+    _run_study(study_directory, output_directory, settings, seed, fault_seed, cluster_directory, threads)
+
+
+@with_search_settings
+def reference_command(
+    study_directory: StudyArgument,
+    output_directory: OutputOption,
+    settings: "SearchSettings",
+    seed: Annotated[
+        int | None, typer.Option(help="Add the same noise as `run --seed`. Without it there is no noise.")
+    ] = None,
+    roster_from: Annotated[
+        Path | None, typer.Option(metavar="GRAPH", help="Use only the sites of this graph.json.")
+    ] = None,
+    threads: ThreadsOption = None,
+) -> None:
+    """Search a study's pooled rows in one process, with the site as a stratum."""
+    from fedcausal.client import write_output
+    from fedcausal.protocol.api import SearchProgress
+    from fedcausal.protocol.graph_document import encode_graph
+    from fedcausal.search.validation import check_settings
+    from fedcausal.simulation.local_study import open_study
+    from fedcausal.simulation.reference import PooledSites, open_tables, run_reference
+    from fedcausal.web.report import render_report
+
+    study = open_study(study_directory)
+    check_settings(settings, study.dictionary.names)
+    base = _read_graph(roster_from) if roster_from else None
+    _create_output_directory(output_directory)
+    with ProgressDisplay() as display:
+
+        def report_progress(step: "Progress") -> None:
+            display.show_progress(SearchProgress(step.phase, step.depth, step.test_count, step.edge_count))
+
+        display.show_progress(SearchProgress("reading"))
+        tables = open_tables(study, base.sites if base else None)
+        sites = PooledSites(study.dictionary, tables, seed, thread_count=threads)
+        display.show_progress(SearchProgress("answers"))
+        result = run_reference(sites, settings, base.excluded_sites if base else (), report_progress)
+    if base and seed is not None and base.roster_version != result.graph.roster_version:
+        print_warning(f"{roster_from} has another roster version, so its data or its seed was different")
+    report = render_report(result.graph, result.inspector.roster, result.inspector)
+    # A bundle of an earlier `run` would not belong to this graph.
+    (output_directory / "evidence.zip").unlink(missing_ok=True)
+    write_output(output_directory / "report.html", report.encode())
+    write_output(output_directory / "graph.json", encode_graph(result.graph))
+    _print_summary(result.graph, study_directory, output_directory)
+
+
+def cluster_up_command(
+    directory: Annotated[Path, typer.Argument(help="A directory that `cluster init` wrote.")],
+    study_directory: Annotated[
+        Path | None, typer.Option("--study", help="Also serve each site of this study directory.")
+    ] = None,
+    seed: Annotated[
+        int | None, typer.Option(help="Derive the secrets of new sites from this number.")
+    ] = None,
+    threads: ThreadsOption = None,
+) -> None:
+    """Keep a cluster's processes running on this machine until Ctrl-C."""
+    from fedcausal.simulation.local_cluster import LocalCluster
+    from fedcausal.simulation.local_study import open_study
+
+    study = open_study(study_directory) if study_directory else None
+    with LocalCluster(directory.resolve(), study, seed, threads) as cluster:
+        while cluster.find_leader() is None:
+            cluster.check_nodes()
+            time.sleep(0.2)
+        print_line(f"{len(cluster.replicas)} replicas and {len(cluster.sites)} sites are running.")
+        print_line(f"Web app:    {cluster.read_credential('admin').urls[0]}")
+        print_line(f"Credential: export FEDCAUSAL_CREDENTIAL={cluster.get_credential_path()}")
+        print_line(f"Logs:       {cluster.directory / 'logs'}")
+        while True:
+            time.sleep(0.5)
+            for node in cluster.nodes:
+                if (exit_code := node.get_exit_code()) == InputError.exit_code:
+                    cluster.check_nodes()
+                elif exit_code is not None:
+                    print_warning(f"{node.name} exited with code {exit_code}; restarting it")
+                    node.kill()
+                    node.start()
+
+
+def _run_study(
+    study_directory: Path,
+    output_directory: Path,
+    settings: "SearchSettings",
+    seed: int | None,
+    fault_seed: int | None = None,
+    cluster_directory: Path | None = None,
+    thread_count: int | None = None,
+) -> None:
+    from fedcausal.search.validation import check_settings
+    from fedcausal.simulation.faults import FaultInjector
+    from fedcausal.simulation.local_cluster import create_local_cluster
+    from fedcausal.simulation.local_search import LocalSearch
+    from fedcausal.simulation.local_study import open_study
+
+    study = open_study(study_directory)
+    check_settings(settings, study.dictionary.names)
+    _create_output_directory(output_directory)
+    print_line(f"Starting 3 coordinator replicas and {len(study.site_paths)} sites", stderr=True)
+    with (
+        create_local_cluster(study, seed, cluster_directory, thread_count=thread_count) as cluster,
+        cluster,
+        ProgressDisplay() as display,
+        LocalSearch(cluster) as search,
+    ):
+        faults = (
+            contextlib.nullcontext()
+            if fault_seed is None
+            else FaultInjector(cluster, fault_seed, _print_fault)
+        )
+        search.submit(settings)
+        with faults:
+            status = search.wait_for_graph(display.show_status)
+        graph = search.download_results(output_directory)
+    print_table(
+        ["phase", "seconds"], ((name, f"{t:.1f}") for name, t in status.progress.phase_seconds.items())
+    )
+    _print_summary(graph, study_directory, output_directory)
+
+
+def _print_fault(fault: "Fault") -> None:
+    print_line(f"Fault: {fault.kind} on {fault.node_name} for {fault.downtime:.1f} s", "dim", stderr=True)
+
+
+def _read_graph(path: Path) -> "GraphDocument":
+    from fedcausal.protocol.graph_document import decode_graph
+
+    return decode_graph((path / "graph.json" if path.is_dir() else path).read_bytes())
+
+
+def _create_output_directory(directory: Path) -> None:
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise InputError(f"cannot create output directory {directory}: {error.strerror}") from error
+
+
+def _print_summary(graph: "GraphDocument", study_directory: Path, output_directory: Path) -> None:
+    for site in graph.excluded_sites:
+        print_line(f"Excluded site {site.name}: {site.reason}. {site.detail}")
+    for note in graph.notes:
+        print_line(f"Note: {note}")
+    unresolved_count = sum(edge.status == "unresolved" for edge in graph.edges)
+    print_line(
+        f"{len(graph.edges)} edges ({unresolved_count} unresolved) among {len(graph.variables)} variables, "
+        f"from {graph.test_count:,} tests on {len(graph.sites)} sites.",
+        "bold",
+    )
+    if (truth_path := study_directory / "truth.json").exists():
+        try:
+            _print_accuracy(graph, truth_path)
+        except FedcausalError as error:
+            print_warning(f"no accuracy is reported: {error}")
+    print_line(f"Results are in {output_directory}; open {output_directory / 'report.html'} in a browser.")
+
+
+def _print_accuracy(graph: "GraphDocument", truth_path: Path) -> None:
+    from fedcausal.simulation.accuracy import score_graph
+    from fedcausal.simulation.synthetic.truth import read_truth
+
+    accuracy = score_graph(graph, read_truth(truth_path))
+    score, marks = accuracy.adjacency, accuracy.marks
+    print_line(
+        f"Against the truth: adjacency F1 {score.f1:.3f} ({score.correct_count} correct, "
+        f"{len(score.false_pairs)} false, {len(score.missed_pairs)} missed)",
+        "bold",
+    )
+    for name, count, agreement in (
+        ("arrowheads", marks.arrowhead_count, marks.arrowhead_agreement),
+        ("tails", marks.tail_count, marks.tail_agreement),
+    ):
+        if agreement is not None:
+            print_line(f"{agreement:.1%} of {count} {name} agree with the true ancestral relations")

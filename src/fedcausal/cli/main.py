@@ -1,0 +1,65 @@
+"""The fedcausal command. Command modules import their heavy dependencies only when a command runs."""
+
+import signal
+import sys
+from typing import Annotated
+
+import typer
+
+from fedcausal.cli import analyst_evidence, analyst_graph, analyst_search, data, local, operator, site
+from fedcausal.cli.analyst_output import print_line
+from fedcausal.protocol.errors import FedcausalError, InputError
+
+_LOCAL_PANEL = "With all files on one machine"
+_ANALYST_PANEL = "Analysts and regulators"
+_DEPLOYMENT_PANEL = "Stewards and operators"
+
+app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"fedcausal {version('fedcausal')}")
+        raise typer.Exit
+
+
+@app.callback()
+def read_global_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Print the version.")
+    ] = False,
+) -> None:
+    """Learn one causal graph from many hospitals, without a record leaving any of them."""
+
+
+app.command("demo", rich_help_panel=_LOCAL_PANEL)(local.demo_command)
+app.command("simulate", rich_help_panel=_LOCAL_PANEL)(data.simulate_command)
+app.command("run", rich_help_panel=_LOCAL_PANEL)(local.run_command)
+app.command("reference", rich_help_panel=_LOCAL_PANEL)(local.reference_command)
+app.add_typer(analyst_search.search_app, name="search", rich_help_panel=_ANALYST_PANEL)
+app.add_typer(analyst_graph.graph_app, name="graph", rich_help_panel=_ANALYST_PANEL)
+app.command("explain", rich_help_panel=_ANALYST_PANEL)(analyst_evidence.explain_command)
+app.command("test", rich_help_panel=_ANALYST_PANEL)(analyst_evidence.decide_test_command)
+app.command("verify", rich_help_panel=_ANALYST_PANEL)(analyst_evidence.verify_command)
+app.add_typer(site.site_app, name="site", rich_help_panel=_DEPLOYMENT_PANEL)
+app.add_typer(data.dictionary_app, name="dictionary", rich_help_panel=_DEPLOYMENT_PANEL)
+operator.cluster_app.command("up")(local.cluster_up_command)
+app.add_typer(operator.cluster_app, name="cluster", rich_help_panel=_DEPLOYMENT_PANEL)
+app.add_typer(operator.coordinator_app, name="coordinator", rich_help_panel=_DEPLOYMENT_PANEL)
+
+
+def main() -> None:
+    # SIGTERM unwinds like Ctrl-C, so that child processes and temporary files are removed.
+    signal.signal(signal.SIGTERM, lambda number, frame: sys.exit(128 + number))
+    try:
+        app(prog_name="fedcausal")
+    except (FedcausalError, OSError) as error:
+        for line in f"Error: {error}".splitlines():
+            print_line(line, "red", stderr=True)
+        sys.exit(error.exit_code if isinstance(error, FedcausalError) else InputError.exit_code)
+
+
+if __name__ == "__main__":
+    main()

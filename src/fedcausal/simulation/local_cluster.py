@@ -1,0 +1,152 @@
+"""Coordinator replicas and sites as processes on this machine, over TLS sockets on the loopback interface."""
+
+import contextlib
+import math
+import os
+import secrets
+import socket
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import httpx
+import msgspec
+
+from fedcausal.coordinator.setup import ReplicaAddress, init_cluster
+from fedcausal.protocol import api
+from fedcausal.protocol.connection import Credential, read_credential
+from fedcausal.protocol.credentials import create_client_context
+from fedcausal.protocol.errors import FedcausalError, InputError
+from fedcausal.simulation.local_study import LocalStudy, derive_site_secret
+from fedcausal.simulation.node import Node
+from fedcausal.site.enrolment import enrol_site
+
+_HOST = "127.0.0.1"
+# Below the ephemeral range, so that no outgoing connection takes the port of a stopped replica.
+_PORTS = range(20000, 32000)
+
+
+class LocalCluster:
+    """The nodes of a directory that `init_cluster` wrote. As a context manager, it starts and kills them."""
+
+    def __init__(
+        self,
+        directory: Path,
+        study: LocalStudy | None = None,
+        seed: int | None = None,
+        thread_count: int | None = None,
+    ) -> None:
+        """With `study`, each of its sites gets a process too. `seed` derives the secrets of new sites."""
+        self.directory = directory
+        self._thread_count = thread_count or os.cpu_count() or 1
+        replica_directories = sorted(path for path in directory.glob("replicas/*") if path.is_dir())
+        if not replica_directories:
+            raise InputError(f"{directory} has no replicas; run `fedcausal cluster init` first")
+        (directory / "logs").mkdir(exist_ok=True)
+        self.replicas = {path.name: self._create_replica(path) for path in replica_directories}
+        self.sites = self._create_sites(study, seed) if study else {}
+
+    def __enter__(self) -> "LocalCluster":
+        try:
+            for node in self.nodes:
+                node.start()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        for node in self.nodes:
+            node.kill()
+
+    @property
+    def nodes(self) -> list[Node]:
+        return [*self.replicas.values(), *self.sites.values()]
+
+    def get_credential_path(self, name: str = "analyst") -> Path:
+        return self.directory / "credentials" / f"{name}.json"
+
+    def read_credential(self, name: str = "analyst") -> Credential:
+        return read_credential(self.get_credential_path(name))
+
+    def check_nodes(self) -> None:
+        """Raise if a node has exited by itself, with the error that it printed."""
+        for node in self.nodes:
+            if (exit_code := node.get_exit_code()) is not None:
+                role = "site" if node.name in self.sites else "replica"
+                tail = node.read_log_tail()
+                if exit_code == InputError.exit_code:
+                    raise InputError(f"{role} {node.name}: {tail.rpartition('Error: ')[2]}")
+                raise FedcausalError(f"{role} {node.name} exited with code {exit_code}:\n{tail}")
+
+    def get_health(self, timeout: float = 0.5) -> dict[str, api.Health]:
+        """Return the health of each replica that responds, by replica id."""
+        credential = self.read_credential()
+        context = create_client_context(credential.authority_pem)
+        reports = []
+        with httpx.Client(verify=context, timeout=timeout, trust_env=False) as client:
+            for url in credential.urls:
+                with contextlib.suppress(httpx.TransportError, msgspec.DecodeError):
+                    response = client.get(url + api.GET_HEALTH.path)
+                    reports.append(msgspec.json.decode(response.content, type=api.Health))
+        return {health.replica_id: health for health in reports}
+
+    def find_leader(self) -> Node | None:
+        leader_ids = [name for name, health in self.get_health().items() if health.role == "leader"]
+        return self.replicas[leader_ids[0]] if leader_ids else None
+
+    def _create_replica(self, path: Path) -> Node:
+        arguments = ["fedcausal.cli.main", "coordinator", "serve", path, "--threads", self._thread_count]
+        return Node(path.name, path, arguments, self.directory / "logs" / f"{path.name}.log")
+
+    def _create_sites(self, study: LocalStudy, seed: int | None) -> dict[str, Node]:
+        sizes = {name: _measure_size(path) for name, path in study.site_paths.items()}
+        nodes = {}
+        for name, data_path in study.site_paths.items():
+            path = self.directory / "sites" / name
+            enrol_site(
+                path, self.read_credential(name), None if seed is None else derive_site_secret(seed, name)
+            )
+            # Twice the site's share of the cores, because small sites finish early.
+            share = 2 * sizes[name] / max(1, sum(sizes.values()))
+            thread_count = min(self._thread_count, max(1, math.ceil(share * self._thread_count)))
+            arguments = ["fedcausal.site.launch", path, data_path]
+            options = ["--dictionary", study.dictionary_path, "--threads", thread_count]
+            nodes[name] = Node(
+                name, path, [*arguments, *options], self.directory / "logs" / f"site-{name}.log"
+            )
+        return nodes
+
+
+@contextlib.contextmanager
+def create_local_cluster(
+    study: LocalStudy,
+    seed: int | None = None,
+    directory: Path | None = None,
+    replica_count: int = 3,
+    thread_count: int | None = None,
+) -> Iterator[LocalCluster]:
+    """Initialize a cluster on free ports, not started yet. Without `directory`, its state is temporary."""
+    with contextlib.ExitStack() as stack:
+        directory = directory or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fedcausal-")))
+        addresses = [
+            ReplicaAddress(_HOST, _reserve_port(stack), _reserve_port(stack)) for _ in range(replica_count)
+        ]
+        init_cluster(directory, study.dictionary, addresses, list(study.site_paths))
+        yield LocalCluster(directory.resolve(), study, seed, thread_count)
+
+
+def _reserve_port(stack: contextlib.ExitStack) -> int:
+    """Return a free TCP port. The UDP port of the same number is held as a lock against other clusters."""
+    for _ in _PORTS:
+        port = secrets.choice(_PORTS)
+        with contextlib.ExitStack() as attempt, contextlib.suppress(OSError), socket.socket() as probe:
+            attempt.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind((_HOST, port))
+            probe.bind((_HOST, port))
+            stack.push(attempt.pop_all())
+            return port
+    raise FedcausalError(f"no port from {_PORTS.start} to {_PORTS.stop - 1} is free on {_HOST}")
+
+
+def _measure_size(path: Path) -> int:
+    return sum(file.stat().st_size for file in (path.rglob("*") if path.is_dir() else [path]))

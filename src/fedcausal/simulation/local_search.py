@@ -1,0 +1,63 @@
+"""One search on a local cluster that nobody else operates."""
+
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+from fedcausal.client import Client
+from fedcausal.protocol.api import SearchStatus
+from fedcausal.protocol.errors import InputError, UnavailableError
+from fedcausal.protocol.graph_document import GraphDocument
+from fedcausal.protocol.settings import SearchSettings
+from fedcausal.simulation.local_cluster import LocalCluster
+
+SEARCH_ID = "run"
+_RETRY_TIMEOUT = 1.0
+_POLL_INTERVAL = 0.1
+
+T = TypeVar("T")
+
+
+class LocalSearch:
+    """Waits through any outage of the cluster, but raises as soon as a node has exited by itself."""
+
+    def __init__(self, cluster: LocalCluster) -> None:
+        self._cluster = cluster
+        self._client = Client(cluster.read_credential(), _RETRY_TIMEOUT)
+
+    def __enter__(self) -> "LocalSearch":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._client.close()
+
+    def submit(self, settings: SearchSettings) -> None:
+        """Wait until every site has frozen its files and offered them, so that none times out meanwhile."""
+        while True:
+            sites = self._call_cluster(self._client.list_sites)
+            if all(site.state != "invited" for site in sites):
+                break
+            time.sleep(_POLL_INTERVAL)
+        self._call_cluster(lambda: self._client.submit_search(settings, SEARCH_ID))
+
+    def wait_for_graph(self, report_status: Callable[[SearchStatus], None]) -> SearchStatus:
+        def check_status(status: SearchStatus) -> None:
+            report_status(status)
+            self._cluster.check_nodes()
+            small_count = sum(site.reason == "too_few_records" for site in status.excluded_sites)
+            if small_count == len(self._cluster.sites):
+                raise InputError("every site has too few records to release an answer")
+
+        return self._call_cluster(lambda: self._client.wait_for_search(SEARCH_ID, check_status))
+
+    def download_results(self, output_directory: Path) -> GraphDocument:
+        return self._call_cluster(lambda: self._client.download_results(SEARCH_ID, output_directory)).document
+
+    def _call_cluster(self, send_request: Callable[[], T]) -> T:
+        while True:
+            self._cluster.check_nodes()
+            try:
+                return send_request()
+            except UnavailableError:
+                continue
