@@ -89,11 +89,15 @@ def _read_text(path: Path) -> str:
         raise InputError(f"{path} is not UTF-8 text; save it as 'CSV UTF-8'") from error
 
 
+def is_valid_name(name: str) -> bool:
+    return 0 < len(name) <= MAX_NAME_LENGTH and name.replace("\xa0", " ").isprintable()
+
+
 def _parse_variable(row: dict[str, str], number_format: NumberFormat) -> Variable:
     name, type_text, levels_text, lower_text, upper_text = (
         _unescape_cell(row.get(column, "").strip()) for column in _HEADER
     )
-    if not 0 < len(name) <= MAX_NAME_LENGTH or not name.replace("\xa0", " ").isprintable():
+    if not is_valid_name(name):
         raise InputError(f"a name has 1 to {MAX_NAME_LENGTH} printable characters; found {name[:200]!r}")
     variable_type = next(
         (option for option in get_args(VariableType) if option == fold_text(type_text)), None

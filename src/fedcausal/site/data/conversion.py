@@ -25,12 +25,12 @@ from fedcausal.site.table import MISSING_CODE, Column
 
 _INVALID_CODE = 254
 _CACHED_VALUE_COUNT = 1024
-_BINARY_SPELLINGS = {
+BINARY_SPELLINGS = {
     **dict.fromkeys(["0", "false", "f", "no", "n"], 0),
     **dict.fromkeys(["1", "true", "t", "yes", "y"], 1),
 }
 # "None" is too often a level that the dictionary forgot, such as no treatment, to be read as missing.
-_DISCRETE_MISSING_SPELLINGS = MISSING_SPELLINGS - {"none"}
+DISCRETE_MISSING_SPELLINGS = MISSING_SPELLINGS - {"none"}
 # Three zeros after the separator could be a group of thousands.
 _INTEGER_TEXT = re.compile(r"([+-]?[0-9]{1,30})([.,](0|00|0000+))?")
 
@@ -109,7 +109,7 @@ class LevelConverter:
             # Unmapped values are errors: a site's "1" need not be the dictionary's "1".
             codes = {text.strip(): codes[str(level)] for text, level in mapping.codes.items()}
         elif variable.type == "binary":
-            codes = dict(_BINARY_SPELLINGS)
+            codes = dict(BINARY_SPELLINGS)
         self._expected = "|".join(mapping.codes or variable.levels)
         codes = {**{format_value(text): MISSING_CODE for text in mapping.missing}, **codes}
         self._lookups = [(key, _index_codes(codes, key)) for key in (str, fold_text, _parse_integer)]
@@ -139,7 +139,7 @@ class LevelConverter:
         for compute_key, codes in self._lookups:
             if compute_key(text) in codes:
                 return codes[compute_key(text)]
-        return MISSING_CODE if fold_text(text) in _DISCRETE_MISSING_SPELLINGS else _INVALID_CODE
+        return MISSING_CODE if fold_text(text) in DISCRETE_MISSING_SPELLINGS else _INVALID_CODE
 
 
 def _index_codes(codes: dict[str, int], compute_key: Callable[[str], Hashable]) -> dict[Hashable, int]:

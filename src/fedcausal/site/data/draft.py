@@ -1,0 +1,188 @@
+"""Drafts a dictionary from the column types and values of exports. It derives no bounds from the data."""
+
+import re
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from fedcausal.protocol.dictionary import (
+    MAX_LEVEL_COUNT,
+    MAX_VARIABLE_COUNT,
+    Dictionary,
+    Variable,
+    build_dictionary,
+)
+from fedcausal.protocol.dictionary_file import BINARY_LEVELS, is_valid_name
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.text_values import (
+    MISSING_SPELLINGS,
+    AmbiguousNumberError,
+    NumberError,
+    NumberFormat,
+    fold_column_name,
+    fold_text,
+    parse_number,
+)
+from fedcausal.site.data.conversion import (
+    BINARY_SPELLINGS,
+    DISCRETE_MISSING_SPELLINGS,
+    format_value,
+    get_value_type,
+    is_number_type,
+    is_text_type,
+)
+from fedcausal.site.data.files import list_part_paths, parse_partition_values
+from fedcausal.site.data.source import open_part
+
+_IDENTIFIER_NAME = re.compile(r"(^|_)(id|uuid|mrn|ssn|name|surname)$|^(patient|subject|person|record)id$")
+_MAX_ORDINAL_LEVEL_COUNT = 10
+_MIN_UNIQUE_ROW_COUNT = 20
+_RARE_LEVEL_ROW_COUNT = 10
+
+
+@dataclass
+class _ColumnProfile:
+    """Value counts of a column's first rows: counting stops once there are too many values for levels."""
+
+    name: str
+    value_counts: Counter[str] = field(default_factory=Counter)
+    unsupported_type: str = ""
+    ordered_levels: list[str] = field(default_factory=list)
+
+    @property
+    def is_complete(self) -> bool:
+        return len(self.value_counts) <= MAX_LEVEL_COUNT
+
+    def add_array(self, array: pa.Array) -> None:
+        if array.null_count == len(array) or not self.is_complete:
+            return
+        if not (is_number_type(array.type) or is_text_type(array.type) or pa.types.is_boolean(array.type)):
+            self.unsupported_type = str(array.type)
+            return
+        if pa.types.is_dictionary(array.type) and array.type.ordered:
+            self.ordered_levels = [format_value(value) for value in array.dictionary.to_pylist()]
+        counts = pc.value_counts(array.cast(get_value_type(array.type)).drop_null())
+        for entry in counts.slice(0, 2 * MAX_LEVEL_COUNT).to_pylist():
+            text = format_value(entry["values"])
+            if fold_text(text) not in DISCRETE_MISSING_SPELLINGS:
+                self.value_counts[text] += entry["counts"]
+
+
+@dataclass(frozen=True)
+class Draft:
+    dictionary: Dictionary
+    # One line for each column that was left out or whose entry needs a review.
+    notes: list[str]
+
+
+def draft_dictionary(paths: Sequence[Path]) -> Draft:
+    """Each path is a file or a directory of parts. Columns of equal name are one variable."""
+    profiles: dict[str, _ColumnProfile] = {}
+    for root in paths:
+        for path in list_part_paths(root):
+            _profile_part(path, root, profiles)
+    variables, notes = [], []
+    for profile in profiles.values():
+        reason = _find_exclusion_reason(profile)
+        if reason:
+            notes.append(f"{profile.name!r} is left out: {reason}")
+        else:
+            variables.append(_draft_variable(profile))
+            notes += [f"{profile.name!r} {note}" for note in _list_review_notes(variables[-1], profile)]
+    if not 0 < len(variables) <= MAX_VARIABLE_COUNT:
+        problem = f"{len(variables)} columns can be variables; expected 1 to {MAX_VARIABLE_COUNT}"
+        raise InputError("\n".join([problem, *notes]))
+    return Draft(build_dictionary(variables), notes)
+
+
+def _profile_part(path: Path, root: Path, profiles: dict[str, _ColumnProfile]) -> None:
+    def get_profile(name: str) -> _ColumnProfile:
+        return profiles.setdefault(fold_column_name(name), _ColumnProfile(name.strip()))
+
+    part = open_part(path, "utf-8", None)
+    part_profiles = [get_profile(name) for name in part.column_names]
+    for rows in part.iterate_row_ranges(range(len(part_profiles))):
+        indices = [index for index, profile in enumerate(part_profiles) if profile.is_complete]
+        for index, chunks in zip(indices, rows.read_columns(indices), strict=True):
+            for chunk in chunks.chunks:
+                part_profiles[index].add_array(chunk)
+        for name, value in parse_partition_values(path, root).items():
+            get_profile(name).add_array(pa.repeat(pa.scalar(value, pa.string()), rows.row_count))
+
+
+def _is_number(text: str) -> bool:
+    try:
+        parse_number(text, NumberFormat(None))
+    except NumberError as error:
+        return isinstance(error, AmbiguousNumberError)
+    return True
+
+
+def _list_non_numbers(profile: _ColumnProfile) -> list[str]:
+    return [t for t in profile.value_counts if not _is_number(t) and fold_text(t) not in MISSING_SPELLINGS]
+
+
+def _is_numeric(profile: _ColumnProfile) -> bool:
+    """A few texts among many numbers, such as "<5", do not make a column categorical."""
+    return len(_list_non_numbers(profile)) * _MAX_ORDINAL_LEVEL_COUNT < len(profile.value_counts)
+
+
+def _find_exclusion_reason(profile: _ColumnProfile) -> str:
+    counts = profile.value_counts
+    if not is_valid_name(profile.name):
+        return "its name is empty, too long or not printable"
+    if profile.unsupported_type:
+        return f"its type is {profile.unsupported_type}"
+    if not counts:
+        return "it has no values"
+    is_numeric = _is_numeric(profile)
+    is_unique = len(counts) == counts.total() >= _MIN_UNIQUE_ROW_COUNT and all(map(str.isdigit, counts))
+    if _IDENTIFIER_NAME.search(fold_column_name(profile.name)) or is_unique:
+        return "it looks like an identifier"
+    if not is_numeric and (not profile.is_complete or len(counts) > max(2, counts.total() / 2)):
+        return "it has too many distinct texts for levels"
+    if not is_numeric and any("|" in text or not text.isprintable() or "\ufffd" in text for text in counts):
+        return "a value holds '|', a control character or bytes of another encoding"
+    if len(counts) == 1 and fold_text(next(iter(counts))) not in BINARY_SPELLINGS:
+        return "it is constant"
+    return ""
+
+
+def _draft_variable(profile: _ColumnProfile) -> Variable:
+    counts = profile.value_counts
+    if len(profile.ordered_levels) > 1 and set(counts) <= set(profile.ordered_levels):
+        return Variable(profile.name, "ordinal", tuple(profile.ordered_levels))
+    integers = {re.sub(r"[.,]0$", "", text) for text in counts}
+    if all(fold_text(text) in BINARY_SPELLINGS for text in integers):
+        return Variable(profile.name, "binary", BINARY_LEVELS)
+    if _is_numeric(profile):
+        if 1 < len(integers) <= _MAX_ORDINAL_LEVEL_COUNT and all(
+            re.fullmatch("-?[0-9]{1,2}", t) for t in integers
+        ):
+            return Variable(profile.name, "ordinal", tuple(sorted(integers, key=int)))
+        return Variable(profile.name, "continuous")
+    # Of the spellings that differ in letter case, the most frequent is the level.
+    levels = {fold_text(text): text for text, _ in reversed(counts.most_common())}
+    levels = levels if len(levels) > 1 else {text: text for text in counts}
+    return Variable(profile.name, "categorical", tuple(levels[key] for key in sorted(levels)))
+
+
+def _list_review_notes(variable: Variable, profile: _ColumnProfile) -> list[str]:
+    notes = []
+    if variable.type == "ordinal" and not profile.ordered_levels:
+        notes.append("is drafted as ordinal; make it categorical if its codes have no order")
+    if variable.type == "continuous" and (texts := _list_non_numbers(profile)):
+        notes.append(f"has text such as {texts[0]!r}; add it to `codes` or `missing` in the mapping file")
+    rare_levels = [
+        level for level in variable.levels if 0 < profile.value_counts[level] < _RARE_LEVEL_ROW_COUNT
+    ]
+    if rare_levels and variable.type != "binary":
+        notes.append(
+            f"has levels with fewer than {_RARE_LEVEL_ROW_COUNT} rows ({'|'.join(rare_levels)}); the dictionary "
+            "is public, so take its levels from the code list before sharing it"
+        )
+    return notes
