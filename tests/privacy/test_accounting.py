@@ -61,7 +61,9 @@ def test_spending_bounds_the_total_of_every_patient(seed):
             if all(cohorts[cohort_id].isdisjoint(cohorts[other]) for other in snapshot_ids):
                 snapshot_ids.append(cohort_id)
         cohort_id, rho = generator.choice(snapshot_ids), generator.randrange(1, 64) / 1024
-        projected_rho = accountant.project_rho(accountant.choose_snapshot_index(snapshot_ids), cohort_id, [rho])
+        projected_rho = accountant.project_rho(
+            accountant.choose_snapshot_index(snapshot_ids), cohort_id, [rho]
+        )
         add_charge(accountant, snapshot_ids, cohort_id, rho)
         for patient in cohorts[cohort_id]:
             patient_totals[patient] += rho

@@ -57,7 +57,8 @@ def test_deviation_of_a_count_is_at_least_min_record_count():
 def test_stages_together_cost_at_most_rho():
     mechanism = create_mechanism(rho=0.3)
     deviations = [
-        mechanism.add_noise(str(index), SUMS[:1], l2_sensitivity=1e12, rho_share=0.1)[1] for index in range(10)
+        mechanism.add_noise(str(index), SUMS[:1], l2_sensitivity=1e12, rho_share=0.1)[1]
+        for index in range(10)
     ]
     assert sum(Fraction(10**24) / (2 * int(deviation) ** 2) for deviation in deviations) <= Fraction(0.3)
     with pytest.raises(ValueError, match="rho_share"):

@@ -41,9 +41,11 @@ MAX_SUBMISSION_BYTES = 512 << 20
 # A ledger page, and a submission, end with the first item that takes them past this size.
 TARGET_PAGE_BYTES = 8 << 20
 
-MAX_COHORT_COUNT = 1000
+# A site keeps a file open for each cohort, and two while it reloads; 1,024 is a common limit.
+MAX_COHORT_COUNT = 400
 MAX_BATCH_QUERY_COUNT = 16_384
 MAX_ENTRY_CHARGE_COUNT = 16_384
+MAX_REFUSAL_DETAIL_LENGTH = 1000
 # The most batches that a site holds at once. The coordinator keeps the rest for later polls.
 MAX_HELD_BATCH_COUNT = 4096
 
@@ -177,7 +179,7 @@ class Refusal(msgspec.Struct, frozen=True):
     batch_id: _Identifier
     reason: RefusalReason
     # Never depends on records.
-    detail: Annotated[str, Meta(max_length=1000)] = ""
+    detail: Annotated[str, Meta(max_length=MAX_REFUSAL_DETAIL_LENGTH)] = ""
 
 
 class Submission(msgspec.Struct, frozen=True):

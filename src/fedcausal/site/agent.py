@@ -9,9 +9,12 @@ from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from typing import TypeVar
 
+from msgspec.structs import asdict, replace
+
 from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.site_messages import (
     MAX_HELD_BATCH_COUNT,
+    MAX_REFUSAL_DETAIL_LENGTH,
     TARGET_PAGE_BYTES,
     ChargedAnswer,
     Offer,
@@ -114,7 +117,8 @@ class SiteAgent:
             self._progress_count += 1
         try:
             self._publish_offer(offer)
-            update = self._link.poll_work(WorkPoll(tuple(self._held_batches.copy()), self._progress_count))
+            poll = WorkPoll(tuple(self._held_batches.copy()), self._progress_count)
+            update, refusals = self._link.poll_work(poll)
         except InputError as error:
             _logger.error("message_rejected", extra={"cause": str(error)})
             self._stop_event.wait(_REJECTION_DELAY)
@@ -125,6 +129,8 @@ class SiteAgent:
             if batch.batch_id not in self._held_batches and len(self._held_batches) < MAX_HELD_BATCH_COUNT:
                 self._held_batches[batch.batch_id] = batch
                 self._compute_queue.put(batch)
+        for refusal in refusals:
+            self._upload_refusal(refusal)
 
     def _publish_offer(self, offer: Offer) -> None:
         if offer != self._sent_offer:
@@ -175,8 +181,8 @@ class SiteAgent:
                 if isinstance(outcome, RefusalError):
                     raise outcome
                 self._upload_answers(batch, outcome)
-            except RefusalError as refusal:
-                self._upload_refusal(batch, refusal)
+            except RefusalError as error:
+                self._upload_refusal(Refusal(batch.batch_id, error.reason, error.detail))
             if self._is_held(batch):
                 self._held_batches.pop(batch.batch_id, None)
             self._loader.activity.set()
@@ -197,12 +203,9 @@ class SiteAgent:
         if answers:
             _logger.info("answers_released", extra={"batch_id": batch.batch_id, "answer_count": len(answers)})
 
-    def _upload_refusal(self, batch: WorkBatch, error: RefusalError) -> None:
-        refusal = Refusal(batch.batch_id, error.reason, error.detail[:1000])
-        _logger.warning(
-            "batch_refused",
-            extra={"batch_id": batch.batch_id, "reason": error.reason, "detail": refusal.detail},
-        )
+    def _upload_refusal(self, refusal: Refusal) -> None:
+        refusal = replace(refusal, detail=refusal.detail[:MAX_REFUSAL_DETAIL_LENGTH])
+        _logger.warning("batch_refused", extra=asdict(refusal))
         try:
             self._retry_request(lambda: self._link.post_submission(Submission(refusals=(refusal,))))
         except InputError as rejection:

@@ -6,7 +6,7 @@ import sqlite3
 from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 
-from fedcausal.privacy.database import is_corruption, open_database, set_aside_database
+from fedcausal.privacy.database import DATABASE_ERRORS, is_corruption, open_database, set_aside_database
 
 ANSWER_STORE_FORMAT_VERSION = 1
 
@@ -39,7 +39,7 @@ class AnswerStore:
                 row = database.execute(statement, (cohort_id, query_id)).fetchone()
                 if row and row[0] == _compute_checksum(cohort_id, query_id, row[1] or b""):
                     bodies[query_id] = row[1] or b""
-        except sqlite3.Error as error:
+        except DATABASE_ERRORS as error:
             self._handle_error(error)
         return bodies
 
@@ -51,7 +51,7 @@ class AnswerStore:
         try:
             with self._open_database() as database:
                 database.executemany("INSERT OR REPLACE INTO answers VALUES (?, ?, ?, ?)", rows)
-        except sqlite3.Error as error:
+        except DATABASE_ERRORS as error:
             self._handle_error(error)
 
     def retain_cohorts(self, cohort_ids: Collection[str]) -> None:
@@ -62,7 +62,7 @@ class AnswerStore:
                 database.execute(
                     f"DELETE FROM answers WHERE cohort_id NOT IN ({placeholders})", [*cohort_ids]
                 )
-        except sqlite3.Error as error:
+        except DATABASE_ERRORS as error:
             self._handle_error(error)
 
     def _open_database(self) -> sqlite3.Connection:
@@ -70,7 +70,7 @@ class AnswerStore:
             self._database = open_database(self._path, _SCHEMA, ANSWER_STORE_FORMAT_VERSION, is_durable=False)
         return self._database
 
-    def _handle_error(self, error: sqlite3.Error) -> None:
+    def _handle_error(self, error: Exception) -> None:
         _logger.warning("answer_store_failed", extra={"cause": str(error)})
         self.close()
         if is_corruption(error):

@@ -1,18 +1,28 @@
 """The requests that a site sends. Every byte that leaves a site passes through `_send_message`."""
 
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 
 from fedcausal.protocol import site_messages as messages
 from fedcausal.protocol.connection import Connection, read_credential
-from fedcausal.protocol.errors import UnavailableError
+from fedcausal.protocol.errors import InputError, UnavailableError
 
 # A leader that is silent for this long is paused or cut off, and the request moves to another replica.
 _RESPONSE_TIMEOUT = 2.0
 _MAX_RESPONSE_TIMEOUT = 120.0
 # The slowest expected rate at which the replicas commit a request body.
 _COMMIT_BYTES_PER_SECOND = 2e6
+
+
+class _RawUpdate(msgspec.Struct):
+    batches: Annotated[tuple[msgspec.Raw, ...], msgspec.Meta(max_length=messages.MAX_HELD_BATCH_COUNT)] = ()
+    dropped_batch_ids: tuple[str, ...] = ()
+
+
+class _BatchHeader(msgspec.Struct):
+    batch_id: Annotated[str, msgspec.Meta(min_length=1, max_length=128)]
 
 
 class CoordinatorLink:
@@ -47,10 +57,17 @@ class CoordinatorLink:
         """Return whether the entry is committed. If not, the chain head has moved."""
         return self._send_message("POST", messages.LEDGER_PATH, signed_entry)[0] != 409
 
-    def poll_work(self, poll: messages.WorkPoll) -> messages.WorkUpdate:
-        return messages.decode_message(
-            self._send_message("POST", messages.WORK_PATH, poll)[1], messages.WorkUpdate
-        )
+    def poll_work(self, poll: messages.WorkPoll) -> tuple[messages.WorkUpdate, list[messages.Refusal]]:
+        """Also return a refusal for each batch that cannot be decoded, so that it holds up no other."""
+        update = messages.decode_message(self._send_message("POST", messages.WORK_PATH, poll)[1], _RawUpdate)
+        batches, refusals = [], []
+        for content in map(bytes, update.batches):
+            try:
+                batches.append(messages.decode_message(content, messages.WorkBatch))
+            except InputError as error:
+                batch_id = messages.decode_message(content, _BatchHeader).batch_id
+                refusals.append(messages.Refusal(batch_id, "invalid_query", str(error)))
+        return messages.WorkUpdate(tuple(batches), update.dropped_batch_ids), refusals
 
     def post_submission(self, submission: messages.Submission) -> None:
         self._send_message("POST", messages.ANSWERS_PATH, submission)

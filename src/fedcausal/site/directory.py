@@ -32,17 +32,19 @@ class Approval(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     allows_evidence_bundles: bool = True
 
     def __post_init__(self) -> None:
+        if not self.variable_names:
+            raise InputError("an approval needs at least one variable")
         plan, lifetime_rho = self.noise_plan, self.budget.lifetime_rho
         if not MIN_RECORD_COUNT <= plan.min_record_count <= 1_000_000:
-            raise ValueError(
+            raise InputError(
                 f"min_record_count must be {MIN_RECORD_COUNT} to 1000000, not {plan.min_record_count}"
             )
         if not 1e-6 <= plan.search_rho <= 1e6:
-            raise ValueError(f"search_rho must be 1e-06 to 1e+06, not {plan.search_rho}")
+            raise InputError(f"search_rho must be 1e-06 to 1e+06, not {plan.search_rho}")
         if not 0 < lifetime_rho <= 1e9:
-            raise ValueError(f"lifetime_rho must be above 0 and at most 1e+09, not {lifetime_rho}")
+            raise InputError(f"lifetime_rho must be above 0 and at most 1e+09, not {lifetime_rho}")
         if not 0 <= (fraction := self.budget.exploratory_fraction) <= 1:
-            raise ValueError(f"exploratory_fraction must be 0 to 1, not {fraction}")
+            raise InputError(f"exploratory_fraction must be 0 to 1, not {fraction}")
 
 
 class CohortEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -51,6 +53,7 @@ class CohortEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     content_digest: str
     # Unix time in seconds.
     frozen_at: int
+    has_identifiers: bool = False
 
 
 class Snapshot(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -126,6 +129,12 @@ class SiteDirectory:
             return msgspec.json.decode(content, type=SiteConfig)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise InputError(f"cannot read {self.config_path}: {error}") from error
+
+    def read_snapshot(self) -> Snapshot:
+        snapshot = self.read_config().snapshot
+        if snapshot is None:
+            raise InputError(f"{self.path} has no snapshot; run `fedcausal site snapshot` first")
+        return snapshot
 
     def write_config(self, config: SiteConfig) -> None:
         write_atomically(self.config_path, msgspec.json.format(msgspec.json.encode(config)), mode=0o600)

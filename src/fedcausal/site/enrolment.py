@@ -1,17 +1,15 @@
 """The steward's changes that read no records: enrolment, approval and withdrawal."""
 
 import secrets
-from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedcausal.privacy.accounting import Budget
 from fedcausal.privacy.keys import SECRET_BYTE_COUNT, SiteKeys
 from fedcausal.protocol.connection import Credential, write_credential
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import write_atomically
-from fedcausal.protocol.roster import NoisePlan
+from fedcausal.site.data.cohort import open_cohort
 from fedcausal.site.directory import Approval, SiteConfig, SiteDirectory, read_secret
 from fedcausal.site.replicated_ledger import Checkpoint, read_checkpoint, write_checkpoint
 
@@ -47,28 +45,28 @@ def enrol_site(
         directory.write_config(config)
 
 
-def build_approval(
-    config: SiteConfig,
-    variable_names: Sequence[str],
-    budget: Budget,
-    noise_plan: NoisePlan,
-    allows_evidence_bundles: bool,
-) -> Approval:
-    if config.snapshot is None:
-        raise InputError("the site has no snapshot; run `fedcausal site snapshot` first")
-    for name in variable_names:
-        config.snapshot.dictionary.get_index(name)
-    if not variable_names:
-        raise InputError("an approval needs at least one variable")
-    try:
-        return Approval(tuple(sorted(set(variable_names))), budget, noise_plan, allows_evidence_bundles)
-    except ValueError as error:
-        raise InputError(str(error)) from error
+def get_default_approval(site_directory: Path) -> Approval:
+    """Return the current approval or, before the first, the default budget for the frozen variables.
+
+    A column that a later snapshot adds is therefore not released until the steward approves it.
+    """
+    directory = SiteDirectory(site_directory)
+    return directory.read_config().approval or Approval(list_frozen_variables(directory))
+
+
+def list_frozen_variables(directory: SiteDirectory) -> tuple[str, ...]:
+    paths = (
+        directory.cohorts_directory / entry.directory_name for entry in directory.read_snapshot().cohorts
+    )
+    return tuple(sorted({name for path in paths for name in open_cohort(path).variable_names}))
 
 
 def approve_study(site_directory: Path, approval: Approval) -> None:
     """Replace the approval and end a withdrawal. What has been spent still counts against the budget."""
     directory = SiteDirectory(site_directory)
+    dictionary = directory.read_snapshot().dictionary
+    for name in approval.variable_names:
+        dictionary.get_index(name)
     with directory.hold_lock("config"):
         directory.write_config(replace(directory.read_config(), approval=approval, is_withdrawn=False))
 

@@ -11,10 +11,9 @@ from fedcausal.privacy.accounting import Budget
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.errors import FedcausalError
 from fedcausal.protocol.roster import NoisePlan
-from fedcausal.site.directory import SiteDirectory
-from fedcausal.site.enrolment import approve_study, build_approval
+from fedcausal.site.directory import Approval, SiteDirectory
+from fedcausal.site.enrolment import approve_study
 from fedcausal.site.service import serve_until_signal
-from fedcausal.site.snapshots import fetch_dictionary, take_snapshot
 
 
 def main() -> None:
@@ -41,6 +40,7 @@ def _prepare_site(arguments: argparse.Namespace) -> None:
     directory = SiteDirectory(arguments.site_directory)
     if directory.read_config().snapshot is None:
         from fedcausal.site.data.source import open_source
+        from fedcausal.site.snapshots import fetch_dictionary, take_snapshot
 
         path = arguments.dictionary
         dictionary = read_dictionary(path) if path else fetch_dictionary(directory.path)
@@ -49,7 +49,7 @@ def _prepare_site(arguments: argparse.Namespace) -> None:
     if config.snapshot and config.approval is None and not config.is_withdrawn:
         budget, noise_plan = Budget(arguments.lifetime_rho), NoisePlan(arguments.search_rho)
         names = config.snapshot.dictionary.names
-        approve_study(directory.path, build_approval(config, names, budget, noise_plan, True))
+        approve_study(directory.path, Approval(names, budget, noise_plan))
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ from fedcausal.privacy.accounting import Budget
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.credentials import get_public_key
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.roster import Cohort
 from fedcausal.protocol.site_messages import Offer, RefusalReason, compute_dictionary_digest
 from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
 from fedcausal.site.data.cohort import open_cohort
@@ -44,13 +45,13 @@ class ApprovedTable:
     """A cohort's approved columns. No query can read any other column."""
 
     def __init__(
-        self, table: CohortTable, approved_names: frozenset[str], on_read: Callable[[], None]
+        self, table: CohortTable, approved_names: tuple[str, ...], on_read: Callable[[], None]
     ) -> None:
-        self.variable_names = tuple(name for name in table.variable_names if name in approved_names)
+        self.variable_names = approved_names
         self.row_count = table.row_count
         self.block_count = table.block_count
         self._table = table
-        self._approved_names = approved_names
+        self._approved_names = frozenset(approved_names)
         self._on_read = on_read
 
     def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
@@ -101,7 +102,7 @@ class SnapshotLoader:
         if config.is_withdrawn:
             status = "withdrawn"
         elif approval and snapshot:
-            status, answerers = "approved", self._open_cohorts(approval, snapshot)
+            status, answerers = "approved", self._create_answerers(approval, snapshot)
         budget = approval.budget if approval else Budget()
         offer = Offer(
             public_key=get_public_key(self._keys.signing_key),
@@ -113,19 +114,31 @@ class SnapshotLoader:
         )
         return OfferedSnapshot(offer, budget, answerers)
 
-    def _open_cohorts(self, approval: Approval, snapshot: Snapshot) -> dict[str, CohortAnswerer]:
-        approved_names, factory = frozenset(approval.variable_names), create_keyed_factory(self._keys)
-        answerers = {}
-        for entry in snapshot.cohorts:
-            path = self._directory.cohorts_directory / entry.directory_name
-            frozen_table = open_cohort(path)
-            if frozen_table.content_digest != entry.content_digest:
-                raise InputError(f"{path} is not the cohort that {self._directory.config_path} lists")
-            table = ApprovedTable(frozen_table, approved_names, self._record_read)
-            cohort = self._keys.describe_cohort(
-                entry.content_digest, snapshot.dictionary, table.variable_names, approval.noise_plan
+    def _create_answerers(self, approval: Approval, snapshot: Snapshot) -> dict[str, CohortAnswerer]:
+        factory = create_keyed_factory(self._keys)
+        return {
+            cohort.cohort_id: CohortAnswerer(
+                ApprovedTable(table, cohort.variable_names, self._record_read),
+                snapshot.dictionary,
+                cohort,
+                factory,
+                self._thread_count,
             )
-            answerers[cohort.cohort_id] = CohortAnswerer(
-                table, snapshot.dictionary, cohort, factory, self._thread_count
-            )
-        return answerers
+            for cohort, table in open_approved_cohorts(self._directory, self._keys, approval, snapshot)
+        }
+
+
+def open_approved_cohorts(
+    directory: SiteDirectory, keys: SiteKeys, approval: Approval, snapshot: Snapshot
+) -> list[tuple[Cohort, CohortTable]]:
+    """Return the description of each cohort under `approval`, and its table with all frozen columns."""
+    opened: list[tuple[Cohort, CohortTable]] = []
+    for entry in snapshot.cohorts:
+        path = directory.cohorts_directory / entry.directory_name
+        table = open_cohort(path)
+        if table.content_digest != entry.content_digest:
+            raise InputError(f"{path} is not the cohort that {directory.config_path} lists")
+        names = sorted(set(table.variable_names) & set(approval.variable_names))
+        cohort = keys.describe_cohort(entry.content_digest, snapshot.dictionary, names, approval.noise_plan)
+        opened.append((cohort, table))
+    return opened

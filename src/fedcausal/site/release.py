@@ -109,6 +109,8 @@ class Releaser:
             if commitment is None:
                 unpaid_charges.append(charge)
             elif commitment != charge.commitment:
+                # Answers that were derived from the wrong one must not be charged later either.
+                self._store.retain_cohorts(self._get_snapshot().answerers.keys() - {charge.cohort_id})
                 raise RefusalError(
                     "site_error", "a recomputed answer differs from the answer that was charged"
                 )

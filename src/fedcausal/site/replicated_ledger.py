@@ -69,8 +69,8 @@ class ReplicatedLedger:
     def try_commit(self, snapshot_index: int, kind: SearchKind, charges: Sequence[Charge]) -> None:
         """Commit the charges or, if the chain head has moved, catch up. The caller then checks the chain.
 
-        The replicas come first, because their compare-and-swap decides between clones of the site. A crash
-        between the two commits loses nothing: no answer has been released, and the next boot fetches the entry.
+        The replicas come first, because their compare-and-swap decides between clones of the site. A
+        crash between the two commits loses nothing: no answer is released, and the next boot fetches it.
         """
         previous_digest = self.chain.head_digest
         entry = self.chain.build_entry(snapshot_index, kind, charges)

@@ -1,9 +1,11 @@
 """Freezes the steward's files into a new snapshot, or into a cohort added to the current one."""
 
+import re
 import secrets
 import shutil
 import time
-from contextlib import closing
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -12,11 +14,22 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.site_messages import MAX_COHORT_COUNT
 from fedcausal.site.coordinator_link import CoordinatorLink
-from fedcausal.site.data.cohort import freeze_cohort
+from fedcausal.site.data.cohort import freeze_cohort, open_cohort
+from fedcausal.site.data.identifiers import (
+    Hashes,
+    count_shared_identifiers,
+    hash_identifiers,
+    read_identifier_hashes,
+    write_identifier_hashes,
+)
+from fedcausal.site.data.source import Source
 from fedcausal.site.directory import CohortEntry, SiteDirectory, Snapshot
 from fedcausal.site.table import CohortTable
 
 _STUDY_TIMEOUT = 30.0
+_IDENTIFIERS_FILE_NAME = "identifiers.bin"
+# A complete cohort, or the staging directory of an interrupted freeze.
+_COHORT_DIRECTORY_NAME = re.compile(r"[0-9a-f]{16}|\.[0-9a-f]{16}\..*\.incomplete")
 
 
 def fetch_dictionary(site_directory: Path) -> Dictionary:
@@ -26,48 +39,89 @@ def fetch_dictionary(site_directory: Path) -> Dictionary:
         return link.get_study().dictionary
 
 
-def get_snapshot(site_directory: Path) -> Snapshot:
-    snapshot = SiteDirectory(site_directory).read_config().snapshot
-    if snapshot is None:
-        raise InputError(f"{site_directory} has no snapshot; run `fedcausal site snapshot` first")
-    return snapshot
-
-
 def take_snapshot(site_directory: Path, table: CohortTable, dictionary: Dictionary) -> None:
     """Replace all cohorts by `table`. Searching it is charged on top of every earlier snapshot."""
     directory = SiteDirectory(site_directory)
-    with directory.hold_lock("snapshot", should_wait=False):
-        _install_snapshot(directory, Snapshot(dictionary, (_freeze_table(directory, table),)))
+    with _change_cohorts(directory):
+        _install_snapshot(directory, Snapshot(dictionary, (_freeze_entry(directory, table),)))
 
 
 def add_cohort(site_directory: Path, table: CohortTable, *, is_known_disjoint: bool = False) -> None:
-    """Add patients who are in no cohort of the snapshot. They are charged in parallel with the others."""
+    """Add patients who are in no cohort of the snapshot. They are charged in parallel with the others.
+
+    Identifiers are compared wherever both cohorts have them. Anywhere else, the steward must state
+    `is_known_disjoint`, because a patient in two cohorts would be charged for only one.
+    """
     directory = SiteDirectory(site_directory)
-    with directory.hold_lock("snapshot", should_wait=False):
-        snapshot = get_snapshot(site_directory)
+    with _change_cohorts(directory):
+        snapshot = directory.read_snapshot()
+        entry = _freeze_entry(directory, table)
+        # Adding the same records again changes nothing, so a nightly job can be repeated.
+        if any(entry.content_digest == cohort.content_digest for cohort in snapshot.cohorts):
+            return
         if len(snapshot.cohorts) >= MAX_COHORT_COUNT:
             raise InputError(f"a snapshot has at most {MAX_COHORT_COUNT} cohorts; take a new snapshot")
-        if not is_known_disjoint:
-            raise InputError("cannot check that the cohort's patients are new")
-        entry = _freeze_table(directory, table)
-        # Adding the same records again changes nothing, so a nightly job can be repeated.
-        if all(entry.content_digest != cohort.content_digest for cohort in snapshot.cohorts):
-            snapshot = replace(snapshot, cohorts=(*snapshot.cohorts, entry))
-        _install_snapshot(directory, snapshot)
+        _check_disjoint(directory, entry, snapshot.cohorts, is_known_disjoint)
+        _install_snapshot(directory, replace(snapshot, cohorts=(*snapshot.cohorts, entry)))
 
 
-def _freeze_table(directory: SiteDirectory, table: CohortTable) -> CohortEntry:
-    directory.read_config()
-    directory.cohorts_directory.mkdir(mode=0o700, exist_ok=True)
+def freeze_records(directory: SiteDirectory, table: CohortTable, path: Path) -> str:
+    """Freeze `table` into the new directory `path`, with its identifier hashes, and return its digest."""
+    content_digest = freeze_cohort(table, path)
+    if isinstance(table, Source) and table.has_identifiers:
+        hashes = hash_identifiers(table, directory.read_keys().identifier_key)
+        if len(hashes) != open_cohort(path).row_count:
+            raise InputError("the export changed while it was being read; repeat the command")
+        write_identifier_hashes(path / _IDENTIFIERS_FILE_NAME, hashes)
+    return content_digest
+
+
+def _freeze_entry(directory: SiteDirectory, table: CohortTable) -> CohortEntry:
     name = secrets.token_hex(8)
-    return CohortEntry(name, freeze_cohort(table, directory.cohorts_directory / name), int(time.time()))
+    path = directory.cohorts_directory / name
+    content_digest = freeze_records(directory, table, path)
+    return CohortEntry(name, content_digest, int(time.time()), (path / _IDENTIFIERS_FILE_NAME).exists())
+
+
+def _check_disjoint(
+    directory: SiteDirectory, entry: CohortEntry, others: Sequence[CohortEntry], is_known_disjoint: bool
+) -> None:
+    def read_hashes(cohort: CohortEntry) -> Hashes:
+        return read_identifier_hashes(
+            directory.cohorts_directory / cohort.directory_name / _IDENTIFIERS_FILE_NAME
+        )
+
+    if entry.has_identifiers:
+        hashes = read_hashes(entry)
+        comparable = (other for other in others if other.has_identifiers)
+        if shared_count := sum(count_shared_identifiers(hashes, read_hashes(other)) for other in comparable):
+            raise InputError(
+                f"{shared_count} of the cohort's patients are already in the snapshot; export only new "
+                "patients, or take a new snapshot of all of them"
+            )
+    if not is_known_disjoint and not all(cohort.has_identifiers for cohort in (entry, *others)):
+        raise InputError(
+            "cannot check that the cohort's patients are new, because it or an earlier cohort was frozen "
+            "without patient_id in its mapping file; name that column, or pass --assume-disjoint"
+        )
 
 
 def _install_snapshot(directory: SiteDirectory, snapshot: Snapshot) -> None:
-    """Switch atomically, then delete the replaced cohorts and any that an interrupted freeze left."""
     with directory.hold_lock("config"):
         directory.write_config(replace(directory.read_config(), snapshot=snapshot))
-    retained_names = {cohort.directory_name for cohort in snapshot.cohorts}
-    for path in directory.cohorts_directory.iterdir():
-        if path.name not in retained_names and path.is_dir():
-            shutil.rmtree(path)
+
+
+@contextmanager
+def _change_cohorts(directory: SiteDirectory) -> Iterator[None]:
+    """Afterwards, delete every cohort that site.json does not list: replaced, refused or interrupted."""
+    directory.read_config()
+    with directory.hold_lock("snapshot", should_wait=False):
+        directory.cohorts_directory.mkdir(mode=0o700, exist_ok=True)
+        try:
+            yield
+        finally:
+            snapshot = directory.read_config().snapshot
+            listed_names = {cohort.directory_name for cohort in snapshot.cohorts} if snapshot else set()
+            for path in directory.cohorts_directory.iterdir():
+                if path.name not in listed_names and _COHORT_DIRECTORY_NAME.fullmatch(path.name):
+                    shutil.rmtree(path)

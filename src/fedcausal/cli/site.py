@@ -1,0 +1,252 @@
+"""The data steward's commands."""
+
+import os
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from fedcausal.cli import site_output
+from fedcausal.cli.analyst_options import JsonOption, split_names
+from fedcausal.cli.analyst_output import print_json, print_line
+from fedcausal.protocol.errors import InputError
+
+if TYPE_CHECKING:
+    from fedcausal.protocol.dictionary import Dictionary
+    from fedcausal.site.data.source import Source
+    from fedcausal.site.directory import SiteDirectory
+
+site_app = typer.Typer(
+    help="Run a site: enrol, freeze data, approve the study and serve.", no_args_is_help=True
+)
+
+SiteArgument = Annotated[
+    Path, typer.Argument(metavar="SITE_DIRECTORY", help="Holds the site's keys and state.")
+]
+MappingOption = Annotated[
+    Path | None, typer.Option("--mapping", help="A mapping file. By default NAME.mapping.toml beside DATA.")
+]
+DictionaryOption = Annotated[
+    Path | None, typer.Option("--dictionary", help="A variables.csv to use in place of the coordinator's.")
+]
+_DATA_HELP = "A Parquet or CSV file, or a directory of parts."
+
+
+@site_app.command("enrol")
+def enrol_site(
+    site_directory: SiteArgument,
+    invitation: Annotated[Path, typer.Argument(help="The invitation file from the consortium's operator.")],
+    secret: Annotated[Path | None, typer.Option(help="Restore this backup of the site's secret.")] = None,
+    checkpoint: Annotated[
+        Path | None, typer.Option(help="Keep the ledger checkpoint in this file, on another disk.")
+    ] = None,
+) -> None:
+    """Create a site directory, or install a new invitation in an existing one."""
+    from fedcausal.protocol.connection import read_credential
+    from fedcausal.site import enrolment
+    from fedcausal.site.directory import SiteDirectory, read_secret
+
+    credential, directory = read_credential(invitation), SiteDirectory(site_directory)
+    is_new = not directory.config_path.exists()
+    enrolment.enrol_site(site_directory, credential, read_secret(secret) if secret else None, checkpoint)
+    print_line(f"Enrolled {credential.name} in {site_directory}.")
+    if is_new and not secret:
+        print_line(f"Back up {directory.secret_path}. Protect it like the records: it can remove the noise.")
+    if is_new:
+        print_line(f"Next: fedcausal site snapshot {site_directory} DATA")
+
+
+@site_app.command("check")
+def check_data(
+    site_directory: SiteArgument,
+    data: Annotated[Path | None, typer.Argument(help=f"{_DATA_HELP} By default the newest cohort.")] = None,
+    mapping: MappingOption = None,
+    dictionary_path: DictionaryOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Validate data, and preview what a search would release and cost. Nothing is sent or charged."""
+    from fedcausal.site.data.cohort import open_cohort
+    from fedcausal.site.directory import Approval, SiteDirectory
+    from fedcausal.site.preview import preview_cohort, preview_source
+
+    directory = SiteDirectory(site_directory)
+    approval = directory.read_config().approval
+    ignored_columns: tuple[str, ...] = ()
+    if data is None:
+        snapshot = directory.read_snapshot()
+        table = open_cohort(directory.cohorts_directory / snapshot.cohorts[-1].directory_name)
+        preview = preview_cohort(table, snapshot.dictionary, approval or Approval(table.variable_names))
+    else:
+        dictionary = _load_dictionary(site_directory, dictionary_path)
+        source = _open_source(data, dictionary, mapping)
+        preview = preview_source(directory, source, dictionary, approval or Approval(source.variable_names))
+        ignored_columns = source.ignored_columns
+    if as_json:
+        print_json(preview)
+    else:
+        site_output.print_preview(preview, ignored_columns)
+
+
+@site_app.command("snapshot")
+def freeze_data(
+    site_directory: SiteArgument,
+    data: Annotated[Path, typer.Argument(help=_DATA_HELP)],
+    mapping: MappingOption = None,
+    dictionary_path: DictionaryOption = None,
+    add: Annotated[bool, typer.Option("--add", help="Add new patients to the snapshot as a cohort.")] = False,
+    assume_disjoint: Annotated[
+        bool,
+        typer.Option("--assume-disjoint", help="With --add: you vouch that no patient is in the snapshot."),
+    ] = False,
+) -> None:
+    """Freeze the records that searches read. Without --add, they replace the previous snapshot."""
+    from fedcausal.site import snapshots
+    from fedcausal.site.directory import SiteDirectory
+    from fedcausal.site.reports import build_outlook
+
+    directory = SiteDirectory(site_directory)
+    if add and dictionary_path:
+        raise InputError("--add uses the snapshot's dictionary, so it does not take --dictionary")
+    if assume_disjoint and not add:
+        raise InputError("--assume-disjoint applies only with --add")
+    if add:
+        source = _open_source(data, directory.read_snapshot().dictionary, mapping)
+        snapshots.add_cohort(site_directory, source, is_known_disjoint=assume_disjoint)
+    else:
+        dictionary = _load_dictionary(site_directory, dictionary_path)
+        source = _open_source(data, dictionary, mapping)
+        snapshots.take_snapshot(site_directory, source, dictionary)
+    cohort_count = len(directory.read_snapshot().cohorts)
+    print_line(f"Froze {len(source.variable_names)} variables. Cohorts in the snapshot: {cohort_count}.")
+    if (approval := directory.read_config().approval) is None:
+        print_line(f"Next: fedcausal site approve {site_directory}")
+        return
+    site_output.print_names("Not approved", sorted(set(source.variable_names) - set(approval.variable_names)))
+    site_output.print_outlook(build_outlook(site_directory, approval))
+
+
+@site_app.command("approve")
+def approve_study(
+    site_directory: SiteArgument,
+    variables: Annotated[
+        str | None, typer.Option(help="The variables to release, separated by commas, or 'all'.")
+    ] = None,
+    exclude: Annotated[str, typer.Option(help="Variables to withhold, separated by commas.")] = "",
+    lifetime_rho: Annotated[float | None, typer.Option(help="The most any patient is ever charged.")] = None,
+    search_rho: Annotated[
+        float | None, typer.Option(help="The planned cost of searching a snapshot.")
+    ] = None,
+    exploratory_fraction: Annotated[
+        float | None, typer.Option(help="The share of the budget that exploratory searches may use.")
+    ] = None,
+    min_record_count: Annotated[int | None, typer.Option(help="The fewest records behind a summary.")] = None,
+    evidence: Annotated[
+        bool | None, typer.Option("--evidence/--no-evidence", help="Allow answers in evidence bundles.")
+    ] = None,
+    yes: Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")] = False,
+) -> None:
+    """Approve the study's variables and budget. An option that is left out keeps its current value."""
+    from fedcausal.site import enrolment
+    from fedcausal.site.directory import SiteDirectory
+    from fedcausal.site.reports import build_outlook
+
+    current, directory = enrolment.get_default_approval(site_directory), SiteDirectory(site_directory)
+    approval = _override_fields(
+        current,
+        variable_names=_select_variables(directory, current.variable_names, variables, exclude),
+        budget=_override_fields(
+            current.budget, lifetime_rho=lifetime_rho, exploratory_fraction=exploratory_fraction
+        ),
+        noise_plan=_override_fields(
+            current.noise_plan, search_rho=search_rho, min_record_count=min_record_count
+        ),
+        allows_evidence_bundles=evidence,
+    )
+    site_output.print_approval(approval)
+    site_output.print_outlook(build_outlook(site_directory, approval))
+    if not yes:
+        typer.confirm("Approve?", abort=True)
+    enrolment.approve_study(site_directory, approval)
+    print_line(f"Approved. `fedcausal site serve {site_directory}` answers queries.")
+
+
+@site_app.command("serve")
+def serve_site(
+    site_directory: SiteArgument,
+    threads: Annotated[
+        int | None, typer.Option(min=1, help="Threads for a pass. By default all cores.")
+    ] = None,
+) -> None:
+    """Answer the coordinator's queries until stopped. Connections are outbound only."""
+    from fedcausal.site.service import serve_until_signal
+
+    serve_until_signal(site_directory, threads or os.cpu_count() or 1)
+
+
+@site_app.command("ledger")
+def show_ledger(
+    site_directory: SiteArgument,
+    fingerprint: Annotated[
+        bool, typer.Option("--fingerprint", help="Print only the site's name and key fingerprint.")
+    ] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Show every charge, and the privacy budget that has been spent."""
+    from fedcausal.site.reports import build_ledger_report
+
+    report = build_ledger_report(site_directory)
+    if fingerprint:
+        print_line(f"{report.site} {report.key_fingerprint}")
+    elif as_json:
+        print_json(report)
+    else:
+        site_output.print_ledger(report)
+
+
+@site_app.command("withdraw")
+def withdraw_site(site_directory: SiteArgument) -> None:
+    """Stop releasing answers, also in a running site, until the next approval."""
+    from fedcausal.site import enrolment
+
+    enrolment.withdraw_site(site_directory)
+    print_line("Withdrawn. No further answer is released. The coordinator keeps those it already has.")
+
+
+def _load_dictionary(site_directory: Path, path: Path | None) -> "Dictionary":
+    from fedcausal.protocol.dictionary_file import read_dictionary
+    from fedcausal.site.snapshots import fetch_dictionary
+
+    return read_dictionary(path) if path else fetch_dictionary(site_directory)
+
+
+def _open_source(data: Path, dictionary: "Dictionary", mapping_path: Path | None) -> "Source":
+    from fedcausal.site.data.mapping import read_mapping
+    from fedcausal.site.data.source import open_source
+
+    return open_source(data, dictionary, read_mapping(mapping_path, dictionary) if mapping_path else None)
+
+
+def _select_variables(
+    directory: "SiteDirectory", current_names: tuple[str, ...], variables: str | None, exclude: str
+) -> tuple[str, ...]:
+    from fedcausal.site.enrolment import list_frozen_variables
+
+    dictionary = directory.read_snapshot().dictionary
+    if variables is None:
+        names = set(current_names) & set(dictionary.names)
+    else:
+        names = set(list_frozen_variables(directory) if variables == "all" else split_names(variables))
+    excluded_names = set(split_names(exclude))
+    # A misspelled exclusion would otherwise release the variable.
+    for name in sorted(names | excluded_names):
+        dictionary.get_index(name)
+    return tuple(sorted(names - excluded_names))
+
+
+def _override_fields(struct: Any, **fields: Any) -> Any:
+    """Construct the struct again, so that its checks run, with each field that is not None replaced."""
+    from msgspec.structs import asdict
+
+    return type(struct)(
+        **asdict(struct) | {name: value for name, value in fields.items() if value is not None}
+    )

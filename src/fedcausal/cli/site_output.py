@@ -1,0 +1,128 @@
+"""The text that the steward's commands print."""
+
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+from fedcausal.cli.analyst_output import format_time, print_line, print_table, print_warning
+
+if TYPE_CHECKING:
+    from fedcausal.site.directory import Approval
+    from fedcausal.site.preview import CohortPreview, VariablePreview
+    from fedcausal.site.reports import BudgetOutlook, LedgerReport
+
+_ANSWER_CONTENTS = {
+    "count": "the number of records",
+    "marginals": "quantiles, level counts and missing counts",
+    "moments": "sums of products of two variables' features",
+    "row_level": "a contingency table or regression sums for one test",
+}
+
+
+def print_names(label: str, names: Sequence[str]) -> None:
+    if names:
+        print_line(f"{label}: {', '.join(names)}")
+
+
+def print_preview(preview: "CohortPreview", ignored_columns: Sequence[str]) -> None:
+    print_line(f"The data are valid: {preview.record_count:,} records of {len(preview.variables)} variables.")
+    print_names("Columns that are never released", ignored_columns)
+    print_names("Study variables without a column", preview.absent_variables)
+    print_line()
+    print_table(
+        (
+            "Variable",
+            "Values (exact, stays here)",
+            "Range (exact, stays here)",
+            "Released (one draw of the noise)",
+        ),
+        (
+            (
+                variable.name,
+                f"{preview.record_count - variable.exact.missing_count:,}",
+                ""
+                if variable.exact.minimum is None
+                else f"{variable.exact.minimum:g} to {variable.exact.maximum:g}",
+                _describe_release(variable),
+            )
+            for variable in preview.variables
+        ),
+    )
+    print_line()
+    if preview.noisy_record_count is None:
+        print_warning(
+            "the cohort has too few records to stand clear of the noise, so it would release nothing"
+        )
+        return
+    print_table(
+        ("Answer", "Content, always with noise", "Most in a search", "rho"),
+        (
+            (cost.name, _ANSWER_CONTENTS[cost.name], cost.max_answer_count, f"{cost.total_rho:.4g}")
+            for cost in preview.costs
+        ),
+    )
+    print_line(
+        f"A first search costs at most rho {preview.search_rho:.4g} (epsilon {preview.search_epsilon:.2f}). "
+        "Repeating it costs nothing."
+    )
+
+
+def _describe_release(variable: "VariablePreview") -> str:
+    if not variable.is_approved:
+        return "nothing: not approved"
+    if not variable.noisy_observed_count:
+        return "withheld: too few values"
+    if variable.noisy_median is not None:
+        return f"{variable.noisy_observed_count:,} values, median {variable.noisy_median:.4g}"
+    counts = [f"{level}: {count:,}" for level, count in variable.noisy_level_counts.items()]
+    return "; ".join([*counts, *(f"{level}: withheld" for level in variable.withheld_levels)])
+
+
+def print_approval(approval: "Approval") -> None:
+    print_names(f"Variables ({len(approval.variable_names)})", approval.variable_names)
+    print_line(f"Minimum record count: {approval.noise_plan.min_record_count}")
+    print_line(
+        f"Answers in evidence bundles: {'allowed' if approval.allows_evidence_bundles else 'not allowed'}"
+    )
+    print_line(f"Planned cost of searching a snapshot: rho {approval.noise_plan.search_rho:g}")
+    print_line(f"Quota for exploratory searches: rho {approval.budget.exploratory_rho:g}")
+
+
+def print_outlook(outlook: "BudgetOutlook") -> None:
+    print_line(f"Lifetime budget: rho {outlook.lifetime_rho:g} (epsilon {outlook.lifetime_epsilon:.2f})")
+    print_line(
+        f"Spent: rho {outlook.spent_rho:.4g}; after a search of this snapshot: {outlook.projected_rho:.4g}"
+    )
+    if outlook.remaining_refresh_count < 0:
+        print_warning(
+            "the budget does not cover a full search of this snapshot; the site would refuse part of it"
+        )
+    else:
+        print_line(f"Refreshes remaining: {outlook.remaining_refresh_count}")
+
+
+def print_ledger(report: "LedgerReport") -> None:
+    print_line(f"Site {report.site}, key fingerprint {report.key_fingerprint}")
+    if report.entries:
+        print_table(
+            ("Entry", "Time", "Snapshot", "Cohort", "Search", "Answers", "rho", "Total"),
+            (
+                (
+                    entry.sequence_number,
+                    format_time(entry.created_at),
+                    entry.snapshot_index,
+                    entry.cohort_id[:8],
+                    entry.kind,
+                    ", ".join(f"{count} {name}" for name, count in entry.answer_counts.items()),
+                    f"{entry.rho:.4g}",
+                    f"{entry.spent_rho:.4g}",
+                )
+                for entry in report.entries
+            ),
+        )
+    print_line(
+        f"Spent for any one patient: rho {report.spent_rho:.4g} of {report.lifetime_rho:g} "
+        f"(epsilon {report.epsilon:.2f}, delta {report.delta:.2g})"
+    )
+    print_line(
+        f"Exploratory searches: rho {report.exploratory_spent_rho:.4g} of {report.exploratory_quota_rho:g}"
+    )

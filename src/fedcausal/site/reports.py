@@ -1,0 +1,138 @@
+"""What the steward reads: the ledger, the budget that remains, and what a search would release."""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from fedcausal.privacy.accounting import CONVERSION_DELTA, Accountant, Budget, convert_rho_to_epsilon
+from fedcausal.privacy.ledger import LedgerChain, read_chain, read_entries
+from fedcausal.protocol.credentials import get_public_key
+from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery, Query, compute_query_id
+from fedcausal.protocol.roster import Cohort
+from fedcausal.protocol.site_messages import Charge, SearchKind
+from fedcausal.site.directory import Approval, SiteDirectory
+from fedcausal.site.offer import open_approved_cohorts
+
+QUERY_NAMES: dict[Query, str] = {
+    CountQuery(): "count",
+    MarginalQuery(): "marginals",
+    MomentQuery(): "moments",
+}
+_NAMES_BY_QUERY_ID = {compute_query_id(query): name for query, name in QUERY_NAMES.items()}
+
+
+class EntrySummary(msgspec.Struct, frozen=True):
+    sequence_number: int
+    created_at: int
+    snapshot_index: int
+    cohort_id: str
+    kind: SearchKind
+    # By kind of query: count, marginals, moments or row_level.
+    answer_counts: dict[str, int]
+    rho: float
+    # The most that any one patient had been charged after this entry.
+    spent_rho: float
+
+
+class LedgerReport(msgspec.Struct, frozen=True):
+    site: str
+    # A regulator compares it with the key that signed the site's answers.
+    key_fingerprint: str
+    entries: tuple[EntrySummary, ...]
+    head_digest: str
+    spent_rho: float
+    epsilon: float
+    delta: float
+    lifetime_rho: float
+    exploratory_spent_rho: float
+    exploratory_quota_rho: float
+
+
+class BudgetOutlook(msgspec.Struct, frozen=True):
+    spent_rho: float
+    # After one full search of the current snapshot.
+    projected_rho: float
+    lifetime_rho: float
+    lifetime_epsilon: float
+    # Further snapshots that can each have one full search. -1 if even the current one cannot.
+    remaining_refresh_count: int
+
+
+def get_key_fingerprint(site_directory: Path) -> str:
+    return compute_digest(get_public_key(SiteDirectory(site_directory).read_keys().signing_key))
+
+
+def build_ledger_report(site_directory: Path) -> LedgerReport:
+    """Verify the local ledger and summarize it."""
+    directory = SiteDirectory(site_directory)
+    config = directory.read_config()
+    chain = LedgerChain(config.site_name, directory.read_keys().signing_key)
+    summaries = []
+    for signed_entry in read_entries(directory.ledger_path):
+        entry = chain.verify_successor(signed_entry)
+        chain.add_entry(signed_entry, entry)
+        summaries.append(
+            EntrySummary(
+                sequence_number=entry.sequence_number,
+                created_at=entry.created_at,
+                snapshot_index=entry.snapshot_index,
+                cohort_id=entry.charges[0].cohort_id if entry.charges else "",
+                kind=entry.kind,
+                answer_counts=_count_answers(entry.charges),
+                rho=math.fsum(charge.rho for charge in entry.charges),
+                spent_rho=chain.accountant.get_spending().rho,
+            )
+        )
+    spending, budget = (
+        chain.accountant.get_spending(),
+        config.approval.budget if config.approval else Budget(),
+    )
+    return LedgerReport(
+        site=config.site_name,
+        key_fingerprint=get_key_fingerprint(site_directory),
+        entries=tuple(summaries),
+        head_digest=chain.head_digest,
+        spent_rho=spending.rho,
+        epsilon=spending.epsilon,
+        delta=spending.delta,
+        lifetime_rho=budget.lifetime_rho,
+        exploratory_spent_rho=spending.exploratory_rho,
+        exploratory_quota_rho=budget.exploratory_rho,
+    )
+
+
+def build_outlook(site_directory: Path, approval: Approval) -> BudgetOutlook:
+    """Project the local ledger under `approval`, which need not be the current one."""
+    directory = SiteDirectory(site_directory)
+    config, keys = directory.read_config(), directory.read_keys()
+    accountant = read_chain(directory.ledger_path, config.site_name, keys.signing_key).accountant
+    opened = open_approved_cohorts(directory, keys, approval, config.snapshot) if config.snapshot else []
+    projected_rho = _project_search(accountant, [cohort for cohort, _ in opened])
+    lifetime_rho = approval.budget.lifetime_rho
+    refresh_count = math.floor((lifetime_rho - projected_rho) / approval.noise_plan.search_rho + 1e-9)
+    return BudgetOutlook(
+        spent_rho=accountant.get_spending().rho,
+        projected_rho=projected_rho,
+        lifetime_rho=lifetime_rho,
+        lifetime_epsilon=convert_rho_to_epsilon(lifetime_rho, CONVERSION_DELTA),
+        remaining_refresh_count=max(refresh_count, -1),
+    )
+
+
+def _project_search(accountant: Accountant, cohorts: Sequence[Cohort]) -> float:
+    index = accountant.choose_snapshot_index([cohort.cohort_id for cohort in cohorts])
+    snapshots = accountant.get_cohort_rhos().values()
+    projected_rho = accountant.get_spending().rho
+    for cohort in cohorts:
+        paid_rho = sum(rhos.get(cohort.cohort_id, 0.0) for rhos in snapshots)
+        unpaid_rho = max(cohort.noise_plan.search_rho - paid_rho, 0.0)
+        projected_rho = max(projected_rho, accountant.project_rho(index, cohort.cohort_id, [unpaid_rho]))
+    return projected_rho
+
+
+def _count_answers(charges: Sequence[Charge]) -> dict[str, int]:
+    return dict(Counter(_NAMES_BY_QUERY_ID.get(charge.query_id, "row_level") for charge in charges))

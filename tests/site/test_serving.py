@@ -1,0 +1,166 @@
+import threading
+from unittest import mock
+
+import pytest
+
+from fedcausal.privacy.keys import SiteKeys
+from fedcausal.protocol import site_messages as messages
+from fedcausal.protocol.errors import AuthorizationError, InputError
+from fedcausal.protocol.queries import CountQuery, MomentQuery
+from fedcausal.protocol.roster import NoisePlan
+from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
+from fedcausal.site.data.digest import compute_content_digest
+from fedcausal.site.enrolment import enrol_site, withdraw_site
+from fedcausal.site.queries import executor
+from fedcausal.site.snapshots import take_snapshot
+from tests.site.fake_coordinator import WAIT_TIMEOUT, DroppedConnectionError, get_refusal_reason
+from tests.site.harness import DICTIONARY, ROW_LEVEL_QUERIES, SCREENING_QUERIES, SECRET, generate_table
+
+
+class PausedExecutor:
+    """Holds the first pass over the records until `resume` is set."""
+
+    def __init__(self, monkeypatch):
+        self.entered, self.resume, self.call_count = threading.Event(), threading.Event(), 0
+        compute_answers = executor.compute_answers
+
+        def compute_after_pause(*arguments, **options):
+            self.call_count += 1
+            self.entered.set()
+            assert self.resume.wait(WAIT_TIMEOUT)
+            return compute_answers(*arguments, **options)
+
+        monkeypatch.setattr(executor, "compute_answers", compute_after_pause)
+
+
+def test_site_releases_the_same_bytes_as_the_pooled_reference(network, coordinator):
+    network.create_site().start()
+    queries = [*SCREENING_QUERIES, *ROW_LEVEL_QUERIES[::20]]
+    table, keys = generate_table(), SiteKeys(SECRET)
+    cohort = keys.describe_cohort(
+        compute_content_digest(table), DICTIONARY, table.variable_names, NoisePlan()
+    )
+    expected = CohortAnswerer(table, DICTIONARY, cohort, create_keyed_factory(keys), 2).compute_bodies(
+        queries, {}
+    )
+    assert coordinator.request_answers(queries) == expected
+    assert coordinator.offer.cohorts == (cohort,)
+
+
+def test_prerequisites_are_charged_with_the_answer_they_shape(network, coordinator):
+    site = network.create_site().start()
+    assert list(coordinator.request_answers([MomentQuery()])) == [MomentQuery()]
+    assert (len(coordinator.entries), len(coordinator.charges)) == (1, 3)
+    coordinator.request_answers(SCREENING_QUERIES)
+    assert len(coordinator.entries) == 1
+    assert (
+        site.get_spending().rho
+        == coordinator.spent_rho
+        == pytest.approx(sum(c.rho for c in coordinator.charges))
+    )
+
+
+def test_stored_answers_need_no_second_pass_after_a_restart(network, coordinator, monkeypatch):
+    site = network.create_site().start()
+    expected = coordinator.request_answers(SCREENING_QUERIES)
+    site.stop()
+    monkeypatch.delattr(executor, "compute_answers")
+    site.start()
+    assert coordinator.request_answers(SCREENING_QUERIES) == expected
+
+
+@pytest.mark.parametrize("row_count", [0, 9, 60])
+def test_cohort_with_too_few_records_releases_nothing(network, coordinator, row_count):
+    network.create_site(generate_table(row_count=row_count)).start()
+    for queries in ([CountQuery()], [MomentQuery()], ROW_LEVEL_QUERIES[:3]):
+        assert coordinator.request_answers(queries) == messages.Refusal(mock.ANY, "too_few_records")
+    assert not coordinator.released_bodies
+    assert len(coordinator.charges) == 1
+
+
+def test_withdrawal_and_approval_apply_to_a_running_site(network, coordinator):
+    site = network.create_site().start()
+    expected = coordinator.request_answers([CountQuery()])
+    cohort_id = coordinator.offer.cohorts[0].cohort_id
+    withdraw_site(site.path)
+    assert get_refusal_reason(coordinator.request_answers([CountQuery()], cohort_id)) == "withdrawn"
+    assert coordinator.wait_for_offer(lambda offer: offer.status == "withdrawn").cohorts == ()
+    site.approve()
+    assert coordinator.request_answers([CountQuery()]) == expected
+
+
+def test_withdrawal_during_a_pass_stops_its_charge_and_release(network, coordinator, monkeypatch):
+    paused = PausedExecutor(monkeypatch)
+    site = network.create_site().start()
+    batch_id = coordinator.issue_batch(SCREENING_QUERIES)
+    assert paused.entered.wait(WAIT_TIMEOUT)
+    withdraw_site(site.path)
+    paused.resume.set()
+    assert get_refusal_reason(coordinator.wait_for_outcome(batch_id)) == "withdrawn"
+    assert not coordinator.entries and not coordinator.released_bodies
+
+
+def test_refresh_during_a_pass_refuses_the_replaced_cohort(network, coordinator, monkeypatch):
+    paused = PausedExecutor(monkeypatch)
+    site = network.create_site().start()
+    batch_id = coordinator.issue_batch(SCREENING_QUERIES)
+    assert paused.entered.wait(WAIT_TIMEOUT)
+    take_snapshot(site.path, generate_table(seed=1), DICTIONARY)
+    paused.resume.set()
+    assert get_refusal_reason(coordinator.wait_for_outcome(batch_id)) == "unknown_cohort"
+    assert not coordinator.entries
+
+
+def test_work_for_a_cancelled_run_is_dropped_and_polls_continue_during_a_pass(
+    network, coordinator, monkeypatch
+):
+    paused = PausedExecutor(monkeypatch)
+    network.create_site().start()
+    coordinator.issue_batch(SCREENING_QUERIES)
+    assert paused.entered.wait(WAIT_TIMEOUT)
+    with coordinator.condition:
+        coordinator.batches.clear()
+        request_count = len(coordinator.requests)
+    coordinator.wait_until(lambda: len(coordinator.requests) > request_count + 2)
+    paused.resume.set()
+    coordinator.request_answers([CountQuery()])
+    assert len(coordinator.charges) == len(coordinator.released_bodies) == 1
+    coordinator.wait_until(lambda: len(coordinator.progress_counts) > 1)
+
+
+@pytest.mark.parametrize("stage", ["before", "after"])
+def test_every_request_survives_a_dropped_connection(network, coordinator, stage):
+    dropped = set()
+
+    def drop_once(hook_stage, method, path):
+        if hook_stage == stage and (method, path) not in dropped:
+            dropped.add((method, path))
+            raise DroppedConnectionError
+
+    coordinator.hook = drop_once
+    network.create_site().start()
+    assert len(coordinator.request_answers(SCREENING_QUERIES)) == 3
+    coordinator.wait_until(lambda: len(dropped) == 6)
+    assert len(coordinator.entries) == 1
+
+
+def test_new_invitation_applies_to_a_running_site(network, coordinator):
+    site = network.create_site().start()
+    expected = coordinator.request_answers([CountQuery()])
+    coordinator.token = "token-2"
+    enrol_site(site.path, coordinator.invitation)
+    assert coordinator.request_answers([CountQuery()]) == expected
+    assert len(coordinator.entries) == 1
+
+
+def test_revoked_token_stops_the_boot(network, coordinator):
+    site = network.create_site()
+    coordinator.token = "token-2"
+    assert isinstance(site.start().wait_for_exit(), AuthorizationError)
+
+
+def test_second_process_in_one_directory_is_refused(network, coordinator):
+    site = network.create_site().start()
+    coordinator.wait_for_offer()
+    error = type(site)(site.path).start().wait_for_exit()
+    assert isinstance(error, InputError) and "is running" in str(error)
