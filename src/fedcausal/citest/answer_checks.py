@@ -6,6 +6,7 @@ import numpy as np
 
 from fedcausal.citest.features import MAX_BASIS_SIZE, NO_MASK, OBSERVED_MASK
 from fedcausal.citest.marginals import QUANTILE_PROBABILITIES
+from fedcausal.citest.rowlevel.answers import create_empty_answer
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.errors import InputError
@@ -27,6 +28,8 @@ def check_answer(cohort: Cohort, dictionary: Dictionary, query: Query, arrays: A
         _check_marginals(variables, arrays)
     elif isinstance(query, MomentQuery):
         _check_moments(variables, arrays)
+    else:
+        _check_row_level_answer(create_empty_answer(dictionary, query), arrays)
 
 
 def check_layout(arrays: Arrays, layout: Mapping[str, tuple[type, tuple[int, ...] | None]]) -> None:
@@ -46,6 +49,12 @@ def _check_range(arrays: Arrays, name: str, lower: float, upper: float) -> None:
     array = arrays[name]
     if array.size and not (lower <= array.min() and array.max() <= upper):
         raise InputError(f"array {name!r} of the answer has a value outside {lower:g} to {upper:g}")
+
+
+def _check_row_level_answer(template: Arrays, arrays: Arrays) -> None:
+    check_layout(arrays, {name: (array.dtype.type, array.shape) for name, array in template.items()})
+    for name in template:
+        _check_range(arrays, name, 0 if "deviation" in name else -_MAX_MAGNITUDE, _MAX_MAGNITUDE)
 
 
 def _check_marginals(variables: Sequence[Variable], arrays: Arrays) -> None:

@@ -9,14 +9,14 @@ import math
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from fedcausal.citest.arithmetic import convert_chi_square_to_z
+from fedcausal.citest.compilation import compile_kernel, compile_subroutine
 from fedcausal.citest.records import RECORD_DTYPE, Records
 
 MAIN_GROUP, NONLINEAR_GROUP = 0, 1
-NO_SITE = -1
+NO_SITE = np.int64(-1)
 
 # Statistics are compared by their lower bounds at this z-score, which keeps records free of alpha.
 _REFERENCE_Z = 4.5
@@ -25,8 +25,6 @@ _MIN_NOTABLE_Z = 3.0
 # A sum of many squared estimates exposes any error in their variances, so they may be this much too low.
 _VARIANCE_TOLERANCE = 0.25
 
-# Without reference counting, threads do not contend for the counters of shared arrays.
-compile_kernel = njit(cache=True, nogil=True, error_model="numpy", _nrt=False)
 
 
 class Estimates(NamedTuple):
@@ -79,19 +77,19 @@ def combine_effects(
     misfits: NDArray[np.float64],
     record_counts: NDArray[np.float64],
     site_indices: NDArray[np.integer],
-    main_cell_count: int | None = None,
-) -> np.void:
-    """Return the record for `effects`, of shape (stratum, cell). An absent cell has an infinite variance.
+    main_cell_count: int,
+) -> tuple[np.void, Estimates, Shape]:
+    """Return the record for `effects`, of shape (stratum, cell), and the estimates that it comes from.
 
+    An absent cell has an infinite variance.
     `variances` include `noise_variances`. Cells from `main_cell_count` on form the nonlinear group.
     `misfits` has one value for each stratum, or for each stratum and group. `site_indices` ascend.
     """
     cell_count = effects.shape[1]
-    main_cell_count = cell_count if main_cell_count is None else main_cell_count
     is_present = np.isfinite(variances)
     rows = np.flatnonzero(is_present[:, :main_cell_count].any(axis=1))
     estimates = allocate_estimates(len(rows), cell_count)
-    records = np.zeros(1, RECORD_DTYPE)
+    records, shape = np.zeros(1, RECORD_DTYPE), Shape(len(rows), main_cell_count, cell_count)
     if len(rows):
         estimates.effects[:] = np.where(is_present, effects, 0.0)[rows]
         estimates.precisions[:] = 1 / variances[rows]
@@ -100,8 +98,8 @@ def combine_effects(
         estimates.misfits[:] = misfits[rows].reshape(len(rows), -1)
         estimates.record_counts[:] = record_counts[rows]
         estimates.sites[:] = site_indices[rows]
-        write_record(estimates, Shape(len(rows), main_cell_count, cell_count), records, 0)
-    return records[0]
+        write_record(estimates, shape, records, 0)
+    return records[0], estimates, shape
 
 
 @compile_kernel
@@ -130,12 +128,12 @@ def write_record(estimates: Estimates, shape: Shape, records: Records, index: in
     record.noise_share = noise_share / weight
 
 
-@compile_kernel
+@compile_subroutine
 def _get_cell_range(shape: Shape, group: int) -> tuple[int, int]:
     return (0, shape.main_cell_count) if group == MAIN_GROUP else (shape.main_cell_count, shape.cell_count)
 
 
-@compile_kernel
+@compile_subroutine
 def _sum_rows(estimates: Estimates, shape: Shape) -> None:
     for group in range(2):
         start, stop = _get_cell_range(shape, group)
@@ -172,7 +170,7 @@ def select_statistic(estimates: Estimates, shape: Shape, excluded_site: int) -> 
     return best
 
 
-@compile_kernel
+@compile_subroutine
 def _compute_common_statistic(
     estimates: Estimates, shape: Shape, group: int, excluded_site: int
 ) -> Statistic:
@@ -204,7 +202,7 @@ def _compute_common_statistic(
     return Statistic(effect, z_score, standard_error, misfit / weight, chi_square, count, 2 * group)
 
 
-@compile_kernel
+@compile_subroutine
 def _compute_sign_free_statistic(
     estimates: Estimates, shape: Shape, group: int, excluded_site: int
 ) -> Statistic:
@@ -234,7 +232,7 @@ def _compute_sign_free_statistic(
     )
 
 
-@compile_kernel
+@compile_subroutine
 def _exclude_outlying_site(estimates: Estimates, shape: Shape, overall: Statistic) -> Statistic:
     """Return the statistic without the most influential site if the others contradict it, else `overall`.
 
@@ -266,7 +264,7 @@ def _exclude_outlying_site(estimates: Estimates, shape: Shape, overall: Statisti
     return others if 2 * upper_bound < math.sqrt(squared_effect) else overall
 
 
-@compile_kernel
+@compile_subroutine
 def _measure_heterogeneity(estimates: Estimates, shape: Shape, group: int) -> float:
     chi_square = count = 0.0
     for row in range(shape.row_count):
@@ -279,7 +277,7 @@ def _measure_heterogeneity(estimates: Estimates, shape: Shape, group: int) -> fl
     return min((between - between_count) / max(chi_square - count, 1.0), 1.0)
 
 
-@compile_kernel
+@compile_subroutine
 def _has_opposite_signs(estimates: Estimates, shape: Shape) -> bool:
     """Whether a one-cell main effect is credibly positive in one stratum and negative in another."""
     has_positive = has_negative = False

@@ -11,13 +11,14 @@ from fedcausal.citest.description import TestDescription, describe_estimates
 from fedcausal.citest.kernel import allocate_workspace, compute_tests
 from fedcausal.citest.notes import collect_notes
 from fedcausal.citest.records import RECORD_DTYPE, Records
+from fedcausal.citest.rowlevel.engine import RowLevelEngine
 from fedcausal.citest.strata import build_strata, select_strata
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
 from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import Roster
-from fedcausal.protocol.test_keys import build_batch
-from fedcausal.protocol.tester import TestBatch
+from fedcausal.protocol.test_keys import build_batch, list_keys
+from fedcausal.protocol.tester import Method, TestBatch
 
 # Tests times strata in one call of the kernel: a few milliseconds of work.
 _CHUNK_SIZE = 16384
@@ -39,13 +40,14 @@ class TestEngine:
         self.marginal_answers = answers[::2]
         # Idle threads of the pool end when the engine is garbage-collected.
         self._pool = ThreadPoolExecutor(self.thread_count, "test-engine")
-        self._packed = build_strata(roster.dictionary, self.strata, answers[1::2], self._pool)
+        self._packed = build_strata(roster.dictionary, self.strata, answers[::2], answers[1::2], self._pool)
         counts = self._packed.layout["count"]
         self._feature_counts = np.append(counts.max(axis=0, initial=0), 0).astype(np.int64)
         # Shape (stratum, variable) and (site, variable): which hold usable data on which variables.
         self.stratum_variables = counts > 0
         self.site_variables = np.zeros((len(roster.sites), counts.shape[1]), bool)
         np.logical_or.at(self.site_variables, self._packed.sites, self.stratum_variables)
+        self._row_level = RowLevelEngine(roster, self.strata, self.stratum_variables, source)
 
     @cached_property
     def notes(self) -> tuple[str, ...]:
@@ -53,6 +55,8 @@ class TestEngine:
         return collect_notes(self.roster, self.strata, self._packed)
 
     def compute_records(self, batch: TestBatch) -> Records:
+        if batch.method == Method.ROW_LEVEL:
+            return self._row_level.compute_records(list_keys(batch, self.roster.dictionary.names))
         records = np.zeros(len(batch), RECORD_DTYPE)
         chunk_size = max(_CHUNK_SIZE // max(len(self.strata), 1), 16)
         chunks = [slice(start, start + chunk_size) for start in range(0, len(batch), chunk_size)]
@@ -61,6 +65,8 @@ class TestEngine:
         return records
 
     def describe_test(self, key: TestKey) -> TestDescription:
+        if key.method == "row_level":
+            return self._row_level.describe_test(key)
         records = np.zeros(1, RECORD_DTYPE)
         estimates, shape = self._run_kernel(build_batch([key], self.roster.dictionary), records)
         site_names = [site.name for site in self.roster.sites]

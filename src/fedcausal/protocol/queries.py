@@ -3,6 +3,7 @@
 import msgspec
 
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 
 
 class CountQuery(msgspec.Struct, frozen=True, tag="count", forbid_unknown_fields=True):
@@ -17,7 +18,7 @@ class MomentQuery(msgspec.Struct, frozen=True, tag="moment", forbid_unknown_fiel
     """The noisy Gram matrix of the features that the cohort's marginal answer defines."""
 
 
-Query = CountQuery | MarginalQuery | MomentQuery
+Query = CountQuery | MarginalQuery | MomentQuery | RowLevelQuery
 
 # Each query's share of `NoisePlan.search_rho`. The remaining 40% is for row-level queries.
 RHO_SHARES: dict[type, float] = {CountQuery: 0.01, MarginalQuery: 0.1, MomentQuery: 0.49}

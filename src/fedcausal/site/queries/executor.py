@@ -10,8 +10,10 @@ from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.errors import FedcausalError
 from fedcausal.protocol.queries import RHO_SHARES, CountQuery, MarginalQuery, MomentQuery, Query
 from fedcausal.protocol.roster import Cohort
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery, get_row_level_rho, validate_row_level_query
 from fedcausal.site.queries.marginals import compute_marginal_answer
 from fedcausal.site.queries.moments import compute_moment_answer
+from fedcausal.site.queries.rowlevel.executor import compute_row_level_answers
 from fedcausal.site.table import CohortTable
 
 
@@ -20,6 +22,8 @@ class TooFewRecordsError(FedcausalError):
 
 
 def get_query_rho(cohort: Cohort, dictionary: Dictionary, query: Query) -> float:
+    if isinstance(query, RowLevelQuery):
+        return get_row_level_rho(cohort)
     return cohort.noise_plan.search_rho * RHO_SHARES[type(query)]
 
 
@@ -34,6 +38,8 @@ def validate_query(cohort: Cohort, dictionary: Dictionary, query: Query) -> None
     """Raise InputError if the query, or the cohort, names a variable that is not available."""
     for name in cohort.variable_names:
         dictionary.get_index(name)
+    if isinstance(query, RowLevelQuery):
+        validate_row_level_query(cohort, dictionary, query)
 
 
 def compute_answers(
@@ -63,6 +69,11 @@ def compute_answers(
         answers[moment_query] = compute_moment_answer(
             table, variables, get_answer(marginal_query), create_mechanism(moment_query), thread_count
         )
+    if row_level_queries := [query for query in queries if isinstance(query, RowLevelQuery)]:
+        row_level_answers = compute_row_level_answers(
+            table, variables, get_answer(marginal_query), row_level_queries, create_mechanism, thread_count
+        )
+        answers.update(zip(row_level_queries, row_level_answers, strict=True))
     return [answers[query] for query in queries]
 
 

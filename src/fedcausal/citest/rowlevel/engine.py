@@ -1,0 +1,146 @@
+"""Computes the records of row-level tests from the answers of a roster's cohorts."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.citest.combination import Estimates, Shape, allocate_estimates, combine_effects
+from fedcausal.citest.description import TestDescription, describe_estimates
+from fedcausal.citest.records import RECORD_DTYPE, Records
+from fedcausal.citest.rowlevel.correlations import (
+    Correlations,
+    compute_regression_correlations,
+    compute_table_correlations,
+)
+from fedcausal.citest.strata import Stratum
+from fedcausal.protocol.answers import AnswerKey, AnswerSource
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.graph_document import TestKey
+from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_table_query, is_within_limits
+
+# A table has a pooled and a stratified statistic. They are compared by their lower bounds at this z-score.
+_REFERENCE_Z = 4.5
+# The ridge's bias is a series of which the answer holds one term. This factor stands for the rest.
+_MISFIT_FACTOR = 1.5
+
+
+@dataclass(frozen=True)
+class RowLevelTest:
+    """One test with the answers behind it. `estimates` and `shape` are those of `record`."""
+
+    query: RowLevelQuery
+    answers: list[Arrays]
+    record: np.void
+    estimates: Estimates
+    shape: Shape
+
+
+@dataclass(frozen=True)
+class RowLevelEngine:
+    roster: Roster
+    strata: Sequence[Stratum]
+    # Shape (stratum, variable): which strata hold usable data on which variables.
+    stratum_variables: NDArray[np.bool_]
+    source: AnswerSource
+
+    def compute_records(self, keys: Sequence[TestKey]) -> Records:
+        return np.array([test.record for test in self.run_tests(keys)], RECORD_DTYPE)
+
+    def describe_test(self, key: TestKey) -> TestDescription:
+        (test,) = self.run_tests([key])
+        site_names = [site.name for site in self.roster.sites]
+        return describe_estimates(key, test.estimates, test.shape, int(test.record["component"]), site_names)
+
+    def run_tests(self, keys: Sequence[TestKey]) -> list[RowLevelTest]:
+        """Fetch all answers in one round trip. A key past the limits of a query is untestable."""
+        queries = [RowLevelQuery(key.x, key.y, key.given) for key in keys]
+        selections = [
+            self._select_strata(query, key.restriction) for query, key in zip(queries, keys, strict=True)
+        ]
+        answer_keys = [
+            AnswerKey(stratum.site_name, stratum.cohort.cohort_id, query)
+            for query, strata in zip(queries, selections, strict=True)
+            for stratum in strata
+        ]
+        answers = iter(self.source.get_answers(answer_keys) if answer_keys else ())
+        return [
+            combine_answers(
+                self.roster.dictionary,
+                query,
+                [next(answers) for _ in strata],
+                [stratum.site_index for stratum in strata],
+            )
+            for query, strata in zip(queries, selections, strict=True)
+        ]
+
+    def _select_strata(self, query: RowLevelQuery, restriction: Sequence[str]) -> list[Stratum]:
+        if not is_within_limits(self.roster.dictionary, query):
+            return []
+        variables = [self.roster.dictionary.get_index(name) for name in (*query.variable_names, *restriction)]
+        return [
+            self.strata[index]
+            for index in np.flatnonzero(self.stratum_variables[:, variables].all(axis=1)).tolist()
+        ]
+
+
+def combine_answers(
+    dictionary: Dictionary, query: RowLevelQuery, answers: list[Arrays], site_indices: Sequence[int]
+) -> RowLevelTest:
+    """Return the test from one answer for each stratum. `site_indices` ascend."""
+    if not answers:
+        return RowLevelTest(query, [], np.zeros(1, RECORD_DTYPE)[0], allocate_estimates(0, 1), Shape(0, 1, 1))
+    if is_table_query(dictionary, query):
+        candidates = [
+            [compute_table_correlations(answer, is_pooled=is_pooled) for answer in answers]
+            for is_pooled in ((True, False) if query.given else (True,))
+        ]
+        groups = [np.zeros(strata[0].effects.shape, np.int64) for strata in candidates]
+    else:
+        candidates = [[compute_regression_correlations(answer) for answer in answers]]
+        # The second feature of a continuous variable, its residual's magnitude, is in the nonlinear group.
+        x_ranks, y_ranks = (
+            np.arange(count) * (not dictionary.get_variable(name).is_discrete)
+            for name, count in zip((query.x, query.y), candidates[0][0].effects.shape, strict=True)
+        )
+        groups = [np.add.outer(x_ranks, y_ranks)]
+    tests = [
+        RowLevelTest(query, answers, *_combine_correlations(strata, cell_groups.ravel(), site_indices))
+        for strata, cell_groups in zip(candidates, groups, strict=True)
+    ]
+    return max(tests, key=lambda test: _rate_record(test.record))
+
+
+def _rate_record(record: np.void) -> float:
+    if not record["site_count"]:
+        return -1.0
+    return float(record["effect"]) * (1 - _REFERENCE_Z / max(float(record["z_score"]), _REFERENCE_Z))
+
+
+def _combine_correlations(
+    strata: Sequence[Correlations], cell_groups: NDArray[np.int64], site_indices: Sequence[int]
+) -> tuple[np.void, Estimates, Shape]:
+    """Combine the cells of groups 0 (main) and 1 (nonlinear). Cells of any other group are left out."""
+    cells = np.concatenate([np.flatnonzero(cell_groups == group) for group in range(2)])
+    main_count = int(np.count_nonzero(cell_groups == 0))
+    *matrices, record_counts = map(np.array, zip(*strata, strict=True))
+    effects, sampling, noise, misfits = (matrix.reshape(len(strata), -1)[:, cells] for matrix in matrices)
+    variances = np.where(sampling > 0, sampling + noise, np.inf)
+    # Averaging over the strata removes most of the noise from the misfits and keeps their common bias.
+    mean_misfits = (misfits / variances).sum(axis=0) / np.maximum((1 / variances).sum(axis=0), 1e-300)
+    group_misfits = [
+        _MISFIT_FACTOR * math.sqrt((part**2).sum()) for part in np.split(mean_misfits, [main_count])
+    ]
+    return combine_effects(
+        effects,
+        variances,
+        noise,
+        np.tile(group_misfits, (len(strata), 1)),
+        record_counts,
+        np.array(site_indices),
+        main_count,
+    )

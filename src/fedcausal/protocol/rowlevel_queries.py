@@ -1,0 +1,75 @@
+"""Row-level queries: one test's statistics over the records that have all of its variables."""
+
+import math
+from collections.abc import Sequence
+
+import msgspec
+
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.roster import Cohort
+
+# The share of `NoisePlan.search_rho` that a cohort's allowance of row-level queries costs.
+ROW_LEVEL_RHO_SHARE = 0.4
+QUERIES_PER_VARIABLE = 3
+MIN_QUERY_ALLOWANCE = 48
+
+MAX_CONDITIONER_COUNT = 6
+MAX_TABLE_CELL_COUNT = 1024
+# The most levels that the discrete variables of a regression query may have together.
+MAX_REGRESSION_LEVEL_COUNT = 128
+
+
+class RowLevelQuery(msgspec.Struct, frozen=True, tag="row_level", forbid_unknown_fields=True):
+    """The evidence on whether `x` and `y` are independent given `given`. Names ascend, and x < y.
+
+    The answer is a contingency table if `is_table_query`, and a residual covariance otherwise.
+    """
+
+    x: str
+    y: str
+    given: tuple[str, ...] = ()
+
+    @property
+    def variable_names(self) -> tuple[str, ...]:
+        return (self.x, self.y, *self.given)
+
+
+def get_query_allowance(variable_count: int) -> int:
+    """Return how many row-level queries one search may ask of a cohort with `variable_count` variables."""
+    return max(MIN_QUERY_ALLOWANCE, QUERIES_PER_VARIABLE * variable_count)
+
+
+def get_row_level_rho(cohort: Cohort) -> float:
+    allowance = get_query_allowance(len(cohort.variable_names))
+    return ROW_LEVEL_RHO_SHARE * cohort.noise_plan.search_rho / allowance
+
+
+def get_level_counts(dictionary: Dictionary, names: Sequence[str]) -> list[int]:
+    """Return each variable's number of levels, which is 0 for a continuous variable."""
+    return [len(dictionary.get_variable(name).levels) for name in names]
+
+
+def is_table_query(dictionary: Dictionary, query: RowLevelQuery) -> bool:
+    return 0 < math.prod(get_level_counts(dictionary, query.variable_names)) <= MAX_TABLE_CELL_COUNT
+
+
+def is_within_limits(dictionary: Dictionary, query: RowLevelQuery) -> bool:
+    level_count = sum(get_level_counts(dictionary, query.variable_names))
+    return len(query.given) <= MAX_CONDITIONER_COUNT and (
+        level_count <= MAX_REGRESSION_LEVEL_COUNT or is_table_query(dictionary, query)
+    )
+
+
+def validate_row_level_query(cohort: Cohort, dictionary: Dictionary, query: RowLevelQuery) -> None:
+    names = query.variable_names
+    if len(set(names)) < len(names) or query.x > query.y or list(query.given) != sorted(query.given):
+        raise InputError("a row-level query needs distinct variables, x < y and `given` in ascending order")
+    absent_names = sorted(set(names) - set(cohort.variable_names))
+    if absent_names:
+        raise InputError(f"a row-level query names variable {absent_names[0]!r}, which the cohort lacks")
+    if not is_within_limits(dictionary, query):
+        raise InputError(
+            f"a row-level query may have at most {MAX_CONDITIONER_COUNT} conditioning variables "
+            f"and {MAX_REGRESSION_LEVEL_COUNT} levels in all"
+        )

@@ -1,0 +1,1 @@
+"""Row-level queries: contingency tables and regressions over complete cases."""

@@ -1,0 +1,43 @@
+"""The answer to a row-level query on discrete variables: a noisy contingency table of complete cases."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedcausal.privacy.interface import Mechanism
+from fedcausal.protocol.dictionary import Variable
+from fedcausal.site.queries.rowlevel.kernels import count_cells
+from fedcausal.site.queries.rowlevel.passes import Procedure, Stage
+
+_LEVEL_RHO_SHARE = 0.15
+
+
+def answer_table_query(
+    variables: Sequence[Variable], code_rows: Sequence[int], mechanism: Mechanism
+) -> Procedure:
+    """Release "counts", with one axis for each of x, y and the conditioners, and its "noise_deviation".
+
+    The cells of a level that fails the count gate are zero.
+    """
+    shape = [len(variable.levels) for variable in variables]
+    rows, level_counts = np.array(code_rows, np.int64), np.array(shape, np.int64)
+    names = tuple(variable.name for variable in variables)
+    (cells,) = yield Stage(names, lambda codes: count_cells(codes, rows, level_counts))
+    table = cells.reshape(shape)
+
+    # A record adds 1 to one level of each variable.
+    margins = np.concatenate(
+        [np.moveaxis(table, axis, 0).reshape(size, -1).sum(1) for axis, size in enumerate(shape)]
+    )
+    noisy_margins, margin_deviation = mechanism.add_noise(
+        "levels", margins, l2_sensitivity=math.sqrt(len(shape)) * (1 + 1e-9), rho_share=_LEVEL_RHO_SHARE
+    )
+    passes_gate = mechanism.apply_count_gate(margins, noisy_margins, margin_deviation)
+    # A record adds 1 to one cell.
+    counts, deviation = mechanism.add_noise(
+        "cells", table, l2_sensitivity=1.0, rho_share=1 - _LEVEL_RHO_SHARE
+    )
+    for axis, is_released in enumerate(np.split(passes_gate, np.cumsum(shape)[:-1])):
+        np.moveaxis(counts, axis, 0)[~is_released] = 0
+    return {"counts": counts, "noise_deviation": np.array([deviation])}

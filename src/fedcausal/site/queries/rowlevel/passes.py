@@ -1,0 +1,68 @@
+"""Runs many multi-stage queries in shared passes over a cohort."""
+
+import threading
+from collections.abc import Callable, Generator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+from fedcausal.protocol.encoding import Arrays
+from fedcausal.site.queries.rowlevel.kernels import Codes, Sums
+
+
+class Stage(NamedTuple):
+    """One pass of a query: `sum_block` returns the exact sums over one block of codes."""
+
+    variable_names: tuple[str, ...]
+    sum_block: Callable[[Codes], tuple[Sums, ...]]
+
+
+# Yields each stage, receives that stage's sums over the whole cohort, and returns the answer.
+Procedure = Generator[Stage, tuple[Sums, ...], Arrays]
+# Takes a block index and the names of the variables whose rows of codes must be filled.
+BlockReader = Callable[[int, set[str]], Codes]
+
+
+def run_procedures(
+    procedures: Sequence[Procedure], read_codes: BlockReader, block_count: int, thread_count: int
+) -> list[Arrays]:
+    """Return each procedure's answer. One pass serves the next stage of every unfinished procedure."""
+    answers: dict[int, Arrays] = {}
+    stages = {index: next(procedure) for index, procedure in enumerate(procedures)}
+    with ThreadPoolExecutor(thread_count) as executor:
+        while stages:
+            totals = _run_pass(stages, read_codes, block_count, executor, thread_count)
+            stages = {}
+            for index, sums in sorted(totals.items()):
+                try:
+                    stages[index] = procedures[index].send(sums)
+                except StopIteration as stop:
+                    answers[index] = stop.value
+    return [answers[index] for index in range(len(procedures))]
+
+
+def _run_pass(
+    stages: Mapping[int, Stage],
+    read_codes: BlockReader,
+    block_count: int,
+    executor: ThreadPoolExecutor,
+    thread_count: int,
+) -> dict[int, tuple[Sums, ...]]:
+    totals: dict[int, tuple[Sums, ...]] = {}
+    lock = threading.Lock()
+
+    def add_block(block_index: int, indices: list[int]) -> None:
+        codes = read_codes(block_index, {name for index in indices for name in stages[index].variable_names})
+        for index in indices:
+            sums = stages[index].sum_block(codes)
+            with lock:
+                if totals.setdefault(index, sums) is not sums:
+                    for total, part in zip(totals[index], sums, strict=True):
+                        total += part
+
+    # A cohort with few blocks is also split by query, so that every thread has work.
+    group_count = min(-(-thread_count // block_count), len(stages))
+    groups = [list(stages)[start::group_count] for start in range(group_count)]
+    futures = [executor.submit(add_block, index, group) for index in range(block_count) for group in groups]
+    for future in futures:
+        future.result()
+    return totals
