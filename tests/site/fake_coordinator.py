@@ -153,7 +153,7 @@ class FakeCoordinator:
                 self.offer.public_key, charged.answer.signature, encode_signed_content(key, body)
             ):
                 self.violations.append(f"{key} has an invalid signature")
-        for batch_id, batch in list(self.batches.items()):
+        for batch_id, batch in list(self.batches.items()) if submission.answers else ():
             queries = set(batch.queries)
             for answer in (charged.answer for charged in submission.answers):
                 if answer.key.cohort_id == batch.cohort_id and answer.key.query in queries:

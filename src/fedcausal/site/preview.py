@@ -13,7 +13,7 @@ from fedcausal.privacy.keys import SECRET_BYTE_COUNT, SiteKeys
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.queries import CountQuery, MarginalQuery
-from fedcausal.protocol.rowlevel_queries import get_query_allowance, get_row_level_rho
+from fedcausal.protocol.rowlevel_queries import ROW_LEVEL_RHO_SHARE, get_allowance
 from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
 from fedcausal.site.data.cohort import open_cohort
 from fedcausal.site.data.summary import ColumnSummary, summarize_table
@@ -79,8 +79,8 @@ def preview_cohort(table: CohortTable, dictionary: Dictionary, approval: Approva
         AnswerCost(name, 1, executor.get_query_rho(cohort, dictionary, query))
         for query, name in QUERY_NAMES.items()
     ]
-    allowance = get_query_allowance(len(names))
-    costs.append(AnswerCost("row_level", allowance, allowance * get_row_level_rho(cohort)))
+    row_level_rho = ROW_LEVEL_RHO_SHARE * cohort.noise_plan.search_rho
+    costs.append(AnswerCost("row_level", get_allowance(len(names)), row_level_rho))
     search_rho = sum(cost.total_rho for cost in costs)
     return CohortPreview(
         record_count=table.row_count,

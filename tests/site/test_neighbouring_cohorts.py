@@ -1,0 +1,144 @@
+"""Audits every executor as a black box, on cohorts that differ by one extreme record.
+
+The second cohort is given the first cohort's noisy sums. If the executor is private, each exact sum then
+moves by at most its declared sensitivity, and the answer, being post-processing, does not change at all.
+"""
+
+import itertools
+
+import numpy as np
+import pytest
+
+from fedcausal.privacy.keys import SiteKeys
+from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
+from fedcausal.protocol.roster import NoisePlan
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
+from fedcausal.site.table import MISSING_CODE, MemoryTable
+
+ROW_COUNT = 12_000
+FLOAT_MAX = np.finfo(np.float32).max
+
+
+def create_levels(count):
+    return tuple(map(str, range(count)))
+
+
+DICTIONARY = build_dictionary(
+    [
+        *(
+            Variable(name, "continuous")
+            for name in ("normal", "skewed", "zeros", "constant", "sparse", "empty")
+        ),
+        Variable("bounded", "continuous", lower=-100, upper=100),
+        *(Variable(name, "binary", create_levels(2)) for name in ("common", "other", "rare")),
+        Variable("stage", "ordinal", create_levels(6)),
+        Variable("blood", "categorical", create_levels(4)),
+        Variable("ward", "categorical", create_levels(12)),
+    ]
+)
+
+
+def generate_columns(generator):
+    factor = generator.normal(size=ROW_COUNT)
+
+    def draw_values():
+        return factor + generator.normal(size=ROW_COUNT)
+
+    def draw_levels(level_count):
+        # The last level never occurs.
+        return np.digitize(draw_values(), np.linspace(-1.5, 1.5, level_count - 2))
+
+    columns = {
+        "normal": draw_values(),
+        "bounded": draw_values(),
+        "skewed": np.exp(draw_values()),
+        "zeros": np.maximum(draw_values() - 1, 0),
+        "constant": np.full(ROW_COUNT, 3.0),
+        "sparse": np.where(generator.random(ROW_COUNT) < 0.5, draw_values(), np.nan),
+        "empty": np.full(ROW_COUNT, np.nan),
+        "common": draw_values() > 0,
+        "other": np.where(generator.random(ROW_COUNT) < 0.8, draw_values() > 1, MISSING_CODE),
+        # One more record takes this level to the minimum record count.
+        "rare": np.arange(ROW_COUNT) < 9,
+        "stage": draw_levels(6),
+        "blood": draw_levels(4),
+        "ward": draw_levels(12),
+    }
+    return {
+        name: column.astype(np.uint8 if DICTIONARY.get_variable(name).is_discrete else np.float32)
+        for name, column in columns.items()
+    }
+
+
+def draw_extreme_value(generator, variable, missing_probability):
+    if generator.random() < missing_probability:
+        return MISSING_CODE if variable.is_discrete else np.nan
+    if variable.is_discrete:
+        return generator.choice([0, len(variable.levels) - 1, generator.integers(len(variable.levels))])
+    return generator.choice([FLOAT_MAX, -FLOAT_MAX, 1e-45, -0.0, 0.0, 4.0, -4.0, 90.0, -90.0])
+
+
+def draw_queries(generator):
+    queries = [CountQuery(), MarginalQuery(), MomentQuery()]
+    usable_names = [name for name in DICTIONARY.names if name not in ("empty", "constant", "rare")]
+    for x, y in itertools.combinations(DICTIONARY.names, 2):
+        others = [name for name in usable_names if name not in (x, y)]
+        given = generator.choice(others, generator.integers(5), replace=False)
+        queries.append(RowLevelQuery(x, y, tuple(sorted(given.tolist()))))
+    return queries
+
+
+class ReplayedMechanism:
+    """Records the first cohort's stages in `stages`. For any later cohort, checks and replays them."""
+
+    def __init__(self, mechanism, stages, ratios):
+        self.rho, self.min_record_count = mechanism.rho, mechanism.min_record_count
+        self.apply_count_gate = mechanism.apply_count_gate
+        self._mechanism, self._stages, self._ratios = mechanism, stages, ratios
+
+    def add_noise(self, label, exact_sums, **parameters):
+        if self._ratios is None:
+            self._stages[label] = (
+                exact_sums.copy(),
+                parameters,
+                self._mechanism.add_noise(label, exact_sums, **parameters),
+            )
+        first_sums, first_parameters, (noisy_sums, deviation) = self._stages[label]
+        assert (parameters, exact_sums.shape) == (first_parameters, first_sums.shape), label
+        assert deviation >= self.min_record_count
+        if self._ratios is not None:
+            distance = np.linalg.norm((exact_sums - first_sums).astype(np.float64).ravel())
+            self._ratios.append((distance / parameters["l2_sensitivity"], label))
+        return noisy_sums.copy(), deviation
+
+
+@pytest.mark.parametrize(("seed", "search_rho"), [(0, 0.125), (1, 5.0), (2, 500.0)])
+def test_one_record_moves_each_sum_within_its_sensitivity_and_nothing_else(seed, search_rho):
+    generator, keys = np.random.default_rng(seed), SiteKeys(bytes([seed]) * 32)
+    cohort = keys.describe_cohort("digest", DICTIONARY, DICTIONARY.names, NoisePlan(search_rho))
+    columns, queries = generate_columns(generator), draw_queries(generator)
+    stages = {query: {} for query in queries}
+
+    def compute_bodies(table_columns, ratios):
+        def create_mechanism(cohort, query, rho):
+            return ReplayedMechanism(create_keyed_factory(keys)(cohort, query, rho), stages[query], ratios)
+
+        answerer = CohortAnswerer(MemoryTable(table_columns, 5000), DICTIONARY, cohort, create_mechanism)
+        return answerer.compute_bodies(queries, {})
+
+    expected, ratios = compute_bodies(columns, None), []
+    for missing_probability in (0, 0, 0, 0, 0, 0.2, 0.2, 1):
+        index = generator.integers(ROW_COUNT)
+        neighbour = {
+            variable.name: np.insert(
+                columns[variable.name], index, draw_extreme_value(generator, variable, missing_probability)
+            )
+            for variable in DICTIONARY.variables
+        }
+        bodies = compute_bodies(neighbour, ratios)
+        assert [query for query in queries if bodies[query] != expected[query]] == []
+    assert max(ratios)[0] <= 1, max(ratios)
+    # The records are extreme enough to come close to the bounds of sums other than counts.
+    assert sum(0.7 < ratio < 1 for ratio, _ in ratios) > 10

@@ -1,0 +1,240 @@
+import json
+import os
+import select
+import signal
+import socket
+import socketserver
+import stat
+import subprocess
+import sys
+import threading
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pytest
+from msgspec.structs import replace
+from typer.testing import CliRunner
+
+from fedcausal.cli.site import site_app
+from fedcausal.protocol import site_messages as messages
+from fedcausal.protocol.connection import write_credential
+from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.queries import CountQuery
+from fedcausal.site.directory import SiteDirectory
+from tests.site.fake_coordinator import WAIT_TIMEOUT, DroppedConnectionError
+from tests.site.harness import SCREENING_QUERIES, Site, generate_columns
+
+
+def run_command(*arguments, user_input=None):
+    return CliRunner().invoke(site_app, list(map(str, arguments)), input=user_input, catch_exceptions=False)
+
+
+def write_export(path, first_id=0, row_count=6000, has_mapping=True, **extra_columns):
+    columns = generate_columns(first_id, row_count)
+    columns["grade"] = np.array(["low", "middle", "high"])[columns["grade"]]
+    del columns["bmi"]
+    columns |= {"mrn": np.arange(first_id, first_id + row_count), **extra_columns}
+    pyarrow.csv.write_csv(
+        pa.table({name: pa.array(values, from_pandas=True) for name, values in columns.items()}), path
+    )
+    if has_mapping:
+        path.with_suffix(".mapping.toml").write_text('patient_id = "mrn"\n')
+    return path
+
+
+@pytest.fixture
+def site(coordinator, tmp_path):
+    write_credential(tmp_path / "invitation.json", coordinator.invitation)
+    site = Site(tmp_path / "site")
+    assert "Back up" in run_command("enrol", site.path, tmp_path / "invitation.json").output
+    yield site
+    site.stop()
+
+
+@pytest.fixture
+def approved_site(site, tmp_path):
+    run_command("snapshot", site.path, write_export(tmp_path / "export.csv"))
+    assert "Refreshes remaining: 7" in run_command("approve", site.path, "--yes").output
+    return site
+
+
+def test_ledger_shows_each_charge_with_epsilon_and_delta(approved_site, coordinator):
+    approved_site.start()
+    coordinator.request_answers(SCREENING_QUERIES)
+    assert "1 count, 1 marginals, 1 moments" in run_command("ledger", approved_site.path).output
+    report = json.loads(run_command("ledger", approved_site.path, "--json").output)
+    assert report["spent_rho"] == coordinator.spent_rho
+    assert 1 < report["epsilon"] < 3.2 and 1e-9 < report["delta"] < 2e-9
+    expected = f"north {compute_digest(coordinator.offer.public_key)}\n"
+    assert run_command("ledger", approved_site.path, "--fingerprint").output == expected
+    run_command("withdraw", approved_site.path)
+    coordinator.wait_for_offer(lambda offer: offer.status == "withdrawn")
+
+
+def test_check_previews_the_release_and_sends_nothing(site, coordinator, tmp_path):
+    export = write_export(
+        tmp_path / "export.csv", event=(np.arange(6000) < 5).astype(int), name=["Ann"] * 6000
+    )
+    output = run_command("check", site.path, export).output
+    assert "6,000 records" in output and "1: withheld" in output and "rho 0.125" in output
+    assert "never released: name" in output and "without a column: bmi" in output
+    assert {target for _, target, _ in coordinator.requests} == {messages.STUDY_PATH}
+    assert site.directory.read_config().snapshot is None and not list(site.path.glob("**/records.bin"))
+    small_export = write_export(tmp_path / "small.csv", row_count=20)
+    assert (
+        json.loads(run_command("check", site.path, small_export, "--json").output)["noisy_record_count"]
+        is None
+    )
+
+
+def test_refused_export_leaves_the_snapshot_in_place(approved_site, tmp_path):
+    snapshot = approved_site.directory.read_snapshot()
+    for columns, cause in (
+        ({"grade": ["severe"] * 6000}, "'grade'.*severe"),
+        ({"mrn": [7] * 6000}, "same patient"),
+    ):
+        for command in ("check", "snapshot"):
+            with pytest.raises(InputError, match=cause):
+                run_command(command, approved_site.path, write_export(tmp_path / "bad.csv", **columns))
+    assert approved_site.directory.read_snapshot() == snapshot
+    assert len(list(approved_site.directory.cohorts_directory.iterdir())) == 1
+    assert "6,000 records" in run_command("check", approved_site.path).output
+
+
+def test_added_cohort_needs_a_basis_for_being_disjoint(approved_site, tmp_path):
+    def add_export(*options, **export):
+        path = write_export(tmp_path / f"night-{export['first_id']}.csv", row_count=500, **export)
+        return run_command("snapshot", approved_site.path, path, "--add", *options).output
+
+    for options in ((), ("--assume-disjoint",)):
+        with pytest.raises(InputError, match="1 of the cohort's patients"):
+            add_export(*options, first_id=5999)
+    with pytest.raises(InputError, match="cannot check"):
+        add_export(first_id=7000, has_mapping=False)
+    for _ in range(2):
+        assert "Cohorts in the snapshot: 2" in add_export(first_id=6000)
+    assert "Refreshes remaining: 7" in add_export("--assume-disjoint", first_id=7000, has_mapping=False)
+    with pytest.raises(InputError, match="cannot check"):
+        add_export(first_id=8000)
+    assert len(list(approved_site.directory.cohorts_directory.iterdir())) == 3
+
+
+def test_approval_keeps_earlier_choices_and_omits_new_columns(approved_site, tmp_path):
+    run_command(
+        "approve", approved_site.path, "--exclude", "crp", "--min-record-count", 20, "--no-evidence", "-y"
+    )
+    export = write_export(tmp_path / "wider.csv", bmi=np.ones(6000))
+    assert "Not approved: bmi, crp" in run_command("snapshot", approved_site.path, export).output
+    assert run_command("approve", approved_site.path, "--variables", "all", user_input="n\n").exit_code == 1
+    run_command("approve", approved_site.path, "--lifetime-rho", 0.5, user_input="y\n")
+    approval = approved_site.directory.read_config().approval
+    assert approval.variable_names == ("age", "diabetes", "event", "female", "grade")
+    assert (approval.budget.lifetime_rho, approval.noise_plan.min_record_count) == (0.5, 20)
+    assert not approval.allows_evidence_bundles
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        ("--min-record-count", 9),
+        ("--search-rho", "inf"),
+        ("--lifetime-rho", "nan"),
+        ("--exclude", "CRP"),
+        ("--variables", ""),
+    ],
+)
+def test_unsafe_approval_is_refused(approved_site, options):
+    config = approved_site.directory.read_config()
+    with pytest.raises(InputError):
+        run_command("approve", approved_site.path, "--yes", *options)
+    assert approved_site.directory.read_config() == config
+
+
+def test_edited_configuration_cannot_lower_the_minimum_record_count(approved_site):
+    path = approved_site.directory.config_path
+    path.write_text(path.read_text().replace('"min_record_count": 10', '"min_record_count": 1'))
+    assert "min_record_count must be" in str(approved_site.start().wait_for_exit())
+
+
+def test_enrolling_again_keeps_the_secret_and_the_identity(site, coordinator, tmp_path):
+    secret = site.directory.secret_path.read_bytes()
+    run_command("enrol", site.path, tmp_path / "invitation.json")
+    (tmp_path / "other-secret").write_text("ab" * 32)
+    with pytest.raises(InputError, match="another secret"):
+        run_command("enrol", site.path, tmp_path / "invitation.json", "--secret", tmp_path / "other-secret")
+    for invitation in (
+        replace(coordinator.invitation, name="south"),
+        replace(coordinator.invitation, role="admin"),
+    ):
+        write_credential(tmp_path / "other.json", invitation)
+        with pytest.raises(InputError):
+            run_command("enrol", site.path, tmp_path / "other.json")
+    assert site.directory.secret_path.read_bytes() == secret
+    assert stat.S_IMODE(site.directory.secret_path.stat().st_mode) == 0o600
+    run_command(
+        "enrol", tmp_path / "restored", tmp_path / "invitation.json", "--secret", site.directory.secret_path
+    )
+    assert SiteDirectory(tmp_path / "restored").secret_path.read_bytes() == secret
+
+
+def test_site_connects_through_an_http_proxy(approved_site, coordinator, monkeypatch):
+    targets = []
+
+    class ProxyHandler(socketserver.StreamRequestHandler):
+        def handle(self):
+            targets.append(self.rfile.readline().split()[:2])
+            while self.rfile.readline().strip():
+                pass
+            with socket.create_connection(("127.0.0.1", coordinator.port)) as upstream:
+                self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
+                peers = {self.connection: upstream, upstream: self.connection}
+                while content := (source := select.select(list(peers), [], [])[0][0]).recv(65536):
+                    peers[source].sendall(content)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), ProxyHandler) as proxy:
+        proxy.daemon_threads = True
+        threading.Thread(target=proxy.serve_forever, args=(0.01,), daemon=True).start()
+        for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
+            monkeypatch.delenv(name)
+        monkeypatch.setenv("HTTPS_PROXY", f"http://127.0.0.1:{proxy.server_address[1]}")
+        approved_site.start()
+        assert len(coordinator.request_answers([CountQuery()])) == 1
+        approved_site.stop()
+        proxy.shutdown()
+    assert targets[0] == [b"CONNECT", f"127.0.0.1:{coordinator.port}".encode()]
+
+
+def start_process(site, export):
+    command = [sys.executable, "-m", "fedcausal.site.launch", site.path, export]
+    return subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+
+
+def test_process_killed_after_the_replicas_commit_is_not_charged_again(site, coordinator, tmp_path):
+    def kill_after_commit(stage, method, path):
+        if (stage, method, path) == ("after", "POST", messages.LEDGER_PATH):
+            first.kill()
+            raise DroppedConnectionError
+
+    export, coordinator.hook = write_export(tmp_path / "export.csv"), kill_after_commit
+    with start_process(site, export) as first:
+        batch_id = coordinator.issue_batch([CountQuery()])
+        assert first.wait(WAIT_TIMEOUT) == -signal.SIGKILL
+    with start_process(site, export) as second:
+        try:
+            assert len(coordinator.wait_for_outcome(batch_id)) == len(coordinator.entries) == 1
+        finally:
+            second.terminate()
+        events = [
+            json.loads(line)["event"] for line in second.communicate(timeout=WAIT_TIMEOUT)[1].splitlines()
+        ]
+    assert second.returncode == 0 and events[:2] == ["site_started", "offer_published"]
+
+
+def test_data_error_is_shown_at_the_site_and_ends_the_process(site, coordinator, tmp_path):
+    process = start_process(site, write_export(tmp_path / "export.csv", age=["forty-two"] * 6000))
+    error_output = process.communicate(timeout=WAIT_TIMEOUT)[1]
+    assert process.returncode == InputError.exit_code
+    assert "'age'" in error_output and "forty-two" in error_output and "Traceback" not in error_output
+    assert [content for _, _, content in coordinator.requests] == [b""]
