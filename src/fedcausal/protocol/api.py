@@ -6,6 +6,7 @@ idempotent. Any replica serves reads; a follower answers a write with 503 and th
 
 from dataclasses import dataclass
 from typing import Annotated, Any, Generic, Literal, TypeVar
+from urllib.parse import quote
 
 import msgspec
 from msgspec import Meta
@@ -14,12 +15,13 @@ from fedcausal.protocol.connection import Connection
 from fedcausal.protocol.credentials import Role
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.graph_document import Edge, GraphDocument, Separation, TestKey, TestSummary
+from fedcausal.protocol.graph_document import GraphDocument, TestKey, TestSummary
 from fedcausal.protocol.roster import Cohort, ExcludedSite, Roster
 from fedcausal.protocol.settings import SearchSettings, Thresholds
+from fedcausal.protocol.site_messages import LedgerPage
 
-# Names of identities, replicas, searches and schedules. They appear in paths and file names.
-Name = Annotated[str, Meta(pattern=r"\A\w[\w.-]*\Z", max_length=100)]
+# The name of an identity, replica, search or schedule. It is used in paths and as a file name.
+Name = Annotated[str, Meta(pattern=r"^(?![.\s])(?![\s\S]*[\x00-\x1f\x7f/\\]).+$", max_length=100)]
 MAX_TEST_KEY_COUNT = 10_000
 
 SearchState = Literal["queued", "running", "paused", "published", "failed", "cancelled"]
@@ -82,24 +84,12 @@ class PublishedGraph(msgspec.Struct, frozen=True):
 class TestRequest(_Request, frozen=True):
     keys: Annotated[tuple[TestKey, ...], Meta(max_length=MAX_TEST_KEY_COUNT)]
     thresholds: Thresholds = Thresholds()
-    include_site_effects: bool = False
-
-
-class SiteEffect(msgspec.Struct, frozen=True):
-    """One site's part in a test: a row of a forest plot. Signed where the test has one coefficient."""
-
-    site: str
-    effect: float
-    effect_lower: float
-    effect_upper: float
-    record_count: float
 
 
 class DecidedTest(msgspec.Struct, frozen=True):
     summary: TestSummary
     # The stored statistics, in hexadecimal. Every read of a key under a roster version gives the same.
     record: str
-    site_effects: tuple[SiteEffect, ...] = ()
 
 
 class TestPageRequest(_Request, frozen=True):
@@ -117,19 +107,6 @@ class TestPage(msgspec.Struct, frozen=True):
 class PairRequest(_Request, frozen=True):
     x: str
     y: str
-
-
-class PairEvidence(msgspec.Struct, frozen=True, kw_only=True):
-    search_id: str
-    roster_version: str
-    x: str
-    y: str
-    status: Literal["adjacent", "unresolved", "separated", "never_observed"]
-    edge: Edge | None = None
-    separation: Separation | None = None
-    # With site effects. First the edge's weakest test or the separating test, then the
-    # unconditional test, then the tests behind the edge's marks.
-    tests: tuple[DecidedTest, ...] = ()
 
 
 class CohortBudget(msgspec.Struct, frozen=True):
@@ -154,7 +131,7 @@ class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
 class Schedule(_Request, frozen=True):
     """Submits a search every day, with the id SCHEDULE-YYYY-MM-DD."""
 
-    utc_time: Annotated[str, Meta(pattern=r"\A([01][0-9]|2[0-3]):[0-5][0-9]\Z")]
+    utc_time: Annotated[str, Meta(pattern=r"^([01][0-9]|2[0-3]):[0-5][0-9]$", max_length=5)]
     settings: SearchSettings = SearchSettings()
 
 
@@ -178,6 +155,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     # The cause of `is_degraded`.
     detail: str
     unsealed_searches: tuple[str, ...]
+    # Former members that were removed without a quorum.
+    forced_removals: tuple[str, ...]
 
 
 class Health(msgspec.Struct, frozen=True):
@@ -196,7 +175,7 @@ class IdentityStatus(msgspec.Struct, frozen=True):
 class TokenRequest(_Request, frozen=True):
     """The caller creates the token and sends its hash, so a retry is safe and no replica sees it."""
 
-    token_hash: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+    token_hash: Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 
 
 class InviteRequest(TokenRequest, frozen=True):
@@ -204,8 +183,19 @@ class InviteRequest(TokenRequest, frozen=True):
 
 
 class MemberRequest(_Request, frozen=True):
-    url: Annotated[str, Meta(pattern=r"\Ahttps://[^/\s]+\Z")]
-    peer_address: Annotated[str, Meta(pattern=r"\A[^/\s]+:[0-9]{1,5}\Z")]
+    url: Annotated[str, Meta(pattern=r"^(?![\s\S]*\s)https://[!-.0-~]+$", max_length=300)]
+    peer_address: Annotated[str, Meta(max_length=300)]
+    # The member to remove in the same step.
+    replaces: Name | None = None
+
+
+class ForcedRemovalRequest(_Request, frozen=True):
+    replica_ids: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=4)]
+
+
+class LedgerRequest(_Request, frozen=True):
+    # The page starts with the entry after this sequence number.
+    after: Annotated[int, Meta(ge=0)] = 0
 
 
 RequestT = TypeVar("RequestT")
@@ -227,12 +217,11 @@ class Endpoint(Generic[RequestT, ResponseT]):
         self, connection: Connection, request: RequestT | None = None, timeout: float = 30.0, **path: str
     ) -> ResponseT:
         """Send the request, with the path parameters in `path`, and decode the response."""
-        for value in path.values():
-            check_name(value)
+        segments = {key: quote(check_name(value), safe="") for key, value in path.items()}
         is_query = self.method == "GET"
         response = connection.send_request(
             self.method,
-            self.path.format(**path),
+            self.path.format(**segments),
             content=None if is_query or request is None else msgspec.json.encode(request),
             params=msgspec.to_builtins(request) if is_query else None,
             response_timeout=timeout,
@@ -247,8 +236,8 @@ def check_name(name: str) -> str:
         return msgspec.convert(name, Name)
     except msgspec.ValidationError:
         raise InputError(
-            f"name {name[:120]!r} must have 1 to 100 letters, digits, '_', '.' or '-', "
-            "and start with a letter, a digit or '_'"
+            f"name {name[:120]!r} must have 1 to 100 characters, no slash, backslash or control character, "
+            "and no leading dot or space"
         ) from None
 
 
@@ -267,6 +256,9 @@ GET_SEARCH: Endpoint[StatusRequest, SearchStatus] = Endpoint(
 CANCEL_SEARCH: Endpoint[None, SearchStatus] = Endpoint(
     "POST", "/v1/searches/{search_id}/cancel", "Cancel a search unless it has finished", None, SearchStatus
 )
+DELETE_SEARCH: Endpoint[None, None] = Endpoint(
+    "DELETE", "/v1/searches/{search_id}", "Delete a finished search and its graph", None, None, "admin"
+)
 GET_GRAPH: Endpoint[None, PublishedGraph] = Endpoint(
     "GET", "/v1/graphs/{search_id}", "Get a published graph, or 'latest'", None, PublishedGraph
 )
@@ -275,9 +267,6 @@ GET_GRAPH_ROSTER: Endpoint[None, Roster] = Endpoint(
 )
 GET_EVIDENCE_BUNDLE: Endpoint[None, bytes] = Endpoint(
     "GET", "/v1/graphs/{search_id}/evidence.zip", "Download a graph's evidence bundle", None, bytes
-)
-GET_PAIR_EVIDENCE: Endpoint[PairRequest, PairEvidence] = Endpoint(
-    "GET", "/v1/graphs/{search_id}/pair", "Get a pair's tests and site effects", PairRequest, PairEvidence
 )
 GET_ROSTER: Endpoint[None, Roster] = Endpoint(
     "GET", "/v1/rosters/{roster_version}", "Get a roster", None, Roster
@@ -308,6 +297,9 @@ SET_DICTIONARY: Endpoint[Dictionary, None] = Endpoint(
 LIST_SITES: Endpoint[None, list[SiteStatus]] = Endpoint(
     "GET", "/v1/sites", "List sites with health and budgets", None, list[SiteStatus]
 )
+GET_SITE_LEDGER: Endpoint[LedgerRequest, LedgerPage] = Endpoint(
+    "GET", "/v1/sites/{name}/ledger", "Get a page of a site's signed ledger", LedgerRequest, LedgerPage
+)
 LIST_SCHEDULES: Endpoint[None, dict[str, Schedule]] = Endpoint(
     "GET", "/v1/schedules", "List the daily searches", None, dict[str, Schedule]
 )
@@ -325,6 +317,23 @@ ADD_MEMBER: Endpoint[MemberRequest, None] = Endpoint(
 )
 REMOVE_MEMBER: Endpoint[None, None] = Endpoint(
     "DELETE", "/v1/cluster/members/{replica_id}", "Remove a replica", None, None, "admin"
+)
+FORCE_REMOVAL: Endpoint[ForcedRemovalRequest, None] = Endpoint(
+    "POST",
+    "/v1/cluster/forced-removals",
+    "Remove lost replicas without a quorum",
+    ForcedRemovalRequest,
+    None,
+    "admin",
+)
+GET_STATE: Endpoint[None, bytes] = Endpoint(
+    "GET", "/v1/cluster/state", "Download the replicated state, for a backup", None, bytes, "admin"
+)
+GET_SEGMENT: Endpoint[None, bytes] = Endpoint(
+    "GET", "/v1/cluster/segments/{digest}", "Download a segment, for a backup", None, bytes, "admin"
+)
+GET_IDENTITY: Endpoint[None, IdentityStatus] = Endpoint(
+    "GET", "/v1/identity", "Get the caller's identity", None, IdentityStatus
 )
 LIST_IDENTITIES: Endpoint[None, list[IdentityStatus]] = Endpoint(
     "GET", "/v1/identities", "List identities", None, list[IdentityStatus], "admin"

@@ -1,0 +1,301 @@
+"""The commands that create, run and administer a cluster."""
+
+import datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import typer
+
+from fedcausal.cli.analyst_options import JsonOption
+from fedcausal.cli.analyst_output import print_json, print_line, print_table
+
+if TYPE_CHECKING:
+    from fedcausal.protocol.connection import Connection
+
+cluster_app = typer.Typer(
+    help="Create and administer a cluster of coordinator replicas.", no_args_is_help=True
+)
+coordinator_app = typer.Typer(help="Run a coordinator replica.", no_args_is_help=True)
+
+AdminCredential = Annotated[
+    Path,
+    typer.Option("--credential", "-c", envvar="FEDCAUSAL_CREDENTIAL", help="An admin's credential file."),
+]
+ClusterDirectory = Annotated[Path, typer.Argument(help="The directory that `cluster init` wrote.")]
+IdentityName = Annotated[str, typer.Argument(help="The name of a site, analyst or admin.")]
+CredentialOutput = Annotated[Path, typer.Option("--output", "-o", help="The credential file to write.")]
+_ADDRESS_HELP = "HOST[:API_PORT[:PEER_PORT]]. The ports default to 7443 and the API port plus 1."
+ReplicaAddresses = Annotated[
+    list[str], typer.Option("--replica", help=f"Once for each of 3 or 5 replicas: {_ADDRESS_HELP}")
+]
+
+
+def _connect(credential_path: Path) -> "Connection":
+    from fedcausal.protocol.connection import Connection, read_credential
+
+    return Connection(read_credential(credential_path))
+
+
+@coordinator_app.command("serve")
+def serve_command(
+    replica_directory: Annotated[Path, typer.Argument(help="One of the directories in CLUSTER/replicas.")],
+    threads: Annotated[
+        int | None, typer.Option(min=1, help="The threads of a search.", show_default="all cores")
+    ] = None,
+    bind_host: Annotated[
+        str | None, typer.Option(help="The address to listen on.", show_default="the replica's own host")
+    ] = None,
+) -> None:
+    """Run one replica until SIGTERM or Ctrl-C. Logs are JSON lines on standard error."""
+    import asyncio
+    import os
+
+    # The replica does no linear algebra, and BLAS threads would slow its start. Workers set their own count.
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+
+    from fedcausal.coordinator.server import serve_replica
+    from fedcausal.protocol.json_logging import configure_json_logging
+
+    configure_json_logging()
+    core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    asyncio.run(serve_replica(replica_directory, threads or core_count, bind_host))
+
+
+@cluster_app.command("init")
+def init_command(
+    directory: Annotated[Path, typer.Argument(help="The cluster directory to create.")],
+    dictionary_path: Annotated[Path, typer.Option("--dictionary", help="The study's variables.csv.")],
+    replicas: ReplicaAddresses,
+    sites: Annotated[list[str] | None, typer.Option("--site", help="A site to invite; repeatable.")] = None,
+    analysts: Annotated[
+        list[str] | None,
+        typer.Option("--analyst", help="An analyst to invite; repeatable.", show_default="analyst"),
+    ] = None,
+) -> None:
+    """Create a cluster: its certificate authority, a directory for each replica, and credentials."""
+    from fedcausal.coordinator.operations import parse_replica_address
+    from fedcausal.coordinator.setup import init_cluster
+    from fedcausal.protocol.dictionary_file import read_dictionary
+
+    addresses = [parse_replica_address(text) for text in replicas]
+    layout = init_cluster(
+        directory, read_dictionary(dictionary_path), addresses, sites or [], analysts or ["analyst"]
+    )
+    rows = [(path, layout.replica_urls[name]) for name, path in layout.replica_directories.items()]
+    print_table(["Replica directory", "URL"], rows)
+    print_line("Move each directory to its host and run `fedcausal coordinator serve DIRECTORY` there.")
+    print_line(
+        f"Give each file in {directory}/credentials to its owner. Keep {directory}/authority.json secret."
+    )
+
+
+@cluster_app.command("status")
+def status_command(credential: AdminCredential, as_json: JsonOption = False) -> None:
+    """Show the replicas and the sites. The exit code is 1 if the cluster is degraded."""
+    from fedcausal.coordinator.operations import get_cluster_status
+    from fedcausal.protocol import api
+
+    connection = _connect(credential)
+    status = get_cluster_status(connection.credential)
+    sites = api.LIST_SITES.call(connection) if status.role == "leader" else []
+    if as_json:
+        print_json({"cluster": status, "sites": sites})
+    else:
+        print_line(
+            f"Cluster {status.cluster_id} is "
+            + (f"degraded: {status.detail}" if status.is_degraded else "healthy")
+        )
+        states = {
+            member.replica_id: "reachable" if member.is_reachable else "unreachable"
+            for member in status.members
+        }
+        states[status.replica_id] = status.role
+        print_table(
+            ["Replica", "URL", "State"], [(m.replica_id, m.url, states[m.replica_id]) for m in status.members]
+        )
+        rows = [
+            (
+                site.name,
+                site.state,
+                site.noisy_record_count or "",
+                f"{site.spent_rho:.4g}",
+                site.lifetime_rho or "",
+            )
+            for site in sites
+        ]
+        if rows:
+            print_table(["Site", "State", "Records (noisy)", "Spent rho", "Lifetime rho"], rows)
+    raise typer.Exit(int(status.is_degraded))
+
+
+@cluster_app.command("identities")
+def identities_command(credential: AdminCredential, as_json: JsonOption = False) -> None:
+    """List the sites, analysts and admins."""
+    from fedcausal.protocol import api
+
+    identities = api.LIST_IDENTITIES.call(_connect(credential))
+    if as_json:
+        print_json(identities)
+    else:
+        rows = [(item.name, item.role, "revoked" if item.is_revoked else "valid") for item in identities]
+        print_table(["Name", "Role", "Token"], rows)
+
+
+@cluster_app.command("invite")
+def invite_command(
+    name: IdentityName,
+    output: CredentialOutput,
+    credential: AdminCredential,
+    role: Annotated[Literal["site", "analyst", "admin"], typer.Option(help="The identity's role.")] = "site",
+) -> None:
+    """Create an identity and write its invitation file."""
+    from fedcausal.coordinator.operations import invite_identity
+
+    invite_identity(_connect(credential), name, role, output)
+    print_line(f"Wrote {output}. It is a secret: send it to {name} over a secure channel.")
+
+
+@cluster_app.command("rotate")
+def rotate_command(name: IdentityName, output: CredentialOutput, credential: AdminCredential) -> None:
+    """Give an identity a new token, also after a revocation. The old token stops working at once."""
+    from fedcausal.coordinator.operations import rotate_token
+
+    rotate_token(_connect(credential), name, output)
+    print_line(f"Wrote {output}. It is a secret: send it to {name} over a secure channel.")
+
+
+@cluster_app.command("revoke")
+def revoke_command(name: IdentityName, credential: AdminCredential) -> None:
+    """Revoke an identity's token. A revoked site is left out of unfinished and later searches."""
+    from fedcausal.protocol import api
+
+    api.REVOKE_IDENTITY.call(_connect(credential), name=name)
+    print_line(f"Revoked {name}.")
+
+
+@cluster_app.command("set-dictionary")
+def set_dictionary_command(
+    dictionary_path: Annotated[Path, typer.Argument(help="The new variables.csv.")],
+    credential: AdminCredential,
+) -> None:
+    """Replace the variable dictionary. A site takes part again once its steward has approved it."""
+    from fedcausal.protocol import api
+    from fedcausal.protocol.dictionary_file import read_dictionary
+
+    dictionary = read_dictionary(dictionary_path)
+    api.SET_DICTIONARY.call(_connect(credential), dictionary)
+    print_line(f"The dictionary has {len(dictionary.variables)} variables.")
+
+
+@cluster_app.command("create-replica")
+def create_replica_command(
+    directory: ClusterDirectory,
+    replica_id: Annotated[str, typer.Argument(help="An id that the cluster has never used.")],
+    address: Annotated[str, typer.Argument(help=_ADDRESS_HELP)],
+    credential: AdminCredential,
+) -> None:
+    """Write the directory of a new replica, to be started before `replace-replica` or `add-replica`."""
+    from fedcausal.coordinator.operations import create_joining_replica, parse_replica_address
+
+    path = create_joining_replica(_connect(credential), directory, replica_id, parse_replica_address(address))
+    print_line(f"Copy {path} to its host and run `fedcausal coordinator serve DIRECTORY` there.")
+
+
+def _add_member(directory: Path, replica_id: str, removed_id: str | None, credential: Path) -> None:
+    from fedcausal.coordinator.setup import get_replica_directory, read_replica_settings
+    from fedcausal.protocol import api
+
+    address = read_replica_settings(get_replica_directory(directory, replica_id)).address
+    request = api.MemberRequest(address.url, address.peer_address, removed_id)
+    api.ADD_MEMBER.call(_connect(credential), request, replica_id=replica_id)
+    print_line(f"{replica_id} is a member. `fedcausal cluster status` shows when it has all the data.")
+
+
+@cluster_app.command("replace-replica")
+def replace_replica_command(
+    directory: ClusterDirectory,
+    old_id: Annotated[str, typer.Argument(help="The member to remove.")],
+    new_id: Annotated[str, typer.Argument(help="A running replica from `create-replica`.")],
+    credential: AdminCredential,
+) -> None:
+    """Replace a replica that is gone for good. Its certificate is refused from then on."""
+    _add_member(directory, new_id, old_id, credential)
+
+
+@cluster_app.command("add-replica")
+def add_replica_command(
+    directory: ClusterDirectory,
+    replica_id: Annotated[str, typer.Argument(help="A running replica from `create-replica`.")],
+    credential: AdminCredential,
+) -> None:
+    """Add a replica to the cluster."""
+    _add_member(directory, replica_id, None, credential)
+
+
+@cluster_app.command("remove-replica")
+def remove_replica_command(
+    replica_ids: Annotated[list[str], typer.Argument(help="The members to remove.")],
+    credential: AdminCredential,
+    force: Annotated[
+        bool,
+        typer.Option("--force", help="Remove them without a quorum. Writes that only they held are lost."),
+    ] = False,
+) -> None:
+    """Remove replicas from the cluster."""
+    from fedcausal.protocol import api
+
+    connection = _connect(credential)
+    if force:
+        api.FORCE_REMOVAL.call(connection, api.ForcedRemovalRequest(tuple(replica_ids)), timeout=60)
+    else:
+        for replica_id in replica_ids:
+            api.REMOVE_MEMBER.call(connection, replica_id=replica_id)
+    print_line(f"Removed {', '.join(replica_ids)}.")
+
+
+@cluster_app.command("backup")
+def backup_command(
+    backup_directory: Annotated[
+        Path, typer.Argument(help="A new directory, or an earlier backup to update.")
+    ],
+    credential: AdminCredential,
+) -> None:
+    """Copy a consistent state of the running cluster. Only new segments are downloaded."""
+    from fedcausal.coordinator.backup import write_backup
+
+    segment_count, downloaded_count = write_backup(_connect(credential), backup_directory)
+    print_line(f"The backup in {backup_directory} has {segment_count} segments; {downloaded_count} are new.")
+
+
+@cluster_app.command("restore")
+def restore_command(
+    backup_directory: Annotated[Path, typer.Argument(help="The directory that `cluster backup` wrote.")],
+    directory: ClusterDirectory,
+    output: Annotated[Path, typer.Option("--output", "-o", help="The new cluster directory.")],
+    replicas: ReplicaAddresses,
+) -> None:
+    """Write new replica directories from a backup, after every replica was lost."""
+    from fedcausal.coordinator.backup import restore_backup
+    from fedcausal.coordinator.operations import parse_replica_address
+    from fedcausal.coordinator.setup import read_authority
+
+    addresses = [parse_replica_address(text) for text in replicas]
+    layout = restore_backup(backup_directory, read_authority(directory), addresses, output)
+    rows = [(path, layout.replica_urls[name]) for name, path in layout.replica_directories.items()]
+    print_table(["Replica directory", "URL"], rows)
+    print_line("Start every replica. Then repeat each revocation and rotation that came after the backup.")
+
+
+@cluster_app.command("archive")
+def archive_command(
+    output_directory: Annotated[Path, typer.Argument(help="Receives one directory for each search.")],
+    before: Annotated[datetime.datetime, typer.Option(formats=["%Y-%m-%d"], help="A UTC date.")],
+    credential: AdminCredential,
+) -> None:
+    """Move the searches published before a date out of the cluster, as graph.json and evidence.zip."""
+    from fedcausal.coordinator.operations import archive_searches
+
+    search_ids = archive_searches(
+        _connect(credential), before.replace(tzinfo=datetime.UTC).timestamp(), output_directory
+    )
+    print_line(f"Moved {len(search_ids)} searches to {output_directory}.")

@@ -1,0 +1,1 @@
+"""The entries of the replicated log. Each one validates itself against the state, then changes it."""

@@ -1,0 +1,134 @@
+"""One site's outstanding work. It lives on the leader only: a new leader derives it again by replay."""
+
+from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass
+from itertools import islice
+
+import msgspec
+
+from fedcausal.protocol.encoding import compute_digest, encode_canonical
+from fedcausal.protocol.site_messages import (
+    MAX_BATCH_QUERY_COUNT,
+    MAX_HELD_BATCH_COUNT,
+    SearchKind,
+    WorkBatch,
+    WorkPoll,
+    WorkUpdate,
+)
+
+# A site that has not polled for this many seconds is offline.
+OFFLINE_TIMEOUT = 5.0
+# A refused batch is issued again after this many seconds, or when the site's offer changes.
+REFUSAL_RETRY_INTERVAL = 30.0
+# A site that restarts more often than this without delivering an answer no longer counts as progressing.
+MAX_RESTART_COUNT = 3
+
+# Query id to the query's MessagePack encoding, which the leader forwards without decoding.
+EncodedQueries = Mapping[str, msgspec.Raw]
+
+
+@dataclass(eq=False)
+class Batch:
+    batch_id: str
+    kind: SearchKind
+    cohort_id: str
+    unanswered: dict[str, msgspec.Raw]
+    # The number of searches that wait for the batch.
+    reference_count: int = 0
+    # The reason and detail of the last refusal.
+    refusal: tuple[str, str] | None = None
+    issue_at: float = 0.0
+
+
+def split_queries(
+    kind: SearchKind, cohort_id: str, queries: EncodedQueries
+) -> Iterator[tuple[str, list[str]]]:
+    """Yield each batch's id and query ids. They do not depend on which answers are stored."""
+    query_ids = iter(queries)
+    while part := list(islice(query_ids, MAX_BATCH_QUERY_COUNT)):
+        yield compute_digest(encode_canonical([kind, cohort_id, part])), part
+
+
+class SiteQueue:
+    """No I/O. `now` is a monotonic time in seconds."""
+
+    def __init__(self) -> None:
+        self.last_poll_at = float("-inf")
+        self.last_progress_at = float("-inf")
+        self._batches: dict[str, Batch] = {}
+        self._progress_count = 0
+        self._restart_count = 0
+
+    def is_online(self, now: float) -> bool:
+        return now - self.last_poll_at < OFFLINE_TIMEOUT
+
+    def add_batch(self, batch: Batch) -> Batch:
+        """Return the batch to wait for, which searches with the same queries share."""
+        if batch.unanswered:
+            batch = self._batches.setdefault(batch.batch_id, batch)
+        batch.reference_count += 1
+        return batch
+
+    def release_batch(self, batch: Batch) -> None:
+        batch.reference_count -= 1
+        if batch.reference_count == 0 and self._batches.get(batch.batch_id) is batch:
+            del self._batches[batch.batch_id]
+
+    def record_poll(self, poll: WorkPoll, now: float) -> None:
+        if poll.progress_count < self._progress_count or not self.is_online(now):
+            self._restart_count += bool(self._batches)
+            is_progress = True
+        else:
+            is_progress = poll.progress_count > self._progress_count
+        if not self._batches:
+            self._restart_count = 0
+        if is_progress and self._restart_count <= MAX_RESTART_COUNT:
+            self.last_progress_at = now
+        self._progress_count, self.last_poll_at = poll.progress_count, now
+
+    def record_answers(self, cohort_id: str, query_ids: Collection[str], now: float) -> None:
+        for batch in list(self._batches.values()):
+            if batch.cohort_id != cohort_id:
+                continue
+            for query_id in batch.unanswered.keys() & query_ids:
+                del batch.unanswered[query_id]
+                self.last_progress_at, self._restart_count = now, 0
+            if not batch.unanswered:
+                del self._batches[batch.batch_id]
+
+    def record_refusal(self, batch_id: str, reason: str, detail: str, now: float) -> None:
+        if batch := self._batches.get(batch_id):
+            batch.refusal, batch.issue_at = (reason, detail), now + REFUSAL_RETRY_INTERVAL
+
+    def record_invalid_answer(self, cohort_id: str, detail: str, now: float) -> None:
+        for batch in self._batches.values():
+            if batch.cohort_id == cohort_id:
+                self.record_refusal(batch.batch_id, "invalid_answer", detail, now)
+
+    def clear_refusals(self) -> None:
+        for batch in self._batches.values():
+            batch.refusal, batch.issue_at = None, 0.0
+
+    def get_cohort_id(self, batch_id: str) -> str | None:
+        batch = self._batches.get(batch_id)
+        return batch.cohort_id if batch else None
+
+    def build_update(self, poll: WorkPoll, offered_cohort_ids: Collection[str], now: float) -> WorkUpdate:
+        due = {
+            batch_id: batch
+            for batch_id, batch in self._batches.items()
+            if batch.issue_at <= now and batch.cohort_id in offered_cohort_ids
+        }
+        held = set(poll.held_batch_ids)
+        new = sorted(
+            (batch for batch_id, batch in due.items() if batch_id not in held),
+            key=lambda batch: batch.kind != "official",
+        )
+        return WorkUpdate(
+            tuple(_build_work_batch(batch) for batch in new[: MAX_HELD_BATCH_COUNT - len(held)]),
+            tuple(sorted(held - due.keys())),
+        )
+
+
+def _build_work_batch(batch: Batch) -> WorkBatch:
+    return WorkBatch(batch.batch_id, batch.kind, batch.cohort_id, tuple(batch.unanswered.values()))  # type: ignore[arg-type]

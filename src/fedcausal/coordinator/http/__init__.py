@@ -1,0 +1,1 @@
+"""The HTTPS interface for sites, analysts and administrators."""

@@ -1,0 +1,162 @@
+"""The endpoints for operators: identities, the dictionary, members, backups and health."""
+
+import logging
+
+from starlette.responses import Response
+
+from fedcausal.coordinator.commands import administration as commands
+from fedcausal.coordinator.http.routing import Consistency, Context, Router, has_quorum
+from fedcausal.coordinator.node import Node
+from fedcausal.coordinator.state import State
+from fedcausal.coordinator.state_machine import encode_state
+from fedcausal.protocol import api
+from fedcausal.protocol.dictionary import MAX_LEVEL_COUNT, MAX_VARIABLE_COUNT, Dictionary
+from fedcausal.protocol.dictionary_file import BINARY_LEVELS, is_valid_name
+from fedcausal.protocol.encoding import compute_digest, encode_canonical
+from fedcausal.protocol.errors import InputError
+
+logger = logging.getLogger(__name__)
+router = Router()
+
+_MAX_DICTIONARY_BYTES = 16 << 20
+_BINARY_TYPE = "application/octet-stream"
+
+
+def describe_cluster(node: Node) -> api.ClusterStatus:
+    status, state = node.store.log.get_status(), node.store.state
+    unsealed = tuple(sorted(state.unsealed_searches))
+    details = [status.detail] if status.detail else []
+    if unsealed:
+        details.append(f"{len(unsealed)} published searches are not yet stored on every replica")
+    return api.ClusterStatus(
+        cluster_id=node.settings.cluster_id,
+        replica_id=status.replica_id,
+        role=status.role,
+        leader_id=status.leader_id,
+        applied_slot=status.applied_slot,
+        members=tuple(
+            api.Member(
+                name, state.replica_urls.get(name, ""), address, name not in status.unreachable_members
+            )
+            for name, address in sorted(status.members.items())
+        ),
+        is_degraded=status.is_degraded or bool(unsealed),
+        detail="; ".join(details),
+        unsealed_searches=unsealed,
+        forced_removals=status.forced_removals,
+    )
+
+
+def _describe_identity(state: State, name: str) -> api.IdentityStatus:
+    return api.IdentityStatus(name, state.identities[name].role, state.is_revoked(name))
+
+
+def _check_dictionary(dictionary: Dictionary) -> None:
+    if not 0 < len(dictionary.variables) <= MAX_VARIABLE_COUNT:
+        raise InputError(
+            f"the dictionary has {len(dictionary.variables)} variables; expected 1 to {MAX_VARIABLE_COUNT}"
+        )
+    for variable in dictionary.variables:
+        levels = variable.levels
+        fixed_levels = {"continuous": (), "binary": BINARY_LEVELS}.get(variable.type)
+        is_level_list = 2 <= len(set(levels)) == len(levels) <= MAX_LEVEL_COUNT
+        if not is_valid_name(variable.name) or not (
+            is_level_list if fixed_levels is None else levels == fixed_levels
+        ):
+            raise InputError(
+                f"variable {variable.name[:200]!r} has an invalid name, or levels that do not fit its type"
+            )
+        if variable.lower is not None and variable.upper is not None and variable.lower >= variable.upper:
+            raise InputError(f"the lower bound of variable {variable.name!r} is not below its upper bound")
+
+
+def _log_action(context: Context, action: str) -> None:
+    logger.info(action, extra={"caller": context.caller, "target": context.path})
+
+
+@router.serve(api.GET_HEALTH, Consistency.LOCAL)
+async def get_health(context: Context) -> api.Health:
+    is_current = context.node.store.log.get_status().leader_id is not None and await has_quorum(context.node)
+    status = describe_cluster(context.node)
+    return api.Health(status.replica_id, status.role, is_current, status.is_degraded)
+
+
+@router.serve(api.GET_CLUSTER, Consistency.LOCAL)
+async def get_cluster(context: Context) -> api.ClusterStatus:
+    return describe_cluster(context.node)
+
+
+@router.serve(api.GET_IDENTITY, Consistency.PREFER_QUORUM)
+async def get_identity(context: Context) -> api.IdentityStatus:
+    return _describe_identity(context.state, context.caller)
+
+
+@router.serve(api.LIST_IDENTITIES, Consistency.QUORUM)
+async def list_identities(context: Context) -> list[api.IdentityStatus]:
+    return [_describe_identity(context.state, name) for name in sorted(context.state.identities)]
+
+
+@router.serve(api.INVITE_IDENTITY, Consistency.LEADER)
+async def invite_identity(context: Context, request: api.InviteRequest) -> None:
+    await context.commit(commands.InviteIdentity(context.path["name"], request.role, request.token_hash))
+    _log_action(context, "identity invited")
+
+
+@router.serve(api.ROTATE_TOKEN, Consistency.LEADER)
+async def rotate_token(context: Context, request: api.TokenRequest) -> None:
+    await context.commit(commands.SetToken(context.path["name"], request.token_hash))
+    _log_action(context, "token rotated")
+
+
+@router.serve(api.REVOKE_IDENTITY, Consistency.LEADER)
+async def revoke_identity(context: Context) -> None:
+    await context.commit(commands.SetToken(context.path["name"], None))
+    _log_action(context, "identity revoked")
+
+
+@router.serve(api.SET_DICTIONARY, Consistency.LEADER, _MAX_DICTIONARY_BYTES)
+async def set_dictionary(context: Context, dictionary: Dictionary) -> None:
+    _check_dictionary(dictionary)
+    content = encode_canonical(dictionary)
+    await context.commit(commands.SetDictionary(compute_digest(content)), content)
+    _log_action(context, "dictionary replaced")
+
+
+@router.serve(api.ADD_MEMBER, Consistency.LEADER)
+async def add_member(context: Context, request: api.MemberRequest) -> None:
+    log, replica_id = context.node.store.log, context.path["replica_id"]
+    if log.get_status().members.get(replica_id, request.peer_address) != request.peer_address:
+        raise InputError(f"replica {replica_id!r} is already a member, at another address")
+    # The URL comes first, so that clients can find the new member as soon as it can lead.
+    await context.commit(commands.SetReplicaUrl(replica_id, request.url))
+    if request.replaces:
+        await log.replace_member(request.replaces, replica_id, request.peer_address)
+    else:
+        await log.add_member(replica_id, request.peer_address)
+    _log_action(context, "member added")
+
+
+@router.serve(api.REMOVE_MEMBER, Consistency.LEADER)
+async def remove_member(context: Context) -> None:
+    await context.node.store.log.remove_member(context.path["replica_id"])
+    _log_action(context, "member removed")
+
+
+@router.serve(api.FORCE_REMOVAL, Consistency.LOCAL)
+async def force_removal(context: Context, request: api.ForcedRemovalRequest) -> None:
+    logger.warning(
+        "forced removal requested", extra={"caller": context.caller, "target": request.replica_ids}
+    )
+    await context.node.store.log.force_remove_members(request.replica_ids)
+
+
+@router.serve(api.GET_STATE, Consistency.QUORUM)
+async def get_state(context: Context) -> Response:
+    return Response(encode_state(context.state), media_type=_BINARY_TYPE)
+
+
+@router.serve(api.GET_SEGMENT, Consistency.QUORUM)
+async def get_segment(context: Context) -> Response:
+    return Response(
+        await context.node.store.log.read_segment(context.path["digest"]), media_type=_BINARY_TYPE
+    )

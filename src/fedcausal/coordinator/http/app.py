@@ -1,0 +1,94 @@
+"""Assembles the ASGI application."""
+
+import functools
+import time
+from pathlib import Path
+
+from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+from starlette.applications import Starlette
+from starlette.exceptions import HTTPException
+from starlette.requests import Request
+from starlette.responses import Response
+from starlette.routing import Mount, Route
+from starlette.staticfiles import StaticFiles
+from starlette.types import Scope
+
+import fedcausal.web
+from fedcausal.coordinator.http import admin_routes, graph_routes, search_routes, site_routes
+from fedcausal.coordinator.http.metrics import Metrics
+from fedcausal.coordinator.http.openapi import build_openapi_document
+from fedcausal.coordinator.http.routing import (
+    Consistency,
+    Context,
+    Operation,
+    Router,
+    build_json_response,
+    handle_request,
+)
+from fedcausal.coordinator.node import Node
+from fedcausal.protocol import api
+
+_PAGE_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-cache",
+}
+
+
+class _WebApp(StaticFiles):
+    async def get_response(self, path: str, scope: Scope) -> Response:
+        response = await super().get_response(path, scope)
+        response.headers.update(_PAGE_HEADERS)
+        return response
+
+
+def create_app(node: Node) -> Starlette:
+    metrics, metrics_router = Metrics(node), Router()
+
+    @metrics_router.serve(api.GET_METRICS, Consistency.LOCAL)
+    async def get_metrics(context: Context) -> Response:
+        return Response(generate_latest(metrics.registry), media_type=CONTENT_TYPE_LATEST)
+
+    routers = (
+        site_routes.router,
+        search_routes.router,
+        graph_routes.router,
+        admin_routes.router,
+        metrics_router,
+    )
+    operations = [operation for router in routers for operation in router.operations]
+
+    @functools.cache
+    def build_document() -> object:
+        public = [operation for operation in operations if operation.endpoint.role != "site"]
+        return build_openapi_document(
+            {operation.handler.__name__: operation.endpoint for operation in public}
+        )
+
+    async def get_openapi_document(request: Request) -> Response:
+        return build_json_response(build_document())
+
+    async def serve_operation(operation: Operation, request: Request) -> Response:
+        started_at = time.perf_counter()
+        response = await handle_request(node, operation, request)
+        histogram = metrics.request_seconds.labels(operation.handler.__name__, response.status_code)
+        histogram.observe(time.perf_counter() - started_at)
+        return response
+
+    routes = [
+        Route(item.endpoint.path, functools.partial(serve_operation, item), methods=[item.endpoint.method])
+        for item in operations
+    ]
+    web_app = _WebApp(directory=Path(fedcausal.web.__file__).parent / "static", html=True)
+    return Starlette(
+        routes=[*routes, Route("/openapi.json", get_openapi_document), Mount("/", web_app)],
+        exception_handlers={HTTPException: _describe_routing_error},
+    )
+
+
+async def _describe_routing_error(request: Request, error: Exception) -> Response:
+    assert isinstance(error, HTTPException)
+    return build_json_response(
+        {"detail": f"no endpoint serves this {request.method} request"}, error.status_code
+    )

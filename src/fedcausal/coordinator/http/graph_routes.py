@@ -1,0 +1,143 @@
+"""The endpoints for published graphs. They work without a quorum."""
+
+import os
+import tempfile
+from collections.abc import Iterator
+from typing import IO
+
+import msgspec
+from starlette.responses import Response, StreamingResponse
+
+from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.coordinator.state import SearchRecord
+from fedcausal.coordinator.workers import messages
+from fedcausal.evidence.bundle import CohortKey
+from fedcausal.protocol import api
+from fedcausal.protocol.errors import NotFoundError, UnavailableError
+from fedcausal.protocol.roster import Roster
+from fedcausal.replication.interface import SegmentUnavailableError
+from fedcausal.web import endpoints
+
+router = Router()
+
+_CHUNK_BYTES = 1 << 20
+
+
+@router.serve(api.GET_GRAPH, Consistency.PREFER_QUORUM)
+async def get_graph(context: Context) -> api.PublishedGraph:
+    graph = await _resolve_graph(context)
+    content = msgspec.Raw(await context.node.store.read_graph(graph.digest))
+    return api.PublishedGraph(graph.search_id, graph.published_at, graph.possibly_not_latest, content)  # type: ignore[arg-type]
+
+
+@router.serve(api.GET_GRAPH_ROSTER, Consistency.PREFER_QUORUM)
+async def get_graph_roster(context: Context) -> Roster:
+    return await context.node.store.read_roster((await _resolve_graph(context)).roster_version)
+
+
+@router.serve(endpoints.EXPLAIN_PAIR, Consistency.PREFER_QUORUM)
+async def explain_pair(context: Context, pair: api.PairRequest) -> bytes:
+    return await context.node.services.run_read_task(
+        messages.ExplainPair(await _resolve_graph(context), pair)
+    )
+
+
+@router.serve(endpoints.GET_GRAPH_VIEW, Consistency.PREFER_QUORUM)
+async def get_graph_view(context: Context) -> bytes:
+    return await context.node.services.present_graph(
+        messages.PresentGraph(await _resolve_graph(context), "view")
+    )
+
+
+@router.serve(endpoints.GET_STABILITY, Consistency.PREFER_QUORUM)
+async def get_stability(context: Context) -> bytes:
+    task = messages.PresentGraph(await _resolve_graph(context), "stability")
+    return await context.node.services.present_graph(task)
+
+
+@router.serve(endpoints.GET_REPORT, Consistency.PREFER_QUORUM)
+async def get_report(context: Context) -> Response:
+    task = messages.PresentGraph(await _resolve_graph(context), "report")
+    content = await context.node.services.present_graph(task)
+    return Response(content, headers=_build_download_headers("report.html"), media_type="text/html")
+
+
+@router.serve(endpoints.COMPARE_GRAPHS, Consistency.PREFER_QUORUM)
+async def compare_graphs(context: Context, request: endpoints.DiffRequest) -> bytes:
+    task = messages.CompareGraphs(await _resolve_graph(context, request.base), await _resolve_graph(context))
+    return await context.node.services.present_graph(task)
+
+
+# A stale state could miss a steward's withdrawal of consent, so this endpoint needs a quorum.
+@router.serve(api.GET_EVIDENCE_BUNDLE, Consistency.QUORUM)
+async def get_evidence_bundle(context: Context) -> Response:
+    graph = await _resolve_graph(context)
+    keys, withheld_sites, answer_segments = [], [], []
+    for name, cohort_ids in context.state.get_roster(graph.roster_version).cohort_ids.items():
+        cohorts = context.state.sites[name].cohorts
+        keys += [CohortKey(name, cohort_id, cohorts[cohort_id].public_key) for cohort_id in cohort_ids]
+        if await _allows_bundles(context, name):
+            answer_segments += [
+                digest for cohort_id in cohort_ids for digest in cohorts[cohort_id].answer_segments
+            ]
+        else:
+            withheld_sites.append(name)
+    context.node.export_directory.mkdir(exist_ok=True)
+    with tempfile.NamedTemporaryFile(dir=context.node.export_directory) as output:
+        task = messages.WriteBundle(graph, keys, withheld_sites, answer_segments, output.name)
+        await context.node.services.run_export_task(task)
+        # The file is unlinked now and freed when the response ends, however it ends.
+        file = os.fdopen(os.dup(output.fileno()), "rb")
+    headers = _build_download_headers("evidence.zip") | {
+        "Content-Length": str(os.fstat(file.fileno()).st_size)
+    }
+    return StreamingResponse(_read_chunks(file), headers=headers, media_type="application/zip")
+
+
+async def _allows_bundles(context: Context, site_name: str) -> bool:
+    offer = context.state.sites[site_name].offer
+    return offer is not None and (await context.node.store.read_offer(offer.digest)).allows_evidence_bundles
+
+
+def _read_chunks(file: IO[bytes]) -> Iterator[bytes]:
+    with file:
+        while chunk := file.read(_CHUNK_BYTES):
+            yield chunk
+
+
+def _build_download_headers(file_name: str) -> dict[str, str]:
+    return {"Content-Disposition": f'attachment; filename="{file_name}"', "Cache-Control": "no-store"}
+
+
+async def _resolve_graph(context: Context, search_id: str | None = None) -> messages.GraphReference:
+    search_id = search_id or context.path["search_id"]
+    if search_id != api.LATEST:
+        return _build_reference(context, context.state.get_search(search_id))
+    searches = list(context.state.iterate_official_searches())
+    if not searches:
+        raise NotFoundError("no official graph is published yet")
+    if context.has_quorum:
+        return _build_reference(context, searches[0])
+    # A replica can be cut off between learning of a graph and receiving it.
+    for search in searches:
+        graph = _build_reference(context, search)
+        try:
+            await context.node.store.read_graph(graph.digest, local_only=True)
+        except SegmentUnavailableError:
+            continue
+        return graph
+    raise UnavailableError("this replica has neither a quorum nor a copy of an official graph")
+
+
+def _build_reference(context: Context, search: SearchRecord) -> messages.GraphReference:
+    status, publication = search.status, search.publication
+    if publication is None or status.roster_version is None or status.finished_at is None:
+        raise NotFoundError(f"search {status.search_id!r} is {status.state} and has no published graph")
+    return messages.GraphReference(
+        search_id=status.search_id,
+        published_at=status.finished_at,
+        possibly_not_latest=not context.has_quorum,
+        digest=publication.graph_digest,
+        roster_version=status.roster_version,
+        roster=context.node.services.get_roster_view(status.roster_version, publication.test_segment_count),
+    )

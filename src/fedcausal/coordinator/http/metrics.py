@@ -1,0 +1,71 @@
+"""Prometheus metrics. Gauges are computed from the replica's state at each scrape."""
+
+import shutil
+from collections import Counter
+from collections.abc import Iterator
+from typing import get_args
+
+from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
+from prometheus_client.core import GaugeMetricFamily
+
+from fedcausal.coordinator.http.admin_routes import describe_cluster
+from fedcausal.coordinator.node import Node
+from fedcausal.protocol.api import SearchState
+
+
+class Metrics:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self.registry = CollectorRegistry()
+        self.registry.register(self)
+        ProcessCollector(registry=self.registry)
+        self.request_seconds = Histogram(
+            "fedcausal_request_seconds",
+            "Time to the start of the response. Long polls are included.",
+            ["operation", "status"],
+            registry=self.registry,
+        )
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        node, state = self._node, self._node.store.state
+        status = describe_cluster(node)
+        official = next(state.iterate_official_searches(), None)
+        for name, description, value in (
+            ("is_leader", "1 if this replica leads.", status.role == "leader"),
+            ("has_leader", "1 if this replica knows a leader.", status.leader_id is not None),
+            ("is_degraded", "1 if a member is down or data awaits repair.", status.is_degraded),
+            ("applied_slot", "The last applied log slot.", status.applied_slot),
+            (
+                "unsealed_searches",
+                "Published searches that a replica may lack.",
+                len(status.unsealed_searches),
+            ),
+            (
+                "last_publication_time_seconds",
+                "Of the official graph.",
+                official and official.status.finished_at,
+            ),
+            (
+                "disk_free_bytes",
+                "On the data volume.",
+                shutil.disk_usage(node.log_config.data_directory).free,
+            ),
+        ):
+            yield GaugeMetricFamily(f"fedcausal_{name}", description, value=float(value or 0))
+        counts = Counter(search.status.state for search in state.searches.values())
+        yield _build_gauge(
+            "searches", "Searches by state.", "state", {key: counts[key] for key in get_args(SearchState)}
+        )
+        online = {
+            name: float(site.is_online) for name, site in state.sites.items() if not state.has_left(name)
+        }
+        yield _build_gauge("site_is_online", "1 if the site is polling.", "site", online)
+        spent = {name: site.spent_rho for name, site in state.sites.items()}
+        yield _build_gauge("site_spent_rho", "The most that any one patient was charged.", "site", spent)
+
+
+def _build_gauge(name: str, description: str, label: str, values: dict[str, float]) -> GaugeMetricFamily:
+    gauge = GaugeMetricFamily(f"fedcausal_{name}", description, labels=[label])
+    for label_value, value in values.items():
+        gauge.add_metric([label_value], value)
+    return gauge

@@ -1,0 +1,226 @@
+"""What every request goes through: authentication, consistency, size limits and decoding."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from enum import Enum
+from typing import Any, TypeVar
+
+import msgspec
+from starlette.requests import ClientDisconnect, Request
+from starlette.responses import Response
+
+from fedcausal.coordinator.commands.base import Command, ConflictError
+from fedcausal.coordinator.node import Node
+from fedcausal.coordinator.state import State
+from fedcausal.protocol import site_messages
+from fedcausal.protocol.api import Endpoint, check_name
+from fedcausal.protocol.connection import LEADER_HEADER
+from fedcausal.protocol.credentials import Role, hash_token
+from fedcausal.protocol.errors import (
+    AuthorizationError,
+    FedcausalError,
+    InputError,
+    NotFoundError,
+    UnavailableError,
+)
+
+DEFAULT_MAX_BODY_BYTES = 512 << 10
+_BODY_IDLE_TIMEOUT = 30.0
+# Short, so that a client moves on quickly from a replica that is cut off.
+_QUORUM_TIMEOUT = 1.5
+
+
+class UnauthenticatedError(AuthorizationError):
+    pass
+
+
+class BodyTooLargeError(InputError):
+    pass
+
+
+_STATUS_CODES: dict[type[FedcausalError], int] = {
+    UnauthenticatedError: 401,
+    AuthorizationError: 403,
+    NotFoundError: 404,
+    ConflictError: 409,
+    BodyTooLargeError: 413,
+    InputError: 400,
+    UnavailableError: 503,
+}
+
+
+class Consistency(Enum):
+    # Only the leader serves the request.
+    LEADER = "leader"
+    # Any replica serves it, after catching up with a quorum.
+    QUORUM = "quorum"
+    # Like QUORUM, but without a quorum the replica's own state is used.
+    PREFER_QUORUM = "prefer_quorum"
+    # The replica's own state is used.
+    LOCAL = "local"
+
+
+@dataclass(frozen=True)
+class Context:
+    node: Node
+    # The caller's identity; empty for an endpoint that needs none.
+    caller: str
+    token_hash: str
+    path: dict[str, str]
+    # False if the state may be stale.
+    has_quorum: bool
+
+    @property
+    def state(self) -> State:
+        return self.node.store.state
+
+    async def commit(self, command: Command, segment: bytes | None = None) -> None:
+        await self.node.get_leader().writer.commit(command, segment)
+
+
+# Takes the context and, if the endpoint has one, the request struct. Returns a Response, JSON bytes,
+# a value to encode, or None for 204.
+Handler = Callable[..., Awaitable[Any]]
+_Handler = TypeVar("_Handler", bound=Handler)
+
+
+@dataclass(frozen=True)
+class Operation:
+    endpoint: Endpoint[Any, Any]
+    consistency: Consistency
+    max_body_bytes: int
+    handler: Handler
+
+
+class Router:
+    def __init__(self) -> None:
+        self.operations: list[Operation] = []
+
+    def serve(
+        self,
+        endpoint: Endpoint[Any, Any],
+        consistency: Consistency,
+        max_body_bytes: int = DEFAULT_MAX_BODY_BYTES,
+    ) -> Callable[[_Handler], _Handler]:
+        def register_handler(handler: _Handler) -> _Handler:
+            self.operations.append(Operation(endpoint, consistency, max_body_bytes, handler))
+            return handler
+
+        return register_handler
+
+
+async def handle_request(node: Node, operation: Operation, request: Request) -> Response:
+    endpoint = operation.endpoint
+    try:
+        context = await _build_context(node, operation, request)
+        arguments = [] if endpoint.request_type is None else [await _decode_request(operation, request)]
+        try:
+            result = await operation.handler(context, *arguments)
+        except NotFoundError as error:
+            if context.has_quorum:
+                raise
+            raise UnavailableError(f"this replica has no quorum, and in its own state {error}") from error
+    except FedcausalError as error:
+        return _build_error_response(node, error)
+    if isinstance(result, Response):
+        return result
+    if result is None:
+        return Response(status_code=204)
+    if endpoint.role == "site":
+        return Response(site_messages.encode_message(result), media_type=site_messages.CONTENT_TYPE)
+    return build_json_response(result)
+
+
+def build_json_response(content: object, status_code: int = 200) -> Response:
+    encoded = content if isinstance(content, bytes) else msgspec.json.encode(content)
+    return Response(encoded, status_code, {"Cache-Control": "no-store"}, media_type="application/json")
+
+
+async def has_quorum(node: Node) -> bool:
+    try:
+        await node.store.log.read_barrier(_QUORUM_TIMEOUT)
+    except UnavailableError:
+        return False
+    return True
+
+
+async def _build_context(node: Node, operation: Operation, request: Request) -> Context:
+    role, consistency = operation.endpoint.role, operation.consistency
+    if role is None:
+        return Context(node, "", "", {}, has_quorum=False)
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer" or not token:
+        raise UnauthenticatedError("the request has no bearer token")
+    token_hash = hash_token(token)
+    if consistency is Consistency.LEADER:
+        node.get_leader()
+    is_current = consistency is Consistency.LEADER
+    if consistency is Consistency.PREFER_QUORUM:
+        is_current = await has_quorum(node)
+    # A stale state must not reject a token, since it may have been issued since.
+    if consistency is Consistency.QUORUM or _find_caller(node.store.state, token_hash) is None:
+        await node.store.log.read_barrier(_QUORUM_TIMEOUT)
+        is_current = True
+    caller = _authorize_caller(node.store.state, token_hash, role)
+    path = {key: check_name(value) for key, value in request.path_params.items()}
+    return Context(node, caller, token_hash, path, is_current)
+
+
+def _find_caller(state: State, token_hash: str) -> str | None:
+    return next(
+        (name for name, identity in state.identities.items() if identity.token_hash == token_hash), None
+    )
+
+
+def _authorize_caller(state: State, token_hash: str, required_role: Role) -> str:
+    caller = _find_caller(state, token_hash)
+    if caller is None:
+        raise UnauthenticatedError("the token is unknown, replaced or revoked")
+    role = state.identities[caller].role
+    if role != required_role and (role, required_role) != ("admin", "analyst"):
+        raise AuthorizationError(f"{caller!r} has role {role!r}; this request needs role {required_role!r}")
+    return caller
+
+
+async def _decode_request(operation: Operation, request: Request) -> Any:
+    endpoint = operation.endpoint
+    try:
+        if endpoint.method == "GET":
+            return msgspec.convert(dict(request.query_params), endpoint.request_type, strict=False)
+        body = await _read_body(request, operation.max_body_bytes)
+        if endpoint.role == "site":
+            return site_messages.decode_message(body, endpoint.request_type)
+        return msgspec.json.decode(body, type=endpoint.request_type)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise InputError(f"malformed {endpoint.request_type.__name__}: {str(error)[:500]}") from error
+
+
+async def _read_body(request: Request, max_bytes: int) -> bytes:
+    error = BodyTooLargeError(f"the request body exceeds the limit of {max_bytes} bytes")
+    if int(request.headers.get("Content-Length", 0)) > max_bytes:
+        raise error
+    chunks, byte_count = [], 0
+    try:
+        async with asyncio.timeout(_BODY_IDLE_TIMEOUT) as timeout:
+            async for chunk in request.stream():
+                chunks.append(chunk)
+                byte_count += len(chunk)
+                if byte_count > max_bytes:
+                    raise error
+                timeout.reschedule(asyncio.get_running_loop().time() + _BODY_IDLE_TIMEOUT)
+    except (TimeoutError, ClientDisconnect):
+        raise UnavailableError("the request body did not arrive completely") from None
+    return b"".join(chunks)
+
+
+def _build_error_response(node: Node, error: FedcausalError) -> Response:
+    status_code = next((code for kind, code in _STATUS_CODES.items() if isinstance(error, kind)), 500)
+    response = build_json_response({"detail": str(error)}, status_code)
+    leader_id = node.store.log.get_leadership().leader_id
+    leader_url = node.store.state.replica_urls.get(leader_id or "")
+    if status_code == 503 and leader_url and leader_id != node.settings.replica_id:
+        response.headers[LEADER_HEADER] = leader_url
+    if status_code == 401:
+        response.headers["WWW-Authenticate"] = "Bearer"
+    return response

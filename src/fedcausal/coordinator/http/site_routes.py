@@ -1,0 +1,57 @@
+"""The endpoints that sites call. `fedcausal.protocol.site_messages` specifies them."""
+
+from typing import Any
+
+from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.protocol import site_messages as messages
+from fedcausal.protocol.api import Endpoint, LedgerRequest
+
+router = Router()
+
+
+def _define_endpoint(method: str, path: str, request_type: type | None) -> Endpoint[Any, Any]:
+    return Endpoint(method, path, "", request_type, None, "site")
+
+
+@router.serve(_define_endpoint("GET", messages.STUDY_PATH, None), Consistency.QUORUM)
+async def get_study(context: Context) -> messages.Study:
+    return messages.Study(await context.node.store.read_dictionary(context.state.dictionary_digest))
+
+
+@router.serve(
+    _define_endpoint("PUT", messages.OFFER_PATH, messages.Offer), Consistency.LEADER, messages.MAX_OFFER_BYTES
+)
+async def record_offer(context: Context, offer: messages.Offer) -> None:
+    await context.node.get_leader().site_service.record_offer(context.caller, context.token_hash, offer)
+
+
+@router.serve(_define_endpoint("GET", messages.LEDGER_PATH, LedgerRequest), Consistency.QUORUM)
+async def get_ledger_page(context: Context, request: LedgerRequest) -> messages.LedgerPage:
+    return await context.node.services.ledgers.read_page(context.caller, request.after)
+
+
+@router.serve(
+    _define_endpoint("POST", messages.LEDGER_PATH, messages.SignedLedgerEntry),
+    Consistency.LEADER,
+    messages.MAX_LEDGER_ENTRY_BYTES,
+)
+async def append_ledger_entry(context: Context, entry: messages.SignedLedgerEntry) -> None:
+    await context.node.services.ledgers.append_entry(context.node.get_leader().writer, context.caller, entry)
+
+
+@router.serve(
+    _define_endpoint("POST", messages.WORK_PATH, messages.WorkPoll),
+    Consistency.LEADER,
+    messages.MAX_POLL_BYTES,
+)
+async def poll_work(context: Context, poll: messages.WorkPoll) -> messages.WorkUpdate:
+    return await context.node.get_leader().site_service.poll_work(context.caller, poll)
+
+
+@router.serve(
+    _define_endpoint("POST", messages.ANSWERS_PATH, messages.Submission),
+    Consistency.LEADER,
+    messages.MAX_SUBMISSION_BYTES,
+)
+async def record_submission(context: Context, submission: messages.Submission) -> None:
+    await context.node.get_leader().site_service.record_submission(context.caller, submission)

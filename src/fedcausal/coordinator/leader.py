@@ -1,0 +1,78 @@
+"""Everything that a replica does only while it leads. It is discarded when the term ends."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+
+from fedcausal.coordinator.maintenance import Maintenance
+from fedcausal.coordinator.search_run import SearchRun
+from fedcausal.coordinator.services import Services
+from fedcausal.coordinator.site_service import SiteService
+from fedcausal.coordinator.store import Writer
+from fedcausal.protocol.errors import FedcausalError, UnavailableError
+
+logger = logging.getLogger(__name__)
+
+# Searches that hold a worker at once. Exploratory searches cannot delay official ones.
+_COMPUTE_SLOT_COUNTS = {"official": 2, "exploratory": 4}
+_DUTY_INTERVAL = 1.0
+
+
+class Leader:
+    def __init__(self, services: Services, term: int) -> None:
+        self.writer = Writer(services.store, term)
+        self.site_service = SiteService(self.writer, services.ledgers, services.answer_index)
+        self._services = services
+        self._compute_slots = {kind: asyncio.Semaphore(count) for kind, count in _COMPUTE_SLOT_COUNTS.items()}
+        self._runs: dict[str, asyncio.Task[None]] = {}
+        maintenance = Maintenance(services, self.writer, self.site_service)
+        duties = (
+            maintenance.seal_segments,
+            maintenance.record_presence,
+            maintenance.submit_due_searches,
+            maintenance.compact_state,
+        )
+        self._tasks = [asyncio.create_task(_repeat_duty(duty)) for duty in duties]
+        self._tasks.append(asyncio.create_task(self._supervise_searches()))
+
+    def stop(self) -> None:
+        for task in (*self._tasks, *self._runs.values()):
+            task.cancel()
+
+    async def _supervise_searches(self) -> None:
+        """Keep exactly one run for each unfinished search."""
+        store = self._services.store
+        while True:
+            active = {
+                search.status.search_id: search.status for search in store.state.iterate_active_searches()
+            }
+            for search_id, run in list(self._runs.items()):
+                if search_id not in active or run.done():
+                    self._runs.pop(search_id).cancel()
+            for search_id, status in active.items():
+                if search_id not in self._runs:
+                    self._runs[search_id] = asyncio.create_task(
+                        self._run_search(search_id, status.settings.kind)
+                    )
+            await store.changes.wait(_DUTY_INTERVAL)
+
+    async def _run_search(self, search_id: str, kind: str) -> None:
+        try:
+            run = SearchRun(self._services, self.writer, self.site_service, search_id)
+            await run.run_search(self._compute_slots[kind])
+        except Exception:
+            logger.exception("search run will be restarted", extra={"search_id": search_id})
+            await asyncio.sleep(_DUTY_INTERVAL)
+
+
+async def _repeat_duty(duty: Callable[[], Awaitable[None]]) -> None:
+    while True:
+        try:
+            await duty()
+        except UnavailableError:
+            pass  # The cluster status reports the cause.
+        except FedcausalError as error:
+            logger.warning("duty was refused", extra={"duty": duty.__name__, "error": str(error)})
+        except Exception:
+            logger.exception("duty failed", extra={"duty": duty.__name__})
+        await asyncio.sleep(_DUTY_INTERVAL)

@@ -1,0 +1,80 @@
+"""The leader's background duties: sealing, site presence, schedules and retention."""
+
+import datetime
+import logging
+import time
+from itertools import islice
+
+from fedcausal.coordinator.commands.administration import ExpireUnusedData, Seal
+from fedcausal.coordinator.commands.searches import SubmitScheduledSearch
+from fedcausal.coordinator.commands.sites import RecordPresence
+from fedcausal.coordinator.dispatch import OFFLINE_TIMEOUT
+from fedcausal.coordinator.services import Services
+from fedcausal.coordinator.site_service import SiteService
+from fedcausal.coordinator.store import Writer
+
+logger = logging.getLogger(__name__)
+
+# How long data that no published graph rests on is kept, in seconds.
+RETENTION = 30 * 86400.0
+_EXPIRY_INTERVAL = 3600.0
+# Keeps a Seal command under the payload limit.
+_MAX_SEALED_SEGMENT_COUNT = 10_000
+_SEAL_TIMEOUT = 10.0
+
+
+def find_last_occurrence(utc_time: str, now: float) -> datetime.datetime:
+    """Return the latest time at or before `now` at which the UTC clock shows `utc_time`."""
+    current = datetime.datetime.fromtimestamp(now, datetime.UTC)
+    today = datetime.datetime.combine(current.date(), datetime.time.fromisoformat(utc_time), datetime.UTC)
+    return today if today <= current else today - datetime.timedelta(days=1)
+
+
+class Maintenance:
+    """Each duty does nothing unless there is work, so it can be called every second."""
+
+    def __init__(self, services: Services, writer: Writer, site_service: SiteService) -> None:
+        self._services, self._writer, self._store = services, writer, services.store
+        self._site_service = site_service
+        self._started_at = time.monotonic()
+        self._expired_at = self._started_at - _EXPIRY_INTERVAL + 60
+
+    async def seal_segments(self) -> None:
+        state = self._store.state
+        segments = tuple(islice(state.unsealed_segments, _MAX_SEALED_SEGMENT_COUNT))
+        is_complete = len(segments) == len(state.unsealed_segments)
+        search_ids = tuple(state.unsealed_searches) if is_complete else ()
+        if segments or search_ids:
+            live = state.collect_live_segments().intersection(segments)
+            await self._store.log.ensure_on_all_replicas(live, _SEAL_TIMEOUT)
+            await self._writer.commit(Seal(segments, search_ids))
+
+    async def record_presence(self) -> None:
+        now = time.monotonic()
+        # Sites need a moment to find a new leader.
+        may_be_offline = now - self._started_at > 2 * OFFLINE_TIMEOUT
+        changes = {
+            name: is_online
+            for name, site in self._store.state.sites.items()
+            if (is_online := self._site_service.queues[name].is_online(now)) != site.is_online
+            and (is_online or may_be_offline)
+        }
+        if changes:
+            await self._writer.commit(RecordPresence(changes))
+            logger.info("site presence changed", extra={"is_online": changes})
+
+    async def submit_due_searches(self) -> None:
+        """A search whose time passed during an outage is submitted late, once."""
+        for name, entry in list(self._store.state.schedules.items()):
+            due = find_last_occurrence(entry.schedule.utc_time, time.time())
+            if due.timestamp() > entry.handled_until:
+                await self._writer.commit(
+                    SubmitScheduledSearch(name, f"{name}-{due.date()}", due.timestamp())
+                )
+
+    async def compact_state(self) -> None:
+        for name in list(self._store.state.sites):
+            await self._services.ledgers.merge_segments(self._writer, name)
+        if time.monotonic() - self._expired_at > _EXPIRY_INTERVAL:
+            await self._writer.commit(ExpireUnusedData(RETENTION))
+            self._expired_at = time.monotonic()

@@ -1,0 +1,51 @@
+"""One coordinator replica, apart from its HTTP server."""
+
+import logging
+import shutil
+from pathlib import Path
+
+from fedcausal.coordinator.leader import Leader
+from fedcausal.coordinator.services import Services
+from fedcausal.coordinator.setup import read_replica_settings
+from fedcausal.coordinator.store import Store
+from fedcausal.replication.interface import Leadership, NotLeaderError
+from fedcausal.replication.replica import Replica
+
+logger = logging.getLogger(__name__)
+
+
+class Node:
+    def __init__(self, directory: Path, thread_count: int, bind_host: str | None = None) -> None:
+        self.settings = read_replica_settings(directory)
+        self.log_config = self.settings.build_log_config(directory, bind_host)
+        self.store = Store(lambda state_machine: Replica(self.log_config, state_machine))
+        self.services = Services(self.store, thread_count)
+        # Holds evidence bundles while they are written.
+        self.export_directory = directory / "exports"
+        self._leader: Leader | None = None
+
+    async def start(self) -> None:
+        self.store.log.add_leadership_listener(self._handle_leadership)
+        await self.store.log.start()
+        shutil.rmtree(self.export_directory, ignore_errors=True)
+
+    async def stop(self) -> None:
+        self._handle_leadership(Leadership(leader_id=None, term=None))
+        self.services.stop()
+        await self.store.log.stop()
+
+    def get_leader(self) -> Leader:
+        if self._leader is None:
+            leader_id = self.store.log.get_leadership().leader_id
+            detail = f"the leader is {leader_id!r}" if leader_id else "no leader is known"
+            raise NotLeaderError(f"replica {self.settings.replica_id!r} does not lead; {detail}", leader_id)
+        return self._leader
+
+    def _handle_leadership(self, leadership: Leadership) -> None:
+        if self._leader and self._leader.writer.term != leadership.term:
+            logger.info("leadership ended", extra={"term": self._leader.writer.term})
+            self._leader.stop()
+            self._leader = None
+        if self._leader is None and leadership.term is not None:
+            logger.info("leadership started", extra={"term": leadership.term})
+            self._leader = Leader(self.services, leadership.term)

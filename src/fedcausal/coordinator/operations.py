@@ -1,0 +1,139 @@
+"""Operator tasks that combine local files with API calls."""
+
+import re
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fedcausal.coordinator import setup
+from fedcausal.protocol import api
+from fedcausal.protocol.connection import Connection, Credential, write_credential
+from fedcausal.protocol.credentials import Role, create_token, hash_token
+from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
+from fedcausal.protocol.files import sync_directory, write_atomically
+from fedcausal.protocol.graph_document import encode_graph
+
+DEFAULT_API_PORT = 7443
+_PAGE_SIZE = 1000
+_EXPORT_TIMEOUT = 600.0
+_ADDRESS = re.compile(
+    r"(?:\[(?P<ipv6>[0-9a-fA-F:.]+)\]|(?P<host>[A-Za-z0-9._-]+))(?::(?P<api>\d{1,5})(?::(?P<peer>\d{1,5}))?)?"
+)
+
+
+def parse_replica_address(text: str) -> setup.ReplicaAddress:
+    """Parse HOST[:API_PORT[:PEER_PORT]]. The peer port defaults to the API port plus 1."""
+    match = _ADDRESS.fullmatch(text)
+    if match:
+        api_port = int(match["api"] or DEFAULT_API_PORT)
+        peer_port = int(match["peer"] or api_port + 1)
+        if 0 < api_port < 65536 and 0 < peer_port < 65536:
+            return setup.ReplicaAddress(match["ipv6"] or match["host"], api_port, peer_port)
+    raise InputError(f"replica address {text!r} is not HOST[:API_PORT[:PEER_PORT]] with ports in 1..65535")
+
+
+def invite_identity(connection: Connection, name: str, role: Role, output_path: Path) -> None:
+    def register_token(token_hash: str) -> None:
+        api.INVITE_IDENTITY.call(connection, api.InviteRequest(token_hash, role), name=name)
+
+    if output_path.exists():
+        raise InputError(f"{output_path} already exists; it was not changed")
+    _issue_credential(connection, name, role, output_path, register_token)
+
+
+def rotate_token(connection: Connection, name: str, output_path: Path) -> None:
+    def register_token(token_hash: str) -> None:
+        api.ROTATE_TOKEN.call(connection, api.TokenRequest(token_hash), name=name)
+
+    roles = {identity.name: identity.role for identity in api.LIST_IDENTITIES.call(connection)}
+    if name not in roles:
+        raise NotFoundError(f"identity {name!r} does not exist")
+    _issue_credential(connection, name, roles[name], output_path, register_token)
+
+
+def _issue_credential(
+    connection: Connection, name: str, role: Role, output_path: Path, register_token: Callable[[str], None]
+) -> None:
+    """The token is on disk before the cluster accepts it, so no failure can lose a valid token."""
+    urls = tuple(member.url for member in api.GET_CLUSTER.call(connection).members if member.url)
+    credential = replace(
+        connection.credential,
+        name=name,
+        role=role,
+        token=create_token(),
+        urls=urls or connection.credential.urls,
+    )
+    token_hash = hash_token(credential.token)
+    pending_path = output_path.with_name(f"{output_path.name}.{token_hash[:8]}.pending")
+    write_credential(pending_path, credential)
+    try:
+        register_token(token_hash)
+    except (UnavailableError, AuthorizationError) as error:
+        # When an admin rotates its own token, the retry of a request that succeeded is refused.
+        raise type(error)(
+            f"{error}. If the change took effect, the credential is in {pending_path}"
+        ) from error
+    except (InputError, NotFoundError):
+        pending_path.unlink()
+        raise
+    pending_path.replace(output_path)
+    sync_directory(output_path.absolute().parent)
+
+
+def create_joining_replica(
+    connection: Connection, cluster_directory: Path, replica_id: str, address: setup.ReplicaAddress
+) -> Path:
+    """Write the directory of a replica that will join the running cluster."""
+    authority = setup.read_authority(cluster_directory)
+    status = api.GET_CLUSTER.call(connection)
+    if authority.cluster_id != status.cluster_id:
+        raise InputError(f"{cluster_directory} is of cluster {authority.cluster_id}, not {status.cluster_id}")
+    directory = setup.get_replica_directory(cluster_directory, replica_id)
+    peer_addresses = {member.replica_id: member.peer_address for member in status.members}
+    if directory.exists() or replica_id in peer_addresses:
+        raise InputError(f"replica id {replica_id!r} has been used; choose a new one")
+    peer_addresses[replica_id] = address.peer_address
+    setup.write_replica_directory(cluster_directory, authority, replica_id, address, peer_addresses)
+    return directory
+
+
+def archive_searches(connection: Connection, finished_before: float, output_directory: Path) -> list[str]:
+    """Move published searches out of the cluster, as graph.json and evidence.zip. Return their ids.
+
+    The latest official graph stays. A search is deleted only after its files are durable.
+    """
+    searches: list[api.SearchStatus] = []
+    while page := api.LIST_SEARCHES.call(connection, api.SearchListRequest(len(searches), _PAGE_SIZE)):
+        searches += page
+    published = [search for search in searches if search.state == "published"]
+    official = next((search for search in published if search.settings.kind == "official"), None)
+    old = [search for search in published if (search.finished_at or 0) < finished_before]
+    search_ids = list(dict.fromkeys(search.search_id for search in old))
+    if official and official.search_id in search_ids:
+        search_ids.remove(official.search_id)
+    for search_id in search_ids:
+        directory = output_directory / api.check_name(search_id)
+        directory.mkdir(parents=True, exist_ok=True)
+        graph = api.GET_GRAPH.call(connection, search_id=search_id).graph
+        bundle = api.GET_EVIDENCE_BUNDLE.call(connection, timeout=_EXPORT_TIMEOUT, search_id=search_id)
+        write_atomically(directory / "graph.json", encode_graph(graph))
+        write_atomically(directory / "evidence.zip", bundle)
+        sync_directory(output_directory)
+        api.DELETE_SEARCH.call(connection, search_id=search_id)
+    return search_ids
+
+
+def get_cluster_status(credential: Credential) -> api.ClusterStatus:
+    """Return the leader's view, which is the most complete, or else that of any replica."""
+    with closing(Connection(credential, retry_timeout=0)) as connection:
+        status = api.GET_CLUSTER.call(connection, timeout=3)
+    leader_urls = tuple(member.url for member in status.members if member.replica_id == status.leader_id)
+    if status.role == "leader" or not any(leader_urls):
+        return status
+    with closing(Connection(replace(credential, urls=leader_urls), retry_timeout=0)) as connection:
+        try:
+            return api.GET_CLUSTER.call(connection, timeout=3)
+        except UnavailableError:
+            return status

@@ -1,0 +1,67 @@
+"""Decides whether the remaining sites are enough for a search. No I/O."""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from fedcausal.protocol.settings import SearchSettings
+
+_MAX_LISTED_NAME_COUNT = 10
+
+
+@dataclass(frozen=True)
+class SiteShare:
+    # None if the site has never released a count. It is then assumed to have the mean of the others.
+    record_count: int | None
+    variable_names: frozenset[str]
+
+
+def find_quorum_failure(
+    submitted: Mapping[str, SiteShare], remaining: Mapping[str, SiteShare], settings: SearchSettings
+) -> str | None:
+    """Return why `remaining` is not a quorum of the roster as submitted, or None if it is.
+
+    Sites that joined later, and records that a site added later, do not make up for a loss.
+    """
+    if not remaining:
+        return "no site is available"
+    kept_names = submitted.keys() & remaining.keys()
+    required_site_count = _round_up(settings.quorum.site_fraction * len(submitted))
+    if len(kept_names) < required_site_count:
+        return (
+            f"{len(kept_names)} of {len(submitted)} sites are available; the quorum is {required_site_count}"
+        )
+
+    known_counts = [share.record_count for share in submitted.values() if share.record_count is not None]
+    mean_count = sum(known_counts) // max(1, len(known_counts))
+    counts = {name: share.record_count or mean_count for name, share in submitted.items()}
+    kept_count = sum(min(counts[name], remaining[name].record_count or 0) for name in kept_names)
+    total_count = sum(counts.values())
+    if kept_count < _round_up(settings.quorum.record_fraction * total_count):
+        return (
+            f"the available sites hold {kept_count / total_count:.1%} of the records; "
+            f"the quorum is {settings.quorum.record_fraction:.1%}"
+        )
+
+    lost_names = _unite_variables(submitted) - _unite_variables(remaining)
+    if settings.variables is not None:
+        lost_names &= set(settings.variables)
+    if lost_names:
+        return f"no available site holds {format_names(sorted(lost_names))}"
+    return None
+
+
+def format_names(names: Sequence[str]) -> str:
+    hidden_count = len(names) - _MAX_LISTED_NAME_COUNT
+    return ", ".join(names[:_MAX_LISTED_NAME_COUNT]) + (
+        f" and {hidden_count} more" if hidden_count > 0 else ""
+    )
+
+
+def _round_up(value: float) -> int:
+    """0.8 * 15 is slightly above 12 in floating point."""
+    return math.ceil(round(value, 6))
+
+
+def _unite_variables(shares: Mapping[str, SiteShare]) -> set[str]:
+    return {name for share in shares.values() for name in share.variable_names}

@@ -1,0 +1,199 @@
+"""The leader's side of the site protocol: offers, work, answers and refusals."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from functools import partial
+
+import numpy as np
+
+from fedcausal.coordinator.answer_index import AnswerIndex
+from fedcausal.coordinator.answer_segments import encode_answer_segment
+from fedcausal.coordinator.cache import AsyncCache
+from fedcausal.coordinator.commands.sites import RecordAnswers, RecordOffer, RecordTooFewRecords, get_cohort
+from fedcausal.coordinator.dispatch import Batch, EncodedQueries, SiteQueue, split_queries
+from fedcausal.coordinator.ledgers import Ledgers
+from fedcausal.coordinator.state import OfferState
+from fedcausal.coordinator.store import ChangeSignal, Writer
+from fedcausal.protocol.answers import ANSWER_FORMAT_VERSION, SignedAnswer, encode_signed_content
+from fedcausal.protocol.credentials import verify_signature
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.encoding import check_format_version, compute_digest, decode_arrays, encode_canonical
+from fedcausal.protocol.errors import AuthorizationError, InputError
+from fedcausal.protocol.queries import CountQuery, compute_query_id
+from fedcausal.protocol.site_messages import (
+    POLL_DURATION,
+    ChargedAnswer,
+    Offer,
+    SearchKind,
+    Submission,
+    WorkPoll,
+    WorkUpdate,
+    compute_answer_commitment,
+)
+from fedcausal.replication.interface import MAX_SEGMENT_BYTES
+
+COUNT_QUERY_ID = compute_query_id(CountQuery())
+_MAX_RECORD_COUNT = 10**11
+# A new leader derives its batches by replay. Until then, sites keep the work that they hold.
+_REPLAY_GRACE_PERIOD = 10.0
+# Apart from the default executor, so that signature checks never delay the log's disk writes.
+_VERIFICATION_EXECUTOR = ThreadPoolExecutor(max_workers=8, thread_name_prefix="verification")
+
+
+@dataclass
+class _VerifiedAnswers:
+    """By query id."""
+
+    answers: dict[str, SignedAnswer] = field(default_factory=dict)
+    commitments: dict[str, bytes] = field(default_factory=dict)
+
+
+class SiteService:
+    def __init__(self, writer: Writer, ledgers: Ledgers, answer_index: AnswerIndex) -> None:
+        self.queues: dict[str, SiteQueue] = defaultdict(SiteQueue)
+        self._writer, self._store = writer, writer.store
+        self._ledgers = ledgers
+        self._answer_index = answer_index
+        self._new_work: dict[str, ChangeSignal] = defaultdict(ChangeSignal)
+        self._started_at = time.monotonic()
+        # A site that times out sends its answers again. The repeat joins the first attempt.
+        self._recorded: AsyncCache[tuple[str, str, str], None] = AsyncCache(capacity=1000)
+
+    async def request_answers(
+        self, site: str, kind: SearchKind, cohort_id: str, queries: EncodedQueries
+    ) -> list[Batch]:
+        """Queue the queries that have no stored answer. The caller must release each batch."""
+        _, missing = await self._answer_index.find_answers(site, cohort_id, queries)
+        if not missing:
+            return []
+        self._new_work[site].notify()
+        return [
+            self.queues[site].add_batch(
+                Batch(batch_id, kind, cohort_id, {key: queries[key] for key in query_ids if key in missing})
+            )
+            for batch_id, query_ids in split_queries(kind, cohort_id, queries)
+        ]
+
+    async def record_offer(self, site: str, token_hash: str, offer: Offer) -> None:
+        state = self._store.state
+        is_current = offer.dictionary_digest == state.dictionary_digest
+        _check_offer(
+            offer, await self._store.read_dictionary(state.dictionary_digest) if is_current else None
+        )
+        content = encode_canonical(offer)
+        summary = OfferState(
+            compute_digest(content), offer.status, tuple(item.cohort_id for item in offer.cohorts)
+        )
+        site_state = self._store.state.sites[site]
+        if (site_state.offer, site_state.public_key) == (summary, offer.public_key):
+            await self._store.log.read_barrier()
+        else:
+            command = RecordOffer(site, token_hash, offer.public_key, summary)
+            await self._writer.commit(command, content, summary.digest)
+        self.queues[site].clear_refusals()
+        self._new_work[site].notify()
+
+    async def poll_work(self, site: str, poll: WorkPoll) -> WorkUpdate:
+        deadline = time.monotonic() + POLL_DURATION
+        self.queues[site].record_poll(poll, time.monotonic())
+        while True:
+            offer, now = self._store.state.sites[site].offer, time.monotonic()
+            update = self.queues[site].build_update(poll, set(offer.cohort_ids if offer else ()), now)
+            if now < self._started_at + _REPLAY_GRACE_PERIOD:
+                update = WorkUpdate(update.batches)
+            if update.batches or update.dropped_batch_ids or now >= deadline:
+                return update
+            await self._new_work[site].wait(deadline - now)
+
+    async def record_submission(self, site: str, submission: Submission) -> None:
+        by_cohort: dict[str, list[ChargedAnswer]] = defaultdict(list)
+        for charged in submission.answers:
+            if charged.answer.key.site != site:
+                raise AuthorizationError(f"site {site!r} cannot submit another site's answer")
+            by_cohort[charged.answer.key.cohort_id].append(charged)
+        queue = self.queues[site]
+        try:
+            for cohort_id, answers in by_cohort.items():
+                try:
+                    key = site, cohort_id, compute_digest(b"".join(item.answer.signature for item in answers))
+                    await self._recorded.get_value(
+                        key, partial(self._record_answers, site, cohort_id, answers)
+                    )
+                except InputError as error:
+                    queue.record_invalid_answer(cohort_id, str(error), time.monotonic())
+                    raise
+            for refusal in submission.refusals:
+                refused_cohort_id = queue.get_cohort_id(refusal.batch_id)
+                if refusal.reason == "too_few_records" and refused_cohort_id:
+                    await self._writer.commit(RecordTooFewRecords(site, refused_cohort_id))
+                queue.record_refusal(refusal.batch_id, refusal.reason, refusal.detail, time.monotonic())
+        finally:
+            self._store.changes.notify()
+
+    async def _record_answers(self, site: str, cohort_id: str, answers: Sequence[ChargedAnswer]) -> None:
+        public_key = get_cohort(self._store.state.sites[site], cohort_id).public_key
+        loop = asyncio.get_running_loop()
+        verified = await loop.run_in_executor(_VERIFICATION_EXECUTOR, _verify_answers, answers, public_key)
+        charged = await self._ledgers.find_commitments(site, [(cohort_id, key) for key in verified.answers])
+        for query_id, commitment in verified.commitments.items():
+            if charged.get((cohort_id, query_id)) != commitment:
+                raise InputError(f"the answer to query {query_id} has no matching charge in the ledger")
+        _, new_ids = await self._answer_index.find_answers(site, cohort_id, verified.answers)
+        if new := {query_id: answer for query_id, answer in verified.answers.items() if query_id in new_ids}:
+            record_count = _read_record_count(new[COUNT_QUERY_ID]) if COUNT_QUERY_ID in new else None
+            segment, digest = await loop.run_in_executor(_VERIFICATION_EXECUTOR, _encode_answers, new)
+            await self._writer.commit(RecordAnswers(site, cohort_id, digest, record_count), segment, digest)
+        self.queues[site].record_answers(cohort_id, verified.answers.keys(), time.monotonic())
+
+
+def _check_offer(offer: Offer, dictionary: Dictionary | None) -> None:
+    """`dictionary` is None if the offer is for another dictionary; such an offer is never used."""
+    if offer.status != "approved" and offer.cohorts:
+        raise InputError(f"an offer with status {offer.status!r} cannot have cohorts")
+    if len({cohort.cohort_id for cohort in offer.cohorts}) != len(offer.cohorts):
+        raise InputError("the offer repeats a cohort id")
+    for cohort in offer.cohorts:
+        if not 1 <= len(cohort.cohort_id) <= 128:
+            raise InputError("a cohort id must have 1 to 128 characters")
+        if list(cohort.variable_names) != sorted(set(cohort.variable_names)):
+            raise InputError(f"the variables of cohort {cohort.cohort_id!r} must be distinct and ascending")
+        if not (0 < cohort.noise_plan.search_rho < 1e9 and 0 < cohort.noise_plan.min_record_count < 1e9):
+            raise InputError(f"cohort {cohort.cohort_id!r} has an invalid noise plan: {cohort.noise_plan}")
+        if dictionary and (unknown := set(cohort.variable_names).difference(dictionary.names)):
+            raise InputError(f"variable {min(unknown)[:100]!r} is not in the dictionary")
+
+
+def _verify_answers(answers: Sequence[ChargedAnswer], public_key: bytes) -> _VerifiedAnswers:
+    verified = _VerifiedAnswers()
+    for charged in answers:
+        answer = charged.answer
+        check_format_version("answer", answer.format_version, ANSWER_FORMAT_VERSION)
+        query_id = compute_query_id(answer.key.query)
+        if not verify_signature(public_key, answer.signature, encode_signed_content(answer.key, answer.body)):
+            raise InputError(f"the answer to query {query_id} has an invalid signature")
+        verified.answers[query_id] = answer
+        verified.commitments[query_id] = compute_answer_commitment(charged.salt, answer.body)
+    return verified
+
+
+def _encode_answers(answers: dict[str, SignedAnswer]) -> tuple[bytes, str]:
+    segment = encode_answer_segment(answers)
+    if len(segment) > MAX_SEGMENT_BYTES:
+        raise InputError(f"one cohort's answers have {len(segment)} bytes; the limit is {MAX_SEGMENT_BYTES}")
+    return segment, compute_digest(segment)
+
+
+def _read_record_count(answer: SignedAnswer) -> int:
+    counts = decode_arrays(answer.body).get("record_count")
+    if (
+        counts is None
+        or counts.dtype != np.int64
+        or counts.shape != (1,)
+        or not 0 < counts[0] < _MAX_RECORD_COUNT
+    ):
+        raise InputError(f"the count answer must be one int64 'record_count' in 1..{_MAX_RECORD_COUNT}")
+    return int(counts[0])

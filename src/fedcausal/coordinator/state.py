@@ -1,0 +1,160 @@
+"""The replicated state. Large values are segments, and the state holds only their digests."""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from fedcausal.protocol.api import FINAL_SEARCH_STATES, Schedule, SearchStatus
+from fedcausal.protocol.credentials import Role
+from fedcausal.protocol.errors import NotFoundError
+
+STATE_FORMAT_VERSION = 1
+
+
+class Identity(msgspec.Struct):
+    role: Role
+    # None once revoked.
+    token_hash: str | None
+
+
+class OfferState(msgspec.Struct, frozen=True):
+    """The fields of a site's offer that commands depend on. `digest` names the whole offer."""
+
+    digest: str
+    status: str
+    cohort_ids: tuple[str, ...]
+
+
+class CohortState(msgspec.Struct):
+    public_key: bytes
+    # The state's clock when the cohort was last offered or in use.
+    used_at: float
+    noisy_record_count: int | None = None
+    has_too_few_records: bool = False
+    # In log order. Where a query appears twice, the earliest segment wins.
+    answer_segments: list[str] = []
+    spent_rho: float = 0.0
+
+
+class LedgerSegment(msgspec.Struct, frozen=True, array_like=True):
+    """Consecutive entries of a site's ledger."""
+
+    digest: str
+    last_sequence_number: int
+    byte_count: int
+
+
+class SiteState(msgspec.Struct):
+    # Pinned by the first offer under the current token.
+    public_key: bytes | None = None
+    offer: OfferState | None = None
+    cohorts: dict[str, CohortState] = {}
+    ledger_segments: list[LedgerSegment] = []
+    ledger_head_digest: str = ""
+    spent_rho: float = 0.0
+    is_online: bool = False
+    presence_changed_at: float | None = None
+
+    @property
+    def ledger_entry_count(self) -> int:
+        return self.ledger_segments[-1].last_sequence_number if self.ledger_segments else 0
+
+
+class RosterState(msgspec.Struct):
+    digest: str
+    used_at: float
+    # In log order. Where a key appears twice, the earliest segment wins.
+    test_segments: list[str] = []
+    # Site name to the ids of the cohorts that the roster pins.
+    cohort_ids: dict[str, tuple[str, ...]] = {}
+
+
+class Publication(msgspec.Struct, frozen=True):
+    graph_digest: str
+    # The graph rests on this prefix of its roster's test segments.
+    test_segment_count: int
+
+
+class SearchRecord(msgspec.Struct):
+    status: SearchStatus
+    # The roster as submitted: each site, with its first approved offer since the submission.
+    # Emptied when the search finishes.
+    baseline: dict[str, OfferState | None]
+    publication: Publication | None = None
+
+    @property
+    def is_active(self) -> bool:
+        return self.status.state not in FINAL_SEARCH_STATES
+
+
+class ScheduleState(msgspec.Struct):
+    schedule: Schedule
+    # No search is due at or before this time.
+    handled_until: float
+
+
+class State(msgspec.Struct):
+    dictionary_digest: str
+    identities: dict[str, Identity]
+    sites: dict[str, SiteState]
+    # Replica id to the base URL of its API.
+    replica_urls: dict[str, str]
+    # In order of submission.
+    searches: dict[str, SearchRecord] = {}
+    rosters: dict[str, RosterState] = {}
+    schedules: dict[str, ScheduleState] = {}
+    # The latest time that a leader put in an entry. It never decreases.
+    clock: float = 0.0
+    # Segments and published searches that some replica may still lack.
+    unsealed_segments: set[str] = set()
+    unsealed_searches: set[str] = set()
+    format_version: int = STATE_FORMAT_VERSION
+
+    def get_search(self, search_id: str) -> SearchRecord:
+        if search_id not in self.searches:
+            raise NotFoundError(f"search {search_id!r} does not exist")
+        return self.searches[search_id]
+
+    def get_roster(self, roster_version: str) -> RosterState:
+        if roster_version not in self.rosters:
+            raise NotFoundError(f"roster version {roster_version!r} does not exist")
+        return self.rosters[roster_version]
+
+    def get_site(self, name: str) -> SiteState:
+        if name not in self.sites:
+            raise NotFoundError(f"site {name!r} does not exist")
+        return self.sites[name]
+
+    def is_revoked(self, name: str) -> bool:
+        return self.identities[name].token_hash is None
+
+    def has_left(self, site_name: str) -> bool:
+        """Return whether the site has withdrawn or its credential is revoked."""
+        offer = self.sites[site_name].offer
+        return self.is_revoked(site_name) or (offer is not None and offer.status == "withdrawn")
+
+    def iterate_active_searches(self) -> Iterator[SearchRecord]:
+        return (search for search in self.searches.values() if search.is_active)
+
+    def iterate_official_searches(self) -> Iterator[SearchRecord]:
+        """Yield the published official searches, last submitted first. The first has the official graph."""
+        for search in reversed(self.searches.values()):
+            if search.publication and search.status.settings.kind == "official":
+                yield search
+
+    def collect_live_segments(self) -> set[str]:
+        digests = {self.dictionary_digest}
+        for site in self.sites.values():
+            if site.offer:
+                digests.add(site.offer.digest)
+            digests.update(segment.digest for segment in site.ledger_segments)
+            for cohort in site.cohorts.values():
+                digests.update(cohort.answer_segments)
+        for roster in self.rosters.values():
+            digests.add(roster.digest)
+            digests.update(roster.test_segments)
+        for search in self.searches.values():
+            if search.publication:
+                digests.add(search.publication.graph_digest)
+            digests.update(offer.digest for offer in search.baseline.values() if offer)
+        return digests

@@ -1,0 +1,1 @@
+"""Child processes that do the computation, so that the event loop stays responsive."""

@@ -1,0 +1,116 @@
+"""A worker's connection to its replica, and the segments and answers that it reads through it."""
+
+import socket
+import threading
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
+
+import msgspec
+
+from fedcausal.citest.answer_checks import check_answer
+from fedcausal.coordinator.answer_segments import decode_answer_segment
+from fedcausal.coordinator.workers import messages
+from fedcausal.coordinator.workers.messages import HEADER, Call, InvalidAnswerError, Message, Reply, Task
+from fedcausal.protocol.answers import AnswerKey, SignedAnswer
+from fedcausal.protocol.encoding import Arrays, compute_digest, decode_arrays
+from fedcausal.protocol.errors import InputError, UnavailableError
+from fedcausal.protocol.queries import Query, compute_query_id
+from fedcausal.protocol.roster import Roster
+
+_DECODER: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(Task | Reply)
+
+
+class TaskAbortedError(Exception):
+    """The replica ended the task and holds the cause."""
+
+
+class Channel:
+    def __init__(self, connection: socket.socket) -> None:
+        self._socket = connection
+        self._reader = connection.makefile("rb")
+        self._lock = threading.Lock()
+
+    def send_message(self, message: Message, attachment: bytes = b"") -> None:
+        self._socket.sendall(messages.encode_frame_head(message, len(attachment)))
+        self._socket.sendall(attachment)
+
+    def receive_message(self) -> Any:
+        header = self._reader.read(HEADER.size)
+        if len(header) < HEADER.size:
+            raise EOFError
+        return _DECODER.decode(self._reader.read(HEADER.unpack(header)[0]))
+
+    def call_replica(self, call: Call, attachment: bytes = b"") -> list[str]:
+        with self._lock:
+            self.send_message(call, attachment)
+            reply: Reply = self.receive_message()
+        if reply.is_aborted:
+            raise TaskAbortedError
+        return reply.values
+
+    def commit_tests(self, segment: bytes) -> None:
+        self.call_replica(messages.CommitTests(compute_digest(segment)), segment)
+
+    def read_segments(self, digests: Iterable[str]) -> Iterator[bytes]:
+        """The content is copied and checked here, so later damage to the file cannot reach a result."""
+        digests = list(digests)
+        paths = self.call_replica(messages.LocateSegments(digests)) if digests else []
+        for digest, path in zip(digests, paths, strict=True):
+            try:
+                with open(path, "rb") as file:
+                    content = file.read()
+            except OSError as error:
+                raise UnavailableError(f"cannot read segment {digest}: {error}") from error
+            if compute_digest(content) != digest:
+                raise UnavailableError(f"segment {digest} is corrupt")
+            yield content
+
+    def read_segment(self, digest: str) -> bytes:
+        return next(self.read_segments([digest]))
+
+
+class ReplicaAnswerSource:
+    """Implements AnswerSource for one roster. The replica decides whether a missing answer is requested."""
+
+    def __init__(self, channel: Channel, roster: Roster) -> None:
+        self._channel = channel
+        self._dictionary = roster.dictionary
+        self._cohorts = {
+            (site.name, cohort.cohort_id): cohort for site in roster.sites for cohort in site.cohorts
+        }
+        # (site, cohort id, query id) to the earliest answer.
+        self._answers: dict[tuple[str, str, str], SignedAnswer] = {}
+
+    def get_answers(self, keys: Sequence[AnswerKey]) -> list[Arrays]:
+        query_ids: dict[Query, str] = {
+            query: compute_query_id(query) for query in {key.query for key in keys}
+        }
+        encoded = {query: msgspec.Raw(msgspec.msgpack.encode(query)) for query in query_ids}
+        missing: dict[tuple[str, str], dict[str, msgspec.Raw]] = defaultdict(dict)
+        for key in keys:
+            if (key.site, key.cohort_id, query_ids[key.query]) not in self._answers:
+                missing[key.site, key.cohort_id][query_ids[key.query]] = encoded[key.query]
+        if missing:
+            self._load_answers(
+                [messages.CohortQueries(*cohort, queries) for cohort, queries in missing.items()]
+            )
+        return [
+            self._decode_answer(self._answers[key.site, key.cohort_id, query_ids[key.query]]) for key in keys
+        ]
+
+    def _load_answers(self, cohorts: list[messages.CohortQueries]) -> None:
+        for content in self._channel.read_segments(
+            self._channel.call_replica(messages.LocateAnswers(cohorts))
+        ):
+            for query_id, answer in decode_answer_segment(content).items():
+                self._answers.setdefault((answer.key.site, answer.key.cohort_id, query_id), answer)
+
+    def _decode_answer(self, answer: SignedAnswer) -> Arrays:
+        key = answer.key
+        try:
+            arrays = decode_arrays(answer.body)
+            check_answer(self._cohorts[key.site, key.cohort_id], self._dictionary, key.query, arrays)
+        except InputError as error:
+            raise InvalidAnswerError(str(error)[:1000], key.site, key.cohort_id) from error
+        return arrays

@@ -1,0 +1,66 @@
+"""The entry point of a worker process: python -m ... SOCKET_DESCRIPTOR THREAD_COUNT NICENESS."""
+
+import logging
+import os
+import signal
+import socket
+import sys
+import threading
+from contextlib import suppress
+
+from fedcausal.protocol.json_logging import configure_json_logging
+
+
+def exit_with_parent() -> None:
+    os.read(sys.stdin.fileno(), 1)
+    os._exit(0)
+
+
+def serve_tasks(descriptor: int, thread_count: int) -> None:
+    # These take most of a second, so they come after the process is tied to its parent.
+    from fedcausal.coordinator.workers.channel import Channel, TaskAbortedError
+    from fedcausal.coordinator.workers.messages import Failure, InvalidAnswerError, Success
+    from fedcausal.coordinator.workers.tasks import TaskRunner
+    from fedcausal.protocol.dictionary import Dictionary
+    from fedcausal.protocol.errors import FedcausalError
+    from fedcausal.protocol.key_index import hash_keys
+    from fedcausal.protocol.test_keys import build_batch
+
+    # The first kernel call pays for numba's initialization.
+    hash_keys(build_batch([], Dictionary(())))
+    channel = Channel(socket.socket(fileno=descriptor))
+    runner = TaskRunner(channel, thread_count)
+    while True:
+        task = channel.receive_message()
+        try:
+            result = runner.run_task(task)
+        except InvalidAnswerError as error:
+            channel.send_message(Failure(type(error).__name__, str(error), error.site, error.cohort_id))
+        except (FedcausalError, TaskAbortedError) as error:
+            channel.send_message(Failure(type(error).__name__, str(error)))
+        except (EOFError, ConnectionError):
+            raise
+        except Exception as error:
+            logging.getLogger("fedcausal.worker").exception(
+                "task failed", extra={"task": type(task).__name__}
+            )
+            channel.send_message(
+                Failure("FedcausalError", f"internal error: {type(error).__name__}: {error}")
+            )
+        else:
+            channel.send_message(Success(), result)
+
+
+def main() -> None:
+    descriptor, thread_count, niceness = map(int, sys.argv[1:])
+    # Ctrl-C reaches the whole process group, and the replica stops its workers itself.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=exit_with_parent, daemon=True).start()
+    os.nice(niceness)
+    configure_json_logging()
+    with suppress(EOFError, ConnectionError):
+        serve_tasks(descriptor, thread_count)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,162 @@
+"""The protocol between a replica and its worker.
+
+The replica sends a task. The worker sends calls, each of which gets one reply, and then an outcome.
+A frame is HEADER, a MessagePack message and an attachment of raw bytes.
+"""
+
+import struct
+from typing import Literal
+
+import msgspec
+
+from fedcausal.evidence.bundle import CohortKey
+from fedcausal.protocol.api import PairRequest, TestPageRequest, TestRequest
+from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError, UnavailableError
+from fedcausal.protocol.roster import ExcludedSite
+from fedcausal.protocol.settings import SearchSettings
+
+# The sizes of the message and of the attachment.
+HEADER = struct.Struct("<QQ")
+
+# The errors that keep their type when they cross the process boundary.
+ERROR_TYPES = {error.__name__: error for error in (InputError, NotFoundError, UnavailableError)}
+
+
+class InvalidAnswerError(FedcausalError):
+    def __init__(self, message: str, site: str, cohort_id: str) -> None:
+        super().__init__(message)
+        self.site, self.cohort_id = site, cohort_id
+
+
+class Message(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class RosterView(msgspec.Struct, frozen=True):
+    digest: str
+    test_segments: tuple[str, ...]
+
+
+class GraphReference(msgspec.Struct, frozen=True):
+    search_id: str
+    published_at: float
+    possibly_not_latest: bool
+    digest: str
+    roster_version: str
+    roster: RosterView
+
+
+class RunSearch(Message, frozen=True):
+    roster: RosterView
+    excluded_sites: tuple[ExcludedSite, ...]
+    settings: SearchSettings
+
+
+class FindTests(Message, frozen=True):
+    roster: RosterView
+    request: TestRequest
+
+
+class ListTests(Message, frozen=True):
+    roster: RosterView
+    request: TestPageRequest
+
+
+class ComputeTests(Message, frozen=True):
+    """Commits the tests of `request` that are undecided."""
+
+    roster: RosterView
+    request: TestRequest
+
+
+class ExplainPair(Message, frozen=True):
+    graph: GraphReference
+    request: PairRequest
+
+
+class PresentGraph(Message, frozen=True):
+    graph: GraphReference
+    presentation: Literal["view", "stability", "report"]
+
+
+class CompareGraphs(Message, frozen=True):
+    base: GraphReference
+    graph: GraphReference
+
+
+class WriteBundle(Message, frozen=True):
+    graph: GraphReference
+    keys: list[CohortKey]
+    withheld_sites: list[str]
+    answer_segments: list[str]
+    output_path: str
+
+
+Task = (
+    RunSearch
+    | FindTests
+    | ListTests
+    | ComputeTests
+    | ExplainPair
+    | PresentGraph
+    | CompareGraphs
+    | WriteBundle
+)
+
+
+class LocateSegments(Message, frozen=True):
+    """The reply lists the segments' paths."""
+
+    digests: list[str]
+
+
+class CohortQueries(msgspec.Struct, frozen=True):
+    site: str
+    cohort_id: str
+    # Query id to its MessagePack encoding.
+    queries: dict[str, msgspec.Raw]
+
+
+class LocateAnswers(Message, frozen=True):
+    """The reply lists the digests of the segments that hold the answers, each cohort's in log order."""
+
+    cohorts: list[CohortQueries]
+
+
+class CommitTests(Message, frozen=True):
+    """The attachment is a test segment. The reply can precede the commit."""
+
+    digest: str
+
+
+class ShowProgress(Message, frozen=True):
+    phase: str
+    depth: int
+    test_count: int
+    edge_count: int
+
+
+Call = LocateSegments | LocateAnswers | CommitTests | ShowProgress
+
+
+class Reply(Message, frozen=True):
+    values: list[str] = []
+    # The worker must abandon its task.
+    is_aborted: bool = False
+
+
+class Success(Message, frozen=True):
+    """The attachment is the result."""
+
+
+class Failure(Message, frozen=True):
+    error_type: str
+    message: str
+    # For InvalidAnswerError.
+    site: str = ""
+    cohort_id: str = ""
+
+
+def encode_frame_head(message: Message, attachment_size: int) -> bytes:
+    encoded = msgspec.msgpack.encode(message)
+    return HEADER.pack(len(encoded), attachment_size) + encoded

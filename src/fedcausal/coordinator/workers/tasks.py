@@ -1,0 +1,173 @@
+"""What a worker does for each kind of task."""
+
+from collections import OrderedDict
+from dataclasses import dataclass
+from functools import lru_cache
+
+import msgspec
+
+from fedcausal.analysis.decided_tests import DecidedTests
+from fedcausal.analysis.inspection import InspectedTest, Inspector
+from fedcausal.analysis.pipeline import run_analysis
+from fedcausal.analysis.segments import encode_segment
+from fedcausal.coordinator.answer_segments import decode_answer_segment
+from fedcausal.coordinator.workers import messages
+from fedcausal.coordinator.workers.channel import Channel, ReplicaAnswerSource
+from fedcausal.evidence.bundle import BundleContent, write_bundle
+from fedcausal.evidence.explanation import PairExplainer
+from fedcausal.evidence.graph_diff import compare_graphs
+from fedcausal.evidence.stability import assess_edges
+from fedcausal.protocol import api
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.graph_document import GraphDocument, TestKey, decode_graph, encode_graph
+from fedcausal.protocol.roster import TEST_CODE_VERSION, Roster
+from fedcausal.protocol.settings import Thresholds
+from fedcausal.protocol.test_keys import build_batches
+from fedcausal.search.result import Progress
+from fedcausal.web.graph_view import Publication, build_graph_view
+from fedcausal.web.report import render_report
+
+_CACHED_ROSTER_COUNT = 3
+
+
+@dataclass
+class _CachedRoster:
+    inspector: Inspector
+    test_segments: list[str]
+
+
+class TaskRunner:
+    def __init__(self, channel: Channel, thread_count: int) -> None:
+        self._channel = channel
+        self._thread_count = thread_count
+        self._rosters: OrderedDict[str, _CachedRoster] = OrderedDict()
+        self._read_graph = lru_cache(_CACHED_ROSTER_COUNT)(self._load_graph)
+        self._get_explainer = lru_cache(_CACHED_ROSTER_COUNT)(self._create_explainer)
+
+    def run_task(self, task: messages.Task) -> bytes:
+        """Return the result, which is JSON unless it is a report."""
+        match task:
+            case messages.RunSearch():
+                return encode_graph(self._run_search(task))
+            case messages.FindTests(roster, request):
+                found = self._get_inspector(roster).find_tests(request.keys, request.thresholds)
+                return msgspec.json.encode([test and _convert_test(test) for test in found])
+            case messages.ListTests(roster, page):
+                inspector = self._get_inspector(roster)
+                tests = tuple(map(_convert_test, inspector.list_tests(page.offset, page.limit, Thresholds())))
+                return msgspec.json.encode(api.TestPage(len(inspector.decided_tests), tests))
+            case messages.ComputeTests(roster, request):
+                self._compute_tests(self._get_inspector(roster), request.keys)
+            case messages.ExplainPair(graph, pair):
+                explainer = self._get_explainer(graph.digest, self._get_inspector(graph.roster))
+                return msgspec.json.encode(explainer.explain_pair(pair.x, pair.y))
+            case messages.PresentGraph():
+                return self._present_graph(task)
+            case messages.CompareGraphs(base, graph):
+                graphs = self._read_graph(base.digest), self._read_graph(graph.digest)
+                rosters = self._read_roster(base.roster), self._read_roster(graph.roster)
+                return msgspec.json.encode(compare_graphs(*graphs, *rosters))
+            case messages.WriteBundle():
+                self._write_bundle(task)
+        return b""
+
+    def _run_search(self, task: messages.RunSearch) -> GraphDocument:
+        def report_progress(progress: Progress) -> None:
+            call = messages.ShowProgress(
+                progress.phase, progress.depth, progress.test_count, progress.edge_count
+            )
+            self._channel.call_replica(call)
+
+        self._rosters.clear()
+        self._get_explainer.cache_clear()
+        roster = self._read_roster(task.roster)
+        source = ReplicaAnswerSource(self._channel, roster)
+        segments = self._channel.read_segments(task.roster.test_segments)
+        decided_tests = DecidedTests(segments, self._channel.commit_tests)
+        return run_analysis(
+            roster,
+            task.excluded_sites,
+            task.settings,
+            source,
+            decided_tests,
+            report_progress,
+            self._thread_count,
+        )
+
+    def _compute_tests(self, inspector: Inspector, keys: tuple[TestKey, ...]) -> None:
+        """The new segments reach the inspector only through a later task, once they are decided."""
+        if inspector.roster.test_code_version != TEST_CODE_VERSION:
+            raise InputError(f"roster {inspector.roster.version} needs another release's test code")
+        # A verdict also depends on the pair's unconditional test, so that one is decided first.
+        all_keys = list(dict.fromkeys([*(TestKey(key.x, key.y) for key in keys), *keys]))
+        for _, batch in build_batches(all_keys, inspector.roster.dictionary):
+            undecided = batch.select_rows(~inspector.decided_tests.find_records(batch)[0])
+            if len(undecided):
+                records = inspector.load_engine().compute_records(undecided)
+                self._channel.commit_tests(encode_segment(undecided, records))
+
+    def _present_graph(self, task: messages.PresentGraph) -> bytes:
+        reference, graph = task.graph, self._read_graph(task.graph.digest)
+        publication = Publication(reference.search_id, reference.published_at, reference.possibly_not_latest)
+        if task.presentation == "view":
+            return msgspec.json.encode(
+                build_graph_view(graph, self._read_roster(reference.roster), publication)
+            )
+        inspector = self._get_inspector(reference.roster)
+        if task.presentation == "stability":
+            return msgspec.json.encode(assess_edges(graph, inspector))
+        return render_report(graph, inspector.roster, inspector, publication).encode()
+
+    def _write_bundle(self, task: messages.WriteBundle) -> None:
+        inspector = self._get_inspector(msgspec.structs.replace(task.graph.roster, test_segments=()))
+        answer_segments = self._channel.read_segments(task.answer_segments)
+        content = BundleContent(
+            graph=self._read_graph(task.graph.digest),
+            roster=inspector.roster,
+            site_variables=inspector.load_engine().site_variables,
+            keys=task.keys,
+            withheld_sites=task.withheld_sites,
+            answers=(
+                answer for segment in answer_segments for answer in decode_answer_segment(segment).values()
+            ),
+            test_segments=self._channel.read_segments(task.graph.roster.test_segments),
+        )
+        with open(task.output_path, "wb") as file:
+            write_bundle(file, content)
+
+    def _get_inspector(self, view: messages.RosterView) -> Inspector:
+        """Return a cached inspector that has indexed at least the view's segments."""
+        cached = self._rosters.pop(view.digest, None)
+        # The segments differ if the roster expired and was used again.
+        if cached is None or any(
+            old != new for old, new in zip(cached.test_segments, view.test_segments, strict=False)
+        ):
+            roster = self._read_roster(view)
+            source = ReplicaAnswerSource(self._channel, roster)
+            decided_tests = DecidedTests(commit_segment=_refuse_segment)
+            cached = _CachedRoster(Inspector(roster, source, decided_tests, self._thread_count), [])
+        self._rosters[view.digest] = cached
+        if len(self._rosters) > _CACHED_ROSTER_COUNT:
+            self._rosters.popitem(last=False)
+        digests = view.test_segments[len(cached.test_segments) :]
+        for digest, segment in zip(digests, self._channel.read_segments(digests), strict=True):
+            cached.inspector.decided_tests.add_segment(segment)
+            cached.test_segments.append(digest)
+        return cached.inspector
+
+    def _read_roster(self, view: messages.RosterView) -> Roster:
+        return msgspec.json.decode(self._channel.read_segment(view.digest), type=Roster)
+
+    def _load_graph(self, digest: str) -> GraphDocument:
+        return decode_graph(self._channel.read_segment(digest))
+
+    def _create_explainer(self, graph_digest: str, inspector: Inspector) -> PairExplainer:
+        return PairExplainer(self._read_graph(graph_digest), inspector)
+
+
+def _convert_test(test: InspectedTest) -> api.DecidedTest:
+    return api.DecidedTest(test.summary, test.record.hex())
+
+
+def _refuse_segment(segment: bytes) -> None:
+    raise RuntimeError("a read must not decide tests")
