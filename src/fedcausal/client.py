@@ -86,7 +86,7 @@ class Graph(msgspec.Struct, frozen=True):
 
 
 class Client:
-    """Connects to whichever replica can serve. Where a graph is named, the default is the latest official one."""
+    """Connects to whichever replica can serve. `search_id` defaults to the latest official graph."""
 
     def __init__(
         self, credential: Credential | Path | str | None = None, retry_timeout: float = 30.0
@@ -204,8 +204,8 @@ class Client:
     def decide_tests(
         self, roster_version: str, keys: Sequence[TestKey], thresholds: Thresholds | None = None
     ) -> list[api.DecidedTest]:
-        """Read each test, with its site effects. An undecided one is computed from stored answers."""
-        request = api.TestRequest(tuple(keys), thresholds or Thresholds(), include_site_effects=True)
+        """Read each test. An undecided one is computed from stored answers."""
+        request = api.TestRequest(tuple(keys), thresholds or Thresholds())
         return api.DECIDE_TESTS.call(
             self._connection, request, _COMPUTE_TIMEOUT, roster_version=roster_version
         )

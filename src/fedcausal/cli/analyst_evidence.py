@@ -10,8 +10,7 @@ from fedcausal.cli.analyst_options import GRAPH_HELP, CredentialOption, JsonOpti
 from fedcausal.cli.analyst_output import print_json, print_line, print_table
 
 if TYPE_CHECKING:
-    from fedcausal.citest.description import SiteEffect
-    from fedcausal.evidence.explanation import Explanation
+    from fedcausal.evidence.explanation import Explanation, SiteEstimate
 
 GraphOption = Annotated[str, typer.Option("--graph", "-g", help=GRAPH_HELP)]
 
@@ -108,6 +107,10 @@ def _print_explanation(explanation: "Explanation") -> None:
             *(f"uses the mark at {b} on its edge with {a}" for a, b in mark.premises),
         ):
             print_line(f"  - {sentence}")
+    if explanation.conflicts:
+        _print_heading("Conflicts between tests")
+        for conflict in explanation.conflicts:
+            print_line(f"  - {conflict}")
     if explanation.stability_sentences:
         _print_heading("Stability")
         print_line(" ".join(explanation.stability_sentences))
@@ -123,7 +126,7 @@ def _print_heading(text: str) -> None:
     print_line(text, style="bold")
 
 
-def _print_forest_plot(sites: Sequence["SiteEffect"]) -> None:
+def _print_forest_plot(sites: Sequence["SiteEstimate"]) -> None:
     low = min(0.0, *(site.effect_lower for site in sites))
     span = max(0.0, *(site.effect_upper for site in sites)) - low or 1.0
     rows = []

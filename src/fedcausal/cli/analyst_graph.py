@@ -14,6 +14,7 @@ graph_app = typer.Typer(help="Show, export and compare published graphs.", no_ar
 
 GraphArgument = Annotated[str, typer.Argument(help=GRAPH_HELP)]
 
+_LISTED_CONFLICT_COUNT = 3
 _SUFFIX_FORMATS: dict[str, ExportFormat] = {
     ".json": "json",
     ".txt": "tetrad",
@@ -53,8 +54,11 @@ def show_graph(
     )
     for site in document.excluded_sites:
         print_line(f"Excluded: {site.name} ({site.reason}) {site.detail}", style="yellow")
-    for conflict in document.conflicts:
+    conflicts = [conflict for conflict in document.conflicts if variable in (None, *conflict.variables)]
+    for conflict in conflicts[:_LISTED_CONFLICT_COUNT]:
         print_line(f"Conflict: {conflict.description}", style="yellow")
+    if len(conflicts) > _LISTED_CONFLICT_COUNT:
+        print_line(f"There are {len(conflicts)} conflicts; --json lists them all.", style="yellow")
     for note in document.notes:
         print_line(f"Note: {note}", style="dim")
     print_line()
@@ -150,7 +154,8 @@ def show_stability(
         return print_json(edges)
     unstable = [edge for edge in edges if not edge.is_stable]
     print_line(
-        f"{len(edges) - len(unstable)} of {len(edges)} edges hold without any one site and under stricter thresholds",
+        f"{len(edges) - len(unstable)} of {len(edges)} edges hold without any one site "
+        "and under stricter thresholds",
         style="bold",
     )
     if unstable:

@@ -20,9 +20,8 @@ def describe_progress(progress: "SearchProgress") -> str:
     if progress.edge_count is not None:
         parts.append(f"{progress.edge_count:,} pairs not separated")
     if sites := progress.pending_sites:
-        parts.append(
-            f"waiting for {', '.join(sites) if len(sites) <= _MAX_NAMED_SITE_COUNT else f'{len(sites)} sites'}"
-        )
+        names = ", ".join(sites) if len(sites) <= _MAX_NAMED_SITE_COUNT else f"{len(sites)} sites"
+        parts.append(f"waiting for {names}")
     return "; ".join(parts)
 
 

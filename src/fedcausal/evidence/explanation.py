@@ -6,7 +6,6 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from fedcausal.citest.description import SiteEffect
 from fedcausal.evidence import wording
 from fedcausal.evidence.stability import EdgeStability, assess_tests, describe_stability
 from fedcausal.graph.formats.pairs import PairStatus, format_edge, orient_pair
@@ -25,13 +24,23 @@ if TYPE_CHECKING:
     from fedcausal.analysis.inspection import Inspector
 
 
+class SiteEstimate(msgspec.Struct, frozen=True):
+    """A row of a forest plot, with a 95% interval. Signed where the test has one coefficient."""
+
+    site: str
+    effect: float
+    effect_lower: float
+    effect_upper: float
+    record_count: float
+
+
 class ExplainedTest(msgspec.Struct, frozen=True):
     title: str
     description: str
     sentence: str
     summary: TestSummary
-    # The rows of a forest plot. Empty without the sites' answers.
-    site_effects: tuple[SiteEffect, ...] = ()
+    # Empty without the sites' answers.
+    site_effects: tuple[SiteEstimate, ...] = ()
 
 
 class ExplainedMark(msgspec.Struct, frozen=True):
@@ -52,6 +61,8 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     status: PairStatus
     headline: str
     paragraphs: tuple[str, ...]
+    # Contradictions between tests that involve both variables.
+    conflicts: tuple[str, ...] = ()
     marks: tuple[ExplainedMark, ...] = ()
     tests: tuple[ExplainedTest, ...] = ()
     stability: EdgeStability | None = None
@@ -98,15 +109,15 @@ class PairExplainer:
         if weakest := edge.weakest_test:
             tests = self._explain_tests("Weakest test", weakest)
             if self._inspector and edge.status == "adjacent":
-                site_effects = [tests[0].site_effects]
-                [stability] = assess_tests([weakest.key], site_effects, self._thresholds, self._inspector)
+                [stability] = assess_tests([weakest.key], self._thresholds, self._inspector)
         return Explanation(
             roster_version=self._graph.roster_version,
             x=pair.source,
             y=pair.target,
             status=edge.status,
             headline=format_edge(pair),
-            paragraphs=(*self._describe_edge(edge), *self._describe_conflicts(edge.source, edge.target)),
+            paragraphs=tuple(self._describe_edge(edge)),
+            conflicts=self._list_conflicts(edge.source, edge.target),
             marks=tuple(marks if pair.source == edge.source else reversed(marks)),
             tests=tuple(tests),
             stability=stability,
@@ -116,8 +127,9 @@ class PairExplainer:
     def _describe_edge(self, edge: Edge) -> list[str]:
         meaning = wording.describe_edge_meaning(orient_pair(edge), self._graph.settings.algorithm)
         search = (
-            f"The search ran {wording.format_count(edge.test_count, 'test')} of this pair, adjusting for up to "
-            f"{wording.format_count(edge.searched_depth, 'variable')} at once, and none showed independence."
+            f"The search ran {wording.format_count(edge.test_count, 'test')} of this pair, adjusting "
+            f"for up to {wording.format_count(edge.searched_depth, 'variable')} at once. "
+            "None showed independence."
         )
         if edge.status == "unresolved":
             doubt = f"The data cannot settle whether this edge exists: {edge.status_reason.rstrip('.')}."
@@ -139,20 +151,22 @@ class PairExplainer:
             y=key.y,
             status="separated",
             headline=f"{key.x} and {key.y} are separated",
-            paragraphs=(finding, *flags, *self._describe_conflicts(key.x, key.y)),
+            paragraphs=(finding, *flags),
+            conflicts=self._list_conflicts(key.x, key.y),
             tests=tuple(self._explain_tests("Separating test", summaries[0])) if summaries else (),
         )
 
     def _explain_tests(self, title: str, test: TestSummary) -> list[ExplainedTest]:
         """Return `test` with its site effects and, for comparison, the pair's unadjusted test."""
-        site_effects = self._inspector.describe_test(test.key).sites if self._inspector else ()
+        sites = self._inspector.describe_test(test.key).sites if self._inspector else ()
+        site_effects = msgspec.convert(sites, tuple[SiteEstimate, ...], from_attributes=True)
         unadjusted = self._summarize_tests([TestKey(test.key.x, test.key.y)] if test.key.given else [])
         return [
             self._explain_test(title, test, site_effects),
             *(self._explain_test("Before adjustment", summary, ()) for summary in unadjusted),
         ]
 
-    def _explain_test(self, title: str, test: TestSummary, sites: tuple[SiteEffect, ...]) -> ExplainedTest:
+    def _explain_test(self, title: str, test: TestSummary, sites: tuple[SiteEstimate, ...]) -> ExplainedTest:
         sentence = wording.describe_test(test, self._thresholds)
         return ExplainedTest(title, wording.describe_key(test.key), sentence, test, sites)
 
@@ -174,12 +188,8 @@ class PairExplainer:
         tests = self._inspector.find_tests(keys, self._thresholds) if self._inspector and keys else []
         return [test.summary for test in tests if test]
 
-    def _describe_conflicts(self, x: str, y: str) -> list[str]:
-        return [
-            f"Conflict: {c.description}"
-            for c in self._graph.conflicts
-            if x in c.variables and y in c.variables
-        ]
+    def _list_conflicts(self, x: str, y: str) -> tuple[str, ...]:
+        return tuple(c.description for c in self._graph.conflicts if x in c.variables and y in c.variables)
 
 
 def check_variables(names: Sequence[str], variables: Sequence[str]) -> None:

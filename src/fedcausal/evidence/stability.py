@@ -7,8 +7,8 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 import msgspec
+from msgspec.structs import replace
 
-from fedcausal.citest.description import SiteEffect
 from fedcausal.evidence.wording import format_count, join_names
 from fedcausal.protocol.graph_document import GraphDocument, TestKey, VerdictName
 from fedcausal.protocol.settings import Thresholds
@@ -38,7 +38,7 @@ class EdgeStability(msgspec.Struct, frozen=True):
 
     @property
     def is_stable(self) -> bool:
-        return not self.critical_sites and not self.failed_thresholds
+        return self.site_count > 0 and not self.critical_sites and not self.failed_thresholds
 
 
 def list_stricter_thresholds(thresholds: Thresholds) -> list[Thresholds]:
@@ -46,22 +46,18 @@ def list_stricter_thresholds(thresholds: Thresholds) -> list[Thresholds]:
     alpha, min_effect = thresholds.alpha, thresholds.min_effect
     base_effect = min_effect or Thresholds().min_effect
     return [
-        *(Thresholds(alpha / divisor, min_effect) for divisor in (10, 100)),
-        *(Thresholds(alpha, min(0.99, factor * base_effect)) for factor in (1.5, 2)),
+        *(replace(thresholds, alpha=alpha / divisor) for divisor in (10, 100)),
+        *(replace(thresholds, min_effect=min(0.99, factor * base_effect)) for factor in (1.5, 2)),
     ]
 
 
 def assess_edges(graph: GraphDocument, inspector: "Inspector") -> list[EdgeStability]:
     keys = [edge.weakest_test.key for edge in graph.edges if edge.status == "adjacent" and edge.weakest_test]
-    site_effects = [inspector.describe_test(key).sites for key in keys]
-    return assess_tests(keys, site_effects, graph.settings.thresholds, inspector)
+    return assess_tests(keys, graph.settings.thresholds, inspector)
 
 
 def assess_tests(
-    keys: Sequence[TestKey],
-    site_effects: Sequence[Sequence[SiteEffect]],
-    thresholds: Thresholds,
-    inspector: "Inspector",
+    keys: Sequence[TestKey], thresholds: Thresholds, inspector: "Inspector"
 ) -> list[EdgeStability]:
     columns = [
         [
@@ -70,18 +66,17 @@ def assess_tests(
         ]
         for other in list_stricter_thresholds(thresholds)
     ]
-    return [
-        EdgeStability(
-            test=key,
-            site_count=len(sites),
-            critical_sites=tuple(
-                s.site for s in sites if s.effect_lower_without_site <= thresholds.min_effect
-            ),
-            lowest_bound_without_site=min((s.effect_lower_without_site for s in sites), default=None),
-            threshold_verdicts=verdicts,
+    entries = []
+    for key, verdicts in zip(keys, zip(*columns, strict=True), strict=True):
+        bounds = {
+            site.site: max(site.effect_lower_without_site, -site.effect_upper_without_site, 0.0)
+            for site in inspector.describe_test(key).sites
+        }
+        critical_sites = tuple(site for site, bound in bounds.items() if bound <= thresholds.min_effect)
+        entries.append(
+            EdgeStability(key, len(bounds), critical_sites, min(bounds.values(), default=None), verdicts)
         )
-        for key, sites, verdicts in zip(keys, site_effects, zip(*columns, strict=True), strict=True)
-    ]
+    return entries
 
 
 def describe_stability(stability: EdgeStability) -> list[str]:
@@ -91,7 +86,9 @@ def describe_stability(stability: EdgeStability) -> list[str]:
     elif sites := stability.critical_sites:
         names = sites[0] if len(sites) == 1 else f"any one of {join_names(sites)}"
         sentences.append(f"Without {names}, the effect is no longer credibly above the minimum.")
-    elif stability.site_count:
+    elif not stability.site_count:
+        sentences.append("Leaving out a site is not assessed, because some sites' answers are withheld.")
+    else:
         sentences.append(
             f"The edge holds when any one of {format_count(stability.site_count, 'site')} is left out: "
             f"the effect stays above {stability.lowest_bound_without_site:.3f}."

@@ -22,7 +22,8 @@ from fedcausal.protocol.tester import TestBatch
 
 
 def describe_answer_key(key: AnswerKey) -> str:
-    return f"the answer of site {key.site} (cohort {key.cohort_id[:12]}) to {encode_canonical(key.query).decode()[:200]}"
+    query = encode_canonical(key.query).decode()[:200]
+    return f"the answer of site {key.site} (cohort {key.cohort_id[:12]}) to {query}"
 
 
 class StoredAnswers:

@@ -192,7 +192,8 @@ class _Verifier:
 
 def _describe_graph_differences(published: GraphDocument, replayed: GraphDocument) -> list[str]:
     problems = [
-        f"{change.x} and {change.y} are {change.before} in {layout.GRAPH_NAME}, but {change.after} in the replay"
+        f"{change.x} and {change.y} are {change.before} in {layout.GRAPH_NAME}, "
+        f"but {change.after} in the replay"
         for change in compare_graphs(published, replayed).changes
     ]
     if problems:

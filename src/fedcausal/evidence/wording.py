@@ -45,6 +45,7 @@ _FLAG_SENTENCES = {
     "heterogeneous": "The size or sign of the effect differs between sites.",
     "site_specific": "One site shows a dependence that the others do not, so it does not count as an edge.",
     "borderline": "The result is close to the threshold.",
+    "guided": "Both variables have many neighbours, so only the most promising conditioning sets were tried.",
     "required": "The background knowledge requires this edge, whatever the tests show.",
 }
 
@@ -58,11 +59,8 @@ def format_count(count: float, noun: str) -> str:
 
 
 def format_p_value(log_p: float) -> str:
-    """Format from the natural logarithm, so that a small p-value never rounds to 0."""
-    if log_p > math.log(1e-3):
-        return f"{math.exp(log_p):.2g}"
-    exponent, fraction = divmod(log_p / math.log(10), 1)
-    return f"{min(10**fraction, 9.9):.1f}e{exponent:.0f}"
+    """Format a natural logarithm. A small p-value never rounds to 0."""
+    return f"p = {math.exp(log_p):.2g}" if log_p > math.log(1e-300) else "p < 1e-300"
 
 
 def describe_key(key: TestKey) -> str:
@@ -73,7 +71,7 @@ def describe_key(key: TestKey) -> str:
 
 def describe_test(test: TestSummary, thresholds: Thresholds) -> str:
     if test.verdict == "untestable":
-        return "The test could not be run: too few records have all its variables, or one is fixed by the others."
+        return "The test could not be run: too few records have all its variables, or the others fix one."
     conclusion = {
         "dependent": "credibly above",
         "independent": "not credibly above",
@@ -81,7 +79,7 @@ def describe_test(test: TestSummary, thresholds: Thresholds) -> str:
     }[test.verdict]
     return (
         f"The effect is {test.effect:.3f} (interval {test.effect_lower:.3f} to {test.effect_upper:.3f}; "
-        f"p = {format_p_value(test.log_p)} for no effect), {conclusion} the minimum effect of "
+        f"{format_p_value(test.log_p)} for no effect), {conclusion} the minimum effect of "
         f"{thresholds.min_effect:g}. It rests on about {format_count(test.record_count, 'record')} "
         f"at {format_count(test.site_count, 'site')}."
     )
@@ -111,5 +109,11 @@ def describe_mark_reason(reason: MarkReason | None) -> str:
     if reason is None:
         return "No orientation rule decides this end."
     sentence = _RULE_REASONS.get(reason.rule, "")
+    if reason.rule == "R0" and len(reason.variables) == 3:
+        first, middle, last = reason.variables
+        return (
+            f"{first} and {last} can be separated without {middle}, and adjusting for {middle} makes them "
+            f"dependent. That pattern, a collider, needs {middle} to cause neither. (Rule R0.)"
+        )
     variables = f", on {', '.join(reason.variables)}" if reason.variables else ""
     return f"{sentence} (Rule {reason.rule}{variables}.)".lstrip()

@@ -28,8 +28,9 @@ def export_graph(
     caveats = []
     if export_format in _TWO_STATE_FORMATS:
         caveats += _describe_undetermined(graph, export_format, undetermined_as)
-    if export_format == "tetrad":
-        caveats += _describe_renames(text.assign_tetrad_names(graph.variables), "Tetrad cannot read it")
+    if export_format in text.UNREADABLE_CHARACTERS:
+        names = text.assign_names(graph.variables, export_format)
+        caveats += _describe_renames(names, f"{export_format} cannot read it")
     if export_format in _CSV_FORMATS:
         escaped_names = {name: tables.escape_formula(name) for name in graph.variables}
         caveats += _describe_renames(escaped_names, "a spreadsheet would evaluate it")
@@ -46,13 +47,13 @@ def _format_graph(graph: GraphDocument, export_format: ExportFormat, undetermine
             return tables.format_edge_table(graph)
         case "tetrad":
             undetermined = [pair for pair in all_pairs if pair.status != "adjacent"]
-            return text.format_tetrad(text.assign_tetrad_names(variables), pairs, undetermined)
+            return text.format_tetrad(text.assign_names(variables, "tetrad"), pairs, undetermined)
         case "pcalg":
             return tables.format_matrix(variables, tables.build_pcalg_matrix(variables, pairs))
         case "causal-learn":
             return tables.format_matrix(variables, tables.build_causal_learn_matrix(variables, pairs))
         case "dagitty":
-            return text.format_dagitty(variables, pairs)
+            return text.format_dagitty(text.assign_names(variables, "dagitty"), pairs)
         case "dot":
             return text.format_dot(variables, pairs, graph.roster_version)
         case "svg":

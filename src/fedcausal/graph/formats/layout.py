@@ -7,8 +7,8 @@ the whole graph into one disc; see journal/graph-layout.md.
 from typing import NamedTuple
 
 import numpy as np
+import scipy  # Loads its submodules on first use, which keeps the client's import fast.
 from numpy.typing import NDArray
-from scipy.sparse.csgraph import connected_components, shortest_path
 
 from fedcausal.protocol.graph_document import GraphDocument
 
@@ -18,8 +18,8 @@ _CHARACTER_WIDTH = 0.6 * FONT_SIZE
 _NODE_PADDING = 18
 _MAX_LABEL_LENGTH = 28
 _MARGIN = np.array([22.0, 22.0])
-_EDGE_LENGTH = 105.0
-_ASPECT_RATIO = 1.45
+_EDGE_LENGTH = 125.0
+_ASPECT_RATIO = 1.35
 _ITERATION_COUNT = 120
 
 Points = NDArray[np.float64]
@@ -39,7 +39,7 @@ def compute_layout(graph: GraphDocument) -> list[Node]:
     widths = np.array([_NODE_PADDING + _CHARACTER_WIDTH * len(label) for label in labels])
     sizes = np.column_stack([widths, np.full(len(widths), NODE_HEIGHT)]) + _MARGIN
     adjacency = _build_adjacency(graph)
-    component_count, components = connected_components(adjacency, directed=False)
+    component_count, components = scipy.sparse.csgraph.connected_components(adjacency, directed=False)
     members = sorted((np.flatnonzero(components == c) for c in range(component_count)), key=len, reverse=True)
     drawings = [_draw_component(adjacency[np.ix_(rows, rows)], sizes[rows]) for rows in members]
     positions = np.zeros((len(labels), 2))
@@ -70,7 +70,9 @@ def _draw_component(adjacency: NDArray[np.bool_], sizes: Points) -> Points:
         return np.zeros((1, 2))
     degrees = adjacency.sum(axis=1)
     lengths = np.maximum(1.0, np.sqrt(np.maximum.outer(degrees, degrees) / 5))
-    distances = shortest_path(adjacency * lengths * _EDGE_LENGTH, method="D", directed=False)
+    distances = scipy.sparse.csgraph.shortest_path(
+        adjacency * lengths * _EDGE_LENGTH, method="D", directed=False
+    )
     positions = _minimize_stress(distances)
     return _remove_overlaps(positions * [_ASPECT_RATIO, 1.0], sizes)
 

@@ -5,6 +5,9 @@ from collections.abc import Mapping, Sequence
 
 from fedcausal.graph.formats.pairs import Pair, format_marks
 
+# These formats have no escape for these characters.
+UNREADABLE_CHARACTERS = {"tetrad": r"[\s;,()]", "dagitty": r"[\\\x00-\x1f\x7f]"}
+
 _DAGITTY_EDGES = {
     "-->": "->",
     "<->": "<->",
@@ -17,9 +20,9 @@ _DOT_ARROWS = {"tail": "none", "arrow": "normal", "circle": "odot"}
 _DOT_STYLES = {"adjacent": "solid", "unresolved": "dashed", "never_observed": "dotted"}
 
 
-def assign_tetrad_names(variables: Sequence[str]) -> dict[str, str]:
-    """Map each variable to a distinct name without the separators of Tetrad's format."""
-    names = {variable: re.sub(r"[\s;,()]", "_", variable) for variable in variables}
+def assign_names(variables: Sequence[str], export_format: str) -> dict[str, str]:
+    """Map each variable to a distinct name that the format's reader accepts."""
+    names = {variable: re.sub(UNREADABLE_CHARACTERS[export_format], "_", variable) for variable in variables}
     used_names = {variable for variable, name in names.items() if variable == name}
     for variable, name in names.items():
         if name != variable:
@@ -42,12 +45,12 @@ def format_tetrad(names: Mapping[str, str], pairs: Sequence[Pair], undetermined:
     return "\n".join(lines) + "\n"
 
 
-def format_dagitty(variables: Sequence[str], pairs: Sequence[Pair]) -> str:
-    lines = [_quote(variable) for variable in variables]
+def format_dagitty(names: Mapping[str, str], pairs: Sequence[Pair]) -> str:
+    lines = [_quote(name) for name in names.values()]
     for pair in pairs:
         symbol = _DAGITTY_EDGES[format_marks(pair.source_mark, pair.target_mark)]
         attributes = "" if pair.status == "adjacent" else f' [status="{pair.status}"]'
-        lines.append(f"{_quote(pair.source)} {symbol} {_quote(pair.target)}{attributes}")
+        lines.append(f"{_quote(names[pair.source])} {symbol} {_quote(names[pair.target])}{attributes}")
     return "pag {\n" + "".join(f"{line}\n" for line in lines) + "}\n"
 
 

@@ -10,6 +10,10 @@ export class ApiError extends Error {
   }
 }
 
+export function getGraphPath(searchId, resource) {
+  return `graphs/${encodeURIComponent(searchId)}/${resource}`;
+}
+
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_KEY) !== null;
 }

@@ -1,5 +1,5 @@
 // The entry point of the page that a coordinator replica serves.
-import { downloadFile, getJson, hasToken, setToken } from "./api.js";
+import { downloadFile, getGraphPath, getJson, hasToken, setToken } from "./api.js";
 import { createChangesPage } from "./changes_page.js";
 import { createBadge, createButton, createCard, createElement, createParagraph, createSelect, formatTime, setChildren } from "./dom.js";
 import { describeProgress, isActive, SearchesPage } from "./searches_page.js";
@@ -79,16 +79,16 @@ class App {
   }
 
   async loadGraph(searchId) {
-    const request = (this.graphRequest = getJson(`graphs/${searchId}/view`));
+    const request = (this.graphRequest = getJson(getGraphPath(searchId, "view")));
     const view = await request;
     if (this.graphRequest !== request) return;
-    const path = `graphs/${view.publication.search_id}`;
+    const getPath = (resource) => getGraphPath(view.publication.search_id, resource);
     let stability = null;
     this.view = view;
     this.shell.setSource({
       view,
-      explainPair: (x, y) => getJson(`${path}/explanation`, { x, y }),
-      getStability: async () => (stability ??= await getJson(`${path}/stability`)),
+      explainPair: (x, y) => getJson(getPath("explanation"), { x, y }),
+      getStability: async () => (stability ??= await getJson(getPath("stability"))),
     });
   }
 
@@ -132,7 +132,7 @@ class App {
     const searchId = this.getSearchId();
     const onchange = (event) => this.openGraph(event.target.value);
     const createDownload = (label, name) =>
-      createButton(label, () => this.runAction(downloadFile(`graphs/${searchId}/${name}`, name)));
+      createButton(label, () => this.runAction(downloadFile(getGraphPath(searchId, name), name)));
     return [
       createBadge(...this.getGraphLabel()),
       createSelect(this.listGraphOptions(), searchId, { onchange, "aria-label": "Published graph" }),

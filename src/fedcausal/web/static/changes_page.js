@@ -1,4 +1,4 @@
-import { getJson } from "./api.js";
+import { getGraphPath, getJson } from "./api.js";
 import {
   createBadge,
   createButton,
@@ -39,7 +39,7 @@ export function createChangesPage(searchId, graphOptions, select) {
 
   async function compare() {
     const baseId = base.value;
-    const request = getJson(`graphs/${searchId}/diff`, { base: baseId });
+    const request = getJson(getGraphPath(searchId, "diff"), { base: baseId });
     const content = await request.then((diff) => createDiff(diff, select), createError);
     if (base.value === baseId) setChildren(body, content);
   }

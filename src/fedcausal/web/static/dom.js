@@ -38,6 +38,13 @@ export function createSection(title, ...children) {
   return createElement("section", {}, createElement("h3", {}, title), children);
 }
 
+/** A list that starts collapsed if it is long. Nothing if it is empty. */
+export function createList(title, items) {
+  const summary = createElement("summary", {}, `${title} (${items.length})`);
+  const list = createElement("ul", {}, items.map((item) => createElement("li", {}, item)));
+  return items.length > 0 && createElement("details", { open: items.length <= 2 }, summary, list);
+}
+
 export function createField(label, input) {
   return createElement("label", { class: "field" }, createElement("span", {}, label), input);
 }

@@ -69,6 +69,7 @@ export function createForestPlot({ site_effects: sites, summary }, minEffect) {
     listTicks(low, high).map((tick) => createPlotText(toX(tick), bottom + 9, String(tick), "middle muted")),
     rows.map((row, index) => createPlotRow(row, getY(index), toX, createMarker(row, getY(index)))),
   );
-  const caption = "Partial correlation by site, with 95% intervals. The band is below the minimum effect.";
+  const caption = "Partial correlation by site, with 95% intervals; the combined interval is at the search's level. " +
+    "The yellow band is below the minimum effect.";
   return createElement("figure", {}, plot, createElement("figcaption", {}, caption));
 }

@@ -1,4 +1,4 @@
-import { createBadge, createButton, createElement, createParagraph, createSection } from "./dom.js";
+import { createBadge, createButton, createElement, createList, createParagraph, createSection } from "./dom.js";
 import { createForestPlot } from "./forest_plot.js";
 import { createEdgeLabel } from "./marks.js";
 
@@ -38,6 +38,7 @@ export function createPairPanel(explanation, edge, minEffect, select) {
     marks.length > 0 && createSection("Why each mark is there", marks.map((mark) => createMarkDetails(mark, select))),
     stability.length > 0 && createSection("Stability", stability.map((text) => createParagraph(text))),
     otherTests,
+    createList("Conflicts between tests", explanation.conflicts),
     createSection(
       "Neighbourhoods",
       createElement("div", { class: "badges" }, [x, y].map((name) => createButton(name, () => select([name])))),

@@ -13,7 +13,7 @@ async function readReportData() {
 function summarizePair({ view, separations }, x, y) {
   const getName = (index) => view.nodes[index].name;
   const separation = separations.find(([a, b]) => [x, y].includes(getName(a)) && [x, y].includes(getName(b)));
-  const empty = { x, y, tests: [], marks: [], stability_sentences: [] };
+  const empty = { x, y, tests: [], marks: [], conflicts: [], stability_sentences: [] };
   if (!separation) {
     const paragraphs = ["No site holds usable data on both. The missing edge is not evidence that they are unrelated."];
     return { ...empty, status: "never_observed", headline: `${x} and ${y} are never observed together`, paragraphs };

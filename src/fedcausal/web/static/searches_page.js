@@ -81,7 +81,7 @@ export class SearchesPage {
   createAction(search) {
     if (search.state === "published") return createButton("View graph", () => this.showGraph(search.search_id));
     const cancel = () =>
-      confirm(`Cancel search ${search.search_id}?`) && this.send("POST", `searches/${search.search_id}/cancel`);
+      confirm(`Cancel search ${search.search_id}?`) && this.send("POST", `searches/${encodeURIComponent(search.search_id)}/cancel`);
     return isActive(search) && createButton("Cancel", cancel);
   }
 

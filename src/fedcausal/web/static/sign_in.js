@@ -17,7 +17,7 @@ export function signIn() {
     async function tryToken(pendingToken) {
       try {
         setToken((await pendingToken).trim());
-        await getJson("cluster");
+        await getJson("identity");
         resolve();
       } catch (error) {
         setToken(null);

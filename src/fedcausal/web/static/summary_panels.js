@@ -2,6 +2,7 @@ import {
   createBadge,
   createButton,
   createElement,
+  createList,
   createParagraph,
   createSection,
   formatCompactCount,
@@ -13,11 +14,6 @@ const LISTED_VARIABLE_COUNT = 8;
 
 function createStatistic(value, label) {
   return createElement("div", {}, createElement("b", {}, value), createElement("span", {}, label));
-}
-
-function createList(title, items) {
-  const list = createElement("ul", {}, items.map((item) => createElement("li", {}, item)));
-  return items.length > 0 && createSection(title, list);
 }
 
 function createListRow(content, detail, onclick) {
@@ -56,7 +52,7 @@ export function createOverviewPanel(view, select) {
         `${thresholds.min_effect} and up to ${maxDepth} conditioning variables.`,
     ),
     createList("Excluded sites", view.excluded_sites.map((s) => [s.name, " ", createBadge(s.reason, "paused"), " ", s.detail])),
-    createList("Conflicts", view.conflicts.map((conflict) => conflict.description)),
+    createList("Conflicts between tests", view.conflicts.map((conflict) => conflict.description)),
     view.edges.length > 0 &&
       createSection(
         "Most connected",

@@ -1,0 +1,246 @@
+import zipfile
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedcausal.analysis.segments import decode_segment, encode_segment
+from fedcausal.evidence.bundle import BundleReader
+from fedcausal.evidence.signature_checks import list_fingerprints, read_trusted_keys
+from fedcausal.evidence.verification import verify_bundle
+from fedcausal.protocol.credentials import get_public_key
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.queries import CountQuery, MomentQuery
+from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.settings import Thresholds
+from tests.evidence.signed_search import run_small_search, sign_answer
+
+
+@pytest.fixture(scope="module")
+def search():
+    return run_small_search()
+
+
+@pytest.fixture
+def path(tmp_path):
+    return tmp_path / "evidence.zip"
+
+
+def get_problems(path, trusted_keys=None):
+    """Return the problems of each failed check as one text, by check name."""
+    report = verify_bundle(path, trusted_keys)
+    problems = {check.name: "\n".join(check.problems) for check in report.checks if check.outcome == "failed"}
+    assert (report.outcome == "failed") == bool(problems)
+    return problems
+
+
+def rewrite_members(path, changes):
+    """Replace, add or (with None) delete members, and leave the manifest as it is."""
+    with zipfile.ZipFile(path) as archive:
+        members = {name: archive.read(name) for name in archive.namelist()} | changes
+    with zipfile.ZipFile(path, "w") as archive:
+        for name, content in members.items():
+            if content is not None:
+                archive.writestr(name, content)
+
+
+def is_moment_answer(answer, site):
+    return answer.key.site == site and answer.key.query == MomentQuery()
+
+
+def change_records(search, change):
+    batch, records = decode_segment(search.segments[0])
+    records = records.copy()
+    change(records)
+    return [encode_segment(batch, records), *search.content.test_segments[1:]]
+
+
+def test_untouched_bundle_is_verified(search, path):
+    trusted_keys = frozenset(list_fingerprints(search.content.keys))
+    report = verify_bundle(search.write_bundle(path), trusted_keys)
+    assert report.outcome == "verified", report
+    names = ["files", "roster and settings", "keys", "signatures", "tests", "replay"]
+    assert [check.name for check in report.checks] == names
+    assert "--trusted-keys" in verify_bundle(path).conclusion and "--trusted-keys" not in report.conclusion
+
+
+def test_equal_content_gives_equal_bytes(search, tmp_path):
+    first, second = (search.write_bundle(tmp_path / name).read_bytes() for name in "ab")
+    assert first == second
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({"settings.json": b"{}"}, "settings.json does not match its digest"),
+        ({"tests/000001.msgpack": None}, "tests/000001.msgpack is missing"),
+        ({"tests/000001.msgpack": b"garbage"}, "tests/000001.msgpack does not match"),
+        ({"answers/000000.msgpack": b"garbage"}, "answers/000000.msgpack does not match"),
+        ({"graph.json": None}, "graph.json is missing"),
+        ({"extra.txt": b""}, "extra.txt is not in the manifest"),
+    ],
+)
+def test_changed_member_is_named(search, path, changes, expected):
+    rewrite_members(search.write_bundle(path), changes)
+    assert expected in get_problems(path)["files"]
+
+
+def test_flipped_bit_is_named(search, path):
+    content = bytearray(search.write_bundle(path).read_bytes())
+    content[content.index(search.content.answers[-1].signature)] ^= 1
+    path.write_bytes(content)
+    assert "answers/000000.msgpack" in get_problems(path)["files"]
+
+
+def test_altered_answer_with_a_new_manifest(search, path):
+    answers = [
+        replace(a, body=a.body[:-1] + bytes([a.body[-1] ^ 1])) if is_moment_answer(a, "site_02") else a
+        for a in search.content.answers
+    ]
+    problems = get_problems(search.write_bundle(path, answers=answers))
+    assert "files" not in problems
+    assert "site_02" in problems["signatures"] and "signature does not match" in problems["signatures"]
+
+
+@pytest.mark.parametrize(("query", "check"), [(MomentQuery(), "tests"), (CountQuery(), "signatures")])
+def test_omitted_answer(search, path, query, check):
+    answers = [a for a in search.content.answers if (a.key.site, a.key.query) != ("site_03", query)]
+    assert (
+        "lacks the answer of site site_03" in get_problems(search.write_bundle(path, answers=answers))[check]
+    )
+
+
+def test_keys_swapped_between_sites(search, path):
+    first, second, *others = search.content.keys
+    keys = [
+        replace(first, public_key=second.public_key),
+        replace(second, public_key=first.public_key),
+        *others,
+    ]
+    problems = get_problems(search.write_bundle(path, keys=keys))["signatures"]
+    assert first.site in problems and others[0].site not in problems
+
+
+def test_answers_signed_again_with_another_key_need_trusted_keys(search, path):
+    forged_key = bytes(32)
+    first, *others = search.content.keys
+    keys = [replace(first, public_key=get_public_key(forged_key)), *others]
+    answers = [
+        sign_answer(a.key, a.body, forged_key) if a.key.site == first.site else a
+        for a in search.content.answers
+    ]
+    search.write_bundle(path, keys=keys, answers=answers)
+    assert get_problems(path) == {}
+    problems = get_problems(path, frozenset(list_fingerprints(search.content.keys)))
+    assert list(problems) == ["keys"] and f"key of site {first.site}" in problems["keys"]
+
+
+def test_trusted_site_that_the_graph_does_not_name(search, path):
+    trusted_keys = frozenset([*list_fingerprints(search.content.keys), ("site_99", "0" * 64)])
+    assert "site_99 is neither" in get_problems(search.write_bundle(path), trusted_keys)["keys"]
+
+
+@pytest.mark.parametrize("value", [0.777, np.nan])
+def test_altered_test_record(search, path, value):
+    segments = change_records(search, lambda records: records["effect"].__setitem__(0, value))
+    problems = get_problems(search.write_bundle(path, test_segments=segments))
+    x, y = search.graph.variables[:2]
+    assert f"test of {x} and {y}, unadjusted, has effect {value}" in problems["tests"]
+
+
+def test_rounding_differences_are_tolerated(search, path):
+    def round_differently(records):
+        records["all_sites_effect"] = np.nextafter(records["all_sites_effect"], np.float32(1))
+
+    report = verify_bundle(search.write_bundle(path, test_segments=change_records(search, round_differently)))
+    assert report.outcome == "verified"
+    assert "91 within a relative tolerance" in report.checks[-2].summary
+
+
+def test_omitted_test(search, path):
+    batch, records = decode_segment(search.segments[0])
+    segments = [
+        encode_segment(batch.select_rows(slice(1, None)), records[1:]),
+        *search.content.test_segments[1:],
+    ]
+    x, y = search.graph.variables[:2]
+    expected = {"replay": f"the bundle lacks the test of {x} and {y}, unadjusted"}
+    assert get_problems(search.write_bundle(path, test_segments=segments)) == expected
+
+
+def test_test_key_outside_the_dictionary(search, path):
+    batch, records = decode_segment(search.segments[0])
+    batch = type(batch)(batch.x, batch.y + 1000, batch.z, batch.restriction)
+    segments = [*search.content.test_segments, encode_segment(batch, records)]
+    assert (
+        "invalid variable index" in get_problems(search.write_bundle(path, test_segments=segments))["tests"]
+    )
+
+
+@pytest.mark.parametrize("withheld_sites", [(), ("site_01",)])
+def test_removed_edge_and_changed_mark(search, path, withheld_sites):
+    removed, changed, *others = search.graph.edges
+    changed = replace(changed, source_mark="tail", target_mark="tail")
+    graph = replace(search.graph, edges=(changed, *others))
+    problems = get_problems(search.write_bundle(path, graph=graph, withheld_sites=withheld_sites))
+    assert list(problems) == ["replay"]
+    assert (
+        "are separated in graph.json" in problems["replay"] and "are --- in graph.json" in problems["replay"]
+    )
+    assert removed.source in problems["replay"]
+
+
+def test_changed_statistic_in_the_graph(search, path):
+    first, *others = search.graph.edges
+    first = replace(first, weakest_test=replace(first.weakest_test, effect=0.9))
+    problems = get_problems(search.write_bundle(path, graph=replace(search.graph, edges=(first, *others))))
+    assert "edges in graph.json differs" in problems["replay"] and first.source in problems["replay"]
+
+
+def test_changed_settings(search, path):
+    settings = replace(search.graph.settings, thresholds=Thresholds(min_effect=0.3))
+    assert "replay" in get_problems(search.write_bundle(path, graph=replace(search.graph, settings=settings)))
+
+
+def test_changed_record_count_in_the_roster(search, path):
+    first, *others = search.roster.sites
+    first = replace(first, cohorts=(replace(first.cohorts[0], noisy_record_count=999_999),))
+    roster = Roster(search.roster.dictionary, (first, *others))
+    assert "hashes to" in get_problems(search.write_bundle(path, roster=roster))["roster and settings"]
+    search.write_bundle(path, roster=roster, graph=replace(search.graph, roster_version=roster.version))
+    assert "the roster 999999" in get_problems(path)["signatures"]
+
+
+def test_withheld_site_is_absent_and_named(search, path):
+    site = min(search.roster.sites, key=lambda site: len(site.variable_names)).name
+    report = verify_bundle(search.write_bundle(path, withheld_sites=[site]))
+    outcomes = {check.name: check.outcome for check in report.checks}
+    assert report.outcome == "incomplete" and site in report.conclusion
+    assert (outcomes["signatures"], outcomes["tests"], outcomes["replay"]) == ("partial", "partial", "passed")
+    assert not report.checks[-2].summary.startswith("0 of")
+    content = path.read_bytes()
+    assert all((answer.body in content) == (answer.key.site != site) for answer in search.content.answers)
+
+
+def test_every_site_withheld(search, path):
+    report = verify_bundle(search.write_bundle(path, withheld_sites=search.graph.sites))
+    assert [check.outcome for check in report.checks[-2:]] == ["skipped", "passed"]
+    assert report.outcome == "incomplete"
+
+
+def test_unknown_format_version_and_other_files_are_refused(search, path):
+    rewrite_members(search.write_bundle(path), {"manifest.json": b'{"format_version": 2}'})
+    with pytest.raises(InputError, match="has format version 2"):
+        BundleReader(path)
+    path.write_text("not a zip")
+    with pytest.raises(InputError, match="cannot read evidence bundle"):
+        verify_bundle(path)
+
+
+def test_trusted_keys_file(tmp_path):
+    path = tmp_path / "keys.txt"
+    path.write_text(f"# From the stewards\r\n\r\nsite_01  {'AB' * 32}\r\n")
+    assert read_trusted_keys(path) == {("site_01", "ab" * 32)}
+    path.write_text("site_01 abc")
+    with pytest.raises(InputError, match="line 1"):
+        read_trusted_keys(path)
