@@ -90,7 +90,8 @@ def _read_text(path: Path) -> str:
 
 
 def is_valid_name(name: str) -> bool:
-    return 0 < len(name) <= MAX_NAME_LENGTH and name.replace("\xa0", " ").isprintable()
+    # No-break spaces and joiners, which some scripts need, are not printable to Python.
+    return 0 < len(name) <= MAX_NAME_LENGTH and re.sub("[\xa0\u200c\u200d]", "", name).isprintable()
 
 
 def _parse_variable(row: dict[str, str], number_format: NumberFormat) -> Variable:

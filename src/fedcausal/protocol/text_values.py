@@ -14,6 +14,8 @@ MISSING_SPELLINGS = frozenset(["", "na", "n/a", "#n/a", "<na>", "nan", "null", "
 
 _DELIMITERS = ",;\t|"
 _MAX_PREAMBLE_LINE_COUNT = 20
+# Has a letter, and no delimiter that would show that the line was split at the wrong one.
+_COLUMN_NAME = re.compile(r"(?=.*[^\W\d])[^;\t]*")
 _PLAIN_NUMBER = re.compile(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)(e[+-]?[0-9]+)?")
 _GROUPED_NUMBER = r"[+-]?[1-9][0-9]{{0,2}}([{separator}][0-9]{{3}})+([{mark}][0-9]*)?"
 
@@ -56,7 +58,7 @@ def fold_column_name(name: str) -> str:
 
 
 def find_header(text: str, expected_names: Collection[str] | None) -> Header | None:
-    """Find the line and delimiter that give the most `expected_names`, or without them the most fields.
+    """Find the line and delimiter that give the most `expected_names`, or without them the most names.
 
     Titles, comments and blank lines may precede the header.
     """
@@ -69,9 +71,10 @@ def find_header(text: str, expected_names: Collection[str] | None) -> Header | N
                 cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
             except csv.Error:
                 continue
-            score = sum(
-                bool(key) if expected is None else key in expected for key in map(fold_column_name, cells)
-            )
+            if expected is None:
+                score = sum(bool(_COLUMN_NAME.fullmatch(cell)) for cell in cells)
+            else:
+                score = sum(fold_column_name(cell) in expected for cell in cells)
             if score > best_score:
                 best_header, best_score = Header(index + 1, delimiter, cells), score
     return best_header

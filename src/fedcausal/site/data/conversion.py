@@ -65,7 +65,11 @@ def get_value_type(data_type: pa.DataType) -> pa.DataType:
 def format_value(value: object) -> str:
     """Return a cell as text, the same whether the export stored it as text or as a number."""
     if isinstance(value, float | Decimal):
-        return f"{value:.0f}" if float(value).is_integer() else f"{float(value):.7g}"
+        if float(value).is_integer():
+            return f"{value:.0f}"
+        # The shortest digits of a value that was stored as float32: 0.1, not 0.10000000149011612.
+        is_single = math.isfinite(value) and float(np.float32(value)) == value
+        return str(np.float32(value) if is_single else float(value))
     text = value.decode(errors="replace") if isinstance(value, bytes) else str(value)
     text = text.strip()
     # A quote that follows a stray space is not seen as a quote by the parser.

@@ -182,7 +182,7 @@ def _list_review_notes(variable: Variable, profile: _ColumnProfile) -> list[str]
     ]
     if rare_levels and variable.type != "binary":
         notes.append(
-            f"has levels with fewer than {_RARE_LEVEL_ROW_COUNT} rows ({'|'.join(rare_levels)}); the dictionary "
-            "is public, so take its levels from the code list before sharing it"
+            f"has levels with fewer than {_RARE_LEVEL_ROW_COUNT} rows ({'|'.join(rare_levels)}); "
+            "the dictionary is public, so take its levels from the code list before sharing it"
         )
     return notes

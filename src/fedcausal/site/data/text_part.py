@@ -4,7 +4,8 @@ import csv
 import io
 import lzma
 import zipfile
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -23,6 +24,7 @@ from fedcausal.site.table import BLOCK_ROW_COUNT
 _HEAD_SIZE = 1 << 20
 _PARSE_BLOCK_SIZE = 4 << 20
 _SAMPLE_ROW_COUNT = 1000
+_SAMPLE_TEXT_COUNT = 2000
 _ARROW_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 
 
@@ -40,30 +42,31 @@ def _open_decompressed(path: Path) -> IO[bytes]:
 
 
 class TextPart:
-    """`expected_names` identify the header among the first lines; without them it is the widest line."""
+    """`expected_names` identify the header among the first lines; see `find_header`."""
 
     is_random_access = False
 
     def __init__(self, path: Path, encoding: str, expected_names: Collection[str] | None) -> None:
         self.path = path
         self._encoding = encoding
-        with translate_read_errors(path), _open_decompressed(path) as stream:
-            self._head = stream.read(_HEAD_SIZE).decode(encoding, errors="replace").removeprefix("\ufeff")
-        if not self._head.strip():
+        lines = self._read_first_lines()
+        head = "".join(lines)
+        if not head.strip():
             raise DataError(f"{path} is empty; expected a header row with the column names")
-        header = find_header(self._head, expected_names)
-        if "\0" in self._head[:1000] or (header is not None and "\ufffd" in "".join(header.cells)):
+        header = find_header(head, expected_names)
+        if "\0" in lines[0] or (header is not None and "\ufffd" in "".join(header.cells)):
             raise DataError(
                 f"{path} is not {encoding} text; convert it, or set `encoding` in the mapping file"
             )
         if header is None:
             raise DataError(
                 f"{path} has no header row that names a variable of the dictionary; add one, or name the "
-                f"columns in the mapping file. Its first line is {self._head.splitlines()[0][:200]!r}"
+                f"columns in the mapping file. Its first line is {lines[0].strip()[:200]!r}"
             )
         self._header = header
         self.column_names = header.cells
         self.delimiter: str | None = header.delimiter
+        self._has_rows = len(lines) > header.line
         self._skipped_lines: set[int] = set()
 
     def iterate_row_ranges(self, column_indices: Sequence[int]) -> Iterator[RowRange]:
@@ -79,16 +82,13 @@ class TextPart:
             start += table.num_rows
 
     def sample_texts(self, column_indices: Sequence[int]) -> set[str]:
-        # The head's last line may be cut off.
-        head = self._head if len(self._head) < _HEAD_SIZE // 4 else self._head[: self._head.rfind("\n")]
-        lines = islice(io.StringIO(head, newline=None), self._header.line, None)
         texts: set[str] = set()
-        try:
-            for cells in islice(csv.reader(lines, delimiter=self._header.delimiter), _SAMPLE_ROW_COUNT):
-                if len(cells) == len(self.column_names):
+        # The full parse reports any error, with its line.
+        with suppress(csv.Error):
+            lines = self._read_first_lines()[self._header.line :]
+            for cells in csv.reader(lines, delimiter=self._header.delimiter):
+                if len(cells) == len(self.column_names) and len(texts) < _SAMPLE_TEXT_COUNT:
                     texts.update(cells[index] for index in column_indices)
-        except csv.Error:
-            pass  # The full parse reports the line.
         return texts
 
     def describe_row(self, row_index: int) -> str:
@@ -97,10 +97,18 @@ class TextPart:
             line += skipped_line <= line
         return f"line {line}"
 
+    def _read_first_lines(self) -> list[str]:
+        with translate_read_errors(self.path), _open_decompressed(self.path) as stream:
+            content = stream.read(_HEAD_SIZE)
+        text = content.decode(self._encoding, errors="replace").removeprefix("\ufeff")
+        lines = list(islice(io.StringIO(text, newline=None), _SAMPLE_ROW_COUNT))
+        # The last line of a full head may be cut off.
+        return lines if len(content) < _HEAD_SIZE or len(lines) < 3 else lines[:-1]
+
     def _parse_batches(self, column_indices: Sequence[int]) -> Iterator[pa.RecordBatch]:
         """Yield unconverted fields, in columns that are named by their index. Blank lines are rows."""
-        all_names = [str(index) for index in range(len(self.column_names))]
-        names = sorted({*map(str, column_indices), all_names[-1]})
+        if not self._has_rows:
+            return
         invalid_rows = []
 
         def handle_invalid_row(row: pyarrow.csv.InvalidRow) -> str:
@@ -110,12 +118,39 @@ class TextPart:
             self._skipped_lines.add(row.number)
             return "skip"
 
-        options = (
+        outer_indices = [0, len(self.column_names) - 1]
+        last_batch, row_count = None, 0
+        with translate_read_errors(self.path), _open_decompressed(self.path) as stream:
+            try:
+                for batch in self._open_reader(stream, {*column_indices, *outer_indices}, handle_invalid_row):
+                    row_count += batch.num_rows
+                    last_batch = batch if batch.num_rows else last_batch
+                    yield batch
+            except pa.ArrowInvalid as error:
+                if not invalid_rows:
+                    raise
+                row = invalid_rows[0]
+                raise DataError(
+                    f"{self.path}, line {row.number}: the row has {row.actual_columns} fields and the "
+                    f"header has {row.expected_columns}; look for an unquoted {self.delimiter!r}, "
+                    "an unclosed quote, a footer or a truncated file"
+                ) from error
+        if last_batch is not None:
+            first_field, last_field = (last_batch.column(str(i))[-1].as_py() or b"" for i in outer_indices)
+            self._check_last_row(first_field, last_field, row_count - 1)
+
+    def _open_reader(
+        self, stream: IO[bytes], column_indices: set[int], handle_invalid_row: Callable[..., str]
+    ) -> pa.RecordBatchReader:
+        names = [str(index) for index in sorted(column_indices)]
+        return pyarrow.csv.open_csv(
+            stream,
+            # Arrow numbers the rows only without threads.
             pyarrow.csv.ReadOptions(
                 use_threads=False,
                 block_size=_PARSE_BLOCK_SIZE,
                 skip_rows=self._header.line,
-                column_names=all_names,
+                column_names=[str(index) for index in range(len(self.column_names))],
                 encoding=self._encoding,
             ),
             pyarrow.csv.ParseOptions(
@@ -131,37 +166,17 @@ class TextPart:
                 strings_can_be_null=True,
             ),
         )
-        if (
-            not "".join(self._head.splitlines()[self._header.line :]).strip()
-            and len(self._head) < _HEAD_SIZE // 4
-        ):
-            return
-        last_field, row_count = None, 0
-        with translate_read_errors(self.path), _open_decompressed(self.path) as stream:
-            try:
-                for batch in pyarrow.csv.open_csv(stream, *options):
-                    row_count += batch.num_rows
-                    last_field = batch.column(all_names[-1])[-1].as_py() if batch.num_rows else last_field
-                    yield batch
-            except pa.ArrowInvalid as error:
-                if not invalid_rows:
-                    raise
-                row = invalid_rows[0]
-                raise DataError(
-                    f"{self.path}, line {row.number}: the row has {row.actual_columns} fields and the "
-                    f"header has {row.expected_columns}; look for an unquoted {self.delimiter!r}, "
-                    "an unclosed quote, a footer or a truncated file"
-                ) from error
-        self._check_final_quote(last_field or b"", row_count)
 
-    def _check_final_quote(self, last_field: bytes, row_count: int) -> None:
-        """The parser reads an unclosed quote in the last column as one field that holds all later rows."""
-        later_lines = last_field.splitlines()[1:]
-        delimiter = self._header.delimiter.encode()
-        if later_lines and all(
-            line.count(delimiter) >= len(self.column_names) - 1 for line in later_lines if line
-        ):
-            raise DataError(f"{self.path}, {self.describe_row(row_count - 1)}: a quote is never closed")
+    def _check_last_row(self, first_field: bytes, last_field: bytes, row_index: int) -> None:
+        location = f"{self.path}, {self.describe_row(row_index)}"
+        if first_field.strip(b" :").lower() in (b"total", b"totals", b"grand total", b"sum"):
+            raise DataError(f"{location}: the last row holds totals, not a patient; remove it")
+        # The parser reads an unclosed quote in the last column as one field that holds all later rows.
+        delimiter_counts = [
+            line.count(self._header.delimiter.encode()) for line in last_field.splitlines()[1:] if line
+        ]
+        if delimiter_counts and min(delimiter_counts) >= len(self.column_names) - 1:
+            raise DataError(f"{location}: a quote is never closed")
 
 
 def _select_columns(table: pa.Table, column_indices: Sequence[int]) -> list[pa.ChunkedArray]:

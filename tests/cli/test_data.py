@@ -1,0 +1,91 @@
+import pytest
+import typer
+from typer.testing import CliRunner
+
+from fedcausal.cli.data import dictionary_app, simulate_command
+from fedcausal.protocol.dictionary_file import read_dictionary
+from fedcausal.protocol.errors import InputError
+from fedcausal.site.data.source import open_source
+from fedcausal.site.data.study import list_sites
+
+SIZES = ("--sites", 3, "--variables", 20, "--rows", 9000)
+
+
+def run_command(*arguments):
+    app = typer.Typer()
+    app.command("simulate")(simulate_command)
+    app.add_typer(dictionary_app, name="dictionary")
+    result = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result
+
+
+def test_one_site_written_alone_equals_the_same_site_of_the_whole_study(tmp_path):
+    run_command("simulate", tmp_path / "all", *SIZES)
+    run_command("simulate", tmp_path / "one", *SIZES, "--site", "site_02")
+    assert list(list_sites(tmp_path / "one")) == ["site_02"]
+    for name in ("sites/site_02.parquet", "truth.json", "variables.csv"):
+        assert (tmp_path / "one" / name).read_bytes() == (tmp_path / "all" / name).read_bytes()
+    run_command("simulate", tmp_path / "one", *SIZES)
+    assert list(list_sites(tmp_path / "one")) == ["site_01", "site_02", "site_03"]
+
+
+def test_simulate_never_overwrites_another_study(tmp_path):
+    (tmp_path / "variables.csv").write_text("real")
+    with pytest.raises(InputError, match="holds files of another study"):
+        run_command("simulate", tmp_path, *SIZES)
+    assert (tmp_path / "variables.csv").read_text() == "real"
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_message"),
+    [
+        (("--scenario", "x"), "the scenarios are demo, consortium"),
+        (("--site", "x"), "the sites are site_01"),
+        (("--variables", 10**6), "must be 3 to 2000"),
+        (("--rows", 2), "too few for 6 sites"),
+    ],
+)
+def test_invalid_simulation_option_names_the_cause(tmp_path, options, expected_message):
+    with pytest.raises(InputError, match=expected_message):
+        run_command("simulate", tmp_path, *options)
+
+
+def test_drafted_dictionary_reads_the_files_that_it_came_from(tmp_path):
+    run_command("simulate", tmp_path / "study", *SIZES)
+    run_command("dictionary", "draft", tmp_path / "study" / "sites", "--output", tmp_path / "draft.csv")
+    draft, expected = (
+        read_dictionary(tmp_path / "draft.csv"),
+        read_dictionary(tmp_path / "study" / "variables.csv"),
+    )
+    assert [(v.name, v.is_discrete, set(v.levels)) for v in draft.variables] == [
+        (v.name, v.is_discrete, set(v.levels)) for v in expected.variables
+    ]
+    paths = list_sites(tmp_path / "study").values()
+    assert sum(open_source(path, draft).row_count for path in paths) == 9000
+    with pytest.raises(InputError, match="already exists"):
+        run_command("dictionary", "draft", tmp_path / "study" / "sites", "--output", tmp_path / "draft.csv")
+
+
+def test_draft_leaves_out_identifiers_and_free_text(tmp_path):
+    rows = [
+        f"{7000 + n};Seen on day {n};{n % 37},5;{'Yes' if n % 2 else 'no'};{n % 4};{'ABC'[n % 3]};"
+        for n in range(100)
+    ]
+    (tmp_path / "export.csv").write_text("\n".join(["number;note;crp;smoker;grade;ward;empty", *rows]))
+    result = run_command("dictionary", "draft", tmp_path / "export.csv")
+    assert result.stdout.splitlines()[1:] == [
+        "crp,continuous,,,",
+        "grade,ordinal,0|1|2|3,,",
+        "smoker,binary,,,",
+        "ward,categorical,A|B|C,,",
+    ]
+    assert "'number' is left out: it looks like an identifier" in result.stderr
+    assert "'note' is left out" in result.stderr
+
+
+def test_draft_finds_a_header_with_an_unnamed_column_above_decimal_commas(tmp_path):
+    rows = [f"{n};{n},5;{n},25;{n},75" for n in range(30)]
+    (tmp_path / "export.csv").write_text("\n".join(["Laboratory export", ";a;b;c", *rows]))
+    result = run_command("dictionary", "draft", tmp_path / "export.csv")
+    assert result.stdout.splitlines()[1:] == [f"{name},continuous,,," for name in "abc"]
