@@ -228,7 +228,7 @@ class Endpoint(Generic[RequestT, ResponseT]):
         )
         if self.response_type is bytes:
             return response.content  # type: ignore[return-value]
-        return msgspec.json.decode(response.content, type=self.response_type)
+        return msgspec.json.decode(response.content or b"null", type=self.response_type)
 
 
 def check_name(name: str) -> str:

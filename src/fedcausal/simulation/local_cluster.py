@@ -130,13 +130,13 @@ def create_local_cluster(
     with contextlib.ExitStack() as stack:
         directory = directory or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fedcausal-")))
         addresses = [
-            ReplicaAddress(_HOST, _reserve_port(stack), _reserve_port(stack)) for _ in range(replica_count)
+            ReplicaAddress(_HOST, reserve_port(stack), reserve_port(stack)) for _ in range(replica_count)
         ]
         init_cluster(directory, study.dictionary, addresses, list(study.site_paths))
         yield LocalCluster(directory.resolve(), study, seed, thread_count)
 
 
-def _reserve_port(stack: contextlib.ExitStack) -> int:
+def reserve_port(stack: contextlib.ExitStack) -> int:
     """Return a free TCP port. The UDP port of the same number is held as a lock against other clusters."""
     for _ in _PORTS:
         port = secrets.choice(_PORTS)
