@@ -11,11 +11,13 @@ from fedcausal.protocol.roster import Cohort
 
 # The share of `NoisePlan.search_rho` that a cohort's allowance of row-level queries costs.
 ROW_LEVEL_RHO_SHARE = 0.4
-QUERIES_PER_VARIABLE = 3
-MIN_QUERY_ALLOWANCE = 48
+ALLOWANCE_PER_VARIABLE = 5
+MIN_ALLOWANCE_VARIABLE_COUNT = 20
+# A regression releases several stages of sums, each more sensitive than a count.
+TABLE_COST, REGRESSION_COST = 1, 4
 
 MAX_CONDITIONER_COUNT = 6
-MAX_TABLE_CELL_COUNT = 1024
+MAX_TABLE_CELL_COUNT = 4096
 # The most levels that the discrete variables of a regression query may have together.
 MAX_REGRESSION_LEVEL_COUNT = 128
 
@@ -35,16 +37,6 @@ class RowLevelQuery(msgspec.Struct, frozen=True, tag="row_level", forbid_unknown
         return (self.x, self.y, *self.given)
 
 
-def get_query_allowance(variable_count: int) -> int:
-    """Return how many row-level queries one search may ask of a cohort with `variable_count` variables."""
-    return max(MIN_QUERY_ALLOWANCE, QUERIES_PER_VARIABLE * variable_count)
-
-
-def get_row_level_rho(cohort: Cohort) -> float:
-    allowance = get_query_allowance(len(cohort.variable_names))
-    return ROW_LEVEL_RHO_SHARE * cohort.noise_plan.search_rho / allowance
-
-
 def get_level_counts(dictionary: Dictionary, names: Sequence[str]) -> list[int]:
     """Return each variable's number of levels, which is 0 for a continuous variable."""
     return [len(dictionary.get_variable(name).levels) for name in names]
@@ -52,6 +44,20 @@ def get_level_counts(dictionary: Dictionary, names: Sequence[str]) -> list[int]:
 
 def is_table_query(dictionary: Dictionary, query: RowLevelQuery) -> bool:
     return 0 < math.prod(get_level_counts(dictionary, query.variable_names)) <= MAX_TABLE_CELL_COUNT
+
+
+def get_allowance(variable_count: int) -> int:
+    """Return the total cost of the queries that one search may ask of a cohort with that many variables."""
+    return ALLOWANCE_PER_VARIABLE * max(variable_count, MIN_ALLOWANCE_VARIABLE_COUNT)
+
+
+def get_query_cost(dictionary: Dictionary, query: RowLevelQuery) -> int:
+    return TABLE_COST if is_table_query(dictionary, query) else REGRESSION_COST
+
+
+def get_row_level_rho(cohort: Cohort, dictionary: Dictionary, query: RowLevelQuery) -> float:
+    share = get_query_cost(dictionary, query) / get_allowance(len(cohort.variable_names))
+    return ROW_LEVEL_RHO_SHARE * cohort.noise_plan.search_rho * share
 
 
 def is_within_limits(dictionary: Dictionary, query: RowLevelQuery) -> bool:

@@ -1,6 +1,5 @@
 """Repeats with row-level answers the tests on which additive, pairwise moments are most likely wrong."""
 
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -8,17 +7,21 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.protocol.dictionary import Dictionary
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery, get_query_allowance, is_within_limits
-from fedcausal.protocol.tester import Method, Verdict
-from fedcausal.search.refinement_candidates import PHASE, SeparatorProposer
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery, get_allowance, get_query_cost, is_within_limits
+from fedcausal.protocol.tester import Method, TestBatch, Verdict
+from fedcausal.search.refinement_candidates import PHASE, TestProposer
 from fedcausal.search.runner import IndexKey, create_moment_batch
 from fedcausal.search.skeleton import Skeleton
 
-# For each round trip: the share of a site's allowance that may be used by its end, and the most new
-# tests of one edge. The second round starts from a skeleton with fewer false edges.
-ROUNDS = ((0.6, 2), (1.0, 3))
-# An interval that ends below this is narrow enough to overrule any moment test of the same key.
+# The share of a site's allowance that may be used once the first round has chosen its restorations, and
+# its removals. The second round starts from a skeleton with fewer false edges, and may use the rest.
+RESTORATION_SHARE = 0.2
+FIRST_ROUND_SHARE = 0.65
+# To remove an edge, this share of the margin of a test's interval must exclude the effect of the moments.
+_POWER_MARGIN_SHARE = 0.7
+# A bound below this overrules any larger moment effect of the same key.
 _NEGLIGIBLE_EFFECT = 0.02
+_MIN_RESTORATION_RATIO = 2.0
 
 
 class SkeletonRefiner:
@@ -27,62 +30,74 @@ class SkeletonRefiner:
     def __init__(self, dictionary: Dictionary, site_variables: NDArray[np.bool_]) -> None:
         self._dictionary = dictionary
         self._site_variables = site_variables
-        self._allowances = np.array([get_query_allowance(count) for count in site_variables.sum(axis=1)])
-        self._query_counts = np.zeros(len(site_variables), np.int64)
+        self._allowances = np.array([get_allowance(count) for count in site_variables.sum(axis=1)])
+        self._costs = np.zeros(len(site_variables), np.int64)
         self._tested: set[IndexKey] = set()
         self.notes: tuple[str, ...] = ()
 
     def refine_skeleton(self, skeleton: Skeleton) -> None:
-        edge_count = len(skeleton.list_edges()[0])
-        for allowance_share, edge_test_count in ROUNDS:
-            proposals = [key for key in SeparatorProposer(skeleton).propose_tests() if self._can_ask(key)]
-            _apply_tests(skeleton, self._select_tests(proposals, allowance_share, edge_test_count))
-        skipped_count = sum(
-            key not in self._tested and skeleton.is_adjacent[key.x, key.y] for key in proposals
-        )
+        """Remove and restore edges, in two round trips."""
+        was_adjacent, was_protected = skeleton.is_adjacent.copy(), skeleton.is_protected.copy()
+        proposer = TestProposer(skeleton)
+        restorations = self._reserve_tests(proposer.propose_restorations(), RESTORATION_SHARE)
+        removals = self._reserve_tests(proposer.propose_removals(self._tested), FIRST_ROUND_SHARE)
+        skeleton.run_tests(_create_row_level_batch([*restorations, *removals]), PHASE)
+        _remove_edges(skeleton, removals)
+        _restore_edges(skeleton, restorations)
+
+        # A restored pair has only lost one separator, so the second round first looks for another.
+        skeleton.is_protected[:] = was_protected
+        proposals = TestProposer(skeleton).propose_removals(self._tested)
+        proposals.sort(key=lambda key: bool(was_adjacent[key.x, key.y]))
+        removals = self._reserve_tests(proposals, 1.0)
+        _remove_edges(skeleton, removals)
+        is_restored = skeleton.is_adjacent & ~was_adjacent
+        skeleton.is_protected |= is_restored
+
+        removed_count = np.triu(was_adjacent & ~skeleton.is_adjacent).sum()
         self.notes = (
-            f"{len(self._tested)} row-level tests of {len({key[:2] for key in self._tested})} edges removed "
-            f"{edge_count - len(skeleton.list_edges()[0])} of them. A site answers at most "
-            f"{self._allowances.max(initial=0)} row-level queries for one search; "
-            f"{skipped_count} proposed tests of lower priority were not run.",
+            f"{len(self._tested)} row-level tests removed {removed_count} edges and restored "
+            f"{np.triu(is_restored).sum()}. {len(proposals) - len(removals)} less promising tests were not "
+            "run, because they exceed a site's privacy allowance for one search or the limits of a query.",
         )
 
-    def _can_ask(self, key: IndexKey) -> bool:
-        names = self._dictionary.names
-        query = RowLevelQuery(names[key.x], names[key.y], tuple(names[variable] for variable in key.given))
-        return key not in self._tested and is_within_limits(self._dictionary, query)
-
-    def _select_tests(
-        self, proposals: Sequence[IndexKey], allowance_share: float, edge_test_count: int
-    ) -> list[IndexKey]:
-        """Take every edge's first proposal, then every edge's second, while each site has allowance left."""
-        proposal_counts: Counter[tuple[int, int]] = Counter()
-        ranks = {}
-        for key in proposals:
-            ranks[key] = proposal_counts[key.x, key.y]
-            proposal_counts[key.x, key.y] += 1
-        selected = []
-        for key in sorted(proposals, key=ranks.__getitem__):
+    def _reserve_tests(self, keys: Sequence[IndexKey], allowance_share: float) -> list[IndexKey]:
+        """Return, in order, each key for which all sites that would answer have allowance left."""
+        names, reserved = self._dictionary.names, []
+        for key in keys:
+            query = RowLevelQuery(names[key.x], names[key.y], tuple(names[index] for index in key.given))
             sites = self._site_variables[:, [key.x, key.y, *key.given]].all(axis=1)
-            has_allowance = (self._query_counts[sites] + 1 <= allowance_share * self._allowances[sites]).all()
-            if ranks[key] < edge_test_count and has_allowance:
-                self._query_counts[sites] += 1
-                selected.append(key)
-        self._tested.update(selected)
-        return selected
+            costs = self._costs[sites] + get_query_cost(self._dictionary, query)
+            is_affordable = (costs <= allowance_share * self._allowances[sites]).all()
+            if is_affordable and is_within_limits(self._dictionary, query):
+                self._costs[sites] = costs
+                reserved.append(key)
+        self._tested.update(reserved)
+        return reserved
 
 
-def _apply_tests(skeleton: Skeleton, keys: Sequence[IndexKey]) -> None:
-    """Run `keys` at row level. A test removes an edge only if it excludes the effect that moments found."""
-    moment_batch = create_moment_batch(keys)
-    batch = replace(moment_batch, method=Method.ROW_LEVEL)
+def _create_row_level_batch(keys: Sequence[IndexKey]) -> TestBatch:
+    return replace(create_moment_batch(keys), method=Method.ROW_LEVEL)
+
+
+def _remove_edges(skeleton: Skeleton, keys: Sequence[IndexKey]) -> None:
+    """An independent test removes its edge only if it had the power to see the effect that moments found."""
+    batch = _create_row_level_batch(keys)
     outcomes = skeleton.run_tests(batch, PHASE)
-    same_key_effects = np.minimum(skeleton.run_tests(moment_batch, PHASE).effect, _NEGLIGIBLE_EFFECT)
-    has_power = outcomes.effect_upper < np.maximum(
-        skeleton.weakest.effect[batch.x, batch.y], same_key_effects
+    same_key_effects = skeleton.run_tests(create_moment_batch(keys), PHASE).effect
+    moment_effects = np.maximum(
+        skeleton.weakest.effect[batch.x, batch.y], np.minimum(same_key_effects, _NEGLIGIBLE_EFFECT)
     )
-    is_decisive = (outcomes.verdict == Verdict.DEPENDENT) | (
-        (outcomes.verdict == Verdict.INDEPENDENT) & has_power
-    )
-    decisive = batch.select_rows(is_decisive)
+    bounds = outcomes.effect + np.float32(_POWER_MARGIN_SHARE) * (outcomes.effect_upper - outcomes.effect)
+    removes_edge = (outcomes.verdict == Verdict.INDEPENDENT) & (bounds < moment_effects)
+    decisive = batch.select_rows(removes_edge | (outcomes.verdict == Verdict.DEPENDENT))
     skeleton.record_outcomes(decisive, skeleton.run_tests(decisive, PHASE))
+
+
+def _restore_edges(skeleton: Skeleton, keys: Sequence[IndexKey]) -> None:
+    """A separating test is overruled by a row-level effect that is credibly well above its own."""
+    batch = _create_row_level_batch(keys)
+    outcomes = skeleton.run_tests(batch, PHASE)
+    moment_effects = skeleton.weakest.effect[batch.x, batch.y]
+    decisive = batch.select_rows(outcomes.effect_lower > np.float32(_MIN_RESTORATION_RATIO) * moment_effects)
+    skeleton.restore_pairs(decisive, skeleton.run_tests(decisive, PHASE))

@@ -12,6 +12,7 @@ from fedcausal.citest.description import TestDescription, describe_estimates
 from fedcausal.citest.records import RECORD_DTYPE, Records
 from fedcausal.citest.rowlevel.correlations import (
     Correlations,
+    Matrix,
     compute_regression_correlations,
     compute_table_correlations,
 )
@@ -130,10 +131,9 @@ def _combine_correlations(
     *matrices, record_counts = map(np.array, zip(*strata, strict=True))
     effects, sampling, noise, misfits = (matrix.reshape(len(strata), -1)[:, cells] for matrix in matrices)
     variances = np.where(sampling > 0, sampling + noise, np.inf)
-    # Averaging over the strata removes most of the noise from the misfits and keeps their common bias.
-    mean_misfits = (misfits / variances).sum(axis=0) / np.maximum((1 / variances).sum(axis=0), 1e-300)
     group_misfits = [
-        _MISFIT_FACTOR * math.sqrt((part**2).sum()) for part in np.split(mean_misfits, [main_count])
+        _pool_misfits(misfits[:, group], 1 / variances[:, group])
+        for group in (slice(main_count), slice(main_count, None))
     ]
     return combine_effects(
         effects,
@@ -144,3 +144,13 @@ def _combine_correlations(
         np.array(site_indices),
         main_count,
     )
+
+
+def _pool_misfits(misfits: Matrix, precisions: Matrix) -> float:
+    """Return the common effect of the misfits. Averaging removes most of their noise and keeps their bias."""
+    totals = precisions.sum(axis=0)
+    is_present = totals > 0
+    if not is_present.any():
+        return 0.0
+    chi_square = ((misfits * precisions).sum(axis=0)[is_present] ** 2 / totals[is_present]).sum()
+    return _MISFIT_FACTOR * math.sqrt(chi_square / totals[is_present].mean())

@@ -23,7 +23,7 @@ class TooFewRecordsError(FedcausalError):
 
 def get_query_rho(cohort: Cohort, dictionary: Dictionary, query: Query) -> float:
     if isinstance(query, RowLevelQuery):
-        return get_row_level_rho(cohort)
+        return get_row_level_rho(cohort, dictionary, query)
     return cohort.noise_plan.search_rho * RHO_SHARES[type(query)]
 
 

@@ -23,8 +23,8 @@ DESIGN_UNIT = 256
 RESPONSE_UNIT = 1024
 # A continuous residual is clipped at RESIDUAL_CLIP and its magnitude at MAGNITUDE_CLIP, in standard
 # deviations. Both then take the unit RESPONSE_UNIT / RESIDUAL_CLIP.
-RESIDUAL_CLIP = 3.0
-MAGNITUDE_CLIP = 2.4
+RESIDUAL_CLIP = 2.0
+MAGNITUDE_CLIP = 1.7
 MAGNITUDE_CENTER = 0.8
 
 # Model families. A response has one linear predictor for each of its features.
