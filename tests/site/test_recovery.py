@@ -8,7 +8,7 @@ import pytest
 from fedcausal.privacy.ledger import Ledger, LedgerChain, LedgerError
 from fedcausal.protocol import site_messages as messages
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
-from fedcausal.site import replicated_ledger
+from fedcausal.site import agent, replicated_ledger
 from fedcausal.site.answer_store import AnswerStore
 from fedcausal.site.coordinator_link import CoordinatorLink
 from fedcausal.site.queries import executor
@@ -150,14 +150,22 @@ def test_clones_at_the_edge_of_the_budget_never_exceed_it(network, coordinator):
     assert [clone.error for clone in clones] == [None] * 3
 
 
-def test_entries_that_the_coordinator_lost_are_sent_again(network, coordinator):
+@pytest.mark.parametrize("queries", [ROW_LEVEL_QUERIES[:1], SCREENING_QUERIES], ids=["new", "charged"])
+def test_entries_that_the_coordinator_lost_are_sent_again(network, coordinator, queries):
     site = network.create_site().start()
     request_in_separate_entries(coordinator)
     expected_entries = coordinator.entries.copy()
     del coordinator.entries[1:]
-    coordinator.request_answers(ROW_LEVEL_QUERIES[:1])
+    coordinator.request_answers(queries)
     assert coordinator.entries[:3] == expected_entries
     assert site.get_spending().rho == coordinator.spent_rho
+
+
+def test_offer_that_the_coordinator_lost_is_sent_again(network, coordinator, monkeypatch):
+    monkeypatch.setattr(agent, "_OFFER_INTERVAL", 0.1)
+    network.create_site().start()
+    expected, coordinator.offer = coordinator.wait_for_offer(), None
+    assert coordinator.wait_for_offer() == expected
 
 
 def test_checkpoint_exposes_a_coordinator_that_hides_entries_from_a_wiped_site(

@@ -52,6 +52,12 @@ def enrol_site(
     print_line(f"Enrolled {credential.name} in {site_directory}.")
     if is_new and not secret:
         print_line(f"Back up {directory.secret_path}. Protect it like the records: it can remove the noise.")
+    if is_new and secret:
+        print_line(
+            "Earlier spending still counts. It shows once `fedcausal site serve` has fetched the ledger."
+        )
+    if is_new and not checkpoint:
+        print_line("To detect a shortened ledger after a disk loss, enrol with --checkpoint on another disk.")
     if is_new:
         print_line(f"Next: fedcausal site snapshot {site_directory} DATA")
 

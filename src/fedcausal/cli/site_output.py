@@ -62,7 +62,7 @@ def print_preview(preview: "CohortPreview", ignored_columns: Sequence[str]) -> N
     )
     print_line(
         f"A first search costs at most rho {preview.search_rho:.4g} (epsilon {preview.search_epsilon:.2f}). "
-        "Repeating it costs nothing."
+        "An answer is never charged twice."
     )
 
 

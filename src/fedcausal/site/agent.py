@@ -30,7 +30,11 @@ from fedcausal.site.release import ComputedBatch, Releaser
 
 _RETRY_DELAY = 0.2
 _REJECTION_DELAY = 2.0
+# A coordinator that was restored from a backup holds an old offer, so the offer is sent repeatedly.
+_OFFER_INTERVAL = 30.0
 _STUDY_CHECK_INTERVAL = 600.0
+# Bounds the memory of answers that wait for a slow upload.
+_MAX_PENDING_UPLOAD_COUNT = 4
 # What an answer's key, signature and salt add to its body, at most.
 _ANSWER_OVERHEAD_BYTES = 512
 
@@ -56,8 +60,10 @@ class SiteAgent:
         self._upload_queue: queue.Queue[tuple[WorkBatch, list[ChargedAnswer] | RefusalError] | None] = (
             queue.Queue()
         )
+        self._upload_slots = threading.Semaphore(_MAX_PENDING_UPLOAD_COUNT)
         self._sent_offer: Offer | None = None
         self._progress_count = 0
+        self._next_offer_time = 0.0
         self._next_study_check = 0.0
         self._failure: BaseException | None = None
 
@@ -78,6 +84,7 @@ class SiteAgent:
             self._stop_event.set()
             self._compute_queue.put(None)
             self._upload_queue.put(None)
+            self._upload_slots.release()
             deadline = time.monotonic() + stop_timeout
             for thread in threads:
                 thread.join(max(deadline - time.monotonic(), 0))
@@ -101,8 +108,8 @@ class SiteAgent:
                 self._stop_event.wait(_RETRY_DELAY)
             except (AuthorizationError, NotFoundError) as error:
                 _logger.error("credential_rejected", extra={"cause": str(error)})
-                self._sent_offer = None
                 self._stop_event.wait(_REJECTION_DELAY)
+            self._next_offer_time = 0.0
             self._link.reload_credential()
         raise _StoppedError
 
@@ -133,8 +140,10 @@ class SiteAgent:
             self._upload_refusal(refusal)
 
     def _publish_offer(self, offer: Offer) -> None:
-        if offer != self._sent_offer:
+        if offer != self._sent_offer or time.monotonic() >= self._next_offer_time:
             self._link.put_offer(offer)
+            self._next_offer_time = time.monotonic() + _OFFER_INTERVAL
+        if offer != self._sent_offer:
             self._sent_offer = offer
             _logger.info(
                 "offer_published", extra={"status": offer.status, "cohort_count": len(offer.cohorts)}
@@ -150,6 +159,7 @@ class SiteAgent:
     def _compute_continuously(self) -> None:
         while (batch := self._compute_queue.get()) is not None and not self._stop_event.is_set():
             if self._is_held(batch):
+                self._upload_slots.acquire()
                 try:
                     self._upload_queue.put((batch, self._answer_batch(batch)))
                 except RefusalError as refusal:
@@ -185,6 +195,7 @@ class SiteAgent:
                 self._upload_refusal(Refusal(batch.batch_id, error.reason, error.detail))
             if self._is_held(batch):
                 self._held_batches.pop(batch.batch_id, None)
+            self._upload_slots.release()
             self._loader.activity.set()
 
     def _upload_answers(self, batch: WorkBatch, answers: list[ChargedAnswer]) -> None:

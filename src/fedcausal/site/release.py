@@ -75,7 +75,11 @@ class Releaser:
     def release_batch(self, computed: ComputedBatch) -> list[ChargedAnswer]:
         """Return the answers once every charge is durable on the replicas and in the local ledger."""
         batch = computed.batch
-        self._ledger.confirm_checkpoint()
+        if self._find_unpaid_charges(computed):
+            self._ledger.confirm_checkpoint()
+        else:
+            # No compare-and-swap will show whether the replicas still hold the charges.
+            self._ledger.catch_up()
         while unpaid_charges := self._find_unpaid_charges(computed):
             snapshot_index = self._check_budget(batch, [charge.rho for charge in unpaid_charges])
             self._ledger.try_commit(snapshot_index, batch.kind, unpaid_charges[:MAX_ENTRY_CHARGE_COUNT])
