@@ -9,9 +9,6 @@ from numpy.typing import NDArray
 
 from fedcausal.graph.separation import BIDIRECTED, DIRECTED, is_separated
 
-# Four words hold the separations of 15 pairs, given each of 16 subsets of the other nodes.
-MAX_NODE_COUNT = 6
-
 # The states of a pair (a, b) with a < b.
 NO_EDGE, FORWARD, BACKWARD, BOTH_WAYS = range(4)
 
@@ -104,6 +101,7 @@ def _enumerate_classes(
     descendants = np.empty((pair_count + 1, node_count), np.int64)
     descendants[0] = 1 << np.arange(node_count)
     independences = np.argwhere(is_independent)
+    # 16 bits for each of 15 pairs, which limits the graph to six nodes.
     signature = np.zeros(4, np.int64)
     class_indices = {(0, 0, 0, -1): -1}
     classes = np.zeros((class_limit, 3, node_count), np.int64)

@@ -135,8 +135,12 @@ def get_max_candidate_count(depth: int, subset_count: int) -> int:
 
 
 @cache
-def _get_combinations(count: int, depth: int) -> NDArray[np.intp]:
-    return np.array(list(combinations(range(count), depth)), np.intp)
+def _get_combinations(count: int, sizes: range) -> NDArray[np.intp]:
+    """Return rows of indices below `count`, padded with -1 to the largest size."""
+    rows = [
+        indices + (-1,) * (sizes[-1] - size) for size in sizes for indices in combinations(range(count), size)
+    ]
+    return np.array(rows, np.intp).reshape(len(rows), sizes[-1])
 
 
 def _count_subsets(counts: NDArray[np.int64], depth: int) -> int:
@@ -146,22 +150,27 @@ def _count_subsets(counts: NDArray[np.int64], depth: int) -> int:
     )
 
 
-def _create_subset_batch(lists: CandidateLists, used_counts: NDArray[np.int64], depth: int) -> TestBatch:
-    row_parts, subset_parts = [np.empty(0, np.intp)], [np.empty((0, depth), np.int16)]
-    for count in np.unique(used_counts[used_counts >= depth]).tolist():
-        indices = _get_combinations(count, depth)
+def create_subset_batch(lists: CandidateLists, used_counts: NDArray[np.int64], sizes: range) -> TestBatch:
+    """List the subsets with `sizes` of the first used_counts[i] candidates of each list i."""
+    row_parts, subset_parts = [np.empty(0, np.intp)], [np.empty((0, sizes[-1]), np.int16)]
+    for count in np.unique(used_counts[used_counts >= sizes[0]]).tolist():
+        indices = _get_combinations(count, sizes)
         rows = np.flatnonzero(used_counts == count)
+        members = np.pad(np.sort(lists.ranked[rows, :count]), ((0, 0), (0, 1)), constant_values=NO_VARIABLE)
         row_parts.append(np.repeat(rows, len(indices)))
-        subset_parts.append(np.sort(lists.ranked[rows, :count], axis=1)[:, indices].reshape(-1, depth))
+        subset_parts.append(members[:, indices].reshape(len(row_parts[-1]), sizes[-1]))
     rows = np.concatenate(row_parts)
     return create_batch(lists.x[rows], lists.y[rows], np.concatenate(subset_parts))
+
+
+def get_pass_test_count(skeleton: Skeleton) -> int:
+    return max(MIN_PASS_TEST_COUNT, PASS_TEST_COUNT_PER_VARIABLE * skeleton.variable_count)
 
 
 def search_subsets(
     skeleton: Skeleton, lists: CandidateLists, is_guided: NDArray[np.bool_], depth: int, phase: str
 ) -> NDArray[np.bool_]:
     """Test the subsets of size `depth` of each list's best candidates. Return which lists were cut off."""
-    pass_test_count = max(MIN_PASS_TEST_COUNT, PASS_TEST_COUNT_PER_VARIABLE * skeleton.variable_count)
     subset_count = EXHAUSTIVE_SUBSET_COUNT
     while True:
         limits = np.where(
@@ -170,9 +179,9 @@ def search_subsets(
             get_max_candidate_count(depth, subset_count),
         )
         used_counts = np.minimum(np.minimum(lists.counts, limits), lists.ranked.shape[1])
-        if subset_count == 1 or _count_subsets(used_counts, depth) <= pass_test_count:
+        if subset_count == 1 or _count_subsets(used_counts, depth) <= get_pass_test_count(skeleton):
             break
         subset_count //= 2
-    batch = _create_subset_batch(lists, used_counts, depth)
-    skeleton.record_outcomes(batch, skeleton.run_tests(batch, phase))
+    batch = create_subset_batch(lists, used_counts, range(depth, depth + 1))
+    skeleton.record_outcomes(batch, skeleton.run_tests(batch, phase), phase)
     return (used_counts < lists.counts) & (lists.counts >= depth)

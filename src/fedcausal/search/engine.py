@@ -98,7 +98,7 @@ class _Search:
     def _orient_edges(self, assumptions: Iterable[Fact] = ()) -> tuple[Orientation, EdgeResolver]:
         skeleton = self.skeleton
         triples = np.concatenate((list_unshielded_triples(skeleton), list_margin_triples(skeleton)))
-        facts = decide_triples(skeleton, triples)
+        facts = decide_triples(self._ranker, triples)
         # A margin triple adds a separated pair, which carries marks but is not published as an edge.
         is_linked = skeleton.is_adjacent.copy()
         x, middle = np.array([fact.variables[:2] for fact in facts], np.intp).reshape(-1, 2).T
@@ -108,7 +108,7 @@ class _Search:
             pairs=pairs,
             facts=[*facts, *assumptions],
             separated=pack_rows(skeleton.find_separated()),
-            decide_paths=partial(decide_paths, skeleton),
+            decide_paths=partial(decide_paths, self._ranker),
             known_marks=list(self.knowledge.infer_marks(pairs)),
             forbidden_descendants=self.knowledge.forbidden_descendants,
         )

@@ -1,9 +1,20 @@
-"""What the tests say about ancestry. These statements hold whichever other variables are observed."""
+"""What the tests say about ancestry, and the marks that follow. Both hold in every margin of the graph."""
 
 from enum import Enum
 from typing import NamedTuple
 
-from fedcausal.search.runner import IndexKey
+from fedcausal.graph.marks import End, Mark
+from fedcausal.protocol.tester import Method
+
+
+class IndexKey(NamedTuple):
+    """A test key by variable index. `given` and `restriction` are ascending; x and y are in any order."""
+
+    x: int
+    y: int
+    given: tuple[int, ...] = ()
+    restriction: tuple[int, ...] = ()
+    method: Method = Method.MOMENT
 
 
 class FactKind(Enum):
@@ -18,10 +29,21 @@ class FactKind(Enum):
 class Fact(NamedTuple):
     kind: FactKind
     variables: tuple[int, ...]
-    # The gap between the effects of the dependent and the independent test. In a conflict the
-    # fact with the smallest gap is discarded.
+    # The gap between the effects of the dependent and the independent test, times the lead in the
+    # vote. In a conflict the least credible fact is discarded.
     credibility: float = float("inf")
+    # The set that separates x from y.
+    given: tuple[int, ...] = ()
     # Whether the fact rests on tests of middle with each end, instead of tests of x with y.
     is_indirect: bool = False
     # The tests behind the fact besides those of the triple itself.
     further_tests: tuple[IndexKey, ...] = ()
+
+
+class Inference(NamedTuple):
+    rule: str
+    end: End
+    mark: Mark
+    variables: tuple[int, ...]
+    premises: tuple[End, ...] = ()
+    facts: tuple[Fact, ...] = ()

@@ -16,9 +16,10 @@ from fedcausal.graph.enumeration import (
 )
 from fedcausal.protocol.graph_document import Conflict, Edge, MarkName, MarkReason
 from fedcausal.protocol.tester import Method, Verdict
+from fedcausal.search.facts import IndexKey
 from fedcausal.search.knowledge import IndexedKnowledge
 from fedcausal.search.result import SearchResult
-from fedcausal.search.runner import IndexKey, create_moment_batch
+from fedcausal.search.runner import create_moment_batch
 from fedcausal.search.skeleton import Skeleton
 
 # The enumeration stops beyond this many graphs, and a result lists at most the sparsest MAX_LISTED_COUNT.
@@ -38,7 +39,7 @@ def search_all_subsets(skeleton: Skeleton, variables: NDArray[np.intp]) -> None:
     batch = create_moment_batch(
         [key for key in _list_keys(variables) if len(key.given) <= skeleton.max_depth]
     )
-    skeleton.record_outcomes(batch, skeleton.run_tests(batch, "iod"))
+    skeleton.record_outcomes(batch, skeleton.run_tests(batch, "iod"), "iod")
 
 
 def _get_verdicts(skeleton: Skeleton, keys: Sequence[IndexKey]) -> NDArray[np.uint8]:
@@ -53,8 +54,8 @@ def _get_verdicts(skeleton: Skeleton, keys: Sequence[IndexKey]) -> NDArray[np.ui
         elif len(key.given) <= skeleton.max_depth:
             rows.append(row)
     verdicts[rows] = skeleton.run_tests(create_moment_batch([keys[row] for row in rows]), "iod").verdict
-    is_protected = np.array([skeleton.is_protected[key.x, key.y] for key in keys])
-    verdicts[is_protected & (verdicts == Verdict.INDEPENDENT)] = Verdict.INCONCLUSIVE
+    is_adjacent = np.array([skeleton.is_adjacent[key.x, key.y] for key in keys])
+    verdicts[is_adjacent & (verdicts == Verdict.INDEPENDENT)] = Verdict.INCONCLUSIVE
     return verdicts
 
 

@@ -9,7 +9,7 @@ from fedcausal.graph.bitsets import find_reachable, list_members, pack_rows
 from fedcausal.graph.marks import Mark
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import Knowledge
-from fedcausal.search.rules import Inference
+from fedcausal.search.facts import Inference
 
 
 def find_indices(names: Iterable[str], indices: dict[str, int], parameter: str) -> list[int]:

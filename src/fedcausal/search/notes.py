@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 from fedcausal.graph.marks import Mark, MarkedGraph
 from fedcausal.protocol.tester import Verdict
 from fedcausal.search.candidates import EXHAUSTIVE_CANDIDATE_COUNT
-from fedcausal.search.runner import IndexKey, create_moment_batch, unpad_set
+from fedcausal.search.facts import IndexKey
+from fedcausal.search.runner import create_moment_batch, unpad_set
 from fedcausal.search.skeleton import Skeleton
 
 # The number of unrelated variables with which a variable is tested to confirm that a set fixes it.

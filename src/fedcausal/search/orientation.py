@@ -1,14 +1,14 @@
 """Applies the rules until no mark changes, and discards the facts that contradict stronger ones."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import groupby
 from typing import NamedTuple
 
 from fedcausal.graph.bitsets import list_members
 from fedcausal.graph.marks import End, Mark, MarkedGraph, find_ancestral_violations, list_tail_ends
-from fedcausal.search.facts import Fact
-from fedcausal.search.rules import RULES, FactIndex, Inference, Path, RuleInput
+from fedcausal.search.facts import Fact, Inference
+from fedcausal.search.rules import RULES, FactIndex, Path, PathDecider, RuleInput
 
 # After this many attempts a contradiction costs all its facts, not only the weakest, which bounds the time.
 MAX_SELECTIVE_ATTEMPT_COUNT = 12
@@ -21,7 +21,7 @@ class OrientationProblem:
     facts: Sequence[Fact]
     # For each node, the bitset of the nodes from which a test separates it.
     separated: Sequence[int]
-    decide_paths: Callable[[Sequence[Path]], dict[Path, Fact]]
+    decide_paths: PathDecider
     # Marks from background knowledge. They agree with one another and are never discarded.
     known_marks: Sequence[Inference]
     # For each node, the bitset of the nodes of which knowledge says that it is no ancestor.
@@ -83,9 +83,16 @@ def orient_edges(problem: OrientationProblem) -> Orientation:
     facts = _sort_facts(problem.facts)[::-1]
     discarded: set[Fact] = set()
     resolved: list[Contradiction] = []
+    path_facts: dict[Path, Fact | None] = {}
+
+    def decide_paths(paths: Sequence[Path]) -> dict[Path, Fact]:
+        if new_paths := [path for path in paths if path not in path_facts]:
+            path_facts.update(dict.fromkeys(new_paths) | problem.decide_paths(new_paths))
+        return {path: fact for path in paths if (fact := path_facts[path]) and fact not in discarded}
+
     attempt_count = 0
     while True:
-        orientation = _apply_rules(problem, facts, discarded)
+        orientation = _apply_rules(problem, facts, decide_paths)
         if not orientation.contradictions:
             orientation.contradictions = resolved
             return orientation
@@ -95,13 +102,11 @@ def orient_edges(problem: OrientationProblem) -> Orientation:
         facts = tuple(fact for fact in facts if fact not in discarded)
 
 
-def _apply_rules(problem: OrientationProblem, facts: Sequence[Fact], discarded: set[Fact]) -> Orientation:
+def _apply_rules(
+    problem: OrientationProblem, facts: Sequence[Fact], decide_paths: PathDecider
+) -> Orientation:
     node_count = len(problem.separated)
     orientation = Orientation(MarkedGraph(node_count, problem.pairs), FactIndex(node_count, facts))
-
-    def decide_paths(paths: Sequence[Path]) -> dict[Path, Fact]:
-        decided = problem.decide_paths(paths) if paths else {}
-        return {path: fact for path, fact in decided.items() if fact not in discarded}
 
     state = RuleInput(orientation.graph, orientation.facts, problem.separated, decide_paths)
     orientation.set_marks(problem.known_marks)

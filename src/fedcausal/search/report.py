@@ -16,20 +16,20 @@ from fedcausal.protocol.graph_document import (
     Separation,
     TestKey,
 )
-from fedcausal.protocol.tester import NO_VARIABLE, Method
-from fedcausal.search.facts import Fact
+from fedcausal.protocol.tester import NO_VARIABLE, Method, Verdict
+from fedcausal.search.facts import Fact, IndexKey
 from fedcausal.search.orientation import Contradiction, Orientation
 from fedcausal.search.resolution import Obstacle
-from fedcausal.search.runner import IndexKey
 from fedcausal.search.skeleton import Skeleton
 from fedcausal.search.triples import list_fact_tests
 
 MARK_NAMES: dict[Mark, MarkName] = {Mark.CIRCLE: "circle", Mark.ARROW: "arrow", Mark.TAIL: "tail"}
 _METHOD_NAMES: dict[int, MethodName] = {Method.MOMENT: "moment", Method.ROW_LEVEL: "row_level"}
 _OBSTACLE_TEMPLATES = {
-    "never_observed": "no site holds the pair together with {}",
-    "inconclusive": "the test given {} is inconclusive",
-    "untestable": "the test given {} is undefined or has too few records",
+    None: "no site holds the pair together with {}",
+    Verdict.INDEPENDENT: "the test given {} finds no dependence, but tests of these variables contradict it",
+    Verdict.INCONCLUSIVE: "the test given {} is inconclusive",
+    Verdict.UNTESTABLE: "the test given {} is undefined or has too few records",
 }
 
 
@@ -74,7 +74,7 @@ class Reporter:
         status_reason = ""
         if obstacle is not None:
             given = ", ".join(self.get_names(obstacle.given)) or "no variable"
-            status_reason = _OBSTACLE_TEMPLATES[obstacle.cause].format(given)
+            status_reason = _OBSTACLE_TEMPLATES[obstacle.verdict].format(given)
         return Edge(
             source=self.names[x],
             target=self.names[y],

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import combinations
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,7 +27,8 @@ from fedcausal.search.skeleton import Pair, list_pairs
 class Obstacle(NamedTuple):
     """A set that could separate a pair, and why its test has no verdict."""
 
-    cause: Literal["never_observed", "inconclusive", "untestable"]
+    # None if no site holds the set together with the pair. INDEPENDENT if the test was not confirmed.
+    verdict: Verdict | None
     given: tuple[int, ...]
 
 
@@ -124,7 +125,7 @@ class EdgeResolver:
     ) -> Obstacle | None:
         unobserved = self._find_unobserved_set(x, y, pool, ancestors)
         if unobserved is not None:
-            return Obstacle("never_observed", unobserved)
+            return Obstacle(None, unobserved)
         in_pool = [(given, obstacle) for given, obstacle in undecided if not given & ~pool]
         connectors = self.finder.find_connectors(x, y, ancestors) if in_pool else 0
         return next((obstacle for given, obstacle in in_pool if not given & ~connectors), None)
@@ -139,8 +140,6 @@ class EdgeResolver:
             columns = (column[is_kept].tolist() for column in (batch.x, batch.y, batch.z, verdicts))
             for x, y, padded, verdict in zip(*columns, strict=True):
                 given = tuple(variable for variable in padded if variable >= 0)
-                obstacle = Obstacle(
-                    "inconclusive" if verdict == Verdict.INCONCLUSIVE else "untestable", given
-                )
+                obstacle = Obstacle(Verdict(verdict), given)
                 groups[x, y].append((create_bitset(given), obstacle))
         return groups

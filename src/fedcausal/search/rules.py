@@ -8,23 +8,15 @@ In the drawings, `*` is any mark, `o` a circle, and (B) a non-collider between i
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
 
 from fedcausal.graph.bitsets import create_bitset, list_members
 from fedcausal.graph.marks import End, Mark, MarkedGraph, list_tail_ends
-from fedcausal.search.facts import Fact, FactKind
+from fedcausal.search.facts import Fact, FactKind, Inference
 
 ARROW, CIRCLE, TAIL = Mark.ARROW, Mark.CIRCLE, Mark.TAIL
 Path = tuple[int, ...]
-
-
-class Inference(NamedTuple):
-    rule: str
-    end: End
-    mark: Mark
-    variables: tuple[int, ...]
-    premises: tuple[End, ...] = ()
-    facts: tuple[Fact, ...] = ()
+# Returns the discriminating paths that tests decide: see `triples.decide_paths`.
+PathDecider = Callable[[Sequence[Path]], dict[Path, Fact]]
 
 
 class FactIndex:
@@ -55,8 +47,7 @@ class RuleInput:
     facts: FactIndex
     # For each node, the bitset of the nodes from which a test separates it.
     separated: Sequence[int]
-    # Returns the discriminating paths that tests decide: see `triples.decide_paths`.
-    decide_paths: Callable[[Sequence[Path]], dict[Path, Fact]]
+    decide_paths: PathDecider
 
 
 def apply_rule_0(state: RuleInput) -> Iterator[Inference]:

@@ -1,7 +1,6 @@
 """Runs batches of tests for a search, and asks the tester for each key at most once."""
 
 from collections.abc import Iterable, Sequence
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,7 +9,6 @@ from fedcausal.graph.bitsets import pack_rows
 from fedcausal.protocol.key_index import ABSENT, KeyIndex, find_first_occurrences, hash_keys
 from fedcausal.protocol.tester import (
     NO_VARIABLE,
-    Method,
     TestBatch,
     Tester,
     TestOutcomes,
@@ -18,22 +16,13 @@ from fedcausal.protocol.tester import (
     create_batch,
     pad_sets,
 )
+from fedcausal.search.facts import IndexKey
 
 # A batch is one entry of the replicated log.
 MAX_BATCH_TEST_COUNT = 500_000
 
 # The columns of the outcome cache, in the order of the fields of `TestOutcomes`.
 _OUTCOME_TYPES = (np.uint8, np.float32, np.float32, np.float32, np.bool_)
-
-
-class IndexKey(NamedTuple):
-    """A test key by variable index. `given` and `restriction` are ascending; x and y are in any order."""
-
-    x: int
-    y: int
-    given: tuple[int, ...] = ()
-    restriction: tuple[int, ...] = ()
-    method: Method = Method.MOMENT
 
 
 def create_moment_batch(keys: Sequence[IndexKey]) -> TestBatch:
@@ -43,6 +32,12 @@ def create_moment_batch(keys: Sequence[IndexKey]) -> TestBatch:
         pad_sets([key.given for key in keys]),
         pad_sets([key.restriction for key in keys]),
     )
+
+
+def sort_sets(sets: NDArray[np.integer]) -> NDArray[np.int16]:
+    """Lay out rows like `TestBatch.z`. As an unsigned number, NO_VARIABLE sorts last."""
+    ordered = np.sort(sets.astype(np.uint16), axis=1).astype(np.int16)
+    return ordered[:, : int((ordered != NO_VARIABLE).any(axis=0).sum())]
 
 
 def unpad_set(row: NDArray[np.int16]) -> tuple[int, ...]:

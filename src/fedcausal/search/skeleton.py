@@ -1,12 +1,19 @@
 """The adjacencies of a search, with the tests behind them."""
 
+from functools import partial
+
 import numba
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch, TestOutcomes, Verdict
+from fedcausal.search.confirmation import confirm_separations
+from fedcausal.search.facts import IndexKey
 from fedcausal.search.result import Progress, ProgressCallback
-from fedcausal.search.runner import IndexKey, TestRunner, unpad_set
+from fedcausal.search.runner import TestRunner, unpad_set
+
+# The number of a pair's independent tests in one batch that are checked, the best first.
+CONFIRMATION_ROUND_COUNT = 3
 
 Pair = tuple[int, int]
 
@@ -58,7 +65,7 @@ class Skeleton:
         self.marginal_effect = np.zeros(shape, np.float32)
         # For a separated pair its separating test; for an adjacent pair its test of smallest effect.
         self.weakest = PairTests(variable_count, max_depth)
-        # The tests that were INCONCLUSIVE or UNTESTABLE, with their verdicts.
+        # The tests that were INCONCLUSIVE, UNTESTABLE, or INDEPENDENT but not confirmed, with their verdicts.
         self.undecided: list[tuple[TestBatch, NDArray[np.uint8]]] = []
         # The independent test of each protected pair that has one, by (x, y) with x < y.
         self.overruled: dict[Pair, IndexKey] = {}
@@ -90,7 +97,7 @@ class Skeleton:
         self.weakest.store_rows(batch, outcomes, rows)
         self.record_outcomes(batch, outcomes)
 
-    def record_outcomes(self, batch: TestBatch, outcomes: TestOutcomes) -> None:
+    def record_outcomes(self, batch: TestBatch, outcomes: TestOutcomes, phase: str = "skeleton") -> None:
         """Separate each adjacent pair that has an independent test, and update the other pairs' evidence.
 
         The batch has no restriction and is at most `max_depth` wide.
@@ -101,8 +108,9 @@ class Skeleton:
         is_weaker &= is_open & (verdict == Verdict.DEPENDENT)
         self.weakest.store_rows(batch, outcomes, self.select_best_rows(batch, is_weaker, outcomes.effect))
 
-        is_independent = is_open & (verdict == Verdict.INDEPENDENT)
-        rows = self.select_best_rows(batch, is_independent, outcomes.effect_upper)
+        rows, refuted_rows = self._select_separations(
+            batch, outcomes, is_open & (verdict == Verdict.INDEPENDENT), phase
+        )
         is_protected = self.is_protected[batch.x[rows], batch.y[rows]]
         for row in rows[is_protected]:
             x, y = int(batch.x[row]), int(batch.y[row])
@@ -113,10 +121,32 @@ class Skeleton:
             False
         )
 
-        rows = np.flatnonzero(verdict >= Verdict.INCONCLUSIVE)
+        rows = np.concatenate((np.flatnonzero(verdict >= Verdict.INCONCLUSIVE), refuted_rows))
         rows = rows[self.is_adjacent[batch.x[rows], batch.y[rows]]]
         if len(rows):
             self.undecided.append((batch.select_rows(rows), verdict[rows]))
+
+    def _select_separations(
+        self, batch: TestBatch, outcomes: TestOutcomes, is_independent: NDArray[np.bool_], phase: str
+    ) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        """Return for each pair the best independent row that is confirmed, and the rows that are refuted."""
+        confirmed_parts, refuted_parts = [], []
+        is_confirmed_pair = np.zeros_like(self.is_adjacent)
+        for _ in range(CONFIRMATION_ROUND_COUNT):
+            rows = self.select_best_rows(batch, is_independent, outcomes.effect_upper)
+            is_confirmed = np.ones(len(rows), np.bool_)
+            if batch.method == Method.MOMENT and len(rows):
+                is_confirmed = confirm_separations(
+                    batch.select_rows(rows), partial(self.run_tests, phase=phase)
+                )
+            confirmed_parts.append(rows[is_confirmed])
+            refuted_parts.append(rows[~is_confirmed])
+            if is_confirmed.all():
+                break
+            is_confirmed_pair[batch.x[rows], batch.y[rows]] = is_confirmed
+            is_independent[rows] = False
+            is_independent &= ~is_confirmed_pair[batch.x, batch.y]
+        return np.concatenate(confirmed_parts), np.concatenate(refuted_parts)
 
     def restore_pairs(self, batch: TestBatch, outcomes: TestOutcomes) -> None:
         """Make the pair of each dependent test adjacent for good, with that test as its weakest."""

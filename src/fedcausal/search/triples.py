@@ -12,10 +12,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch, TestOutcomes, Verdict, create_batch
-from fedcausal.search.facts import Fact, FactKind
-from fedcausal.search.runner import IndexKey, create_moment_batch
+from fedcausal.search.candidates import CandidateRanker
+from fedcausal.search.facts import Fact, FactKind, IndexKey
+from fedcausal.search.runner import create_moment_batch, sort_sets
 from fedcausal.search.skeleton import Skeleton
+from fedcausal.search.voting import collect_votes
 
+# The lead that a fact needs in the vote of the separating sets. A lead of 0.5 is three quarters.
+MIN_COLLIDER_LEAD = 0.5
+MIN_NONCOLLIDER_LEAD = 0.5
 # Along a chain the effects multiply. An indirect decision needs the product to exceed the
 # separating test's upper bound by this factor.
 INDIRECT_EFFECT_FACTOR = 2.0
@@ -57,57 +62,39 @@ def list_margin_triples(skeleton: Skeleton) -> NDArray[np.intp]:
     return np.concatenate(parts)
 
 
-def _sort_sets(sets: NDArray[np.integer]) -> NDArray[np.int16]:
-    """Lay out rows like `TestBatch.z`. As an unsigned number, NO_VARIABLE sorts last."""
-    ordered = np.sort(sets.astype(np.uint16), axis=1).astype(np.int16)
-    return ordered[:, : int((ordered != NO_VARIABLE).any(axis=0).sum())]
+def decide_triples(ranker: CandidateRanker, triples: NDArray[np.intp], adopt_sets: bool = True) -> list[Fact]:
+    """Return the facts that the tests establish. In each row (x, middle, y), x and y are separated.
 
+    A non-collider rests on the smallest separating set that holds it. If the rest of that set does not
+    separate, the set is minimal, and every member of a minimal set is an ancestor of x or y.
+    """
+    skeleton = ranker.skeleton
+    votes = collect_votes(ranker, triples, adopt_sets)
+    is_member = votes.lead > 0
+    others = sort_sets(np.where(votes.given == triples[:, 1:2], NO_VARIABLE, votes.given))
+    is_won = np.where(is_member, votes.lead >= MIN_NONCOLLIDER_LEAD, votes.lead <= -MIN_COLLIDER_LEAD)
+    is_direct = is_won & (skeleton.weakest.method[triples[:, 0], triples[:, 2]] == Method.MOMENT)
+    is_direct &= (others != NO_VARIABLE).sum(axis=1) < skeleton.max_depth
 
-def _minimize_separators(skeleton: Skeleton, x: NDArray[np.intp], y: NDArray[np.intp]) -> None:
-    """Shrink each pair's separating set until no member is redundant. Then each is an ancestor of the pair."""
-    pairs = np.unique(x * skeleton.variable_count + y)
-    x, y = np.divmod(
-        pairs[skeleton.weakest.method.reshape(-1)[pairs] == Method.MOMENT], skeleton.variable_count
+    gaps = np.where(is_won, np.nan, -np.inf)
+    gaps[is_direct] = _compare_directly(skeleton, triples[is_direct], others[is_direct], is_member[is_direct])
+    is_indirect = np.isnan(gaps)
+    gaps[is_indirect] = _compare_indirectly(
+        skeleton, triples[is_indirect], others[is_indirect], votes.effect_upper[is_indirect]
     )
-    while len(x):
-        given = skeleton.weakest.given[x, y]
-        rows, columns = np.nonzero(given != NO_VARIABLE)
-        subsets = given[rows]
-        subsets[np.arange(len(rows)), columns] = NO_VARIABLE
-        batch = create_batch(x[rows], y[rows], _sort_sets(subsets))
-        outcomes = skeleton.run_tests(batch, "colliders")
-        best_rows = skeleton.select_best_rows(
-            batch, outcomes.verdict == Verdict.INDEPENDENT, outcomes.effect_upper
-        )
-        skeleton.weakest.store_rows(batch, outcomes, best_rows)
-        x, y = x[rows[best_rows]], y[rows[best_rows]]
-
-
-def decide_triples(skeleton: Skeleton, triples: NDArray[np.intp]) -> list[Fact]:
-    """Return the facts that the tests establish. In each row (x, middle, y), x and y are separated."""
-    x, middle, y = triples.T
-    _minimize_separators(skeleton, np.minimum(x, y), np.maximum(x, y))
-    given = skeleton.weakest.given[x, y]
-    is_middle = given == middle[:, np.newaxis]
-    is_member = is_middle.any(axis=1)
-    others = _sort_sets(np.where(is_middle, NO_VARIABLE, given))
-
-    # Moment tests were wrong about a pair that a row-level test separated.
-    is_direct = (skeleton.weakest.method[x, y] == Method.MOMENT) & (
-        (others != NO_VARIABLE).sum(axis=1) < skeleton.max_depth
-    )
-    credibility = np.full(len(triples), np.nan)
-    credibility[is_direct] = _compare_directly(
-        skeleton, triples[is_direct], others[is_direct], is_member[is_direct]
-    )
-    is_indirect = np.isnan(credibility)
-    credibility[is_indirect] = _compare_indirectly(skeleton, triples[is_indirect], others[is_indirect])
-
-    rows = np.flatnonzero(credibility > -np.inf)
+    rows = np.flatnonzero(gaps > -np.inf)
+    credibility = np.abs(votes.lead[rows]) * gaps[rows]
+    columns = (triples[rows], is_member[rows], credibility, votes.given[rows], is_indirect[rows])
     return [
-        Fact(FactKind.NONCOLLIDER if member else FactKind.COLLIDER, tuple(triple), gap, indirect)
-        for triple, member, gap, indirect in zip(
-            *(column[rows].tolist() for column in (triples, is_member, credibility, is_indirect)), strict=True
+        Fact(
+            FactKind.NONCOLLIDER if member else FactKind.COLLIDER,
+            tuple(triple),
+            score,
+            tuple([variable for variable in given if variable != NO_VARIABLE]),
+            indirect,
+        )
+        for triple, member, score, given, indirect in zip(
+            *(column.tolist() for column in columns), strict=True
         )
     ]
 
@@ -117,15 +104,15 @@ def _compare_directly(
 ) -> NDArray[np.float64]:
     """Test x and y with and without middle, on the same sites.
 
-    Return the credibility: -inf if the tests contradict the fact, and NaN if one has no verdict.
+    Return the gap between their effects: -inf if the tests contradict the fact, and NaN if one has no verdict.
     """
     x, middle, y = triples.T
     coverage = skeleton.runner.coverage
-    without = create_batch(x, y, _sort_sets(others))
+    without = create_batch(x, y, sort_sets(others))
     is_restricting = (coverage.find_common_sites(without) & ~coverage.site_words[middle]).any(axis=1)
-    restriction = _sort_sets(np.where(is_restricting, middle, NO_VARIABLE)[:, np.newaxis])
+    restriction = sort_sets(np.where(is_restricting, middle, NO_VARIABLE)[:, np.newaxis])
     with_middle = skeleton.run_tests(
-        create_batch(x, y, _sort_sets(np.column_stack((others, middle)))), "colliders"
+        create_batch(x, y, sort_sets(np.column_stack((others, middle)))), "colliders"
     )
     without_middle = skeleton.run_tests(TestBatch(without.x, without.y, without.z, restriction), "colliders")
     credibility = np.where(
@@ -137,43 +124,45 @@ def _compare_directly(
 
 def _get_gap(dependent: TestOutcomes, independent: TestOutcomes) -> NDArray[np.float32]:
     is_expected = (dependent.verdict == Verdict.DEPENDENT) & (independent.verdict == Verdict.INDEPENDENT)
-    return np.where(is_expected, dependent.effect_lower - independent.effect_upper, -np.inf)
+    return np.where(is_expected, dependent.effect - independent.effect, -np.inf)
 
 
 def _compare_indirectly(
-    skeleton: Skeleton, triples: NDArray[np.intp], others: NDArray[np.int16]
+    skeleton: Skeleton,
+    triples: NDArray[np.intp],
+    others: NDArray[np.int16],
+    effect_upper: NDArray[np.float32],
 ) -> NDArray[np.float64]:
     """Test middle with each end, given the rest of the separating set. No site needs all three.
 
     If both are dependent, x and y are dependent either with middle or without it (weak transitivity).
     """
     x, middle, y = triples.T
-    batch = create_batch(np.concatenate((x, y)), np.tile(middle, 2), np.tile(_sort_sets(others), (2, 1)))
+    batch = create_batch(np.concatenate((x, y)), np.tile(middle, 2), np.tile(sort_sets(others), (2, 1)))
     outcomes = skeleton.run_tests(batch, "colliders")
     effects = np.where(outcomes.verdict == Verdict.DEPENDENT, outcomes.effect_lower, 0).reshape(2, -1)
-    gap = effects.prod(axis=0) - INDIRECT_EFFECT_FACTOR * skeleton.weakest.effect_upper[x, y]
+    gap = effects.prod(axis=0) - INDIRECT_EFFECT_FACTOR * effect_upper
     return np.where(gap > 0, gap, -np.inf)
 
 
-def decide_paths(skeleton: Skeleton, paths: Sequence[tuple[int, ...]]) -> dict[tuple[int, ...], Fact]:
+def decide_paths(ranker: CandidateRanker, paths: Sequence[tuple[int, ...]]) -> dict[tuple[int, ...], Fact]:
     """Decide the last inner variable of each discriminating path (x, ..., middle, y).
 
     A COLLIDER fact means here that middle is an ancestor of no variable of the path, and a NONCOLLIDER
     fact that it is an ancestor of y.
     """
     triples = np.array([(path[0], path[-2], path[-1]) for path in paths], np.intp).reshape(-1, 3)
-    facts = {fact.variables: fact for fact in decide_triples(skeleton, triples)}
+    facts = {fact.variables: fact for fact in decide_triples(ranker, triples, adopt_sets=False)}
     candidates: dict[tuple[int, ...], Fact] = {}
     for path in paths:
         fact = facts.get((path[0], path[-2], path[-1]))
-        given = skeleton.weakest.get_key(path[0], path[-1]).given
-        if fact is not None and set(path[1:-2]) <= set(given):
+        if fact is not None and set(path[1:-2]) <= set(fact.given):
             is_collider = fact.kind is FactKind.COLLIDER
             candidates[path] = fact._replace(
-                further_tests=() if is_collider else _list_edge_tests(path, given)
+                further_tests=() if is_collider else _list_edge_tests(path, fact.given)
             )
     keys = [key for fact in candidates.values() for key in fact.further_tests]
-    verdicts = skeleton.run_tests(create_moment_batch(keys), "orientation").verdict
+    verdicts = ranker.skeleton.run_tests(create_moment_batch(keys), "orientation").verdict
     dependent = {key for key, verdict in zip(keys, verdicts, strict=True) if verdict == Verdict.DEPENDENT}
     return {path: fact for path, fact in candidates.items() if dependent.issuperset(fact.further_tests)}
 
@@ -193,7 +182,7 @@ def list_fact_tests(skeleton: Skeleton, fact: Fact) -> tuple[IndexKey, ...]:
     if fact.kind is FactKind.UNCONFOUNDED:
         return ()
     x, middle, y = fact.variables
-    separation = skeleton.weakest.get_key(x, y)
+    separation = IndexKey(x, y, fact.given, (), Method(skeleton.weakest.method[x, y]))
     others = tuple(variable for variable in separation.given if variable != middle)
     if fact.is_indirect:
         compared = (IndexKey(x, middle, others), IndexKey(middle, y, others))

@@ -2,12 +2,12 @@
 
 from collections.abc import Sequence
 
-from fedcausal.graph.enumeration import MAX_NODE_COUNT
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.search.knowledge import IndexedKnowledge, find_indices
 
-MAX_IOD_VARIABLE_COUNT = MAX_NODE_COUNT
+# The limit of `graph.enumeration`, which is not imported here because it loads numba.
+MAX_IOD_VARIABLE_COUNT = 6
 
 
 def select_variables(settings: SearchSettings, variable_names: Sequence[str]) -> list[int]:
