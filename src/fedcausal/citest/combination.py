@@ -26,7 +26,6 @@ _MIN_NOTABLE_Z = 3.0
 _VARIANCE_TOLERANCE = 0.25
 
 
-
 class Estimates(NamedTuple):
     """One row for each contributing stratum. Rows of the same site are adjacent."""
 

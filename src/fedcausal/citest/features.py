@@ -9,7 +9,15 @@ from numba import njit
 from numpy.typing import NDArray
 
 from fedcausal.citest.arithmetic import compute_logarithm
-from fedcausal.citest.marginals import LOWER_INDEX, MEDIAN_INDEX, UPPER_INDEX, Grid, Marginal, fit_grid
+from fedcausal.citest.marginals import (
+    LOWER_INDEX,
+    MEDIAN_INDEX,
+    QUANTILE_PROBABILITIES,
+    UPPER_INDEX,
+    Grid,
+    Marginal,
+    fit_grid,
+)
 
 # The integer that stands for 1: the intercept, and one standard deviation of a primary feature.
 FEATURE_UNIT = 48
@@ -82,18 +90,36 @@ def _build_continuous_map(marginal: Marginal, basis_size: int, skew_ratio: float
     values = np.append(grid.decode_positions(np.arange(_CELL_COUNT) + 0.5), [0.0, 0.0])
     standardized = (values - grid.center) / (grid.scale / 2)
     scores = _compute_scores(standardized, skew_ratio)
-    # The measure for orthogonalization: Student's t with 7 degrees of freedom, and the mass at 0.
-    kernel = 1 / (1 + scores[:-2] * scores[:-2] / 7)
-    density = (kernel * kernel) * (kernel * kernel) * np.gradient(scores[:-2])
-    zero_share = marginal.zero_count / marginal.observed_count
-    weights = np.append(density * ((1 - zero_share) / math.fsum(density)), [0.0, zero_share])
-    basis = _compute_powers(scores / np.sqrt(scores * scores + _POLYNOMIAL_WIDTH**2), basis_size)
+    quantile_scores = _compute_scores((marginal.quantiles - grid.center) / (grid.scale / 2), skew_ratio)
+    # Polynomials are constant beyond the outer quantiles, where they would grow without fitting anything.
+    bounded = scores.clip(min(quantile_scores[0], -1.5), max(quantile_scores[-1], 1.5))
+    basis = _compute_powers(bounded / np.sqrt(bounded * bounded + _POLYNOMIAL_WIDTH**2), basis_size)
     basis[0] = scores.clip(-_MAX_SCORE, _MAX_SCORE)
+    # Small bases belong to noisy cohorts, whose outer quantiles are unreliable.
+    prior_share = 0.05 if basis_size > 3 else 0.7
+    zero_share = marginal.zero_count / marginal.observed_count
+    weights = _estimate_cell_weights(scores[:-2], quantile_scores, prior_share)
+    weights = np.append(weights * (1 - zero_share), [0.0, zero_share])
     features, slots = _orthonormalize(basis, weights)
     features[:, _CELL_COUNT] = 0
     limits = np.where(slots == 0, 1.5 * _MAX_SCORE, _MAX_SECONDARY_VALUE)
-    scales = np.minimum(_FEATURE_WEIGHTS[slots] * 1.15, limits / np.abs(features).max(axis=1))
+    scales = np.minimum(_FEATURE_WEIGHTS[slots], limits / np.abs(features).max(axis=1))
     return FeatureMap(grid, _quantize(features * scales[:, None]), slots)
+
+
+def _estimate_cell_weights(
+    scores: NDArray[np.float64], quantile_scores: NDArray[np.float64], prior_share: float
+) -> NDArray[np.float64]:
+    """Return each cell's probability: uniform between quantiles, mixed with a bell-shaped prior."""
+    widths = np.gradient(scores)
+    kernel = 1 / (1 + scores * scores / 10)
+    prior = (kernel * kernel) * (kernel * kernel) * (kernel * kernel) * widths
+    # `np.interp` may use fused multiply-add, so the cumulative distribution is a sum of ramps.
+    steps = np.maximum(np.diff(quantile_scores), 1e-9)
+    ramps = ((scores - quantile_scores[:-1, None]) / steps[:, None]).clip(0, 1)
+    cumulative = np.cumsum(ramps * np.diff(QUANTILE_PROBABILITIES)[:, None], axis=0)[-1]
+    weights = np.gradient(cumulative) * (1 - prior_share) + prior * (prior_share / math.fsum(prior))
+    return weights / math.fsum(weights)
 
 
 def _estimate_skew_ratio(marginal: Marginal, count_noise: float) -> float:

@@ -17,11 +17,11 @@ from fedcausal.citest.combination import (
     Estimates,
     Shape,
     allocate_estimates,
-    compile_kernel,
     write_record,
 )
+from fedcausal.citest.compilation import compile_kernel, compile_subroutine
+from fedcausal.citest.covariances import MIN_SIGNAL_TO_NOISE, Strata
 from fedcausal.citest.records import Records
-from fedcausal.citest.strata import MIN_SIGNAL_TO_NOISE, Strata
 from fedcausal.protocol.tester import NO_VARIABLE, TestBatch
 
 # A feature with less of its variance left than this is a function of the features before it.
@@ -31,7 +31,7 @@ _MIN_CONDITIONER_VARIANCE = 1e-4
 _MASK_NOISE_FACTOR = 1.5
 
 TERM_COUNT = 6
-_MISFIT_WEIGHTS = np.array([[0.005, 0.2, 0.05, 0.1, 1.0, 0.0], [0.01, 0.2, 0.2, 0.1, 1.0, 0.0]])
+_MISFIT_WEIGHTS = np.array([[0.005, 0.1, 0.5, 0.5, 1.0, 0.0], [0.02, 0.1, 0.75, 0.5, 1.0, 0.5]])
 
 # Columns of `Workspace.energies`: sums of squared coefficients on one variable's features.
 _TOTAL, _NOISE_WEIGHTED, _SECONDARY = 0, 1, 2
@@ -51,6 +51,7 @@ class Workspace(NamedTuple):
     # Shape (variable, variable): 1 / the number of records that have both.
     inverse_counts: NDArray[np.float64]
     terms: NDArray[np.float64]
+    weights: NDArray[np.float64]
 
 
 def allocate_workspace(
@@ -70,6 +71,7 @@ def allocate_workspace(
         energies=np.empty((size, width, 3)),
         inverse_counts=np.empty((width, width)),
         terms=np.zeros((len(strata.sites), 2, TERM_COUNT)),
+        weights=_MISFIT_WEIGHTS,
     )
     return workspace, allocate_estimates(len(strata.sites), int((x_counts * y_counts).max()))
 
@@ -86,16 +88,18 @@ def compute_tests(
     records: Records,
 ) -> Shape:
     """Fill the testable `records`, which start as zeros. `estimates` is left with those of the last test."""
-    shape = Shape(0, 0, 0)
+    shape = Shape(np.int64(0), np.int64(0), np.int64(0))
     for test in range(len(x)):
-        given_count = 0
+        given_count = np.int64(0)
         while given_count < z.shape[1] and z[test, given_count] != NO_VARIABLE:
             work.variables[given_count] = z[test, given_count]
             given_count += 1
         work.variables[given_count], work.variables[given_count + 1] = x[test], y[test]
         x_primary, y_primary = strata.primary_slot_counts[x[test]], strata.primary_slot_counts[y[test]]
         x_total, y_total = strata.target_slot_counts[x[test]], strata.target_slot_counts[y[test]]
-        shape = Shape(0, x_primary * y_primary, x_total * y_primary + x_primary * (y_total - y_primary))
+        shape = Shape(
+            np.int64(0), x_primary * y_primary, x_total * y_primary + x_primary * (y_total - y_primary)
+        )
         for stratum in range(len(strata.sites)):
             is_held = True
             for index in range(given_count + 2):
@@ -110,7 +114,7 @@ def compute_tests(
     return shape
 
 
-@compile_kernel
+@compile_subroutine
 def _estimate_stratum(
     strata: Strata, stratum: int, given_count: int, work: Workspace, estimates: Estimates, shape: Shape
 ) -> bool:
@@ -128,13 +132,13 @@ def _estimate_stratum(
     )
     if noise_share < 0:
         return False
-    _write_misfits(strata, work, given_count, noise_trace, estimates, row)
+    _write_misfits(strata, stratum, work, given_count, noise_trace, estimates, row)
     estimates.noise_shares[row], estimates.record_counts[row] = noise_share, least_count
     estimates.sites[row] = strata.sites[stratum]
     return True
 
 
-@compile_kernel
+@compile_subroutine
 def _gather_counts(strata: Strata, stratum: int, given_count: int, work: Workspace) -> tuple[float, float]:
     """Fill `inverse_counts`, and return the least and the greatest record count of any two variables."""
     record_count = strata.record_counts[stratum]
@@ -151,7 +155,7 @@ def _gather_counts(strata: Strata, stratum: int, given_count: int, work: Workspa
     return least_count, greatest_count
 
 
-@compile_kernel
+@compile_subroutine
 def _gather_covariances(strata: Strata, stratum: int, given_count: int, work: Workspace) -> None:
     matrix, starts = work.matrix, work.starts
     starts[0] = 0
@@ -184,7 +188,7 @@ def _gather_covariances(strata: Strata, stratum: int, given_count: int, work: Wo
                     matrix[np.uint64(starts[a] + i), np.uint64(starts[b] + j)] = value
 
 
-@compile_kernel
+@compile_subroutine
 def _factorize(
     work: Workspace, given_count: int, noise: float, least_count: float, greatest_count: float
 ) -> float:
@@ -227,7 +231,7 @@ def _factorize(
     return noise_trace
 
 
-@compile_kernel
+@compile_subroutine
 def _measure_energies(work: Workspace, given_count: int, row: int, own_start: int, pivot: float) -> float:
     """Fill `energies[row]`, and return the noise-weighted sum of the squared coefficients before whitening."""
     matrix, starts, coefficients = work.matrix, work.starts, work.coefficients
@@ -262,7 +266,7 @@ def _measure_energies(work: Workspace, given_count: int, row: int, own_start: in
     return noise_energy
 
 
-@compile_kernel
+@compile_subroutine
 def _whiten_cross_block(work: Workspace, given_count: int) -> None:
     """Turn the residual covariances of Y's and X's features into correlations of whitened residuals."""
     matrix = work.matrix
@@ -284,7 +288,7 @@ def _whiten_cross_block(work: Workspace, given_count: int) -> None:
             matrix[row, column] *= matrix[row, row]
 
 
-@compile_kernel
+@compile_subroutine
 def _write_cells(
     strata: Strata,
     work: Workspace,
@@ -325,7 +329,7 @@ def _write_cells(
     return noise_share
 
 
-@compile_kernel
+@compile_subroutine
 def _propagate_errors(
     work: Workspace, given_count: int, i: int, j: int, least_count: float, greatest_count: float
 ) -> tuple[float, float]:
@@ -366,7 +370,7 @@ def _propagate_errors(
     return sampling, privacy
 
 
-@compile_kernel
+@compile_subroutine
 def _sum_energies(work: Workspace, start: int, stop: int, variable: int) -> tuple[float, float, float]:
     total = weighted = secondary = 0.0
     for row in range(start, stop):
@@ -377,9 +381,15 @@ def _sum_energies(work: Workspace, start: int, stop: int, variable: int) -> tupl
     return total, weighted, secondary
 
 
-@compile_kernel
+@compile_subroutine
 def _write_misfits(
-    strata: Strata, work: Workspace, given_count: int, noise_trace: float, estimates: Estimates, row: int
+    strata: Strata,
+    stratum: int,
+    work: Workspace,
+    given_count: int,
+    noise_trace: float,
+    estimates: Estimates,
+    row: int,
 ) -> None:
     starts = work.starts
     x_start, y_start, stop = starts[given_count], starts[given_count + 1], starts[given_count + 2]
@@ -387,7 +397,15 @@ def _write_misfits(
     y_split = min(y_start + strata.primary_slot_counts[work.variables[given_count + 1]], stop)
     terms = work.terms[row]
     terms[:] = 0
-    main_sum = nonlinear_sum = 0.0
+    main_sum = nonlinear_sum = shift = 0.0
+    kx = strata.layout[stratum, work.variables[given_count]].curvature
+    ky = strata.layout[stratum, work.variables[given_count + 1]].curvature
+    for a in range(given_count + 2):
+        for b in range(a):
+            first = strata.layout[stratum, max(work.variables[a], work.variables[b])]
+            second = strata.layout[stratum, min(work.variables[a], work.variables[b])]
+            if first.mask_kind or second.mask_kind:
+                shift = max(shift, strata.pair_shifts[first.pair_offset + second.position])
     for a in range(given_count):
         x_total, x_weighted, x_secondary = _sum_energies(work, x_start, x_split, a)
         y_total, y_weighted, y_secondary = _sum_energies(work, y_start, y_split, a)
@@ -400,21 +418,18 @@ def _write_misfits(
             terms[1, 0] += nonlinear
             terms[0, 1] += math.sqrt(x_secondary * y_secondary)
             terms[1, 1] += math.sqrt(x2_secondary * y_secondary + x_secondary * y2_secondary)
-        terms[0, 2] += main * main_sum
-        terms[1, 2] += main * main_sum
-        terms[1, 5] += nonlinear * nonlinear_sum
-        terms[0, 5] += nonlinear * nonlinear_sum
+        terms[0, 2] += main * main_sum * kx * ky
+        terms[1, 2] += main * main_sum * (kx * (y_split < stop) + ky * (x_split < y_start))
+        terms[0, 5] += main * main_sum
+        terms[1, 5] += nonlinear * main_sum + main * nonlinear_sum
         main_sum += main
         nonlinear_sum += nonlinear
-        complete = min(work.inverse_counts[given_count, given_count + 1], 1.0)
-        own = max(work.inverse_counts[a, given_count], work.inverse_counts[a, given_count + 1])
-        loss = 1 - min(complete, work.inverse_counts[a, a]) / max(own, complete)
-        terms[0, 3] += main * loss
-        terms[1, 3] += (main + nonlinear) * loss
+        terms[0, 3] += main * shift
+        terms[1, 3] += (main + nonlinear) * shift
         terms[0, 4] += noise_trace * math.sqrt(x_weighted * y_weighted)
         terms[1, 4] += noise_trace * math.sqrt(x2_weighted * y_weighted + x_weighted * y2_weighted)
     for group in (MAIN_GROUP, NONLINEAR_GROUP):
         misfit = 0.0
         for term in range(TERM_COUNT):
-            misfit += _MISFIT_WEIGHTS[group, term] * terms[group, term]
+            misfit += work.weights[group, term] * terms[group, term]
         estimates.misfits[row, group] = misfit

@@ -6,7 +6,8 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.citest.strata import Strata, Stratum
+from fedcausal.citest.covariances import Strata
+from fedcausal.citest.strata import Stratum
 from fedcausal.protocol.roster import Roster
 
 # A variable with less of its variance left, given a few others, is reported as a function of them.

@@ -21,6 +21,9 @@ _VERDICT_NAMES: tuple[VerdictName, ...] = get_args(VerdictName)
 
 # A test has lost power if its standard error is this many times that of the pair's unconditional test.
 _POWER_LOSS_RATIO = 2.0
+# Misfit can account for this effect, or for this share of the pair's unconditional effect if that is more.
+_MAX_EXCUSED_EFFECT = 0.01
+_MAX_EXCUSED_SHARE = 0.2
 _MIN_FLAGGED_HETEROGENEITY = 0.5
 # A verdict is borderline if noise of this many standard deviations would change it.
 _BORDERLINE_Z = 3.0
@@ -85,7 +88,7 @@ class ThresholdTester:
         )
         is_blind = self.critical_z * standard_error > self._thresholds.max_undetected_effect
         verdict = np.full(len(batch), Verdict.INDEPENDENT, np.uint8)
-        verdict[has_lost_power | is_blind] = Verdict.INCONCLUSIVE
+        verdict[has_lost_power | is_blind | self._find_unexplained(batch, records)] = Verdict.INCONCLUSIVE
         verdict[is_dependent] = Verdict.DEPENDENT
         verdict[is_untestable] = Verdict.UNTESTABLE
         overall_lower = _shrink_effects(
@@ -98,6 +101,15 @@ class ThresholdTester:
             & (overall_lower > self._thresholds.min_effect)
         )
         return TestOutcomes(verdict, effect, lower, upper, site_specific)
+
+    def _find_unexplained(self, batch: TestBatch, records: Records) -> NDArray[np.bool_]:
+        """Return which tests leave too much of the pair's dependence for misfit to pass as independence."""
+        pair_effects = self._pair_effects[batch.x, batch.y]
+        limits = np.maximum(
+            _MAX_EXCUSED_SHARE * np.where(np.isinf(pair_effects), 0, pair_effects), _MAX_EXCUSED_EFFECT
+        )
+        lower = _shrink_effects(records["effect"], records["z_score"], self.critical_z)
+        return lower > limits + self._thresholds.min_effect
 
     def _compute_lower_bounds(self, records: Records) -> NDArray[np.float32]:
         lower = _shrink_effects(records["effect"], records["z_score"], self.critical_z) - records["misfit"]

@@ -1,0 +1,255 @@
+"""Converts a noisy Gram matrix to the covariances of orthonormal features."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numba import njit
+from numpy.typing import NDArray
+
+from fedcausal.citest.compilation import compile_subroutine
+from fedcausal.citest.features import MISSING_MASK, NO_MASK
+
+# A count or a variance is used only if it exceeds this many standard deviations of its noise.
+MIN_SIGNAL_TO_NOISE = 4.0
+# The noise on the diagonal of a Gram matrix, relative to that off the diagonal.
+DIAGONAL_NOISE_RATIO = 10 / 7
+
+# A polynomial feature refines the fit only slightly, so it must be far above its noise.
+_MIN_SECONDARY_SIGNAL_TO_NOISE = 16.0
+# A feature with less of its variance left than this repeats earlier ones, apart from rounding.
+_MIN_NEW_VARIANCE = 0.01
+
+
+class Strata(NamedTuple):
+    """A variable's features are orthonormal. Each covariance is over the records that have both variables.
+
+    The block of variables a >= b of a stratum starts at `block_offsets[a] + counts[a] * starts[b]` and
+    has one row for each feature of a, where `counts` and `starts` are the stratum's rows of `layout`.
+    """
+
+    covariances: NDArray[np.float32]
+    # Shape (stratum, variable).
+    layout: NDArray[np.void]
+    # For each feature: its slot, and the factor by which scaling it multiplied the noise's variance.
+    slots: NDArray[np.uint8]
+    noise_gains: NDArray[np.float32]
+    # The record count of variables a >= b is at `pair_offset` of a plus `position` of b.
+    pair_counts: NDArray[np.float32]
+    # Laid out alike: how far either variable's mean moves, in standard deviations, where the other is observed.
+    pair_shifts: NDArray[np.float32]
+    # For each stratum.
+    sites: NDArray[np.int64]
+    record_counts: NDArray[np.float64]
+    noise_deviations: NDArray[np.float64]
+    # For each variable: how many slots are primary, and how many a test uses as X or Y.
+    primary_slot_counts: NDArray[np.int64]
+    target_slot_counts: NDArray[np.int64]
+    is_continuous: NDArray[np.bool_]
+    is_categorical: NDArray[np.bool_]
+
+
+LAYOUT_DTYPE = np.dtype(
+    [
+        ("block_offset", "<i8"),
+        ("pair_offset", "<i8"),
+        # Index into `slots` and `noise_gains`.
+        ("feature_offset", "<i4"),
+        # The number of the stratum's features, and of its variables, before this variable.
+        ("start", "<i4"),
+        ("position", "<i4"),
+        # The number of features, 0 if the stratum has no usable data on the variable.
+        ("count", "<i2"),
+        ("mask_kind", "<i2"),
+        # How strongly effects on the variable interact on the scale of its primary features.
+        ("curvature", "<f4"),
+    ]
+)
+
+
+class _Columns(NamedTuple):
+    """Where one variable is in a Gram matrix. Its mask, if any, follows its features."""
+
+    start: int
+    size: int
+    mask_kind: int
+
+
+@njit(cache=True, nogil=True, error_model="numpy")
+def convert_gram(
+    gram: NDArray[np.float32], deviation: float, min_count: float, strata: Strata, stratum: int
+) -> None:
+    """Fill the stratum's part of `strata`. Features within the noise are removed from its layout."""
+    layout = strata.layout[stratum]
+    # For each variable: its first column in `gram`, its feature count there, and its place in `transforms`.
+    origins = np.zeros((len(layout), 3), np.int64)
+    start, transform_size, largest = 1, 0, 1
+    for a in range(len(layout)):
+        size = np.int64(layout[a].count)
+        origins[a, 0], origins[a, 1], origins[a, 2] = start, size, transform_size
+        start += size + (layout[a].mask_kind != NO_MASK)
+        transform_size, largest = transform_size + size * size, max(largest, size)
+    transforms, block = np.zeros(transform_size), np.empty((largest + 1, largest))
+    for a in range(len(layout)):
+        first, first_columns = (
+            layout[a],
+            _Columns(origins[a, 0], origins[a, 1], np.int64(layout[a].mask_kind)),
+        )
+        if first.count == 0:
+            continue
+        count = _sum_observed(gram, np.int64(0), first_columns)
+        first.count = 0
+        if count >= min_count:
+            _orthonormalize_features(
+                gram, first_columns, count, deviation, strata, a, first, transforms[origins[a, 2] :], block
+            )
+        for b in range(a + 1 if first.count else 0):
+            second = layout[b]
+            second_columns = _Columns(origins[b, 0], origins[b, 1], np.int64(second.mask_kind))
+            count = _count_pair(gram, first_columns, second_columns) if second.count else 0.0
+            if count >= min_count:
+                strata.pair_counts[first.pair_offset + second.position] = count
+                strata.pair_shifts[first.pair_offset + second.position] = max(
+                    _measure_shift(gram, first_columns, second_columns, count),
+                    _measure_shift(gram, second_columns, first_columns, count),
+                )
+                _read_covariances(gram, first_columns, second_columns, count, block)
+                output = strata.covariances[first.block_offset + first.count * second.start :]
+                _transform_block(
+                    block,
+                    transforms[origins[a, 2] :],
+                    first_columns.size,
+                    first.count,
+                    transforms[origins[b, 2] :],
+                    second_columns.size,
+                    second.count,
+                    output,
+                )
+
+
+@compile_subroutine
+def _read_gram(gram: NDArray[np.float32], first: int, second: int) -> float:
+    row, column = max(first, second), min(first, second)
+    return np.float64(gram[row * (row + 1) // 2 + column])
+
+
+@compile_subroutine
+def _sum_observed(gram: NDArray[np.float32], feature: int, variable: _Columns) -> float:
+    """Return the sum of `feature` over the records that have `variable`."""
+    total = _read_gram(gram, feature, np.int64(0))
+    if variable.mask_kind == NO_MASK or variable.start <= feature < variable.start + variable.size:
+        return total
+    masked = _read_gram(gram, feature, variable.start + variable.size)
+    return total - masked if variable.mask_kind == MISSING_MASK else masked
+
+
+@compile_subroutine
+def _count_pair(gram: NDArray[np.float32], first: _Columns, second: _Columns) -> float:
+    count = _sum_observed(gram, np.int64(0), second)
+    if first.mask_kind == NO_MASK or first.start == second.start:
+        return count
+    masked = _sum_observed(gram, first.start + first.size, second)
+    return count - masked if first.mask_kind == MISSING_MASK else masked
+
+
+@compile_subroutine
+def _measure_shift(gram: NDArray[np.float32], first: _Columns, second: _Columns, count: float) -> float:
+    """Return the standardized change in the means of the first's leading features where the second is observed."""
+    if second.mask_kind == NO_MASK:
+        return 0.0
+    own_count = _sum_observed(gram, np.int64(0), first)
+    squared_shift = 0.0
+    for feature in range(first.start, first.start + min(first.size, 3)):
+        mean = _sum_observed(gram, feature, first) / own_count
+        change = _sum_observed(gram, feature, second) / count - mean
+        squared_shift += (
+            change * change / max(_read_gram(gram, feature, feature) / own_count - mean * mean, 0.05)
+        )
+    return math.sqrt(squared_shift)
+
+
+@compile_subroutine
+def _read_covariances(
+    gram: NDArray[np.float32], first: _Columns, second: _Columns, count: float, block: NDArray[np.float64]
+) -> None:
+    """Fill `block` with covariances over the records that have both, and its last row with the second's means."""
+    inverse_count = 1 / count
+    for j in range(second.size):
+        block[-1, j] = _sum_observed(gram, second.start + j, first) * inverse_count
+    for i in range(first.size):
+        mean = _sum_observed(gram, first.start + i, second) * inverse_count
+        for j in range(second.size):
+            block[i, j] = (
+                _read_gram(gram, first.start + i, second.start + j) * inverse_count - mean * block[-1, j]
+            )
+
+
+@compile_subroutine
+def _orthonormalize_features(
+    gram: NDArray[np.float32],
+    columns: _Columns,
+    count: float,
+    deviation: float,
+    strata: Strata,
+    variable: int,
+    entry: np.void,
+    transform: NDArray[np.float64],
+    block: NDArray[np.float64],
+) -> None:
+    """Append to `entry` each feature that adds variance beyond its noise, with its row of `transform`."""
+    size = columns.size
+    _read_covariances(gram, columns, columns, count, block)
+    for feature in range(size):
+        row = transform[entry.count * size : (entry.count + 1) * size]
+        for i in range(size):
+            row[i] = i == feature
+        variance = block[feature, feature]
+        for previous in range(entry.count):
+            projection = 0.0
+            for i in range(feature):
+                projection += transform[previous * size + i] * block[feature, i]
+            for i in range(feature):
+                row[i] -= projection * transform[previous * size + i]
+            variance -= projection * projection
+        energy = mean = 0.0
+        for i in range(feature + 1):
+            energy += row[i] * row[i]
+            mean += row[i] * block[-1, i]
+        # Centering adds the noise of the intercept's entries.
+        energy += mean * mean
+        is_primary = feature == 0 or strata.is_categorical[variable]
+        min_ratio = MIN_SIGNAL_TO_NOISE if is_primary else _MIN_SECONDARY_SIGNAL_TO_NOISE
+        min_variance = min_ratio * DIAGONAL_NOISE_RATIO * deviation * energy / count + 1e-6 * mean * mean
+        if variance > max(min_variance, _MIN_NEW_VARIANCE * block[feature, feature], 1e-12):
+            for i in range(feature + 1):
+                row[i] /= math.sqrt(variance)
+            strata.noise_gains[entry.feature_offset + entry.count] = energy / variance
+            strata.slots[entry.feature_offset + entry.count] = strata.slots[entry.feature_offset + feature]
+            entry.count += 1
+        elif not strata.is_categorical[variable]:
+            break
+
+
+@compile_subroutine
+def _transform_block(
+    block: NDArray[np.float64],
+    first_transform: NDArray[np.float64],
+    first_size: int,
+    first_count: int,
+    second_transform: NDArray[np.float64],
+    second_size: int,
+    second_count: int,
+    output: NDArray[np.float32],
+) -> None:
+    """Set `output` to first_transform @ block @ second_transform.T, with the last row of `block` as scratch."""
+    for row in range(first_count):
+        for j in range(second_size):
+            total = 0.0
+            for i in range(first_size):
+                total += first_transform[row * first_size + i] * block[i, j]
+            block[-1, j] = total
+        for column in range(second_count):
+            total = 0.0
+            for j in range(second_size):
+                total += second_transform[column * second_size + j] * block[-1, j]
+            output[row * second_count + column] = total
