@@ -3,7 +3,7 @@ import random
 import opendp.prelude as dp
 import pytest
 
-from fedcausal.privacy.accounting import Accountant, Budget, convert_rho_to_epsilon
+from fedcausal.privacy.accounting import Accountant, Budget, convert_rho_to_epsilon, get_charged_rho
 from fedcausal.protocol.site_messages import Charge
 
 
@@ -76,6 +76,12 @@ def test_exploratory_quota_leaves_the_official_reserve():
     assert "exploratory quota" in accountant.find_exceeded_limit(budget, 0, "a", "exploratory", [1e-9])
     assert accountant.find_exceeded_limit(budget, 0, "a", "official", [0.75]) is None
     assert "lifetime budget" in accountant.find_exceeded_limit(budget, 0, "a", "official", [0.75, 1e-9])
+
+
+def test_plan_that_fills_the_budget_exactly_fits_and_nothing_more_does():
+    rhos = [get_charged_rho(0.1)] * 3
+    assert Accountant().find_exceeded_limit(Budget(0.3), 0, "a", "official", rhos) is None
+    assert Accountant().find_exceeded_limit(Budget(0.3), 0, "a", "official", [0.1] * 3)
 
 
 def test_lowered_budget_still_allows_answers_that_cost_nothing():

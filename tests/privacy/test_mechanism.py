@@ -5,7 +5,7 @@ import opendp.prelude as dp
 import pytest
 from scipy import stats
 
-from fedcausal.privacy.accounting import get_gate_delta
+from fedcausal.privacy.accounting import get_charged_rho, get_gate_delta
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism, compute_gate_margin, compute_noise_scale
 
 SUMS = np.arange(20_000, dtype=np.int64)
@@ -60,7 +60,9 @@ def test_stages_together_cost_at_most_rho():
         mechanism.add_noise(str(index), SUMS[:1], l2_sensitivity=1e12, rho_share=0.1)[1]
         for index in range(10)
     ]
-    assert sum(Fraction(10**24) / (2 * int(deviation) ** 2) for deviation in deviations) <= Fraction(0.3)
+    assert sum(Fraction(10**24) / (2 * int(deviation) ** 2) for deviation in deviations) <= get_charged_rho(
+        0.3
+    )
     with pytest.raises(ValueError, match="rho_share"):
         mechanism.add_noise("extra", SUMS, l2_sensitivity=1, rho_share=1e-6)
 

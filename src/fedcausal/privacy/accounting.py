@@ -16,10 +16,12 @@ GATE_DELTA_PER_RHO = 1e-9
 # The delta at which rho is reported as epsilon.
 CONVERSION_DELTA = 1e-9
 
+# Shares such as ten times 0.1 can sum to more than 1 in binary floating point. Costs are divided by this
+# factor, with noise to match, so that a plan which fills its budget exactly still fits in it.
+ROUNDING_FACTOR = 1 + 2.0**-30
+
 # Charges are summed as integer multiples of this unit, so a total does not depend on their order.
 _UNITS_PER_RHO = 1 << 80
-# Lets eight charges of 0.1 fit a budget of 0.8, although their binary values sum to 6e-17 more.
-_ROUNDING_UNITS = _UNITS_PER_RHO >> 48
 
 
 class Budget(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -121,9 +123,13 @@ class Accountant:
             limits.append(("exploratory quota", self._exploratory_rho, budget.exploratory_rho))
         for name, totals, limit in limits:
             total_units = totals.sum_units_with(snapshot_index, cohort_id, units)
-            if units and total_units > _convert_to_units(limit) + _ROUNDING_UNITS:
+            if units and total_units > _convert_to_units(limit):
                 return f"rho would reach {total_units / _UNITS_PER_RHO:.6g}; the {name} is {limit:.6g}"
         return None
+
+
+def get_charged_rho(planned_rho: float) -> float:
+    return planned_rho / ROUNDING_FACTOR
 
 
 def get_gate_delta(rho: float) -> float:

@@ -8,21 +8,20 @@ from fractions import Fraction
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.privacy.accounting import get_gate_delta
+from fedcausal.privacy.accounting import ROUNDING_FACTOR, get_gate_delta
 from fedcausal.privacy.discrete_gaussian import sample_discrete_gaussian
 from fedcausal.protocol.encoding import encode_canonical
 
 # Part of every noise key. Increment it, and TEST_CODE_VERSION, when the noise for a key changes.
 MECHANISM_VERSION = 1
 
-# Shares such as ten times 0.1 sum to slightly more than 1 in binary floating point. Every share is
-# reduced by this factor, so the total cost still never exceeds `rho`.
-_SHARE_TOLERANCE = 1 + 2.0**-30
+# Between 1 and ROUNDING_FACTOR, with room for rounding on both sides.
+_MAX_SHARE_SUM = 1 + 2.0**-31
 _LN_2_UPPER_BOUND = 0.6931472
 
 
 class DiscreteGaussianMechanism:
-    """The `Mechanism` for one query on one cohort. It costs `rho` and `get_gate_delta(rho)`.
+    """The `Mechanism` for one query. It costs `get_charged_rho(rho)` and `get_gate_delta(rho)`.
 
     Discrete Gaussian noise of scale s on integer sums of L2 sensitivity d is d**2 / (2 * s**2)-zCDP
     (Canonne, Kamath and Steinke 2020, theorem 14), and stages compose by adding their rho.
@@ -50,7 +49,7 @@ class DiscreteGaussianMechanism:
             raise TypeError(f"exact_sums of stage {label!r} must be int64, not {exact_sums.dtype}")
         self._reserve_share(label, rho_share)
         scale = max(
-            compute_noise_scale(l2_sensitivity, self.rho * rho_share / _SHARE_TOLERANCE**2),
+            compute_noise_scale(l2_sensitivity, self.rho * rho_share / ROUNDING_FACTOR**2),
             math.ceil(self.min_record_count * count_unit),
         )
         # The key covers the exact sums: noise shared by two different sums would cancel in their difference.
@@ -72,7 +71,7 @@ class DiscreteGaussianMechanism:
     def _reserve_share(self, label: str, rho_share: float) -> None:
         if label in self._rho_shares:
             raise ValueError(f"stage label {label!r} is used twice in one query")
-        if not rho_share > 0 or math.fsum([*self._rho_shares.values(), rho_share]) > _SHARE_TOLERANCE:
+        if not rho_share > 0 or math.fsum([*self._rho_shares.values(), rho_share]) > _MAX_SHARE_SUM:
             raise ValueError(f"rho_share {rho_share} of stage {label!r} is not positive or exceeds the rest")
         self._rho_shares[label] = rho_share
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
-from fedcausal.privacy.accounting import get_gate_delta
+from fedcausal.privacy.accounting import get_charged_rho, get_gate_delta
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.answers import AnswerKey, SignedAnswer, encode_signed_content
 from fedcausal.protocol.credentials import sign_content
@@ -61,10 +61,11 @@ class Releaser:
         rhos = _price_queries(answerer, batch)
         query_ids = {query: compute_query_id(query) for query in rhos}
         chain = self._ledger.chain
-        self._check_budget(
-            batch,
-            [rhos[query] for query in rhos if not chain.get_commitment(batch.cohort_id, query_ids[query])],
-        )
+        unpaid_queries = [
+            query for query in rhos if not chain.get_commitment(batch.cohort_id, query_ids[query])
+        ]
+        # Checked again at the commit. Checking now saves a pass over the records.
+        self._check_budget(batch, [get_charged_rho(rhos[query]) for query in unpaid_queries])
         bodies = self._load_or_compute_bodies(answerer, query_ids)
         charges = {
             query: self._build_charge(batch.cohort_id, query_ids[query], rhos[query], body)
@@ -104,7 +105,7 @@ class Releaser:
 
     def _build_charge(self, cohort_id: str, query_id: str, rho: float, body: bytes) -> Charge:
         commitment = compute_answer_commitment(self._keys.derive_salt(cohort_id, query_id), body)
-        return Charge(cohort_id, query_id, rho, get_gate_delta(rho), commitment)
+        return Charge(cohort_id, query_id, get_charged_rho(rho), get_gate_delta(rho), commitment)
 
     def _find_unpaid_charges(self, computed: ComputedBatch) -> list[Charge]:
         unpaid_charges = []
