@@ -25,6 +25,10 @@ from fedcausal.site.table import MISSING_CODE, Column
 
 _INVALID_CODE = 254
 _CACHED_VALUE_COUNT = 1024
+_TEXT_TYPE_IDS = {
+    text_type.id
+    for text_type in (pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary())
+}
 BINARY_SPELLINGS = {
     **dict.fromkeys(["0", "false", "f", "no", "n"], 0),
     **dict.fromkeys(["1", "true", "t", "yes", "y"], 1),
@@ -44,13 +48,7 @@ class InvalidValueError(Exception):
 
 
 def is_text_type(data_type: pa.DataType) -> bool:
-    return get_value_type(data_type) in (
-        pa.string(),
-        pa.large_string(),
-        pa.string_view(),
-        pa.binary(),
-        pa.large_binary(),
-    )
+    return get_value_type(data_type).id in _TEXT_TYPE_IDS
 
 
 def is_number_type(data_type: pa.DataType) -> bool:

@@ -1,5 +1,6 @@
 """Reads one Parquet file."""
 
+import threading
 from collections.abc import Iterator, Sequence
 from functools import partial
 from pathlib import Path
@@ -14,6 +15,10 @@ from fedcausal.site.table import BLOCK_ROW_COUNT
 
 _SAMPLE_ROW_COUNT = 1000
 _STREAM_BUFFER_SIZE = 1 << 16
+
+# A ParquetFile is not thread-safe, and opening a wide one costs more than decoding a column of a block.
+# Each thread keeps only the last one open, so that thousands of parts do not exhaust file descriptors.
+_last_opened = threading.local()
 
 
 class ParquetPart:
@@ -51,12 +56,11 @@ class ParquetPart:
     def describe_row(self, row_index: int) -> str:
         return f"row {row_index + 1}"
 
-    def _open_file(self, names: list[str], buffer_size: int) -> pq.ParquetFile:
-        """A ParquetFile is not thread-safe, so each read opens its own."""
+    def _open_file(self, buffer_size: int) -> pq.ParquetFile:
         return pq.ParquetFile(
             self.path,
             metadata=self._metadata,
-            read_dictionary=[name for name in names if name in self._text_names],
+            read_dictionary=list(self._text_names),
             buffer_size=buffer_size,
             pre_buffer=False,
             page_checksum_verification=True,
@@ -64,14 +68,15 @@ class ParquetPart:
 
     def _read_row_groups(self, groups: list[int], column_indices: Sequence[int]) -> list[pa.ChunkedArray]:
         names = sorted({self.column_names[index] for index in column_indices})
-        with translate_read_errors(self.path), self._open_file(names, 0) as file:
-            return self._select_columns(
-                file.read_row_groups(groups, names, use_threads=False), column_indices
-            )
+        with translate_read_errors(self.path):
+            if getattr(_last_opened, "part", None) is not self:
+                _last_opened.file, _last_opened.part = self._open_file(0), self
+            table = _last_opened.file.read_row_groups(groups, names, use_threads=False)
+        return self._select_columns(table, column_indices)
 
     def _stream_tables(self, column_indices: Sequence[int], row_count: int) -> Iterator[pa.Table]:
         names = sorted({self.column_names[index] for index in column_indices})
-        with translate_read_errors(self.path), self._open_file(names, _STREAM_BUFFER_SIZE) as file:
+        with translate_read_errors(self.path), self._open_file(_STREAM_BUFFER_SIZE) as file:
             for batch in file.iter_batches(row_count, columns=names):
                 yield pa.Table.from_batches([batch])
 

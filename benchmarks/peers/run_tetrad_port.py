@@ -1,0 +1,29 @@
+# /// script
+# requires-python = "==3.12.*"
+# dependencies = ["tetrad-port==0.3.1", "pandas", "pyarrow"]
+# ///
+"""Times tetrad-port's PC with Fisher's z test on a study's pooled rows and prints JSON.
+
+Usage: uv run benchmarks/peers/run_tetrad_port.py STUDY [--alpha 0.01]
+"""
+
+import argparse
+from pathlib import Path
+
+from peer_io import print_report, read_pooled_frame, time_call
+from tetrad_port import TetradPort
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("study", type=Path)
+    parser.add_argument("--alpha", type=float, default=0.01)
+    options = parser.parse_args()
+    frame = read_pooled_frame(options.study)
+    (results, _), timings = time_call(lambda: TetradPort().run_pc(frame, alpha=options.alpha))
+    # An edge is written as "a --> b".
+    print_report("tetrad-port", timings, pairs=[edge.split()[::2] for edge in results["edges"]])
+
+
+if __name__ == "__main__":
+    main()
