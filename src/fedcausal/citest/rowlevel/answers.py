@@ -13,10 +13,14 @@ from fedcausal.protocol.rowlevel_queries import RowLevelQuery, get_level_counts,
 PROBABILITY_BIN_COUNT = 16
 
 
+def is_binary_pair(x: Variable, y: Variable) -> bool:
+    return len(x.levels) == len(y.levels) == 2
+
+
 def create_empty_regression_answer(x: Variable, y: Variable) -> dict[str, NDArray[np.float64]]:
     """Return the answer of a cohort that fails the count gate. Every answer has these shapes."""
     x_count, y_count = get_residual_feature_count(x), get_residual_feature_count(y)
-    bin_count = PROBABILITY_BIN_COUNT if len(x.levels) == len(y.levels) == 2 else 0
+    bin_count = PROBABILITY_BIN_COUNT if is_binary_pair(x, y) else 0
     shapes = {
         "record_count": (1,),
         # Of the residual features of x, then of y. A feature that fails the count gate has zeros.

@@ -2,7 +2,14 @@
 
 from fedcausal.protocol.dictionary import Variable
 
+# A continuous residual is clipped at this many standard deviations.
+RESIDUAL_CLIP = 2.0
 MAX_ORDINAL_SPLIT_COUNT = 3
+
+
+def has_level_features(variable: Variable) -> bool:
+    """Return whether a discrete variable has one indicator for each level, or else cumulative splits."""
+    return variable.type == "categorical" and len(variable.levels) != 2
 
 
 def get_ordinal_splits(level_count: int) -> list[int]:
@@ -15,6 +22,6 @@ def get_residual_feature_count(variable: Variable) -> int:
     """A continuous variable has its residual and that residual's magnitude; a discrete one, residuals."""
     if not variable.is_discrete:
         return 2
-    if variable.type == "categorical" and len(variable.levels) > 2:
+    if has_level_features(variable):
         return len(variable.levels)
     return len(get_ordinal_splits(len(variable.levels)))

@@ -4,11 +4,12 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.dictionary import Variable
-from fedcausal.site.queries.rowlevel.kernels import count_cells
 from fedcausal.site.queries.rowlevel.passes import Procedure, Stage
+from fedcausal.site.queries.rowlevel.products import TILE_ROW_COUNT, Codes, Sums, compile_kernel
 
 _LEVEL_RHO_SHARE = 0.15
 
@@ -23,7 +24,7 @@ def answer_table_query(
     shape = [len(variable.levels) for variable in variables]
     rows, level_counts = np.array(code_rows, np.int64), np.array(shape, np.int64)
     names = tuple(variable.name for variable in variables)
-    (cells,) = yield Stage(names, lambda codes: count_cells(codes, rows, level_counts))
+    (cells,) = yield Stage(names, lambda codes: _count_cells(codes, rows, level_counts))
     table = cells.reshape(shape)
 
     # A record adds 1 to one level of each variable.
@@ -41,3 +42,24 @@ def answer_table_query(
     for axis, is_released in enumerate(np.split(passes_gate, np.cumsum(shape)[:-1])):
         np.moveaxis(counts, axis, 0)[~is_released] = 0
     return {"counts": counts, "noise_deviation": np.array([deviation])}
+
+
+@compile_kernel
+def _count_cells(codes: Codes, code_rows: NDArray[np.int64], level_counts: Sums) -> tuple[Sums]:
+    """Return the flattened contingency table of the complete rows. Each adds 1 to exactly one cell."""
+    cell_count = level_counts.prod()
+    # Consecutive rows count into different copies, so that equal cells do not wait for one another.
+    counts = np.zeros((4, cell_count + 1), np.int64)
+    cells = np.empty(TILE_ROW_COUNT, np.int32)
+    for start in range(0, codes.shape[1], TILE_ROW_COUNT):
+        cells[:] = 0
+        for variable, code_row in enumerate(code_rows):
+            column = codes[code_row, start : start + TILE_ROW_COUNT]
+            level_count, incomplete = np.int32(level_counts[variable]), np.int32(cell_count)
+            for row in range(len(column)):
+                cell = np.int32(cells[row] * level_count + column[row])
+                is_valid = (column[row] >= 0) & (column[row] < level_count) & (cell < incomplete)
+                cells[row] = cell if is_valid else incomplete
+        for row in range(min(TILE_ROW_COUNT, codes.shape[1] - start)):
+            counts[row & 3, np.uint32(cells[row])] += 1
+    return (counts.sum(axis=0)[:cell_count],)

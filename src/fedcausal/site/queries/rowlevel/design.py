@@ -1,8 +1,8 @@
 """The response features and the design matrix of a regression query.
 
-The design has a linear spline for each continuous conditioner, an indicator for each level of a discrete
-one, and products of two or three conditioners. It is as detailed as the cohort's size supports under
-the query's noise. It depends only on released answers and public constants.
+The design has a line and a linear spline for each continuous conditioner, an indicator for each level of a
+discrete one, and products of two or three conditioners. It is as detailed as the cohort's size supports
+under the query's noise, and depends only on released answers and public constants.
 """
 
 import itertools
@@ -15,14 +15,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.citest.marginals import Marginal
-from fedcausal.citest.rowlevel.responses import get_ordinal_splits
+from fedcausal.citest.rowlevel.responses import RESIDUAL_CLIP, get_ordinal_splits, has_level_features
 from fedcausal.protocol.dictionary import Variable
-from fedcausal.site.queries.rowlevel import kernels
+from fedcausal.site.queries.rowlevel import residuals
 from fedcausal.site.queries.rowlevel.encoding import MAX_SCORE, SCORE_UNIT
-from fedcausal.site.queries.rowlevel.kernels import DESIGN_UNIT, RESPONSE_UNIT, Layout
+from fedcausal.site.queries.rowlevel.residuals import RESPONSE_UNIT
+from fedcausal.site.queries.rowlevel.tiles import DESIGN_UNIT, Layout
 
 # A categorical response with more levels is fitted by least squares on its indicators.
 MAX_SOFTMAX_LEVEL_COUNT = 6
+# The value of design column 0.
 INTERCEPT_VALUE = 0.5
 
 # Positive spline knots, in normal scores, from coarse to fine. Zero and the negatives are knots too.
@@ -33,24 +35,27 @@ _KNOTS = (
     (0.3, 0.6, 0.95, 1.4, 2.0, MAX_SCORE),
     (0.17, 0.35, 0.55, 0.75, 1.0, 1.3, 1.65, 2.1, MAX_SCORE),
 )
-# Each tier: the least ratio of the record count to the noise on a count, the most spline columns of all
+# Each tier: the least `compute_signal_ratio`, the most spline columns of all
 # conditioners together, and the most product columns.
 _TIERS = ((30000.0, 36, 16), (6000.0, 27, 10), (1500.0, 18, 6), (0.0, 7, 3))
-_HAT_SCALE = 0.85
-_LINE_SCALE = 0.45
-# The standard deviation of a product column, which is near that of a spline column.
-_PRODUCT_DEVIATION = 0.25
-# The bound on a design row leaves room for product columns at this multiple of their mean square.
-_PRODUCT_NORM_MARGIN = 3.0
+# Column scales. The line repeats what the spline spans, so that the ridge shrinks a trend least.
+_HAT_SCALE, _LINE_SCALE, _PRODUCT_SCALE = 0.85, 0.45, 0.25
 # The indicator of a level with a smaller share is scaled up, to at most twice, to rise above the noise.
 _COMMON_LEVEL_SHARE = 0.06
+# The bound on a design row has room for lines and products at this multiple of their mean square, plus 1.
+_NORM_MARGIN = 3.0
+_MAX_INTERACTING_LEVEL_COUNT = 4
 
 
 class _Feature(NamedTuple):
-    """clamp(min(a * code + b, c * code + d), lower, upper) of the query's variable number `variable`."""
+    """A function of the query's variable number `variable`, with a shape as `Layout` defines it."""
 
     variable: int
-    shape: tuple[float, float, float, float, float, float]
+    shape: tuple[float, ...]
+
+    def transform(self, scale: float, offset: float = 0.0) -> "_Feature":
+        a, b, c, d, lower, upper = (scale * value for value in self.shape)
+        return _Feature(self.variable, (a, b + offset, c, d + offset, lower + offset, upper + offset))
 
 
 @dataclass(frozen=True)
@@ -63,11 +68,8 @@ class Response:
     max_squared_product_norm: int
 
     @property
-    def residual_feature_count(self) -> int:
-        return self.feature_count + (self.family == kernels.GAUSSIAN)
-
-
-_CONSTANT = _Feature(0, (0, 1, 0, 1, 1, 1))
+    def is_logistic(self) -> bool:
+        return self.family in (residuals.LOGIT, residuals.SOFTMAX)
 
 
 def _create_line(variable: int, slope: float, offset: float, lower: float, upper: float) -> _Feature:
@@ -87,21 +89,23 @@ def _create_indicator(variable: int, level: int) -> _Feature:
     return _create_hat(variable, level - 1, level, level + 1)
 
 
+_CONSTANT = _create_line(0, 0, 1, 1, 1)
+
+
 def _describe_response(index: int, variable: Variable) -> tuple[Response, list[_Feature]]:
-    unit_norm = RESPONSE_UNIT**2
+    unit_norm, level_count = RESPONSE_UNIT**2, len(variable.levels)
     if not variable.is_discrete:
-        magnitude = (kernels.MAGNITUDE_CLIP - kernels.MAGNITUDE_CENTER) / kernels.RESIDUAL_CLIP
+        magnitude = (residuals.MAGNITUDE_CLIP - residuals.MAGNITUDE_CENTER) / RESIDUAL_CLIP
         product_norm = unit_norm + math.ceil(magnitude * RESPONSE_UNIT) ** 2
-        score = _create_line(index, 1 / (MAX_SCORE * SCORE_UNIT), 0, -1, 1)
-        return Response(kernels.GAUSSIAN, 1, unit_norm, unit_norm, product_norm), [score]
-    level_count = len(variable.levels)
-    if variable.type != "categorical" or level_count == 2:
+        score = _create_score(index).transform(1 / MAX_SCORE)
+        return Response(residuals.GAUSSIAN, 1, unit_norm, unit_norm, product_norm), [score]
+    if not has_level_features(variable):
         features = [_create_line(index, 1, 1 - split, 0, 1) for split in get_ordinal_splits(level_count)]
         norm = len(features) * unit_norm
-        return Response(kernels.LOGIT, len(features), norm, norm, norm), features
+        return Response(residuals.LOGIT, len(features), norm, norm, norm), features
     # An indicator vector and a probability vector are at most sqrt(2) apart. The rest is for rounding.
     norm = round(2.05 * unit_norm)
-    family = kernels.SOFTMAX if level_count <= MAX_SOFTMAX_LEVEL_COUNT else kernels.LINEAR_PROBABILITY
+    family = residuals.SOFTMAX if level_count <= MAX_SOFTMAX_LEVEL_COUNT else residuals.LINEAR_PROBABILITY
     features = [_create_indicator(index, level) for level in range(level_count)]
     return Response(family, level_count, unit_norm, norm, norm), features
 
@@ -110,90 +114,96 @@ def _get_level_shares(marginal: Marginal) -> NDArray[np.float64]:
     return marginal.level_counts / max(marginal.level_counts.sum(), 1)
 
 
-def _list_main_effects(index: int, marginal: Marginal, knot_limit: int) -> list[tuple[_Feature, float]]:
-    """Return features with their column scales. A record's squared norm is at most the largest scale's."""
+def _list_main_effects(index: int, marginal: Marginal, knot_limit: int) -> list[_Feature]:
+    """Return columns of which only neighbors overlap, and whose norm is at most the largest peak."""
     if marginal.variable.is_discrete:
         return [
-            (_create_indicator(index, level), math.sqrt(min(max(_COMMON_LEVEL_SHARE / share, 1), 4)))
-            for level, share in enumerate(_get_level_shares(marginal))
+            _create_indicator(index, level).transform(math.sqrt(min(max(_COMMON_LEVEL_SHARE / share, 1), 4)))
+            for level, share in enumerate(_get_level_shares(marginal).tolist())
             if share > 0
         ]
-    positive = max(
-        (knots for knots in _KNOTS if 2 * len(knots) + 1 <= knot_limit), key=len, default=_KNOTS[0]
-    )
+    fitting = (knots for knots in _KNOTS if 2 * len(knots) + 1 <= knot_limit)
+    positive = max(fitting, key=len, default=_KNOTS[0])
     scores = [*(-knot for knot in reversed(positive)), 0.0, *positive]
     codes = [score * SCORE_UNIT for score in (scores[0] - 1, *scores, scores[-1] + 1)]
-    return [(_create_hat(index, *codes[start : start + 3]), _HAT_SCALE) for start in range(len(scores))]
+    return [
+        _create_hat(index, *codes[start : start + 3]).transform(_HAT_SCALE) for start in range(len(scores))
+    ]
 
 
 def _list_factors(index: int, marginal: Marginal) -> list[tuple[_Feature, int]]:
     """Return standardized features for products, each with a rank: products of low ranks come first."""
     if not marginal.variable.is_discrete:
-        slope = 1 / (0.6 * SCORE_UNIT)
-        magnitude = _Feature(index, (slope, 0.8 / 0.6, -slope, 0.8 / 0.6, -10, 10))
-        return [(_create_score(index), 0), (magnitude, 2)]
+        # The magnitude of a normal score has mean 0.8 and standard deviation 0.6.
+        negative_magnitude = _Feature(index, (1 / SCORE_UNIT, 0, -1 / SCORE_UNIT, 0, -MAX_SCORE, 0))
+        return [(_create_score(index), 0), (negative_magnitude.transform(1 / 0.6, 0.8 / 0.6), 2)]
     factors, shares = [], _get_level_shares(marginal)
-    levels = np.argsort(-shares, kind="stable")[: min(max(np.count_nonzero(shares) - 1, 0), 4)]
-    for position, level in enumerate(levels):
+    level_count = min(max(np.count_nonzero(shares) - 1, 0), _MAX_INTERACTING_LEVEL_COUNT)
+    for position, level in enumerate(np.argsort(-shares, kind="stable")[:level_count].tolist()):
         share = float(shares[level])
+        # A rare level's product would exceed the bound on a design row if it were fully standardized.
         height = 1 / math.sqrt(max(share * (1 - share), 0.09))
-        a, b, c, d, _, _ = (height * value for value in _create_indicator(index, int(level)).shape)
-        mean = share * height
-        factors.append((_Feature(index, (a, b - mean, c, d - mean, -mean, height - mean)), min(position, 2)))
+        factors.append((_create_indicator(index, level).transform(height, -share * height), min(position, 2)))
     return factors
 
 
-def _list_products(marginals: Sequence[Marginal], limit: int) -> list[tuple[_Feature, ...]]:
-    factors = [_list_factors(index, marginal) for index, marginal in enumerate(marginals) if index >= 2]
+def _list_products(conditioners: dict[int, Marginal], limit: int) -> list[tuple[_Feature, ...]]:
+    """Return three factors for each product column."""
+    factors = [_list_factors(index, marginal) for index, marginal in conditioners.items()]
     ranked = [
-        (3 * (size - 2) + sum(rank for _, rank in choice), tuple(feature for feature, _ in choice))
+        (3 * (size - 2) + sum(rank for _, rank in choice), choice)
         for size in (2, 3)
         for group in itertools.combinations(factors, size)
         for choice in itertools.product(*group)
     ]
-    return [features for _, features in sorted(ranked, key=lambda entry: entry[0])[:limit]]
+    ranked.sort(key=lambda entry: entry[0])
+    return [(*(feature for feature, _ in choice), _CONSTANT)[:3] for _, choice in ranked[:limit]]
+
+
+def compute_signal_ratio(marginals: Sequence[Marginal], rho: float) -> float:
+    """Return an upper estimate of the complete records, over the noise on a count that takes all of `rho`."""
+    return min(marginal.observed_count for marginal in marginals) * math.sqrt(2 * rho)
 
 
 def build_layout(
-    marginals: Sequence[Marginal], code_rows: Sequence[int], rho: float
+    marginals: Sequence[Marginal], code_rows: Sequence[int], signal_ratio: float
 ) -> tuple[Layout, list[Response]]:
     """Return the layout and both responses, for the query's variables in the order x, y, conditioners."""
-    described = [_describe_response(index, marginals[index].variable) for index in range(2)]
-    features = [feature for _, response_features in described for feature in response_features]
-    signal_ratio = max(min(marginal.observed_count for marginal in marginals), 0) * math.sqrt(2 * rho)
     spline_limit, product_limit = next(tier[1:] for tier in _TIERS if signal_ratio >= tier[0])
-    knot_limit = spline_limit // max(sum(not marginal.variable.is_discrete for marginal in marginals[2:]), 1)
-
-    columns: list[tuple[tuple[_Feature, ...], float]] = [((), INTERCEPT_VALUE)]
-    max_squared_norm = INTERCEPT_VALUE * INTERCEPT_VALUE
-    for index in range(2, len(marginals)):
-        main_effects = _list_main_effects(index, marginals[index], knot_limit)
-        columns += [((feature,), column_scale) for feature, column_scale in main_effects]
-        max_squared_norm += max((scale * scale for _, scale in main_effects), default=0) + 0.02
-    products = _list_products(marginals, product_limit)
-    columns += [(product, _PRODUCT_DEVIATION) for product in products]
+    conditioners = dict(enumerate(marginals[2:], start=2))
     lines = [
-        _create_score(index)
-        for index in range(2, len(marginals))
-        if not marginals[index].variable.is_discrete
+        _create_score(index).transform(_LINE_SCALE)
+        for index, marginal in conditioners.items()
+        if not marginal.variable.is_discrete
     ]
-    columns += [((line,), _LINE_SCALE) for line in lines]
-    if products or lines:
-        mean_square = _PRODUCT_DEVIATION * _PRODUCT_DEVIATION * len(
-            products
-        ) + _LINE_SCALE * _LINE_SCALE * len(lines)
-        max_squared_norm += _PRODUCT_NORM_MARGIN * mean_square + 1.0
+    products = _list_products(conditioners, product_limit)
+    groups = [[_CONSTANT.transform(INTERCEPT_VALUE)]]
+    groups += [_list_main_effects(*item, spline_limit // max(len(lines), 1)) for item in conditioners.items()]
 
-    design_features = dict.fromkeys([_CONSTANT, *(feature for factors, _ in columns for feature in factors)])
-    indices = {feature: len(features) + position for position, feature in enumerate(design_features)}
-    features += design_features
-    padded_factors = [(*factors, _CONSTANT, _CONSTANT, _CONSTANT)[:3] for factors, _ in columns]
+    peaks = [max((column.shape[-1] for column in group), default=0.0) for group in groups]
+    # 0.02 for each group covers rounding.
+    max_squared_norm = math.fsum(peak * peak + 0.02 for peak in peaks)
+    if lines or products:
+        mean_square = _LINE_SCALE * _LINE_SCALE * len(lines) + _PRODUCT_SCALE * _PRODUCT_SCALE * len(products)
+        max_squared_norm += _NORM_MARGIN * mean_square + 1
+
+    columns = [column.transform(DESIGN_UNIT) for column in itertools.chain(*groups, lines)]
+    group_sizes = [*map(len, groups), *[1] * (len(lines) + len(products))]
+    responses, response_features = zip(
+        *(_describe_response(index, marginals[index].variable) for index in range(2)), strict=True
+    )
+    features = list(dict.fromkeys(itertools.chain(*response_features, *products)))
     layout = Layout(
         code_rows=np.array(code_rows, np.int64),
         feature_variables=np.array([feature.variable for feature in features], np.int64),
         feature_shapes=np.array([feature.shape for feature in features], np.float32),
-        column_factors=np.array([[indices[factor] for factor in row] for row in padded_factors], np.int64),
-        column_scales=np.array([DESIGN_UNIT * column_scale for _, column_scale in columns], np.float32),
+        column_variables=np.array([column.variable for column in columns], np.int64),
+        column_shapes=np.array([column.shape for column in columns], np.float32),
+        product_factors=np.array([list(map(features.index, row)) for row in products], np.int64).reshape(
+            -1, 3
+        ),
+        product_scale=np.float32(_PRODUCT_SCALE * DESIGN_UNIT),
+        band_stops=np.repeat(np.cumsum(group_sizes, dtype=np.int64), group_sizes),
         max_squared_norm=math.ceil(max_squared_norm * DESIGN_UNIT**2),
     )
-    return layout, [response for response, _ in described]
+    return layout, list(responses)

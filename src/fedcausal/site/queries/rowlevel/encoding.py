@@ -2,12 +2,12 @@
 
 from typing import NamedTuple
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.citest.marginals import MEDIAN_INDEX, QUANTILE_PROBABILITIES, Marginal
-from fedcausal.site.queries.rowlevel.kernels import MISSING, Codes, Floats
+from fedcausal.site.queries.rowlevel.products import Codes, compile_kernel
+from fedcausal.site.queries.rowlevel.tiles import MISSING, Floats
 from fedcausal.site.table import MISSING_CODE, Column
 
 # The code of a normal score of 1, and the largest score.
@@ -46,7 +46,7 @@ def build_score_ramps(marginal: Marginal) -> ScoreRamps:
     return ScoreRamps(np.float32(base), ramps.clip(-limit, limit).astype(np.float32))
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel
 def _encode_scores(values: Floats, base: np.float32, ramps: Floats, codes: Codes) -> None:
     scores, zero, limit = np.empty(2048, np.float32), np.float32(0), np.float32(MAX_SCORE * SCORE_UNIT)
     for offset in range(0, len(values), len(scores)):
@@ -62,7 +62,7 @@ def _encode_scores(values: Floats, base: np.float32, ramps: Floats, codes: Codes
             target[row] = code if source[row] == source[row] else np.int32(MISSING)
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel
 def _encode_levels(values: NDArray[np.uint8], codes: Codes) -> None:
     for row in range(len(values)):
         codes[row] = np.int16(MISSING) if values[row] == MISSING_CODE else np.int16(values[row])

@@ -11,8 +11,8 @@ from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_table_query
 from fedcausal.site.queries.rowlevel.contingency import answer_table_query
 from fedcausal.site.queries.rowlevel.encoding import build_score_ramps, encode_column
-from fedcausal.site.queries.rowlevel.kernels import Codes
 from fedcausal.site.queries.rowlevel.passes import Procedure, run_procedures
+from fedcausal.site.queries.rowlevel.products import Codes
 from fedcausal.site.queries.rowlevel.regression import answer_regression_query
 from fedcausal.site.table import CohortTable
 

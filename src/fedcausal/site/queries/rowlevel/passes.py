@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 from fedcausal.protocol.encoding import Arrays
-from fedcausal.site.queries.rowlevel.kernels import Codes, Sums
+from fedcausal.site.queries.rowlevel.products import Codes, Sums
 
 
 class Stage(NamedTuple):
