@@ -168,9 +168,12 @@ class Client:
 
     def set_schedule(self, name: str, utc_time: str, settings: SearchSettings | None = None) -> None:
         """Submit a search every day at `utc_time`, such as "02:00"."""
-        api.SET_SCHEDULE.call(
-            self._connection, api.Schedule(utc_time, settings or SearchSettings()), name=name
-        )
+        try:
+            schedule = msgspec.convert({"utc_time": utc_time}, api.Schedule)
+        except msgspec.ValidationError:
+            raise InputError(f"utc_time {utc_time!r} is not a time of day in the form HH:MM") from None
+        schedule = msgspec.structs.replace(schedule, settings=settings or SearchSettings())
+        api.SET_SCHEDULE.call(self._connection, schedule, name=name)
 
     def list_schedules(self) -> dict[str, api.Schedule]:
         return api.LIST_SCHEDULES.call(self._connection)

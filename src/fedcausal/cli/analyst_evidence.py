@@ -58,7 +58,7 @@ def decide_test_command(
 
 
 def verify_command(
-    bundle: Annotated[Path, typer.Argument(help="evidence.zip, or a directory that holds it.")],
+    bundle: Annotated[Path, typer.Argument(help="evidence.zip, or an output directory.")],
     trusted_keys: Annotated[
         Path | None, typer.Option(help="A file with a line 'SITE FINGERPRINT' from each site's steward.")
     ] = None,
@@ -72,8 +72,7 @@ def verify_command(
     from fedcausal.evidence.signature_checks import read_trusted_keys
     from fedcausal.evidence.verification import verify_bundle
 
-    path = bundle / "evidence.zip" if bundle.is_dir() else bundle
-    report = verify_bundle(path, read_trusted_keys(trusted_keys) if trusted_keys else None)
+    report = verify_bundle(bundle, read_trusted_keys(trusted_keys) if trusted_keys else None)
     if as_json:
         print_json(report)
     else:

@@ -9,6 +9,7 @@ import typer
 from fedcausal.cli.analyst_options import GRAPH_HELP, CredentialOption, JsonOption
 from fedcausal.cli.analyst_output import print_json, print_line, print_table, print_warning
 from fedcausal.graph.formats.names import ExportFormat, UndeterminedAs
+from fedcausal.protocol.errors import InputError
 
 graph_app = typer.Typer(help="Show, export and compare published graphs.", no_args_is_help=True)
 
@@ -16,6 +17,7 @@ GraphArgument = Annotated[str, typer.Argument(help=GRAPH_HELP)]
 
 _LISTED_CONFLICT_COUNT = 3
 _SUFFIX_FORMATS: dict[str, ExportFormat] = {
+    ".csv": "csv",
     ".json": "json",
     ".txt": "tetrad",
     ".dagitty": "dagitty",
@@ -36,6 +38,7 @@ def show_graph(
     """List a graph's edges, with the weakest test of each."""
     from fedcausal.cli.analyst_source import open_source
     from fedcausal.evidence.explanation import check_variables
+    from fedcausal.evidence.wording import describe_conflicts
     from fedcausal.graph.formats.pairs import format_edge, orient_pair
 
     source = open_source(graph, credential)
@@ -55,10 +58,8 @@ def show_graph(
     for site in document.excluded_sites:
         print_line(f"Excluded: {site.name} ({site.reason}) {site.detail}", style="yellow")
     conflicts = [conflict for conflict in document.conflicts if variable in (None, *conflict.variables)]
-    for conflict in conflicts[:_LISTED_CONFLICT_COUNT]:
-        print_line(f"Conflict: {conflict.description}", style="yellow")
-    if len(conflicts) > _LISTED_CONFLICT_COUNT:
-        print_line(f"There are {len(conflicts)} conflicts; --json lists them all.", style="yellow")
+    for description in describe_conflicts(conflicts, _LISTED_CONFLICT_COUNT):
+        print_line(f"Conflict: {description}", style="yellow")
     for note in document.notes:
         print_line(f"Note: {note}", style="dim")
     print_line()
@@ -73,6 +74,8 @@ def show_graph(
         if variable in (None, edge.source, edge.target)
     ]
     print_table(("Edge", "Status", "Weakest effect", "Flags"), sorted(rows))
+    for number, edges in enumerate(document.consistent_graphs, start=1):
+        print_line(f"Consistent graph {number}: {'; '.join(format_edge(orient_pair(e)) for e in edges)}")
 
 
 @graph_app.command("export")
@@ -81,7 +84,7 @@ def export_graph_command(
     credential: CredentialOption = None,
     export_format: Annotated[
         ExportFormat | None,
-        typer.Option("--format", "-f", help="The default follows --output's suffix, else csv."),
+        typer.Option("--format", "-f", help="The default is csv, or --output's suffix."),
     ] = None,
     output: Annotated[
         Path | None, typer.Option("--output", "-o", help="The default is standard output.")
@@ -98,8 +101,13 @@ def export_graph_command(
     from fedcausal.client import write_output
     from fedcausal.graph.formats.export import export_graph
 
-    export_format = export_format or _SUFFIX_FORMATS.get(output.suffix.lower() if output else "", "csv")
-    text, caveats = export_graph(open_source(graph, credential).document, export_format, undetermined_as)
+    export_format = export_format or _SUFFIX_FORMATS.get(output.suffix.lower() if output else ".csv")
+    if export_format is None:
+        raise InputError(f"the suffix of {output} names no format; pass --format")
+    source = open_source(graph, credential)
+    if output and output.resolve() in source.input_paths:
+        raise InputError(f"--output {output} would overwrite the graph that it exports")
+    text, caveats = export_graph(source.document, export_format, undetermined_as)
     if output:
         write_output(output, text.encode())
     else:

@@ -15,6 +15,8 @@ from fedcausal.protocol.settings import Thresholds
 
 
 class ClusterSource:
+    input_paths: tuple[Path, ...] = ()
+
     def __init__(self, client: Client, search_id: str) -> None:
         self._client = client
         graph = client.get_graph(search_id)
@@ -45,6 +47,9 @@ class FileSource:
         self._graph = LocalGraph(path)
         self.document = self._graph.document
         self.title = str(self._graph.path)
+        self.input_paths = tuple(
+            path.resolve() for path in (self._graph.path, self._graph.bundle_path) if path
+        )
 
     def get_roster(self) -> Roster | None:
         return self._graph.roster

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from fedcausal.evidence import wording
-from fedcausal.evidence.stability import EdgeStability, assess_tests, describe_stability
+from fedcausal.evidence.stability import EdgeStability, assess_tests, describe_stability, list_adjacency_keys
 from fedcausal.graph.formats.pairs import PairStatus, format_edge, orient_pair
 from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.graph_document import (
@@ -19,9 +19,13 @@ from fedcausal.protocol.graph_document import (
     TestKey,
     TestSummary,
 )
+from fedcausal.protocol.settings import Thresholds
 
 if TYPE_CHECKING:
     from fedcausal.analysis.inspection import Inspector
+    from fedcausal.citest.description import TestDescription
+
+_MAX_CONFLICT_COUNT = 5
 
 
 class SiteEstimate(msgspec.Struct, frozen=True):
@@ -75,18 +79,21 @@ class PairExplainer:
     def __init__(self, graph: GraphDocument, inspector: "Inspector | None" = None) -> None:
         self._graph = graph
         self._inspector = inspector
-        self._thresholds = graph.settings.thresholds
-        self._edges = {frozenset((edge.source, edge.target)): edge for edge in graph.edges}
-        self._separations = {frozenset((test.x, test.y)): test for test in graph.separated}
+        self._findings: dict[frozenset[str], Edge | Separation] = {
+            **{frozenset((test.x, test.y)): test for test in graph.separated},
+            **{frozenset((edge.source, edge.target)): edge for edge in graph.edges},
+        }
+        self._conflict_indices: dict[str, set[int]] = {name: set() for name in graph.variables}
+        for index, conflict in enumerate(graph.conflicts):
+            for name in conflict.variables:
+                self._conflict_indices.setdefault(name, set()).add(index)
 
     def explain_pair(self, x: str, y: str) -> Explanation:
         check_variables((x, y), self._graph.variables)
         if x == y:
             raise InputError(f"x and y are both {x!r}; name two different variables")
-        if edge := self._edges.get(frozenset((x, y))):
-            return self._explain_edge(edge)
-        if separation := self._separations.get(frozenset((x, y))):
-            return self._explain_separation(separation)
+        if finding := self._findings.get(frozenset((x, y))):
+            return self.explain_findings([finding])[0]
         return Explanation(
             roster_version=self._graph.roster_version,
             x=x,
@@ -99,97 +106,118 @@ class PairExplainer:
             ),
         )
 
-    def _explain_edge(self, edge: Edge) -> Explanation:
-        pair = orient_pair(edge)
-        marks = [
-            self._explain_mark(edge.source, edge.target, edge.source_mark, edge.source_reason),
-            self._explain_mark(edge.target, edge.source, edge.target_mark, edge.target_reason),
+    def explain_findings(self, findings: Sequence[Edge | Separation]) -> list[Explanation]:
+        evidence = _Evidence(findings, self._graph.settings.thresholds, self._inspector)
+        return [
+            self._explain_edge(finding, evidence)
+            if isinstance(finding, Edge)
+            else self._explain_separation(finding, evidence)
+            for finding in findings
         ]
-        tests, stability = [], None
-        if weakest := edge.weakest_test:
-            tests = self._explain_tests("Weakest test", weakest)
-            if self._inspector and edge.status == "adjacent":
-                [stability] = assess_tests([weakest.key], self._thresholds, self._inspector)
+
+    def _explain_edge(self, edge: Edge, evidence: "_Evidence") -> Explanation:
+        pair, key = orient_pair(edge), _get_deciding_key(edge)
+        marks = [
+            evidence.explain_mark(edge.source, edge.target, edge.source_mark, edge.source_reason),
+            evidence.explain_mark(edge.target, edge.source, edge.target_mark, edge.target_reason),
+        ]
+        stability = evidence.stabilities.get(key)
         return Explanation(
             roster_version=self._graph.roster_version,
             x=pair.source,
             y=pair.target,
             status=edge.status,
             headline=format_edge(pair),
-            paragraphs=tuple(self._describe_edge(edge)),
+            paragraphs=tuple(wording.describe_edge(edge, self._graph.settings.algorithm)),
             conflicts=self._list_conflicts(edge.source, edge.target),
             marks=tuple(marks if pair.source == edge.source else reversed(marks)),
-            tests=tuple(tests),
+            tests=evidence.explain_tests("Weakest test", key) if key else (),
             stability=stability,
             stability_sentences=tuple(describe_stability(stability)) if stability else (),
         )
 
-    def _describe_edge(self, edge: Edge) -> list[str]:
-        meaning = wording.describe_edge_meaning(orient_pair(edge), self._graph.settings.algorithm)
-        search = (
-            f"The search ran {wording.format_count(edge.test_count, 'test')} of this pair, adjusting "
-            f"for up to {wording.format_count(edge.searched_depth, 'variable')} at once. "
-            "None showed independence."
-        )
-        if edge.status == "unresolved":
-            doubt = f"The data cannot settle whether this edge exists: {edge.status_reason.rstrip('.')}."
-            return [doubt, f"If it exists: {meaning}", search, *wording.describe_flags(edge.flags)]
-        return [meaning, search, *wording.describe_flags(edge.flags)]
-
-    def _explain_separation(self, separation: Separation) -> Explanation:
-        key = TestKey(*(getattr(separation, field) for field in TestKey.__struct_fields__))
-        condition = f"After adjusting for {wording.join_names(key.given)}" if key.given else "Unadjusted"
-        finding = (
-            f"{condition}, their association is at most {separation.effect_upper:.3f} on the scale of a "
-            "partial correlation, so the graph has no edge between them."
-        )
-        flags = wording.describe_flags(["site_specific"] if separation.site_specific else [])
-        summaries = self._summarize_tests([key])
+    def _explain_separation(self, separation: Separation, evidence: "_Evidence") -> Explanation:
         return Explanation(
             roster_version=self._graph.roster_version,
-            x=key.x,
-            y=key.y,
+            x=separation.x,
+            y=separation.y,
             status="separated",
-            headline=f"{key.x} and {key.y} are separated",
-            paragraphs=(finding, *flags),
-            conflicts=self._list_conflicts(key.x, key.y),
-            tests=tuple(self._explain_tests("Separating test", summaries[0])) if summaries else (),
+            headline=f"{separation.x} and {separation.y} are separated",
+            paragraphs=tuple(wording.describe_separation(separation)),
+            conflicts=self._list_conflicts(separation.x, separation.y),
+            tests=evidence.explain_tests("Separating test", _convert_to_key(separation)),
         )
 
-    def _explain_tests(self, title: str, test: TestSummary) -> list[ExplainedTest]:
-        """Return `test` with its site effects and, for comparison, the pair's unadjusted test."""
-        sites = self._inspector.describe_test(test.key).sites if self._inspector else ()
-        site_effects = msgspec.convert(sites, tuple[SiteEstimate, ...], from_attributes=True)
-        unadjusted = self._summarize_tests([TestKey(test.key.x, test.key.y)] if test.key.given else [])
-        return [
-            self._explain_test(title, test, site_effects),
-            *(self._explain_test("Before adjustment", summary, ()) for summary in unadjusted),
-        ]
+    def _list_conflicts(self, x: str, y: str) -> tuple[str, ...]:
+        indices = sorted(self._conflict_indices[x] & self._conflict_indices[y])
+        return wording.describe_conflicts([self._graph.conflicts[i] for i in indices], _MAX_CONFLICT_COUNT)
 
-    def _explain_test(self, title: str, test: TestSummary, sites: tuple[SiteEstimate, ...]) -> ExplainedTest:
-        sentence = wording.describe_test(test, self._thresholds)
-        return ExplainedTest(title, wording.describe_key(test.key), sentence, test, sites)
 
-    def _explain_mark(
+class _Evidence:
+    """The tests behind some findings, read in batches: a read has a fixed cost of about 0.5 ms."""
+
+    def __init__(
+        self, findings: Sequence[Edge | Separation], thresholds: Thresholds, inspector: "Inspector | None"
+    ) -> None:
+        self._thresholds = thresholds
+        edges = [finding for finding in findings if isinstance(finding, Edge)]
+        self._summaries = {edge.weakest_test.key: edge.weakest_test for edge in edges if edge.weakest_test}
+        self._descriptions: dict[TestKey, TestDescription] = {}
+        self.stabilities: dict[TestKey | None, EdgeStability] = {}
+        if inspector is None:
+            return
+        deciding_keys = [key for key in map(_get_deciding_key, findings) if key]
+        reasons = [reason for edge in edges for reason in (edge.source_reason, edge.target_reason) if reason]
+        keys = [*deciding_keys, *(TestKey(key.x, key.y) for key in deciding_keys)]
+        keys += [key for reason in reasons for key in reason.tests]
+        self._summaries |= {t.summary.key: t.summary for t in inspector.find_tests(keys, thresholds) if t}
+        self._descriptions = {key: inspector.describe_test(key) for key in deciding_keys}
+        descriptions = [self._descriptions[key] for key in list_adjacency_keys(edges)]
+        self.stabilities = {entry.test: entry for entry in assess_tests(descriptions, thresholds, inspector)}
+
+    def explain_tests(self, title: str, key: TestKey) -> tuple[ExplainedTest, ...]:
+        """Return the test with its site effects and, for comparison, the pair's unadjusted test."""
+        titles = {key: title} | ({TestKey(key.x, key.y): "Before adjustment"} if key.given else {})
+        return tuple(
+            self._explain_test(title, key) for key, title in titles.items() if key in self._summaries
+        )
+
+    def explain_mark(
         self, variable: str, other: str, mark: MarkName, reason: MarkReason | None
     ) -> ExplainedMark:
-        keys = reason.tests if reason else ()
-        outcomes = {t.key: f": {t.verdict}, effect {t.effect:.3f}" for t in self._summarize_tests(keys)}
         return ExplainedMark(
             variable=variable,
             mark=mark,
             claim=wording.describe_mark_claim(variable, other, mark),
             reason=wording.describe_mark_reason(reason),
-            tests=tuple(wording.describe_key(key) + outcomes.get(key, "") for key in keys),
+            tests=tuple(map(self._summarize_test, reason.tests if reason else ())),
             premises=reason.premises if reason else (),
         )
 
-    def _summarize_tests(self, keys: Sequence[TestKey]) -> list[TestSummary]:
-        tests = self._inspector.find_tests(keys, self._thresholds) if self._inspector and keys else []
-        return [test.summary for test in tests if test]
+    def _explain_test(self, title: str, key: TestKey) -> ExplainedTest:
+        summary, description = self._summaries[key], self._descriptions.get(key)
+        sites = tuple(
+            SiteEstimate(
+                s.site, *(round(v, 5) for v in (s.effect, s.effect_lower, s.effect_upper)), s.record_count
+            )
+            for s in (description.sites if description else ())
+        )
+        sentence = wording.describe_test(summary, self._thresholds)
+        return ExplainedTest(title, wording.describe_key(key), sentence, summary, sites)
 
-    def _list_conflicts(self, x: str, y: str) -> tuple[str, ...]:
-        return tuple(c.description for c in self._graph.conflicts if x in c.variables and y in c.variables)
+    def _summarize_test(self, key: TestKey) -> str:
+        test = self._summaries.get(key)
+        return wording.describe_key(key) + (f": {test.verdict}, effect {test.effect:.3f}" if test else "")
+
+
+def _convert_to_key(separation: Separation) -> TestKey:
+    return TestKey(*(getattr(separation, field) for field in TestKey.__struct_fields__))
+
+
+def _get_deciding_key(finding: Edge | Separation) -> TestKey | None:
+    if isinstance(finding, Separation):
+        return _convert_to_key(finding)
+    return finding.weakest_test.key if finding.weakest_test else None
 
 
 def check_variables(names: Sequence[str], variables: Sequence[str]) -> None:

@@ -10,11 +10,12 @@ import msgspec
 from msgspec.structs import replace
 
 from fedcausal.evidence.wording import format_count, join_names
-from fedcausal.protocol.graph_document import GraphDocument, TestKey, VerdictName
+from fedcausal.protocol.graph_document import Edge, GraphDocument, TestKey, VerdictName
 from fedcausal.protocol.settings import Thresholds
 
 if TYPE_CHECKING:
     from fedcausal.analysis.inspection import Inspector
+    from fedcausal.citest.description import TestDescription
 
 
 class ThresholdVerdict(msgspec.Struct, frozen=True):
@@ -51,14 +52,19 @@ def list_stricter_thresholds(thresholds: Thresholds) -> list[Thresholds]:
     ]
 
 
+def list_adjacency_keys(edges: Sequence[Edge]) -> list[TestKey]:
+    return [edge.weakest_test.key for edge in edges if edge.status == "adjacent" and edge.weakest_test]
+
+
 def assess_edges(graph: GraphDocument, inspector: "Inspector") -> list[EdgeStability]:
-    keys = [edge.weakest_test.key for edge in graph.edges if edge.status == "adjacent" and edge.weakest_test]
-    return assess_tests(keys, graph.settings.thresholds, inspector)
+    descriptions = [inspector.describe_test(key) for key in list_adjacency_keys(graph.edges)]
+    return assess_tests(descriptions, graph.settings.thresholds, inspector)
 
 
 def assess_tests(
-    keys: Sequence[TestKey], thresholds: Thresholds, inspector: "Inspector"
+    descriptions: Sequence["TestDescription"], thresholds: Thresholds, inspector: "Inspector"
 ) -> list[EdgeStability]:
+    keys = [description.key for description in descriptions]
     columns = [
         [
             ThresholdVerdict(other.alpha, other.min_effect, test.summary.verdict if test else "untestable")
@@ -67,14 +73,16 @@ def assess_tests(
         for other in list_stricter_thresholds(thresholds)
     ]
     entries = []
-    for key, verdicts in zip(keys, zip(*columns, strict=True), strict=True):
+    for description, verdicts in zip(descriptions, zip(*columns, strict=True), strict=True):
         bounds = {
             site.site: max(site.effect_lower_without_site, -site.effect_upper_without_site, 0.0)
-            for site in inspector.describe_test(key).sites
+            for site in description.sites
         }
         critical_sites = tuple(site for site, bound in bounds.items() if bound <= thresholds.min_effect)
         entries.append(
-            EdgeStability(key, len(bounds), critical_sites, min(bounds.values(), default=None), verdicts)
+            EdgeStability(
+                description.key, len(bounds), critical_sites, min(bounds.values(), default=None), verdicts
+            )
         )
     return entries
 

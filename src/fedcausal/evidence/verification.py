@@ -27,7 +27,7 @@ from fedcausal.evidence.wording import describe_key, join_names
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import FedcausalError, InputError
-from fedcausal.protocol.graph_document import GraphDocument
+from fedcausal.protocol.graph_document import GraphDocument, decode_graph
 from fedcausal.protocol.roster import TEST_CODE_VERSION
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import list_keys
@@ -43,8 +43,8 @@ class VerificationReport(msgspec.Struct, frozen=True):
 
 
 def verify_bundle(path: Path, trusted_keys: TrustedKeys | None = None) -> VerificationReport:
-    """Raise InputError if `path` is not a bundle that this release can check."""
-    with BundleReader(path) as bundle:
+    """Check a bundle, or an output directory's bundle and graph.json. Raise InputError for any other file."""
+    with BundleReader(path / "evidence.zip" if path.is_dir() else path) as bundle:
         checks, fingerprints = [_check_members(bundle)], []
         try:
             verifier = _Verifier(bundle)
@@ -53,6 +53,8 @@ def verify_bundle(path: Path, trusted_keys: TrustedKeys | None = None) -> Verifi
         else:
             fingerprints = list_fingerprints(verifier.keys)
             checks += verifier.run_checks(trusted_keys)
+            if (path / layout.GRAPH_NAME).exists():
+                checks.append(verifier.check_graph_copy(path / layout.GRAPH_NAME))
     outcomes = {check.outcome for check in checks}
     outcome: Literal["verified", "incomplete", "failed"] = (
         "failed" if "failed" in outcomes else "verified" if outcomes == {"passed"} else "incomplete"
@@ -125,6 +127,12 @@ class _Verifier:
                 yield run_step()
             except FedcausalError as error:
                 yield build_check(name, "", [str(error)])
+
+    def check_graph_copy(self, path: Path) -> Check:
+        is_same = decode_graph(path.read_bytes()) == self._graph
+        return build_check(
+            "copy", f"{path} is the bundle's graph", [] if is_same else [f"{path} is not the bundle's graph"]
+        )
 
     def _check_roster(self) -> Check:
         version, site_names = self._roster.version, {site.name for site in self._roster.sites}

@@ -3,13 +3,20 @@
 import math
 from collections.abc import Sequence
 
-from fedcausal.graph.formats.pairs import Pair, format_marks
-from fedcausal.protocol.graph_document import MarkName, MarkReason, TestKey, TestSummary
+from fedcausal.graph.formats.pairs import Pair, format_marks, orient_pair
+from fedcausal.protocol.graph_document import (
+    Conflict,
+    Edge,
+    MarkName,
+    MarkReason,
+    Separation,
+    TestKey,
+    TestSummary,
+)
 from fedcausal.protocol.settings import Thresholds
 
 _EDGE_MEANINGS = {
-    "-->": "{a} is a cause of {b}, directly or through variables outside the study. "
-    "They may also share an unmeasured cause.",
+    "-->": "{a} is a cause of {b}, directly or indirectly. They may also share an unmeasured cause.",
     "<->": "Neither {a} nor {b} causes the other. They share an unmeasured cause.",
     "o->": "{b} is not a cause of {a}. Either {a} causes {b}, or they share an unmeasured cause, or both.",
     "o-o": "The direction is not determined: either may cause the other, or they share an unmeasured cause.",
@@ -89,7 +96,34 @@ def describe_flags(flags: Sequence[str]) -> list[str]:
     return [_FLAG_SENTENCES.get(flag, f"Flag: {flag}.") for flag in flags]
 
 
-def describe_edge_meaning(pair: Pair, algorithm: str) -> str:
+def describe_conflicts(conflicts: Sequence[Conflict], max_count: int) -> tuple[str, ...]:
+    listed = tuple(conflict.description for conflict in conflicts[:max_count])
+    omitted_count = len(conflicts) - len(listed)
+    return (*listed, f"graph.json lists {omitted_count:,} more.") if omitted_count else listed
+
+
+def describe_separation(separation: Separation) -> list[str]:
+    condition = f"After adjusting for {join_names(separation.given)}" if separation.given else "Unadjusted"
+    finding = (
+        f"{condition}, their association is at most {separation.effect_upper:.3f} on the scale of a "
+        "partial correlation, so the graph has no edge between them."
+    )
+    return [finding, *describe_flags(["site_specific"] if separation.site_specific else [])]
+
+
+def describe_edge(edge: Edge, algorithm: str) -> list[str]:
+    paragraphs = [_describe_meaning(orient_pair(edge), algorithm)]
+    if edge.status == "unresolved":
+        doubt = f"The data cannot settle whether this edge exists: {edge.status_reason.rstrip('.')}."
+        paragraphs = [doubt, f"If it exists: {paragraphs[0]}"]
+    search = (
+        f"The search ran {format_count(edge.test_count, 'test')} of this pair, adjusting for up to "
+        f"{format_count(edge.searched_depth, 'variable')} at once. None showed independence."
+    )
+    return [*paragraphs, search, *describe_flags(edge.flags)]
+
+
+def _describe_meaning(pair: Pair, algorithm: str) -> str:
     marks = format_marks(pair.source_mark, pair.target_mark)
     if algorithm == "pc" and marks != "<->":
         meaning = f"{pair.source} causes {pair.target}." if marks == "-->" else _PC_UNDIRECTED_MEANING

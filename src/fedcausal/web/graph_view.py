@@ -4,11 +4,14 @@ from collections import Counter
 
 import msgspec
 
+from fedcausal.evidence.wording import describe_conflicts
 from fedcausal.graph.formats.layout import compute_layout
 from fedcausal.graph.formats.pairs import format_edge, orient_pair
-from fedcausal.protocol.graph_document import Conflict, Edge, GraphDocument, MarkName
+from fedcausal.protocol.graph_document import Edge, GraphDocument, MarkName
 from fedcausal.protocol.roster import ExcludedSite, Roster
 from fedcausal.protocol.settings import SearchSettings
+
+_MAX_CONFLICT_COUNT = 100
 
 
 class Publication(msgspec.Struct, frozen=True):
@@ -59,7 +62,8 @@ class GraphView(msgspec.Struct, frozen=True, kw_only=True):
     test_count: int
     sites: list[SiteView]
     excluded_sites: tuple[ExcludedSite, ...]
-    conflicts: tuple[Conflict, ...]
+    conflict_count: int
+    conflicts: tuple[str, ...]
     notes: tuple[str, ...]
     consistent_graphs: list[list[str]]
 
@@ -83,7 +87,8 @@ def build_graph_view(graph: GraphDocument, roster: Roster, publication: Publicat
             for site in roster.sites
         ],
         excluded_sites=graph.excluded_sites,
-        conflicts=graph.conflicts,
+        conflict_count=len(graph.conflicts),
+        conflicts=describe_conflicts(graph.conflicts, _MAX_CONFLICT_COUNT),
         notes=graph.notes,
         consistent_graphs=[[format_edge(orient_pair(e)) for e in edges] for edges in graph.consistent_graphs],
     )

@@ -17,7 +17,7 @@ from fedcausal.web.graph_view import GraphView, Publication, build_graph_view
 STATIC_DIRECTORY = Path(__file__).parent / "static"
 
 # Every edge has a full explanation. So do this many separated pairs; the rest have their separating set.
-_MAX_EXPLAINED_SEPARATION_COUNT = 1000
+_MAX_EXPLAINED_SEPARATION_COUNT = 500
 _IMPORT_STATEMENT = re.compile(r'^import \{[^}]*\} from "\./([\w-]+\.js)";\n', re.MULTILINE)
 _PAGE = """<!doctype html>
 <html lang="en">
@@ -79,10 +79,9 @@ def render_report(
 def _explain_pairs(graph: GraphDocument, inspector: Inspector | None) -> list[Explanation]:
     """Of the separated pairs, prefer those that a site disputes, then those that needed most adjustment."""
     separations = sorted(graph.separated, key=lambda s: (not s.site_specific, -len(s.given), -s.effect_upper))
-    pairs = [(edge.source, edge.target) for edge in graph.edges]
-    pairs += [(s.x, s.y) for s in separations[:_MAX_EXPLAINED_SEPARATION_COUNT]]
-    explainer = PairExplainer(graph, inspector)
-    return [explainer.explain_pair(x, y) for x, y in pairs]
+    return PairExplainer(graph, inspector).explain_findings(
+        [*graph.edges, *separations[:_MAX_EXPLAINED_SEPARATION_COUNT]]
+    )
 
 
 def _bundle_modules(name: str, included: set[str]) -> str:

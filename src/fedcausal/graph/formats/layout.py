@@ -21,6 +21,12 @@ _MARGIN = np.array([22.0, 22.0])
 _EDGE_LENGTH = 125.0
 _ASPECT_RATIO = 1.35
 _ITERATION_COUNT = 120
+# An edge's length grows with the square root of its larger degree, from this degree on.
+_HUB_EDGE_DEGREE = 5
+_MIN_SPREAD_NODE_COUNT = 60
+_SPREAD_ROUND_COUNT = 12
+# The area of a spread drawing, as a multiple of the area of its boxes with their margins.
+_SPREAD_AREA_RATIO = 2.0
 
 Points = NDArray[np.float64]
 
@@ -69,12 +75,14 @@ def _draw_component(adjacency: NDArray[np.bool_], sizes: Points) -> Points:
     if len(adjacency) == 1:
         return np.zeros((1, 2))
     degrees = adjacency.sum(axis=1)
-    lengths = np.maximum(1.0, np.sqrt(np.maximum.outer(degrees, degrees) / 5))
+    lengths = np.maximum(1.0, np.sqrt(np.maximum.outer(degrees, degrees) / _HUB_EDGE_DEGREE))
     distances = scipy.sparse.csgraph.shortest_path(
         adjacency * lengths * _EDGE_LENGTH, method="D", directed=False
     )
-    positions = _minimize_stress(distances)
-    return _remove_overlaps(positions * [_ASPECT_RATIO, 1.0], sizes)
+    positions = _minimize_stress(distances) * [_ASPECT_RATIO, 1.0]
+    if len(positions) >= _MIN_SPREAD_NODE_COUNT:
+        positions = _spread_evenly(positions, adjacency / lengths**4, sizes)
+    return _remove_overlaps(positions, sizes)
 
 
 def _minimize_stress(distances: NDArray[np.float64]) -> Points:
@@ -97,6 +105,23 @@ def _minimize_stress(distances: NDArray[np.float64]) -> Points:
         ) / weight_sums
         # An undamped simultaneous update makes the two ends of a single edge swap forever.
         positions = 0.2 * positions + 0.8 * target
+    return positions
+
+
+def _spread_evenly(positions: Points, attractions: NDArray[np.float64], sizes: Points) -> Points:
+    """Assign the nodes to evenly spaced points of a rectangle, so that labels stay large when it is fitted.
+
+    Each round moves every node toward its neighbours and solves the assignment again.
+    """
+    height = np.sqrt(_SPREAD_AREA_RATIO * sizes.prod(axis=1).sum() / _ASPECT_RATIO)
+    # A Fibonacci lattice. Unlike a grid, it has no rows along which edges would overlap.
+    indices = np.arange(len(positions))
+    lattice = np.column_stack([indices * (np.sqrt(5) - 1) / 2 % 1, indices / len(indices)]) - 0.5
+    lattice *= [_ASPECT_RATIO * height, height]
+    targets = positions - positions.mean(axis=0)
+    for _ in range(_SPREAD_ROUND_COUNT):
+        positions = lattice[scipy.optimize.linear_sum_assignment(targets @ lattice.T, maximize=True)[1]]
+        targets = (0.5 * positions + attractions @ positions) / (0.5 + attractions.sum(axis=1, keepdims=True))
     return positions
 
 

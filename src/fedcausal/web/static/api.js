@@ -24,7 +24,10 @@ export function setToken(token) {
 }
 
 export async function sendRequest(method, path, body, timeoutMs = REQUEST_TIMEOUT_MS) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`, "Content-Type": "application/json" };
+  const headers = {
+    Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
+    "Content-Type": "application/json",
+  };
   const options = { method, headers, body: JSON.stringify(body), signal: AbortSignal.timeout(timeoutMs) };
   const response = await fetch(`v1/${path}`, options).catch(() => {
     throw new ApiError("This replica does not respond.", 0);
@@ -32,11 +35,16 @@ export async function sendRequest(method, path, body, timeoutMs = REQUEST_TIMEOU
   if (response.ok) return response;
   const leader = response.headers.get("Fedcausal-Leader");
   const { detail } = await response.json().catch(() => ({ detail: `HTTP status ${response.status}` }));
-  throw new ApiError(leader ? `Only the leader takes this request. Open ${leader} instead.` : detail, response.status);
+  throw new ApiError(
+    leader ? `Only the leader takes this request. Open ${leader} instead.` : detail,
+    response.status,
+  );
 }
 
 export async function getJson(path, parameters = {}, timeoutMs = REQUEST_TIMEOUT_MS) {
-  return (await sendRequest("GET", `${path}?${new URLSearchParams(parameters)}`, undefined, timeoutMs)).json();
+  return (
+    await sendRequest("GET", `${path}?${new URLSearchParams(parameters)}`, undefined, timeoutMs)
+  ).json();
 }
 
 export async function downloadFile(path, name) {

@@ -1,7 +1,16 @@
 // The entry point of the page that a coordinator replica serves.
 import { downloadFile, getGraphPath, getJson, hasToken, setToken } from "./api.js";
 import { createChangesPage } from "./changes_page.js";
-import { createBadge, createButton, createCard, createElement, createParagraph, createSelect, formatTime, setChildren } from "./dom.js";
+import {
+  createBadge,
+  createButton,
+  createCard,
+  createElement,
+  createParagraph,
+  createSelect,
+  formatTime,
+  setChildren,
+} from "./dom.js";
 import { describeProgress, isActive, SearchesPage } from "./searches_page.js";
 import { Shell } from "./shell.js";
 import { signIn } from "./sign_in.js";
@@ -22,8 +31,17 @@ function createBanner(tone, ...children) {
 /** The canvas only ever shows a published graph. A search in progress appears as a banner and in its list. */
 class App {
   constructor() {
-    Object.assign(this, { searches: [], pollError: null, actionError: null, view: null, rendered: new Map() });
-    this.searchesPage = new SearchesPage((searchId) => this.openGraph(searchId), () => this.refresh());
+    Object.assign(this, {
+      searches: [],
+      pollError: null,
+      actionError: null,
+      view: null,
+      rendered: new Map(),
+    });
+    this.searchesPage = new SearchesPage(
+      (searchId) => this.openGraph(searchId),
+      () => this.refresh(),
+    );
     this.health = createElement("div");
     this.shell = new Shell({
       sites: () => {
@@ -31,7 +49,8 @@ class App {
         return [this.health, this.view && createRosterCard(this.view)];
       },
       searches: () => this.searchesPage.element,
-      changes: () => this.view && createChangesPage(this.getSearchId(), this.listGraphOptions(), this.shell.select),
+      changes: () =>
+        this.view && createChangesPage(this.getSearchId(), this.listGraphOptions(), this.shell.select),
     });
     this.shell.render();
   }
@@ -58,7 +77,10 @@ class App {
     } catch (error) {
       if (error.status === 401) signOut();
       this.pollError = error;
-      setChildren(this.health, createCard("Sites now", createParagraph("The state of the sites is unknown.", "muted")));
+      setChildren(
+        this.health,
+        createCard("Sites now", createParagraph("The state of the sites is unknown.", "muted")),
+      );
     }
   }
 
@@ -70,7 +92,8 @@ class App {
   }
 
   showPlaceholder(error) {
-    const text = error.status === 404 ? "A graph appears here when an official search is published." : error.message;
+    const text =
+      error.status === 404 ? "A graph appears here when an official search is published." : error.message;
     this.renderIfChanged("placeholder", text, () => {
       const action = createButton("Go to searches", () => this.shell.navigate("searches"));
       this.shell.placeholder = createCard("No published graph", createParagraph(text, "muted"), action);
@@ -98,7 +121,10 @@ class App {
   }
 
   async runAction(action) {
-    this.actionError = await action.then(() => null, (error) => error);
+    this.actionError = await action.then(
+      () => null,
+      (error) => error,
+    );
     this.renderStatus();
   }
 
@@ -107,11 +133,16 @@ class App {
   }
 
   listPublished() {
-    return this.searches.filter(({ state }) => state === "published").sort((a, b) => b.finished_at - a.finished_at);
+    return this.searches
+      .filter(({ state }) => state === "published")
+      .sort((a, b) => b.finished_at - a.finished_at);
   }
 
   listGraphOptions() {
-    const options = this.listPublished().map((s) => [s.search_id, `${s.search_id} · ${formatTime(s.finished_at)}`]);
+    const options = this.listPublished().map((s) => [
+      s.search_id,
+      `${s.search_id} · ${formatTime(s.finished_at)}`,
+    ]);
     const isListed = options.some(([id]) => id === this.getSearchId());
     return isListed ? options : [...options, [this.getSearchId(), this.getSearchId()]];
   }
@@ -144,7 +175,11 @@ class App {
   renderStatus() {
     const controlsState = this.view && [this.getSearchId(), this.getGraphLabel(), this.listGraphOptions()];
     this.renderIfChanged("controls", controlsState, () =>
-      setChildren(this.shell.status, this.view && this.createGraphControls(), createButton("Sign out", signOut, "link")),
+      setChildren(
+        this.shell.status,
+        this.view && this.createGraphControls(),
+        createButton("Sign out", signOut, "link"),
+      ),
     );
     const newerId = this.findNewerGraph();
     // Newest first, so the last active search is the one that runs.
@@ -152,14 +187,19 @@ class App {
     const texts = [
       this.pollError && `${this.pollError.message} A newer graph may exist.`,
       this.actionError?.message,
-      active && `Search ${active.search_id} is ${active.state}: ${describeProgress(active)}. It has no graph yet.`,
+      active &&
+        `Search ${active.search_id} is ${active.state}: ${describeProgress(active)}. It has no graph yet.`,
     ];
     this.renderIfChanged("banners", [texts, newerId], () =>
       setChildren(
         this.shell.banners,
         texts.map((text, index) => text && createBanner(["paused", "failed", active?.state][index], text)),
         newerId &&
-          createBanner("published", `Search ${newerId} has published a newer graph. `, createButton("Show it", () => this.openGraph(newerId), "link")),
+          createBanner(
+            "published",
+            `Search ${newerId} has published a newer graph. `,
+            createButton("Show it", () => this.openGraph(newerId), "link"),
+          ),
       ),
     );
   }

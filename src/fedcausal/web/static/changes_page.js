@@ -32,7 +32,8 @@ function createDiff(diff, select) {
 /** `graphOptions` holds [search id, label] for each published graph, newest first. */
 export function createChangesPage(searchId, graphOptions, select) {
   const others = graphOptions.filter(([id]) => id !== searchId);
-  if (others.length === 0) return createCard("Changes", createParagraph("There is no other graph to compare with.", "muted"));
+  if (others.length === 0)
+    return createCard("Changes", createParagraph("There is no other graph to compare with.", "muted"));
   const previous = graphOptions[graphOptions.findIndex(([id]) => id === searchId) + 1];
   const base = createSelect(others, previous?.[0], { onchange: () => compare() });
   const body = createElement("div");

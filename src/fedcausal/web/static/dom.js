@@ -39,9 +39,13 @@ export function createSection(title, ...children) {
 }
 
 /** A list that starts collapsed if it is long. Nothing if it is empty. */
-export function createList(title, items) {
-  const summary = createElement("summary", {}, `${title} (${items.length})`);
-  const list = createElement("ul", {}, items.map((item) => createElement("li", {}, item)));
+export function createList(title, items, count = items.length) {
+  const summary = createElement("summary", {}, `${title} (${count})`);
+  const list = createElement(
+    "ul",
+    {},
+    items.map((item) => createElement("li", {}, item)),
+  );
   return items.length > 0 && createElement("details", { open: items.length <= 2 }, summary, list);
 }
 
@@ -57,8 +61,18 @@ export function createSelect(options, selected, attributes = {}) {
 }
 
 export function createTable(headers, rows) {
-  const head = createElement("tr", {}, headers.map((header) => createElement("th", {}, header)));
-  const body = rows.map((cells) => createElement("tr", {}, cells.map((cell) => createElement("td", {}, cell))));
+  const head = createElement(
+    "tr",
+    {},
+    headers.map((header) => createElement("th", {}, header)),
+  );
+  const body = rows.map((cells) =>
+    createElement(
+      "tr",
+      {},
+      cells.map((cell) => createElement("td", {}, cell)),
+    ),
+  );
   return createElement("table", {}, createElement("thead", {}, head), createElement("tbody", {}, body));
 }
 

@@ -1,10 +1,10 @@
 import { EDGE_KINDS, getEdgeKind } from "./marks.js";
 import { layOutNeighbourhood } from "./neighbourhood.js";
 
-export const HUB_DEGREE = 15;
+const HUB_DEGREE = 15;
 const FONT_SIZE = 13;
 const NODE_HEIGHT = 26;
-const FIT_PADDING = 36;
+const FIT_PADDING = 24;
 const MAX_FIT_ZOOM = 1.2;
 const ARROW_SHAPES = { tail: "none", arrow: "triangle", circle: "circle" };
 
@@ -49,7 +49,13 @@ function buildCanvasStyle() {
     "node.hovered": { "border-color": "#4338ca", "border-width": 2, "text-opacity": 1, "z-index": 3 },
     "edge.hovered": { opacity: 1, width: 2.4 },
     "node.chosen": { "background-color": "#3730a3", "border-color": "#3730a3", color: "#fff", "z-index": 4 },
-    "edge.chosen": { opacity: 1, width: 3, "underlay-color": "#fde68a", "underlay-opacity": 0.7, "underlay-padding": 7 },
+    "edge.chosen": {
+      opacity: 1,
+      width: 3,
+      "underlay-color": "#fde68a",
+      "underlay-opacity": 0.7,
+      "underlay-padding": 7,
+    },
     ".hidden": { display: "none" },
   };
   return Object.entries(rules).map(([selector, style]) => ({ selector, style }));
@@ -78,7 +84,10 @@ export class GraphCanvas {
       minZoom: 0.05,
       maxZoom: 3,
     });
-    this.hubs = this.cy.nodes().filter((node) => node.degree() >= HUB_DEGREE).addClass("hub");
+    this.hubs = this.cy
+      .nodes()
+      .filter((node) => node.degree() >= HUB_DEGREE)
+      .addClass("hub");
     this.layoutKey = null;
     this.listenToPointer(container, onSelect);
     this.cy.on("zoom", () => this.scaleHubs());
@@ -87,7 +96,9 @@ export class GraphCanvas {
   listenToPointer(container, onSelect) {
     this.cy.on("tap", ({ target }) => {
       if (target === this.cy) return;
-      onSelect(target.isNode() ? [target.data("name")] : target.connectedNodes().map((node) => node.data("name")));
+      onSelect(
+        target.isNode() ? [target.data("name")] : target.connectedNodes().map((node) => node.data("name")),
+      );
     });
     this.cy.on("mouseover", "node, edge", ({ target }) => {
       (target.isNode() ? target.closedNeighborhood() : target).addClass("hovered");
@@ -103,7 +114,7 @@ export class GraphCanvas {
 
   /** Hubs keep a readable size when the view is zoomed out, as landmarks. */
   scaleHubs() {
-    const scale = Math.min(3, Math.max(1, Math.round(3.4 / this.cy.zoom()) / 4));
+    const scale = this.layoutKey ? 1 : Math.min(3, Math.max(1, Math.round(3.4 / this.cy.zoom()) / 4));
     if (this.hubs.nonempty() && this.hubs.data("scale") !== scale) this.hubs.data("scale", scale);
   }
 
@@ -122,18 +133,19 @@ export class GraphCanvas {
     this.cy.batch(() => {
       this.cy.elements().removeClass("faint dimmed chosen hovered").addClass("hidden");
       nodes.union(shownEdges).removeClass("hidden");
-      if (fadeHubs) {
-        const centreEdges = positions ? this.getNode(centre).connectedEdges() : this.cy.collection();
-        this.hubs.connectedEdges().difference(centreEdges).addClass("faint");
-      }
+      if (fadeHubs) this.hubs.connectedEdges().addClass("faint");
+      if (positions && stepCount === 1) shownEdges.addClass("faint");
+      if (positions) this.getNode(centre).connectedEdges().removeClass("faint");
       chosen.union(chosen.edgesWith(chosen)).addClass("chosen");
       if (!positions && chosen.nonempty()) this.dimOutside(chosen);
       if (layoutKey !== this.layoutKey) {
         nodes.positions((node) => positions?.get(node.id()) ?? { x: node.data("x"), y: node.data("y") });
       }
     });
-    if (layoutKey !== this.layoutKey) this.fit();
-    this.layoutKey = layoutKey;
+    if (layoutKey !== this.layoutKey) {
+      this.layoutKey = layoutKey;
+      this.fit();
+    }
     return shownEdges.length;
   }
 
@@ -144,7 +156,8 @@ export class GraphCanvas {
     context.removeClass("faint");
   }
 
-  fit(elements = this.cy.elements().not(".hidden")) {
+  fit() {
+    const elements = this.cy.nodes().not(".hidden");
     this.cy.resize();
     this.cy.fit(elements, FIT_PADDING);
     if (this.cy.zoom() > MAX_FIT_ZOOM) this.cy.zoom(MAX_FIT_ZOOM).center(elements);

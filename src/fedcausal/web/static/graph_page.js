@@ -1,4 +1,11 @@
-import { createButton, createElement, createError, createParagraph, createSelect, setChildren } from "./dom.js";
+import {
+  createButton,
+  createElement,
+  createError,
+  createParagraph,
+  createSelect,
+  setChildren,
+} from "./dom.js";
 import { GraphCanvas } from "./graph_canvas.js";
 import { createEdgeIcon, EDGE_KINDS, getEdgeKind, getPairKey } from "./marks.js";
 import { createPairPanel } from "./pair_panel.js";
@@ -22,7 +29,13 @@ export class GraphPage {
     this.container = createElement("div", { class: "canvas", role: "img", "aria-label": "Causal graph" });
     this.panel = createElement("aside", { class: "panel", "aria-live": "polite" });
     this.counter = createElement("span", { class: "muted counter" });
-    const stage = createElement("div", { class: "stage" }, this.createToolbar(), this.container, this.createLegend());
+    const stage = createElement(
+      "div",
+      { class: "stage" },
+      this.createToolbar(),
+      this.container,
+      this.createLegend(),
+    );
     this.element = createElement("div", { class: "graph-page" }, stage, this.panel);
   }
 
@@ -39,14 +52,28 @@ export class GraphPage {
       }),
     );
     const defaultScope = this.view.nodes.length > LARGE_NODE_COUNT ? "1" : "0";
-    this.scope = createSelect(SCOPES, defaultScope, { onchange, "aria-label": "What to draw around a variable" });
-    this.minEffect = createElement("input", { type: "number", min: 0, max: 1, step: 0.01, value: 0, oninput: onchange });
+    this.scope = createSelect(SCOPES, defaultScope, {
+      onchange,
+      "aria-label": "What to draw around a variable",
+    });
+    this.minEffect = createElement("input", {
+      type: "number",
+      min: 0,
+      max: 1,
+      step: 0.01,
+      value: 0,
+      oninput: onchange,
+    });
     this.fadeHubs = createElement("input", { type: "checkbox", checked: true, onchange });
     return createElement(
       "div",
       { class: "toolbar" },
       this.inputs,
-      createElement("datalist", { id: "variable-names" }, [...this.names].map((value) => createElement("option", { value }))),
+      createElement(
+        "datalist",
+        { id: "variable-names" },
+        [...this.names].map((value) => createElement("option", { value })),
+      ),
       this.scope,
       createElement("label", {}, "Effect ≥", this.minEffect),
       createElement("label", {}, this.fadeHubs, "Fade hub edges"),
@@ -64,9 +91,21 @@ export class GraphPage {
   createLegend() {
     this.kindInputs = {};
     const entries = Object.entries(EDGE_KINDS).map(([kind, { meaning }]) => {
-      const input = createElement("input", { type: "checkbox", checked: true, onchange: () => this.redraw() });
+      const input = createElement("input", {
+        type: "checkbox",
+        checked: true,
+        onchange: () => this.redraw(),
+      });
       this.kindInputs[kind] = input;
-      return createElement("label", {}, input, "A", createEdgeIcon(kind), "B", createElement("span", {}, meaning));
+      return createElement(
+        "label",
+        {},
+        input,
+        "A",
+        createEdgeIcon(kind),
+        "B",
+        createElement("span", {}, meaning),
+      );
     });
     return createElement("div", { class: "legend" }, entries, this.counter);
   }
@@ -76,11 +115,13 @@ export class GraphPage {
     const findName = (text) =>
       this.names.has(text)
         ? text
-        : allowPartial && [...this.names].find((name) => name.toLowerCase().includes(text.trim().toLowerCase()));
+        : allowPartial &&
+          [...this.names].find((name) => name.toLowerCase().includes(text.trim().toLowerCase()));
     const texts = this.inputs.map((input) => input.value).filter(Boolean);
     const names = texts.map(findName);
     if (names.every(Boolean)) this.select([...new Set(names)]);
-    else if (allowPartial) this.showPanel(createParagraph(`No variable matches “${texts[names.indexOf(undefined)]}”.`, "error"));
+    else if (allowPartial)
+      this.showPanel(createParagraph(`No variable matches “${texts[names.indexOf(undefined)]}”.`, "error"));
   }
 
   /** Call when the element is in the document, because Cytoscape measures it. */
@@ -131,12 +172,16 @@ export class GraphPage {
     const edge = this.edges.get(getPairKey(...selection));
     const content = await this.source
       .explainPair(...selection)
-      .then((explanation) => createPairPanel(explanation, edge, view.settings.thresholds.min_effect, select), createError);
+      .then(
+        (explanation) => createPairPanel(explanation, edge, view.settings.thresholds.min_effect, select),
+        createError,
+      );
     if (this.selection === selection) this.showPanel(content);
   }
 
   showPanel(content) {
-    const back = this.selection.length > 0 && createButton("← Whole graph", () => this.select([]), "link back");
+    const back =
+      this.selection.length > 0 && createButton("← Whole graph", () => this.select([]), "link back");
     setChildren(this.panel, back, content).scrollTop = 0;
   }
 

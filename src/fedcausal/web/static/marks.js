@@ -16,8 +16,10 @@ export function getEdgeKind(edge) {
 }
 
 function createMarkShape(mark, x, direction) {
-  if (mark === "circle") return createSvgElement("circle", { cx: x + 4 * direction, cy: 7, r: 3.3, fill: "#fff" });
-  if (mark === "arrow") return createSvgElement("path", { d: `M${x} 7l${8 * direction} -4v8z`, stroke: "none" });
+  if (mark === "circle")
+    return createSvgElement("circle", { cx: x + 4 * direction, cy: 7, r: 3.3, fill: "#fff" });
+  if (mark === "arrow")
+    return createSvgElement("path", { d: `M${x} 7l${8 * direction} -4v8z`, stroke: "none" });
   return null;
 }
 
@@ -27,7 +29,14 @@ export function createEdgeIcon(kind, [leftMark, rightMark] = EDGE_KINDS[kind].ma
   const [start, end] = [leftMark === "tail" ? 1 : 6, rightMark === "tail" ? 37 : 32];
   return createSvgElement(
     "svg",
-    { class: "edge-icon", viewBox: "0 0 38 14", stroke: colour, fill: colour, role: "img", "aria-label": label },
+    {
+      class: "edge-icon",
+      viewBox: "0 0 38 14",
+      stroke: colour,
+      fill: colour,
+      role: "img",
+      "aria-label": label,
+    },
     createSvgElement("path", { d: `M${start} 7H${end}`, "stroke-dasharray": kind === "unresolved" && "3 2" }),
     createMarkShape(leftMark, 1, 1),
     createMarkShape(rightMark, 37, -1),

@@ -1,8 +1,10 @@
 // Positions for one variable's neighbourhood: columns to its left and right, so that labels never collide.
 
-const ROW_HEIGHT = 38;
+const MIN_ROW_HEIGHT = 38;
+const MAX_ROW_HEIGHT = 105;
+const COLUMN_HEIGHT = 560;
 const COLUMN_GAP = 150;
-const MAX_COLUMN_LENGTH = 24;
+const MAX_COLUMN_LENGTH = 28;
 
 /** Rank a neighbour from -2 (a cause of the centre) to 2 (an effect of it). */
 function rankNeighbour(edge, centreName) {
@@ -15,9 +17,9 @@ function rankNeighbour(edge, centreName) {
 function placeColumn(nodes, side, innerX, positions) {
   const layerCount = Math.ceil(nodes.length / MAX_COLUMN_LENGTH);
   const width = Math.max(0, ...nodes.map((node) => node.data("width")));
-  const step = ROW_HEIGHT / layerCount;
+  const step = Math.min(MAX_ROW_HEIGHT, Math.max(MIN_ROW_HEIGHT / layerCount, COLUMN_HEIGHT / nodes.length));
   const height = step * (nodes.length - 1);
-  const bulge = height / 5;
+  const bulge = height / 6;
   nodes.forEach((node, index) => {
     const y = index * step - height / 2;
     const arc = height ? bulge * (1 - ((2 * y) / height) ** 2) : 0;
@@ -30,9 +32,12 @@ function placeColumn(nodes, side, innerX, positions) {
 /** Return the position of each node within `stepCount` (1 or 2) of `edges` from `centre`, by node id. */
 export function layOutNeighbourhood(centre, edges, stepCount) {
   const positions = new Map([[centre.id(), { x: 0, y: 0 }]]);
-  const listNeighbours = (node) => node.connectedEdges().intersection(edges).connectedNodes().difference(node);
+  const listNeighbours = (node) =>
+    node.connectedEdges().intersection(edges).connectedNodes().difference(node);
   const getRank = (node) => rankNeighbour(node.edgesWith(centre).data("edge"), centre.data("name"));
-  const neighbours = listNeighbours(centre).toArray().sort((a, b) => getRank(a) - getRank(b));
+  const neighbours = listNeighbours(centre)
+    .toArray()
+    .sort((a, b) => getRank(a) - getRank(b));
   const causeCount = neighbours.filter((node) => getRank(node) < 0).length;
   const isBalanced = neighbours.length > MAX_COLUMN_LENGTH / 2;
   const leftCount = isBalanced ? Math.floor(neighbours.length / 2) : causeCount;

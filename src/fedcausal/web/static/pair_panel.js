@@ -1,4 +1,11 @@
-import { createBadge, createButton, createElement, createList, createParagraph, createSection } from "./dom.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createList,
+  createParagraph,
+  createSection,
+} from "./dom.js";
 import { createForestPlot } from "./forest_plot.js";
 import { createEdgeLabel } from "./marks.js";
 
@@ -32,16 +39,32 @@ export function createPairPanel(explanation, edge, minEffect, select) {
   const [decidingTest, ...otherTests] = tests.map((test) => createTestSection(test, minEffect));
   return [
     createElement("h2", {}, edge ? createEdgeLabel(edge) : explanation.headline),
-    createElement("div", { class: "badges" }, [explanation.status, ...(edge?.flags ?? [])].map((t) => createBadge(t))),
+    createElement(
+      "div",
+      { class: "badges" },
+      [explanation.status, ...(edge?.flags ?? [])].map((t) => createBadge(t)),
+    ),
     explanation.paragraphs.map((text) => createParagraph(text)),
     decidingTest,
-    marks.length > 0 && createSection("Why each mark is there", marks.map((mark) => createMarkDetails(mark, select))),
-    stability.length > 0 && createSection("Stability", stability.map((text) => createParagraph(text))),
+    marks.length > 0 &&
+      createSection(
+        "Why each mark is there",
+        marks.map((mark) => createMarkDetails(mark, select)),
+      ),
+    stability.length > 0 &&
+      createSection(
+        "Stability",
+        stability.map((text) => createParagraph(text)),
+      ),
     otherTests,
     createList("Conflicts between tests", explanation.conflicts),
     createSection(
       "Neighbourhoods",
-      createElement("div", { class: "badges" }, [x, y].map((name) => createButton(name, () => select([name])))),
+      createElement(
+        "div",
+        { class: "badges" },
+        [x, y].map((name) => createButton(name, () => select([name]))),
+      ),
     ),
   ];
 }

@@ -5,7 +5,9 @@ import { Shell } from "./shell.js";
 import { createRosterCard } from "./sites_page.js";
 
 async function readReportData() {
-  const bytes = Uint8Array.from(atob(document.getElementById("report-data").textContent), (c) => c.charCodeAt(0));
+  const bytes = Uint8Array.from(atob(document.getElementById("report-data").textContent), (c) =>
+    c.charCodeAt(0),
+  );
   return new Response(new Blob([bytes]).stream().pipeThrough(new DecompressionStream("gzip"))).json();
 }
 
@@ -15,8 +17,15 @@ function summarizePair({ view, separations }, x, y) {
   const separation = separations.find(([a, b]) => [x, y].includes(getName(a)) && [x, y].includes(getName(b)));
   const empty = { x, y, tests: [], marks: [], conflicts: [], stability_sentences: [] };
   if (!separation) {
-    const paragraphs = ["No site holds usable data on both. The missing edge is not evidence that they are unrelated."];
-    return { ...empty, status: "never_observed", headline: `${x} and ${y} are never observed together`, paragraphs };
+    const paragraphs = [
+      "No site holds usable data on both. The missing edge is not evidence that they are unrelated.",
+    ];
+    return {
+      ...empty,
+      status: "never_observed",
+      headline: `${x} and ${y} are never observed together`,
+      paragraphs,
+    };
   }
   const [, , given, upperBound] = separation;
   const paragraphs = [

@@ -42,12 +42,22 @@ export class SearchesPage {
     Object.assign(this, { showGraph, refresh });
     this.list = createElement("div");
     this.message = createElement("div");
-    this.element = [createCard("New search", this.createForm(), this.message), createCard("Searches", this.list)];
+    this.element = [
+      createCard("New search", this.createForm(), this.message),
+      createCard("Searches", this.list),
+    ];
   }
 
   createForm() {
     const createNumber = (name, attributes) =>
-      createElement("input", { name, type: "number", step: "any", min: 0, placeholder: "default", ...attributes });
+      createElement("input", {
+        name,
+        type: "number",
+        step: "any",
+        min: 0,
+        placeholder: "default",
+        ...attributes,
+      });
     const kinds = [
       ["exploratory", "Exploratory"],
       ["official", "Official: replaces the graph"],
@@ -70,7 +80,11 @@ export class SearchesPage {
     const thresholds = { alpha: getNumber("alpha"), min_effect: getNumber("min_effect") };
     const time = new Date().toISOString().slice(0, 19).replace(/[-:]/g, "").replace("T", "-");
     const searchId = `${time}-${crypto.randomUUID().slice(0, 6)}`;
-    this.send("PUT", `searches/${searchId}`, { kind: form.get("kind"), max_depth: getNumber("max_depth"), thresholds });
+    this.send("PUT", `searches/${searchId}`, {
+      kind: form.get("kind"),
+      max_depth: getNumber("max_depth"),
+      thresholds,
+    });
   }
 
   async send(method, path, body) {
@@ -79,9 +93,11 @@ export class SearchesPage {
   }
 
   createAction(search) {
-    if (search.state === "published") return createButton("View graph", () => this.showGraph(search.search_id));
+    if (search.state === "published")
+      return createButton("View graph", () => this.showGraph(search.search_id));
     const cancel = () =>
-      confirm(`Cancel search ${search.search_id}?`) && this.send("POST", `searches/${encodeURIComponent(search.search_id)}/cancel`);
+      confirm(`Cancel search ${search.search_id}?`) &&
+      this.send("POST", `searches/${encodeURIComponent(search.search_id)}/cancel`);
     return isActive(search) && createButton("Cancel", cancel);
   }
 

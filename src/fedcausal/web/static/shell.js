@@ -18,7 +18,12 @@ export class Shell {
     this.banners = createElement("div", { role: "status" });
     this.main = createElement("main");
     const brand = createElement("h1", {}, createEdgeIcon("partial"), "fedcausal");
-    setChildren(document.body, createElement("header", {}, brand, this.tabs, this.status), this.banners, this.main);
+    setChildren(
+      document.body,
+      createElement("header", {}, brand, this.tabs, this.status),
+      this.banners,
+      this.main,
+    );
     this.select = (names) => this.navigate("graph", names);
     addEventListener("popstate", () => this.render());
   }
@@ -37,7 +42,11 @@ export class Shell {
   }
 
   navigate(page, selection = []) {
-    history.pushState(null, "", `#${new URLSearchParams([["page", page], ...selection.map((name) => ["v", name])])}`);
+    history.pushState(
+      null,
+      "",
+      `#${new URLSearchParams([["page", page], ...selection.map((name) => ["v", name])])}`,
+    );
     this.render();
   }
 
@@ -47,13 +56,17 @@ export class Shell {
 
   render() {
     const pageName = this.getPageName();
-    const createTab = (name) => createElement("a", { href: `#page=${name}`, "aria-current": name === pageName && "page" }, name);
+    const createTab = (name) =>
+      createElement("a", { href: `#page=${name}`, "aria-current": name === pageName && "page" }, name);
     setChildren(this.tabs, Object.keys(this.pages).map(createTab));
     if (pageName === "graph" && this.source) {
       if (!this.graphPage.element.isConnected) setChildren(this.main, this.graphPage.element);
       this.graphPage.show(new URLSearchParams(location.hash.slice(1)).getAll("v"));
     } else {
-      setChildren(this.main, createElement("div", { class: "page" }, this.pages[pageName]?.() ?? this.placeholder));
+      setChildren(
+        this.main,
+        createElement("div", { class: "page" }, this.pages[pageName]?.() ?? this.placeholder),
+      );
     }
   }
 }

@@ -36,7 +36,10 @@ export function signIn() {
         "form",
         { class: "card sign-in", onsubmit },
         createElement("h1", {}, createEdgeIcon("partial"), "fedcausal"),
-        createParagraph("Sign in with the credential file from your administrator. Only its token is sent.", "muted"),
+        createParagraph(
+          "Sign in with the credential file from your administrator. Only its token is sent.",
+          "muted",
+        ),
         createField("Credential file", createElement("input", { type: "file", accept: ".json", onchange })),
         createField("Or its token", token),
         createElement("button", { class: "button primary" }, "Sign in"),

@@ -1,11 +1,22 @@
-import { createBadge, createCard, createElement, createParagraph, createTable, formatCount, formatTime } from "./dom.js";
+import {
+  createBadge,
+  createCard,
+  createElement,
+  createParagraph,
+  createTable,
+  formatCount,
+  formatTime,
+} from "./dom.js";
 
 export function createRosterCard(view) {
   const maxCount = Math.max(...view.sites.map((site) => site.noisy_record_count));
   const included = view.sites.map((site) => [
     site.name,
     createBadge("included", "published"),
-    [createElement("progress", { max: maxCount, value: site.noisy_record_count }), formatCount(site.noisy_record_count)],
+    [
+      createElement("progress", { max: maxCount, value: site.noisy_record_count }),
+      formatCount(site.noisy_record_count),
+    ],
     String(site.variable_count),
     String(site.cohort_count),
   ]);
@@ -18,7 +29,10 @@ export function createRosterCard(view) {
   ]);
   return createCard(
     "Roster of this graph",
-    createParagraph(`Every test behind the graph uses roster ${view.roster_version}. Counts include privacy noise.`, "muted"),
+    createParagraph(
+      `Every test behind the graph uses roster ${view.roster_version}. Counts include privacy noise.`,
+      "muted",
+    ),
     createTable(["Site", "Status", "Records", "Variables", "Cohorts"], [...excluded, ...included]),
   );
 }
@@ -39,7 +53,10 @@ export function createSiteHealthCard(sites) {
   const onlineCount = sites.filter((site) => site.state === "online").length;
   return createCard(
     "Sites now",
-    createParagraph(`${onlineCount} of ${sites.length} are online. A site that has answered may go offline.`, "muted"),
+    createParagraph(
+      `${onlineCount} of ${sites.length} are online. A site that has answered may go offline.`,
+      "muted",
+    ),
     createTable(["Site", "State", "Since", "Privacy budget spent (rho)", "Ledger entries"], rows),
   );
 }

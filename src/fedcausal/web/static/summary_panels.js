@@ -43,22 +43,30 @@ export function createOverviewPanel(view, select) {
       createStatistic(formatCount(view.sites.length), "sites"),
       createStatistic(formatCompactCount(recordCount), "records"),
       createStatistic(formatCount(adjacentCount), "edges"),
-      createStatistic(formatCount(view.edges.length - adjacentCount), "unresolved pairs"),
-      createStatistic(formatCount(view.never_observed_count), "pairs never observed"),
+      createStatistic(formatCount(view.edges.length - adjacentCount), "unresolved"),
+      createStatistic(formatCount(view.never_observed_count), "never observed"),
     ),
     createParagraph(
       `${algorithm.toUpperCase()} separated ${formatCount(view.separated_count)} pairs in ` +
         `${formatCount(view.test_count)} tests, with alpha ${thresholds.alpha}, minimum effect ` +
         `${thresholds.min_effect} and up to ${maxDepth} conditioning variables.`,
     ),
-    createList("Excluded sites", view.excluded_sites.map((s) => [s.name, " ", createBadge(s.reason, "paused"), " ", s.detail])),
-    createList("Conflicts between tests", view.conflicts.map((conflict) => conflict.description)),
+    createList(
+      "Excluded sites",
+      view.excluded_sites.map((s) => [s.name, " ", createBadge(s.reason, "paused"), " ", s.detail]),
+    ),
+    createList("Conflicts between tests", view.conflicts, view.conflict_count),
     view.edges.length > 0 &&
       createSection(
         "Most connected",
-        listMostConnected(view).map(([name, degree]) => createListRow(name, `${degree} edges`, () => select([name]))),
+        listMostConnected(view).map(([name, degree]) =>
+          createListRow(name, `${degree} edges`, () => select([name])),
+        ),
       ),
-    createList("Every consistent graph", view.consistent_graphs.map((edges) => edges.join("; ") || "No edges")),
+    createList(
+      "Every consistent graph",
+      view.consistent_graphs.map((edges) => edges.join("; ") || "No edges"),
+    ),
     createList("Notes", view.notes),
   ];
 }
@@ -71,7 +79,8 @@ export function createVariablePanel(view, name, select) {
     const [kind, isSource] = [getEdgeKind(edge), edge.source === name];
     const other = isSource ? edge.target : edge.source;
     const marks = isSource ? [edge.source_mark, edge.target_mark] : [edge.target_mark, edge.source_mark];
-    const group = { directed: isSource ? "Effects" : "Causes", unresolved: "Unresolved" }[kind] ?? "Other edges";
+    const group =
+      { directed: isSource ? "Effects" : "Causes", unresolved: "Unresolved" }[kind] ?? "Other edges";
     const label = [createEdgeIcon(kind, marks), " ", other];
     groups[group].push(createListRow(label, edge.effect?.toFixed(3) ?? "", () => select([name, other])));
   }
@@ -82,6 +91,8 @@ export function createVariablePanel(view, name, select) {
         (edges.length ? "Each number is the effect in the edge's weakest test." : "It has no edges."),
       "muted",
     ),
-    Object.entries(groups).map(([title, rows]) => rows.length > 0 && createSection(`${title} (${rows.length})`, rows)),
+    Object.entries(groups).map(
+      ([title, rows]) => rows.length > 0 && createSection(`${title} (${rows.length})`, rows),
+    ),
   ];
 }

@@ -1,0 +1,49 @@
+"""Compare layouts of one graph.json: python experiments/graph_layout.py GRAPH_JSON.
+
+The label size is that on a 1,060 x 750 pixel canvas. Edges to hubs are faded, so they are not counted.
+"""
+
+import sys
+import time
+from collections import Counter
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+
+from fedcausal.graph.formats import layout
+from fedcausal.protocol.graph_document import decode_graph
+
+
+def measure_layout(graph):
+    start = time.perf_counter()
+    nodes = layout.compute_layout(graph)
+    seconds = time.perf_counter() - start
+    points = {node.name: complex(node.x, node.y) for node in nodes}
+    degrees = Counter(name for edge in graph.edges for name in (edge.source, edge.target))
+    edges = [edge for edge in graph.edges if max(degrees[edge.source], degrees[edge.target]) < 15]
+    a, b = np.array([[points[edge.source], points[edge.target]] for edge in edges]).T
+    sides = [((b - a).conj()[:, None] * (end - a[:, None])).imag for end in (a, b)]
+    straddles = sides[0] * sides[1] < -1e-6
+    centres = np.array(list(points.values()))
+    zoom = min(1060 / (np.ptp(centres.real) + 100), 750 / (np.ptp(centres.imag) + 26))
+    return (
+        f"label {layout.FONT_SIZE * zoom:.1f} px, {(straddles & straddles.T).sum() // 2} crossings, "
+        f"median edge {np.median(abs(a - b)):.0f} px, {seconds:.2f} s"
+    )
+
+
+VARIANTS = {
+    "stress alone": {"_HUB_EDGE_DEGREE": 1e9, "_MIN_SPREAD_NODE_COUNT": 1e9},
+    "long hub edges": {"_MIN_SPREAD_NODE_COUNT": 1e9},
+    "spread": {"_HUB_EDGE_DEGREE": 1e9},
+    "both, one round": {"_SPREAD_ROUND_COUNT": 1},
+    "both": {"FONT_SIZE": layout.FONT_SIZE},
+}
+
+if __name__ == "__main__":
+    document = decode_graph(Path(sys.argv[1]).read_bytes())
+    measure_layout(document)
+    for name, constants in VARIANTS.items():
+        with mock.patch.multiple(layout, **constants):
+            print(f"{name}: {measure_layout(document)}")

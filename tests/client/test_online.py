@@ -1,0 +1,107 @@
+import pytest
+
+import fedcausal
+from fedcausal.client import SearchFailedError, build_test_frame, build_test_key
+from fedcausal.protocol.errors import InputError, NotFoundError
+from tests.client.commands import run_command, start_small_cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with start_small_cluster(tmp_path_factory.mktemp("online"), replica_count=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    with fedcausal.Client(cluster.get_credential_path()) as client:
+        yield client
+
+
+@pytest.fixture(scope="module")
+def graph(client):
+    statuses = []
+    graph = client.run_search(on_progress=statuses.append)
+    assert statuses[-1].state == "published"
+    return graph
+
+
+@pytest.fixture(autouse=True)
+def credential_variable(cluster, graph, monkeypatch):
+    monkeypatch.setenv("FEDCAUSAL_CREDENTIAL", str(cluster.get_credential_path()))
+
+
+def test_frames_and_notebook_display(client, graph):
+    pair_count = len(graph.document.edges) + len(graph.document.never_observed)
+    assert len(graph.to_frame()) == graph.to_networkx().number_of_edges() == pair_count > 0
+    assert "<svg" in graph._repr_html_() and graph.search_id in repr(graph)
+    frame = build_test_frame(client.list_tests(graph.document.roster_version, limit=5).tests)
+    assert len(frame) == 5 and {"x", "y", "given", "verdict", "effect"} <= set(frame.columns)
+
+
+def test_inspection_costs_no_budget(client, graph):
+    spending = [site.spent_rho for site in client.list_sites()]
+    version, (x, y, *others) = graph.document.roster_version, graph.document.variables
+    key = build_test_key(y, x, others[:7])
+    assert client.find_tests(version, [key]) == [None]
+    assert client.decide_tests(version, [key]) == client.find_tests(version, [key])
+    assert len(client.get_stability()) == sum(edge.status == "adjacent" for edge in graph.document.edges)
+    assert [site.spent_rho for site in client.list_sites()] == spending
+
+
+def test_download_verifies_and_explains_as_the_cluster_does(graph, tmp_path):
+    assert run_command("graph", "download", "--output", tmp_path).exit_code == 0
+    assert run_command("verify", tmp_path, "--json").decode_json()["outcome"] == "verified"
+    arguments = ["explain", graph.document.edges[0].source, graph.document.edges[0].target, "--json"]
+    assert run_command(*arguments).decode_json() == run_command(*arguments, "--graph", tmp_path).decode_json()
+
+
+def test_exploratory_search_and_diff(client, graph):
+    arguments = ["search", "submit", "--id", "strict", "--exploratory", "--min-effect", 0.2, "--json"]
+    assert run_command(*arguments).decode_json()["state"] == "published"
+    assert client.get_graph().search_id == graph.search_id
+    diff = client.compare_graphs(graph.search_id, "strict")
+    assert diff.changes and [change.kind for change in diff.input_changes] == ["settings"]
+    assert len(run_command("graph", "diff", "latest", "strict", "--json").decode_json()["changes"]) == len(
+        diff.changes
+    )
+    assert "strict" in run_command("search", "list").stdout
+    assert "published" in run_command("search", "status", "strict").stdout
+    assert "already ended" in run_command("search", "cancel", "strict").stderr
+
+
+def test_exact_iod(client, graph):
+    variables = f"{graph.document.edges[0].source},{graph.document.edges[0].target}"
+    arguments = ["--id", "iod", "--exploratory", "--algorithm", "iod", "--variables", variables]
+    assert run_command("search", "submit", *arguments).exit_code == 0
+    assert client.get_graph("iod").document.consistent_graphs
+    assert "Consistent graph 1:" in run_command("graph", "show", "iod").stdout
+
+
+def test_schedules(client):
+    assert run_command("search", "schedule", "nightly", "--at", "02:30", "--exploratory").exit_code == 0
+    assert client.list_schedules()["nightly"].settings.kind == "exploratory"
+    assert "02:30" in run_command("search", "schedules").stdout
+    assert "HH:MM" in run_command("search", "schedule", "late", "--at", "25:00").stderr
+    assert run_command("search", "unschedule", "nightly").exit_code == 0
+    assert client.list_schedules() == {}
+
+
+def test_errors(client):
+    with pytest.raises(InputError, match="no_such_variable"):
+        client.submit_search(variables=["age", "no_such_variable"])
+    with pytest.raises(InputError, match="alpah"):
+        client.submit_search(alpah=0.1)
+    with pytest.raises(NotFoundError, match="did you mean 'age'"):
+        client.explain_pair("agee", "sex")
+    assert run_command("search", "status", "absent").exit_code == 5
+
+
+def test_waiting_for_a_cancelled_search_raises(tmp_path):
+    with start_small_cluster(tmp_path, replica_count=1) as cluster:
+        for site in cluster.sites.values():
+            site.kill()
+        with fedcausal.Client(cluster.get_credential_path()) as client:
+            search_id = client.submit_search().search_id
+            with pytest.raises(SearchFailedError, match="cancelled"):
+                client.wait_for_search(search_id, on_progress=lambda status: client.cancel_search(search_id))

@@ -1,0 +1,92 @@
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from fedcausal.evidence.explanation import PairExplainer
+from fedcausal.evidence.stability import assess_edges, assess_tests, describe_stability
+from fedcausal.evidence.wording import format_p_value
+from fedcausal.protocol.errors import InputError, NotFoundError
+from fedcausal.protocol.graph_document import Conflict, MarkReason
+from fedcausal.protocol.settings import SearchSettings, Thresholds
+from tests.evidence.signed_search import run_small_search
+from tests.graph.formats.documents import build_document, build_edge, build_undetermined_document
+
+
+@pytest.mark.parametrize(
+    ("marks", "headline", "meaning"),
+    [
+        ("-->", "a --> b", "a is a cause of b"),
+        ("<--", "b --> a", "b is a cause of a"),
+        ("<-o", "b o-> a", "a is not a cause of b"),
+        ("<->", "a <-> b", "Neither a nor b causes the other"),
+        ("o-o", "a o-o b", "direction is not determined"),
+    ],
+)
+def test_edge_reads_the_same_in_either_order(marks, headline, meaning):
+    explainer = PairExplainer(build_document([build_edge("a", marks, "b")]))
+    explanation = explainer.explain_pair("a", "b")
+    assert explanation == explainer.explain_pair("b", "a")
+    assert explanation.headline == headline and meaning in explanation.paragraphs[0]
+
+
+def test_each_reason_stays_with_its_end():
+    edge = build_edge("a", "<-o", "b", source_reason=MarkReason("knowledge_tier"))
+    circle, arrow = PairExplainer(build_document([edge])).explain_pair("a", "b").marks
+    assert (arrow.variable, arrow.claim) == ("a", "a is not a cause of b.") and "time tiers" in arrow.reason
+    assert (circle.variable, circle.reason) == ("b", "No orientation rule decides this end.")
+
+
+def test_pc_does_not_suggest_unmeasured_causes():
+    document = build_document([build_edge("a", "o-o", "b")], settings=SearchSettings(algorithm="pc"))
+    assert (
+        "assumes that there is no unmeasured" in PairExplainer(document).explain_pair("a", "b").paragraphs[0]
+    )
+
+
+def test_the_four_states_are_kept_apart():
+    document = replace(build_undetermined_document(), conflicts=(Conflict("disagreement", ("a", "b", "c")),))
+    explanations = [PairExplainer(document).explain_pair(*pair) for pair in ("ab", "bc", "ac", "ad")]
+    assert [e.status for e in explanations] == ["adjacent", "unresolved", "separated", "never_observed"]
+    assert "no power" in explanations[1].paragraphs[0] and "not evidence" in explanations[3].paragraphs[0]
+    assert [len(e.conflicts) for e in explanations] == [1, 1, 1, 0]
+
+
+def test_bad_names():
+    explainer = PairExplainer(build_document([build_edge("Age", "-->", "creatinine")]))
+    with pytest.raises(NotFoundError, match="did you mean 'Age'"):
+        explainer.explain_pair("age", "creatinine")
+    with pytest.raises(InputError, match="two different variables"):
+        explainer.explain_pair("Age", "Age")
+
+
+def test_p_value_never_rounds_to_zero():
+    texts = [format_p_value(log_p) for log_p in (math.log(0.042), math.log(3e-200), -1e6)]
+    assert texts == ["p = 0.042", "p = 3e-200", "p < 1e-300"]
+
+
+def test_every_pair_is_explained_from_stored_answers_alone():
+    search = run_small_search()
+    counts = len(search.answers), len(search.segments)
+    explainer = PairExplainer(search.graph, search.inspector)
+    for edge in search.graph.edges:
+        explanation = explainer.explain_pair(edge.source, edge.target)
+        assert explanation.tests[0].summary == edge.weakest_test
+        assert len(explanation.tests[0].site_effects) == edge.weakest_test.site_count
+        assert not any(mark.reason.startswith("(Rule") for mark in explanation.marks)
+    for separation in search.graph.separated:
+        assert explainer.explain_pair(separation.x, separation.y).tests[0].summary.verdict == "independent"
+    assert any(edge.is_stable for edge in assess_edges(search.graph, search.inspector))
+    assert (len(search.answers), len(search.segments)) == counts
+
+
+def test_edge_near_the_threshold_is_unstable():
+    search = run_small_search()
+    tests = [edge.weakest_test for edge in search.graph.edges if edge.weakest_test.site_count > 1]
+    test = max(tests, key=lambda test: test.effect)
+    description = search.inspector.describe_test(test.key)
+    strict, loose = (Thresholds(min_effect=share * test.effect) for share in (0.99, 0.01))
+    [unstable], [stable] = (assess_tests([description], t, search.inspector) for t in (strict, loose))
+    assert stable.is_stable and not unstable.is_stable
+    assert unstable.critical_sites[0] in describe_stability(unstable)[0]
+    assert "would not count as dependent" in describe_stability(unstable)[1]

@@ -1,0 +1,59 @@
+from msgspec.structs import replace
+
+from fedcausal.evidence.graph_diff import compare_graphs
+from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.roster import ExcludedSite, NoisePlan, Roster, RosterCohort, RosterSite
+from fedcausal.protocol.settings import SearchSettings, Thresholds
+from tests.graph.formats.documents import build_document, build_edge
+
+
+def parse_document(*edges, **fields):
+    return build_document([build_edge(*edge.split()) for edge in edges], **fields)
+
+
+def build_roster(*cohort_ids):
+    cohorts = tuple(RosterCohort(cohort_id, ("a",), NoisePlan(), 100) for cohort_id in cohort_ids)
+    return Roster(build_dictionary([Variable("a", "continuous")]), (RosterSite("s1", cohorts),))
+
+
+def test_each_kind_of_change():
+    old = parse_document("a --> b", "b o-o c", "c --> d", "a o-> e", "d --> e")
+    new = parse_document(
+        "b <-- a", "c o-> b", "a <-> d", "a o-> e unresolved", "a --> f", never_observed=["de"]
+    )
+    diff = compare_graphs(old, new)
+    assert [(c.x + c.y, c.kind, c.before, c.after) for c in diff.changes] == [
+        ("ad", "added", "separated", "<->"),
+        ("ae", "status_changed", "o->", "o-> unresolved"),
+        ("af", "added", "not_searched", "-->"),
+        ("bc", "reoriented", "o-o", "<-o"),
+        ("cd", "removed", "-->", "separated"),
+        ("de", "status_changed", "-->", "never_observed"),
+    ]
+    assert (diff.unchanged_edge_count, diff.input_changes) == (1, ())
+
+
+def test_settings_that_cannot_change_the_result_are_ignored():
+    old = parse_document("a --> b")
+    new = replace(old, settings=SearchSettings(thresholds=Thresholds(alpha=0.5), site_timeout=1.0))
+    [change] = compare_graphs(old, new).input_changes
+    assert change.kind == "settings" and "alpha" in change.description and "0.5" in change.description
+
+
+def test_roster_change_names_the_reason():
+    old = parse_document("a --> b", sites=("s1", "s2"))
+    new = replace(
+        old, roster_version="r2", sites=("s1", "s3"), excluded_sites=(ExcludedSite("s2", "timeout"),)
+    )
+    changes = [(change.kind, change.description) for change in compare_graphs(old, new).input_changes]
+    assert changes == [("roster", "Site s2 left (timeout)."), ("roster", "Site s3 joined.")]
+
+
+def test_data_change_with_and_without_rosters():
+    old = parse_document("a --> b")
+    new = replace(old, roster_version="r2")
+    [added] = compare_graphs(old, new, build_roster("1"), build_roster("1", "2")).input_changes
+    [replaced] = compare_graphs(old, new, build_roster("1"), build_roster("2")).input_changes
+    [inferred] = compare_graphs(old, new).input_changes
+    assert {added.kind, replaced.kind, inferred.kind} == {"data"}
+    assert "added patients" in added.description and "new snapshot" in replaced.description
