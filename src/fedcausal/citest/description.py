@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from typing import Literal
 
 import msgspec
 import numpy as np
@@ -9,7 +10,7 @@ import numpy as np
 from fedcausal.citest.combination import Estimates, Shape
 from fedcausal.protocol.graph_document import TestKey
 
-_INTERVAL_Z = 1.96
+INTERVAL_Z = 1.96
 
 
 class SiteEffect(msgspec.Struct, frozen=True):
@@ -26,9 +27,23 @@ class SiteEffect(msgspec.Struct, frozen=True):
     effect_upper_without_site: float
 
 
+class AdjustedEffect(msgspec.Struct, frozen=True):
+    """An association adjusted for a test's conditioners and for site, with its 95% interval."""
+
+    measure: Literal["odds_ratio", "slope", "risk_difference"]
+    # Such as "hba1c, in standard deviations" and "smoking = current versus never".
+    outcome: str
+    exposure: str
+    estimate: float
+    lower: float
+    upper: float
+
+
 class TestDescription(msgspec.Struct, frozen=True):
     key: TestKey
     sites: tuple[SiteEffect, ...]
+    # Only a row-level test has these.
+    adjusted_effects: tuple[AdjustedEffect, ...] = ()
 
 
 def describe_estimates(
@@ -71,5 +86,5 @@ def _pool_cells(effects: np.ndarray, precisions: np.ndarray) -> tuple[float, flo
         effect = min(
             math.sqrt(max(float((means * means * totals).sum()) - (len(means) - 1), 0) * variance), 1.0
         )
-    margin = _INTERVAL_Z * math.sqrt(variance * math.sqrt(len(means)))
+    margin = INTERVAL_Z * math.sqrt(variance * math.sqrt(len(means)))
     return effect, max(effect - margin, least), min(effect + margin, 1.0)

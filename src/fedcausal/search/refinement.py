@@ -9,8 +9,9 @@ from numpy.typing import NDArray
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery, get_allowance, get_query_cost, is_within_limits
 from fedcausal.protocol.tester import Method, TestBatch, Verdict
+from fedcausal.search.facts import IndexKey
 from fedcausal.search.refinement_candidates import PHASE, TestProposer
-from fedcausal.search.runner import IndexKey, create_moment_batch
+from fedcausal.search.runner import create_moment_batch
 from fedcausal.search.skeleton import Skeleton
 
 # The share of a site's allowance that may be used once the first round has chosen its restorations, and

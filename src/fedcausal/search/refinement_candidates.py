@@ -13,7 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.protocol.tester import Verdict
-from fedcausal.search.runner import IndexKey, create_moment_batch
+from fedcausal.search.facts import IndexKey
+from fedcausal.search.runner import create_moment_batch
 from fedcausal.search.skeleton import Skeleton
 
 PHASE = "refinement"

@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -16,6 +17,7 @@ from fedcausal.citest.rowlevel.correlations import (
     compute_regression_correlations,
     compute_table_correlations,
 )
+from fedcausal.citest.rowlevel.effects import estimate_effects
 from fedcausal.citest.strata import Stratum
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
 from fedcausal.protocol.dictionary import Dictionary
@@ -34,7 +36,6 @@ _MISFIT_FACTOR = 1.5
 class RowLevelTest:
     """One test with the answers behind it. `estimates` and `shape` are those of `record`."""
 
-    query: RowLevelQuery
     answers: list[Arrays]
     record: np.void
     estimates: Estimates
@@ -55,7 +56,11 @@ class RowLevelEngine:
     def describe_test(self, key: TestKey) -> TestDescription:
         (test,) = self.run_tests([key])
         site_names = [site.name for site in self.roster.sites]
-        return describe_estimates(key, test.estimates, test.shape, int(test.record["component"]), site_names)
+        description = describe_estimates(
+            key, test.estimates, test.shape, int(test.record["component"]), site_names
+        )
+        x, y = map(self.roster.dictionary.get_variable, (key.x, key.y))
+        return msgspec.structs.replace(description, adjusted_effects=estimate_effects(x, y, test.answers))
 
     def run_tests(self, keys: Sequence[TestKey]) -> list[RowLevelTest]:
         """Fetch all answers in one round trip. A key past the limits of a query is untestable."""
@@ -94,7 +99,7 @@ def combine_answers(
 ) -> RowLevelTest:
     """Return the test from one answer for each stratum. `site_indices` ascend."""
     if not answers:
-        return RowLevelTest(query, [], np.zeros(1, RECORD_DTYPE)[0], allocate_estimates(0, 1), Shape(0, 1, 1))
+        return RowLevelTest([], np.zeros(1, RECORD_DTYPE)[0], allocate_estimates(0, 1), Shape(0, 1, 1))
     if is_table_query(dictionary, query):
         candidates = [
             [compute_table_correlations(answer, is_pooled=is_pooled) for answer in answers]
@@ -110,7 +115,7 @@ def combine_answers(
         )
         groups = [np.add.outer(x_ranks, y_ranks)]
     tests = [
-        RowLevelTest(query, answers, *_combine_correlations(strata, cell_groups.ravel(), site_indices))
+        RowLevelTest(answers, *_combine_correlations(strata, cell_groups.ravel(), site_indices))
         for strata, cell_groups in zip(candidates, groups, strict=True)
     ]
     return max(tests, key=lambda test: _rate_record(test.record))

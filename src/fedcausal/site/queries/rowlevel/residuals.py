@@ -29,7 +29,7 @@ class Fit(NamedTuple):
     offsets: NDArray[np.int64]
     # Shape (feature, design column), for integer design columns.
     coefficients: Floats
-    # For each response, the factor that brings its residuals into the range from -1 to 1, where they are clipped.
+    # For each response, the factor applied to its residuals before they are clipped to [-1, 1].
     residual_scales: Floats
 
 
