@@ -10,6 +10,7 @@ from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.tester import Tester
 from fedcausal.search import iod, notes
 from fedcausal.search.adjacency import find_adjacencies
+from fedcausal.search.cancellation import restore_cancelled_pairs
 from fedcausal.search.candidates import CandidateRanker
 from fedcausal.search.facts import Fact, FactKind
 from fedcausal.search.knowledge import IndexedKnowledge
@@ -28,7 +29,7 @@ from fedcausal.search.triples import (
 )
 from fedcausal.search.validation import check_settings, select_variables
 
-# Rounds of the Possible-D-Sep search. A further round runs only if the one before removed an edge.
+# Rounds of the Possible-D-Sep search. A further round runs only if the one before changed an edge.
 MAX_SEPARATOR_ROUND_COUNT = 2
 
 
@@ -83,10 +84,14 @@ class _Search:
     def resolve_edges(self) -> tuple[Orientation, dict[Pair, Obstacle]]:
         """Orient the edges, and test the separators that the marks leave possible."""
         orientation, resolver = self._orient_edges()
-        for _ in range(MAX_SEPARATOR_ROUND_COUNT):
-            edge_count = self.skeleton.is_adjacent.sum()
+        for remaining_count in reversed(range(MAX_SEPARATOR_ROUND_COUNT)):
+            was_adjacent = self.skeleton.is_adjacent.copy()
             self._is_guided = resolver.search_separators(self._is_cut_off)
-            if self.skeleton.is_adjacent.sum() == edge_count:
+            if remaining_count:
+                restore_cancelled_pairs(self._ranker, resolver.finder.possible_parents)
+                # The next round tests a restored pair under the marks that follow from its edge.
+                self._is_cut_off |= self.skeleton.is_adjacent & ~was_adjacent
+            if np.array_equal(self.skeleton.is_adjacent, was_adjacent):
                 break
             orientation, resolver = self._orient_edges()
         obstacles = resolver.find_obstacles()

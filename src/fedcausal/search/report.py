@@ -27,7 +27,7 @@ MARK_NAMES: dict[Mark, MarkName] = {Mark.CIRCLE: "circle", Mark.ARROW: "arrow", 
 _METHOD_NAMES: dict[int, MethodName] = {Method.MOMENT: "moment", Method.ROW_LEVEL: "row_level"}
 _OBSTACLE_TEMPLATES = {
     None: "no site holds the pair together with {}",
-    Verdict.INDEPENDENT: "the test given {} finds no dependence, but tests of these variables contradict it",
+    Verdict.INDEPENDENT: "the test given {} finds no dependence, but other tests show that this set cannot separate the pair",
     Verdict.INCONCLUSIVE: "the test given {} is inconclusive",
     Verdict.UNTESTABLE: "the test given {} is undefined or has too few records",
 }

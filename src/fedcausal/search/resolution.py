@@ -27,7 +27,7 @@ from fedcausal.search.skeleton import Pair, list_pairs
 class Obstacle(NamedTuple):
     """A set that could separate a pair, and why its test has no verdict."""
 
-    # None if no site holds the set together with the pair. INDEPENDENT if the test was not confirmed.
+    # None if no site holds the set together with the pair. INDEPENDENT if other tests contradict it.
     verdict: Verdict | None
     given: tuple[int, ...]
 
@@ -110,8 +110,12 @@ class EdgeResolver:
     def find_obstacles(self) -> dict[Pair, Obstacle]:
         """Return the unresolved pairs: those with a case in which every pool has a set without a verdict."""
         undecided = self._group_undecided_tests()
+        cancelled = self.ranker.skeleton.cancelled
         obstacles = {}
         for x, y in self._list_open_pairs():
+            if (x, y) in cancelled:
+                obstacles[x, y] = Obstacle(Verdict.INDEPENDENT, cancelled[x, y].given)
+                continue
             pools = self.finder.find_pools(x, y)
             for case in pools.cases:
                 found = [self._find_obstacle(x, y, pool, pools.ancestors, undecided[x, y]) for pool in case]

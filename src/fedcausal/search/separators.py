@@ -49,7 +49,7 @@ class PoolFinder:
         may_be_tail = is_possible & may_precede.T & ~unpack_rows(nonancestors, len(descendants))
         may_be_arrow = is_possible & ~unpack_rows(descendants, len(descendants)).T
         self._neighbors = pack_rows(is_possible)
-        self._parents = pack_rows(may_be_tail)
+        self.possible_parents = pack_rows(may_be_tail)
         self._incoming = pack_rows(may_be_arrow.T)
         self._spouses = pack_rows(may_be_arrow & may_be_arrow.T)
         self._continuations = [
@@ -59,10 +59,14 @@ class PoolFinder:
 
     def find_pools(self, x: int, y: int) -> SeparatorPools:
         others = ~(1 << x | 1 << y)
-        ancestors_of = {node: find_reachable(self._parents, 1 << node, others) & others for node in (x, y)}
+        ancestors_of = {
+            node: find_reachable(self.possible_parents, 1 << node, others) & others for node in (x, y)
+        }
         ancestors = ancestors_of[x] | ancestors_of[y]
         cases: list[tuple[int, ...]] = [
-            (self._parents[b] & others,) for a, b in ((x, y), (y, x)) if self._marks[b][a] is not Mark.ARROW
+            (self.possible_parents[b] & others,)
+            for a, b in ((x, y), (y, x))
+            if self._marks[b][a] is not Mark.ARROW
         ]
         if Mark.TAIL not in (self._marks[x][y], self._marks[y][x]):
             cases.append(
@@ -80,7 +84,7 @@ class PoolFinder:
         )
 
     def _find_possible_d_sep(self, node: int, other_ancestors: int, ancestors: int) -> int:
-        pool = self._parents[node]
+        pool = self.possible_parents[node]
         if not self._allow_confounding:
             return pool
         # A spouse is no ancestor of `node`, so it must be one of the other end.

@@ -69,6 +69,8 @@ class Skeleton:
         self.undecided: list[tuple[TestBatch, NDArray[np.uint8]]] = []
         # The independent test of each protected pair that has one, by (x, y) with x < y.
         self.overruled: dict[Pair, IndexKey] = {}
+        # The former separating test of each pair that `cancellation` restored.
+        self.cancelled: dict[Pair, IndexKey] = {}
 
     def list_edges(self) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
         """Return the adjacent pairs as (x, y) with x < y, in ascending order."""
@@ -148,12 +150,13 @@ class Skeleton:
             is_independent &= ~is_confirmed_pair[batch.x, batch.y]
         return np.concatenate(confirmed_parts), np.concatenate(refuted_parts)
 
-    def restore_pairs(self, batch: TestBatch, outcomes: TestOutcomes) -> None:
-        """Make the pair of each dependent test adjacent for good, with that test as its weakest."""
+    def restore_pairs(self, batch: TestBatch, outcomes: TestOutcomes, protect: bool = True) -> None:
+        """Make the pair of each dependent test adjacent, with that test as its weakest."""
         rows = self.select_best_rows(batch, outcomes.verdict == Verdict.DEPENDENT, outcomes.effect)
         self.weakest.store_rows(batch, outcomes, rows)
         for pairs in ((batch.x[rows], batch.y[rows]), (batch.y[rows], batch.x[rows])):
-            self.is_observed[pairs] = self.is_adjacent[pairs] = self.is_protected[pairs] = True
+            self.is_observed[pairs] = self.is_adjacent[pairs] = True
+            self.is_protected[pairs] = protect
 
     def select_best_rows(
         self, batch: TestBatch, is_eligible: NDArray[np.bool_], scores: NDArray[np.float32]

@@ -1,0 +1,110 @@
+"""Restores the edges that only conditioning on their own effects removed.
+
+Conditioning on a common effect adds a dependence that can cancel an edge. A true separating set still
+separates without its members that are no ancestors of the pair. See journal/search-cancellation.md.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.graph.bitsets import find_reachable, pack_rows, unpack_rows
+from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch, Verdict, create_batch
+from fedcausal.search.candidates import CandidateRanker, create_subset_batch
+from fedcausal.search.runner import sort_sets
+from fedcausal.search.skeleton import Skeleton
+
+# Given ancestors alone, the pair's smallest effect must exceed the separating test's upper bound by this factor.
+MIN_EFFECT_FACTOR = 2.0
+_CANDIDATE_COUNT = 8
+_PHASE = "possible_d_sep"
+
+
+def restore_cancelled_pairs(ranker: CandidateRanker, possible_parents: Sequence[int]) -> None:
+    """`possible_parents` holds a bitset for each variable. No pair is restored twice."""
+    skeleton = ranker.skeleton
+    ancestors = [find_reachable(possible_parents, 1 << node) for node in range(skeleton.variable_count)]
+    x, y = _find_suspects(skeleton, unpack_rows(ancestors, skeleton.variable_count))
+    neighbors = pack_rows(skeleton.is_adjacent)
+    pools = [
+        (neighbors[a], neighbors[b], ancestors[a] | ancestors[b])
+        for a, b in zip(x.tolist(), y.tolist(), strict=True)
+    ]
+    effects = _find_unexplained_effects(ranker, x, y, pools)
+    order = np.argsort(-effects, kind="stable")[: min(np.count_nonzero(effects), skeleton.variable_count)]
+    x, y = x[order], y[order]
+
+    # One missing edge makes suspects of the pairs around it, so each pair may use the stronger ones as edges.
+    parents, pools = list(possible_parents), []
+    for a, b in zip(x.tolist(), y.tolist(), strict=True):
+        pools.append((neighbors[a], neighbors[b], find_reachable(parents, 1 << a | 1 << b)))
+        for bitsets in (parents, neighbors):
+            bitsets[a] |= 1 << b
+            bitsets[b] |= 1 << a
+    is_cancelled = _find_unexplained_effects(ranker, x, y, pools) > 0
+    x, y = x[is_cancelled], y[is_cancelled]
+
+    for a, b in zip(x.tolist(), y.tolist(), strict=True):
+        skeleton.cancelled[a, b] = skeleton.weakest.get_key(a, b)
+    batch = _create_ancestral_batch(
+        ranker, x, y, [pool for pool, keep in zip(pools, is_cancelled, strict=True) if keep]
+    )
+    skeleton.restore_pairs(batch, skeleton.run_tests(batch, _PHASE), protect=False)
+
+
+def _find_suspects(
+    skeleton: Skeleton, is_ancestor: NDArray[np.bool_]
+) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return the separated pairs that are clearly dependent given the possible ancestors in their set."""
+    is_eligible = skeleton.find_separated() & (skeleton.weakest.method == Method.MOMENT)
+    for pair in skeleton.cancelled:
+        is_eligible[pair] = False
+    x, y = np.nonzero(np.triu(is_eligible))
+    given = skeleton.weakest.given[x, y]
+    is_dropped = (given != NO_VARIABLE) & ~(
+        is_ancestor[x[:, np.newaxis], given] | is_ancestor[y[:, np.newaxis], given]
+    )
+    rows = np.flatnonzero(is_dropped.any(axis=1))
+    x, y, reduced = x[rows], y[rows], np.where(is_dropped[rows], NO_VARIABLE, given[rows])
+    outcomes = skeleton.run_tests(create_batch(x, y, sort_sets(reduced)), _PHASE)
+    is_suspect = outcomes.verdict == Verdict.DEPENDENT
+    is_suspect &= outcomes.effect > MIN_EFFECT_FACTOR * skeleton.weakest.effect_upper[x, y]
+    return x[is_suspect], y[is_suspect]
+
+
+def _create_ancestral_batch(
+    ranker: CandidateRanker, x: NDArray[np.intp], y: NDArray[np.intp], pools: Sequence[tuple[int, int, int]]
+) -> TestBatch:
+    """List the subsets of the possible ancestors among the neighbours of x, of y, and in the separating set.
+
+    Each of `pools` holds the bitsets of the neighbours of x, those of y, and the possible ancestors.
+    """
+    skeleton = ranker.skeleton
+    matrices = [unpack_rows([pool[index] for pool in pools], skeleton.variable_count) for index in range(3)]
+    is_member = (skeleton.weakest.given[x, y, :, np.newaxis] == np.arange(skeleton.variable_count)).any(
+        axis=1
+    )
+    candidates = np.concatenate([matrix & matrices[2] for matrix in (*matrices[:2], is_member)])
+    pool_rows = np.arange(len(candidates))[:, np.newaxis]
+    lists = ranker.rank_candidates(np.tile(x, 3), np.tile(y, 3), candidates, pool_rows, _CANDIDATE_COUNT)
+    return create_subset_batch(
+        lists, np.minimum(lists.counts, _CANDIDATE_COUNT), range(skeleton.max_depth + 1)
+    )
+
+
+def _find_unexplained_effects(
+    ranker: CandidateRanker, x: NDArray[np.intp], y: NDArray[np.intp], pools: Sequence[tuple[int, int, int]]
+) -> NDArray[np.float32]:
+    """Return each pair's smallest effect given possible ancestors, or 0 if such a set nearly separates it."""
+    skeleton = ranker.skeleton
+    batch = _create_ancestral_batch(ranker, x, y, pools)
+    outcomes = skeleton.run_tests(batch, _PHASE)
+    is_dependent = outcomes.verdict == Verdict.DEPENDENT
+    is_decided = is_dependent | (outcomes.verdict == Verdict.INDEPENDENT)
+    smallest = np.ones_like(skeleton.marginal_effect)
+    np.minimum.at(
+        smallest, (batch.x[is_decided], batch.y[is_decided]), (outcomes.effect * is_dependent)[is_decided]
+    )
+    effects = smallest[x, y]
+    return effects * (effects > MIN_EFFECT_FACTOR * skeleton.weakest.effect_upper[x, y])
