@@ -43,6 +43,8 @@ BALLOT_ROUND_STEP = 1000
 @dataclass
 class Campaign:
     request: Prepare
+    known_boot_ids: frozenset[int]
+    """The boots that answered the pre-vote. A non-voter's promise counts only if it is one of them."""
     grants: dict[str, Standing] = field(default_factory=dict)
 
 
@@ -100,7 +102,7 @@ class Core:
     def _list_staged_segments(self) -> list[str]:
         return self.role.list_staged_segments() if isinstance(self.role, Follower) else []
 
-    def propose(self, payload: bytes, segments: tuple[str, ...] = ()) -> int:
+    def propose(self, payload: bytes | None, segments: tuple[str, ...] = ()) -> int:
         """Append an entry, whose segments are durable on this leader, and return its slot."""
         assert isinstance(self.role, Leader)
         return self.log.append(Entry(self.role.ballot, payload, segments))
@@ -247,7 +249,8 @@ class Core:
         if not is_pre_vote:
             self.log.promised_ballot = ballot
             self._granted_request = request
-        self.role = Campaign(request)
+        pre_votes = self.role.grants.values() if isinstance(self.role, Campaign) else ()
+        self.role = Campaign(request, frozenset(standing.boot_id for standing in pre_votes))
         self._sticky_until = 0.0
         self._send_prepares(self.role)
 
@@ -284,8 +287,12 @@ class Core:
             return
         if self.log.has_position(message.chosen_position):
             self.log.chosen_slot = max(self.log.chosen_slot, message.chosen_position[1])
-        if message.is_granted:
-            campaign.grants[sender] = message.standing
+        standing = message.standing
+        is_counted = (
+            campaign.request.is_pre_vote or standing.is_voter or standing.boot_id in campaign.known_boot_ids
+        )
+        if message.is_granted and is_counted:
+            campaign.grants[sender] = standing
         if self.replica_id not in campaign.grants or not self.has_quorum(campaign.grants):
             return
         if campaign.request.is_pre_vote:

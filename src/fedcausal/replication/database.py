@@ -23,7 +23,12 @@ DATABASE_NAME = "log.sqlite3"
 # Entries are keyed by slot; these keys hold the other records.
 _IDENTITY_KEY, _HEADER_KEY, _SNAPSHOT_KEY = -3, -2, -1
 _CHECKSUM_BYTES = 16
-_CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+_CORRUPTION_CODES = (
+    sqlite3.SQLITE_CORRUPT,
+    sqlite3.SQLITE_NOTADB,
+    sqlite3.SQLITE_ERROR,
+    sqlite3.SQLITE_READONLY,
+)
 
 _logger = logging.getLogger(__name__)
 _Record = TypeVar("_Record")
@@ -189,6 +194,9 @@ class LogDatabase:
                 if slot > header.chosen_slot and not all(map(verify_segment, entry.segments)):
                     raise _CorruptionError
                 entries.append(entry)
+            # Damage to the file header can leave the database readable but not writable.
+            self._query_value("DELETE FROM records WHERE key > ?", header.last_slot)
+            self._connect().rollback()
             is_intact = self._query_value("PRAGMA quick_check(1)") == "ok"
         chosen_slot = max(snapshot.slot, min(header.chosen_slot, snapshot.slot + len(entries)))
         state = DiskState(snapshot, tuple(entries), header.promised_ballot, chosen_slot, header.has_lost_data)

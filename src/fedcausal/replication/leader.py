@@ -21,11 +21,19 @@ class Progress:
     standing: Standing | None = None
     durable_slot: int = 0
     sequence: int = 0
-    gate_slot: int | None = None
+    gate_slot: int = 0
+    """For a non-voter, the first slot created after its boot was seen. Its replies count from there."""
+    gate_sequence: int = 0
     resend_sequence: int = 0
     """Gaps reported for earlier messages are already being filled."""
     sent_chosen_slot: int = 0
     sent_snapshot: object = None
+
+    def get_acknowledged_slots(self) -> range:
+        return range(self.gate_slot, self.durable_slot + 1)
+
+    def get_acknowledged_sequences(self) -> range:
+        return range(self.gate_sequence, self.sequence + 1)
 
 
 class Leader:
@@ -58,8 +66,9 @@ class Leader:
             progress = self._progress[sender] = Progress(progress.next_slot, now, message.standing)
             if not message.standing.is_voter:
                 progress.gate_slot = self._log.append(Entry(self.ballot))
+                progress.gate_sequence = self._sequence + 1
         elif message.standing.is_voter:
-            progress.standing, progress.gate_slot = message.standing, None
+            progress.standing, progress.gate_slot, progress.gate_sequence = message.standing, 0, 0
         progress.reply_time = now
         progress.sequence = max(progress.sequence, message.sequence)
         progress.durable_slot = max(progress.durable_slot, message.durable_slot)
@@ -78,18 +87,18 @@ class Leader:
     def get_standings_since(self, time: float) -> dict[str, Standing]:
         return self._select_standings(lambda progress: progress.reply_time >= time)
 
-    def _find_quorum_value(self, get_value: Callable[[Progress], int], minimum: int) -> int | None:
-        """Return the highest value of at least `minimum` that a quorum has reached."""
-        values = {get_value(progress) for progress in self._progress.values()}
+    def _find_quorum_value(self, get_range: Callable[[Progress], range], minimum: int) -> int | None:
+        """Return the highest value of at least `minimum` that is in the ranges of a quorum."""
+        values = {get_range(progress).stop - 1 for progress in self._progress.values()}
         for value in sorted((value for value in values if value >= minimum), reverse=True):
-            if self._has_quorum(self._select_standings(lambda p, value=value: get_value(p) >= value)):  # type: ignore[misc]
+            if self._has_quorum(self._select_standings(lambda p, value=value: value in get_range(p))):  # type: ignore[misc]
                 return value
         return None
 
     def advance_chosen_slot(self) -> None:
         # An entry of an earlier ballot can still be replaced while a quorum holds it.
         minimum = max(self.first_slot, self._log.chosen_slot + 1)
-        slot = self._find_quorum_value(lambda progress: progress.durable_slot, minimum)
+        slot = self._find_quorum_value(Progress.get_acknowledged_slots, minimum)
         if slot is not None:
             self._log.chosen_slot = slot
 
@@ -103,7 +112,7 @@ class Leader:
         """Answer the reads after whose arrival a quorum confirmed this ballot."""
         if not self._pending_reads or self._log.chosen_slot < self.first_slot:
             return []
-        confirmed_sequence = self._find_quorum_value(lambda progress: progress.sequence, 1) or 0
+        confirmed_sequence = self._find_quorum_value(Progress.get_acknowledged_sequences, 1) or 0
         replies = []
         for key, requests in list(self._pending_reads.items()):
             confirmed_count = sum(sequence <= confirmed_sequence for sequence, _ in requests)
@@ -148,7 +157,7 @@ class Leader:
                 break
         entries = log.get_entries(previous_slot + 1, progress.next_slot - 1)
         gate = None
-        if progress.standing is not None and progress.gate_slot is not None:
+        if progress.standing is not None and progress.gate_slot:
             gate = (progress.standing.boot_id, progress.gate_slot)
         self._sequence += 1
         progress.sent_chosen_slot = log.chosen_slot

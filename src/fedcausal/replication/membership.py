@@ -16,10 +16,16 @@ _CONTACT_TIMEOUT_SECONDS = 5.0
 _logger = logging.getLogger(__name__)
 
 
-def _get_current_membership(driver: Driver) -> Membership:
-    core = driver.core
+def _check_leadership(driver: Driver) -> None:
     if driver.get_term() is None:
-        raise NotLeaderError(f"replica {core.replica_id!r} is not the leader", core.get_leader_id())
+        raise NotLeaderError(
+            f"replica {driver.core.replica_id!r} is not the leader", driver.core.get_leader_id()
+        )
+
+
+def _get_current_membership(driver: Driver) -> Membership:
+    _check_leadership(driver)
+    core = driver.core
     if not core.can_change_membership():
         raise UnavailableError("another membership change is in progress")
     return core.log.get_membership(core.log.last_slot)
@@ -79,6 +85,8 @@ def _check_quorum(driver: Driver, current: Membership, changed: Membership) -> N
 
 async def change_membership(driver: Driver, removed_id: str | None, addition: tuple[str, str] | None) -> None:
     current = _get_current_membership(driver)
+    if removed_id == driver.core.replica_id:
+        raise InputError(f"replica {removed_id!r} is the leader: stop it, then repeat the request")
     _build_membership(current, removed_id, addition)
     if addition is not None and addition[0] not in current.addresses:
         await _contact_replica(driver, *addition)
@@ -86,9 +94,16 @@ async def change_membership(driver: Driver, removed_id: str | None, addition: tu
     changed = _build_membership(current, removed_id, addition)
     if changed != current:
         _check_quorum(driver, current, changed)
-        result = asyncio.get_running_loop().create_future()
-        driver.await_proposal(driver.core.propose_membership(changed), result)
-        await result
+        await _wait_for_slot(driver, driver.core.propose_membership(changed))
+    # Until a majority has stored that the change is chosen, a restart still needs the old members.
+    _check_leadership(driver)
+    await _wait_for_slot(driver, driver.core.propose(None))
+
+
+async def _wait_for_slot(driver: Driver, slot: int) -> None:
+    result = asyncio.get_running_loop().create_future()
+    driver.await_proposal(slot, result)
+    await result
 
 
 async def force_remove_members(driver: Driver, replica_ids: frozenset[str]) -> None:

@@ -11,6 +11,9 @@ def is_quorum(members: Collection[str], replies: Mapping[str, Standing], abandon
     A replica that has not passed its boot gate may have an old disk, so it is no part of a majority.
     The set of all members still includes an intact disk from every earlier majority, unless a majority
     lost data. `abandoned` are the members that an operator declared gone for good, accepting that risk.
+
+    That argument needs the non-voters' boots to overlap in time. So callers include a non-voter's reply
+    only if its boot was running when the request was created.
     """
     majority = len(members) // 2 + 1
     standings = [replies[member] for member in members if member in replies]

@@ -1,0 +1,24 @@
+"""Explores the boot gate's model exhaustively.
+
+python -m benchmarks.replication_model_check --replicas 3 --ballots 3 --entries 3 --reboots 2
+"""
+
+import argparse
+import time
+
+from tests.replication.gate_model import Bounds, GateModel
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    for name, default in (("replicas", 3), ("ballots", 3), ("entries", 3), ("reboots", 2)):
+        parser.add_argument(f"--{name}", type=int, default=default)
+    arguments = parser.parse_args()
+    bounds = Bounds(arguments.replicas, arguments.ballots, arguments.entries, arguments.reboots)
+    start_time = time.monotonic()
+    state_count = GateModel(bounds).explore()
+    print(f"{bounds}: {state_count:,} states, no violation, {time.monotonic() - start_time:.0f} s")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,259 @@
+"""An abstract model of the boot gate, explored exhaustively with the real quorum rule.
+
+Messages are not modelled one by one. Any request can be delivered at any later time, any number of
+times or never. A reply enters its tally at once, and the tally can be acted on at any later time, so it
+includes the delayed replies of earlier boots. A rolled-back disk holds any log that ever existed, with
+the lowest promise that fits it. Two candidates can pick the same ballot.
+
+Entries are numbered in order of creation, with 0 for the empty log, and a log is named by its last entry.
+"""
+
+import functools
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from fedcausal.replication.quorum import is_quorum
+from fedcausal.replication.records import Standing
+
+REBOOTED, NO_REPLY, NON_VOTER_REPLY, VOTER_REPLY = range(-1, 3)
+
+
+@dataclass(frozen=True)
+class Bounds:
+    replica_count: int
+    ballot_count: int
+    entry_count: int
+    reboot_count: int
+
+
+class Entry(NamedTuple):
+    ballot: int
+    parent: int
+
+
+class Replica(NamedTuple):
+    promised_ballot: int = 0
+    last_entry: int = 0
+    is_voter: bool = True
+    is_rolled_back: bool = False
+    first_new_entry: int = 0
+    """Entries from this one on were created after the boot began."""
+    is_leader: bool = False
+    acknowledgements: tuple = ()
+    """For each entry, this replica's best reply to the leader that created it, over all its boots."""
+    grants: tuple = ()
+    """For each campaign, this replica's best reply, over all its boots."""
+    campaign: int = -1
+    """Index of the campaign that this replica runs, or -1."""
+
+
+class State(NamedTuple):
+    replicas: tuple
+    entries: tuple = (Entry(0, 0),)
+    campaigns: tuple = ()
+    """Ballot and last entry of each running campaign."""
+    reboot_count: int = 0
+
+
+class ModelViolation(AssertionError):
+    pass
+
+
+def replace_item(items, index, item):
+    return (*items[:index], item, *items[index + 1 :])
+
+
+@functools.cache
+def list_prefixes(entries, entry):
+    return (0,) if entry == 0 else (entry, *list_prefixes(entries, entries[entry].parent))
+
+
+def get_position(entries, entry):
+    return entries[entry].ballot, len(list_prefixes(entries, entry))
+
+
+class GateModel:
+    def __init__(self, bounds):
+        self.bounds = bounds
+        self._quorum_cache = {}
+
+    def is_quorum(self, members, standings):
+        return is_quorum(members, standings, frozenset())
+
+    def can_pass_gate(self, replica, chosen_entries):
+        return any(entry >= replica.first_new_entry for entry in chosen_entries)
+
+    def can_count_non_voter(self, was_running):
+        """`was_running`: the boot that replies had begun when the request was created."""
+        return was_running
+
+    def _has_quorum(self, replies):
+        if replies not in self._quorum_cache:
+            standings = {
+                i: Standing(0, reply == VOTER_REPLY, False)
+                for i, reply in enumerate(replies)
+                if reply > NO_REPLY
+            }
+            self._quorum_cache[replies] = self.is_quorum(range(len(replies)), standings)
+        return self._quorum_cache[replies]
+
+    def explore(self):
+        """Visit every reachable state, up to renaming replicas, and return the number of states."""
+        initial = State((Replica(acknowledgements=(VOTER_REPLY,)),) * self.bounds.replica_count)
+        visited, stack = {initial}, [initial]
+        while stack:
+            for successor in self._list_successors(stack.pop()):
+                successor = successor._replace(replicas=tuple(sorted(successor.replicas)))
+                if successor not in visited:
+                    visited.add(successor)
+                    stack.append(successor)
+        return len(visited)
+
+    def _list_chosen(self, state):
+        tallies = zip(*(replica.acknowledgements for replica in state.replicas), strict=True)
+        return [entry for entry, replies in enumerate(tallies) if self._has_quorum(replies)]
+
+    def _list_successors(self, state):
+        chosen = self._list_chosen(state)
+        self._check_agreement(state, chosen)
+        chosen_prefixes = {prefix for entry in chosen for prefix in list_prefixes(state.entries, entry)}
+        for index, replica in enumerate(state.replicas):
+            yield from self._campaign(state, index)
+            yield from self._promise(state, index)
+            yield from self._create_entry(state, index)
+            yield from self._accept(state, index)
+            yield from self._reboot(state, index)
+            held = chosen_prefixes.intersection(list_prefixes(state.entries, replica.last_entry))
+            if not replica.is_voter and self.can_pass_gate(replica, held):
+                yield self._update(state, index, is_voter=True, is_rolled_back=False, first_new_entry=0)
+
+    def _check_agreement(self, state, chosen):
+        """Every entry of a later ballot extends every chosen entry, so no two chosen entries conflict."""
+        for entry in chosen:
+            for other, (ballot, _) in enumerate(state.entries):
+                if ballot > state.entries[entry].ballot and entry not in list_prefixes(state.entries, other):
+                    raise ModelViolation(f"the leader of ballot {ballot} lacks chosen entry {entry}: {state}")
+
+    def _update(self, state, index, **changes):
+        return state._replace(
+            replicas=replace_item(state.replicas, index, state.replicas[index]._replace(**changes))
+        )
+
+    def _end_role(self, state, index, **changes):
+        """End the replica's leadership or campaign, and forget the campaign's tally."""
+        ended = state.replicas[index].campaign
+        state = self._update(state, index, is_leader=False, campaign=-1, **changes)
+        if ended < 0:
+            return state
+        replicas = tuple(
+            replica._replace(
+                grants=replica.grants[:ended] + replica.grants[ended + 1 :],
+                campaign=replica.campaign - (replica.campaign > ended),
+            )
+            for replica in state.replicas
+        )
+        return state._replace(
+            replicas=replicas, campaigns=state.campaigns[:ended] + state.campaigns[ended + 1 :]
+        )
+
+    def _get_reply(self, replica, was_running=True):
+        if replica.is_voter:
+            return VOTER_REPLY
+        return NON_VOTER_REPLY if self.can_count_non_voter(was_running) else REBOOTED
+
+    def _campaign(self, state, index):
+        candidate = state.replicas[index]
+        if len(state.entries) > self.bounds.entry_count:
+            return
+        for ballot in range(candidate.promised_ballot + 1, self.bounds.ballot_count + 1):
+            ended = self._end_role(state, index, promised_ballot=ballot)
+            replicas = tuple(
+                replica._replace(
+                    grants=(*replica.grants, self._get_reply(replica) if i == index else NO_REPLY)
+                )
+                for i, replica in enumerate(ended.replicas)
+            )
+            started = ended._replace(
+                replicas=replicas, campaigns=(*ended.campaigns, (ballot, candidate.last_entry))
+            )
+            yield self._update(started, index, campaign=len(ended.campaigns))
+
+    def _promise(self, state, index):
+        replica = state.replicas[index]
+        own_position = get_position(state.entries, replica.last_entry)
+        for campaign, (ballot, last_entry) in enumerate(state.campaigns):
+            if ballot > replica.promised_ballot and get_position(state.entries, last_entry) >= own_position:
+                reply = max(
+                    replica.grants[campaign], self._get_reply(replica, replica.grants[campaign] != REBOOTED)
+                )
+                granted = self._update(state, index, grants=replace_item(replica.grants, campaign, reply))
+                yield self._end_role(granted, index, promised_ballot=ballot)
+
+    def _create_entry(self, state, index):
+        """A leader appends an entry to its own log. A candidate with a quorum appends its first."""
+        replica = state.replicas[index]
+        if len(state.entries) > self.bounds.entry_count:
+            return
+        if not replica.is_leader:
+            if replica.campaign < 0 or not self._has_quorum(
+                tuple(r.grants[replica.campaign] for r in state.replicas)
+            ):
+                return
+            if any(entry.ballot == replica.promised_ballot for entry in state.entries):
+                raise ModelViolation(f"ballot {replica.promised_ballot} has two leaders: {state}")
+            state = self._end_role(state, index)
+        replicas = tuple(
+            other._replace(
+                acknowledgements=(*other.acknowledgements, self._get_reply(other) if i == index else NO_REPLY)
+            )
+            for i, other in enumerate(state.replicas)
+        )
+        entries = (*state.entries, Entry(replica.promised_ballot, replica.last_entry))
+        state = state._replace(replicas=replicas, entries=entries)
+        yield self._update(state, index, is_leader=True, last_entry=len(entries) - 1)
+
+    def _accept(self, state, index):
+        """Accept any prefix of the log of any leader, past or present, that no promise rules out."""
+        replica, entries = state.replicas[index], state.entries
+        own_prefixes = list_prefixes(entries, replica.last_entry)
+        for ballot, last_entry in {
+            entry.ballot: number for number, entry in enumerate(entries) if number
+        }.items():
+            if ballot < replica.promised_ballot:
+                continue
+            for sent in list_prefixes(entries, last_entry):
+                acknowledged = [
+                    entry for entry in list_prefixes(entries, sent) if entries[entry].ballot == ballot
+                ]
+                replies = tuple(
+                    max(reply, self._get_reply(replica, entry >= replica.first_new_entry))
+                    if entry in acknowledged
+                    else reply
+                    for entry, reply in enumerate(replica.acknowledgements)
+                )
+                if replica.is_leader and ballot == replica.promised_ballot:
+                    yield self._update(state, index, acknowledgements=replies)
+                    continue
+                new_last_entry = replica.last_entry if sent in own_prefixes else sent
+                yield self._end_role(
+                    state, index, promised_ballot=ballot, last_entry=new_last_entry, acknowledgements=replies
+                )
+
+    def _reboot(self, state, index):
+        if state.reboot_count == self.bounds.reboot_count:
+            return
+        grants = tuple(reply or REBOOTED for reply in state.replicas[index].grants)
+        state = self._end_role(
+            state, index, is_voter=False, first_new_entry=len(state.entries), grants=grants
+        )
+        state = state._replace(reboot_count=state.reboot_count + 1)
+        yield state
+        rolled_back_count = sum(
+            replica.is_rolled_back for i, replica in enumerate(state.replicas) if i != index
+        )
+        if rolled_back_count < self.bounds.replica_count // 2:
+            for number, entry in enumerate(state.entries):
+                if entry.ballot <= state.replicas[index].promised_ballot:
+                    yield self._update(
+                        state, index, is_rolled_back=True, last_entry=number, promised_ballot=entry.ballot
+                    )

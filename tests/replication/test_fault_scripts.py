@@ -1,0 +1,242 @@
+"""Scripted faults against the real core. The simulated cluster checks safety after every step."""
+
+import pytest
+
+from fedcausal.replication.core import Campaign
+from fedcausal.replication.leader import Leader
+from tests.replication.planted_bugs import count_replies_of_any_boot
+from tests.replication.simulated_cluster import SafetyViolation, SimulatedCluster
+
+
+def elect_leader(cluster, candidate_id):
+    """Let the candidate's timer expire first, and run until it has chosen an entry."""
+    for replica_id in cluster.list_running():
+        if (candidate_id, replica_id) not in cluster.blocked_links:
+            cluster.get_core(replica_id).step_down()
+    cluster.advance_time(candidate_id, 1.3)
+    candidate = cluster.get_core(candidate_id)
+    assert cluster.run_until(candidate.can_change_membership, timeout=0.9)
+
+
+def wait_for_voters(cluster, replica_ids):
+    assert cluster.run_until(lambda: all(cluster.get_core(replica_id).is_voter for replica_id in replica_ids))
+
+
+def start_cluster(member_ids):
+    """Return a cluster of voters that "a" leads."""
+    cluster = SimulatedCluster(member_ids)
+    elect_leader(cluster, "a")
+    wait_for_voters(cluster, member_ids)
+    run_for(cluster, 0.1)
+    return cluster
+
+
+def run_for(cluster, seconds):
+    cluster.run_until(lambda: False, timeout=seconds)
+
+
+def write_payload(cluster, payload, timeout=10.0):
+    """Propose through each leader that appears, and return whether the payload was chosen in time."""
+    ballots = set()
+
+    def is_chosen():
+        for leader_id in cluster.list_leaders():
+            if (ballot := cluster.get_core(leader_id).role.ballot) not in ballots:
+                ballots.add(ballot)
+                cluster.propose_entry(leader_id, payload, has_segment=True)
+        return payload in cluster.list_payloads()
+
+    return cluster.run_until(is_chosen, timeout)
+
+
+def restart_node(cluster, replica_id):
+    cluster.crash_node(replica_id)
+    cluster.start_node(replica_id)
+
+
+def exchange_messages(cluster, first_id, second_id, round_count=4):
+    """Let two nodes talk while no time passes."""
+    for _ in range(round_count):
+        for sender, recipient in ((first_id, second_id), (second_id, first_id)):
+            cluster.complete_write(sender)
+            cluster.deliver_link(sender, recipient)
+
+
+@pytest.mark.parametrize(("member_ids", "crashed_ids"), [("abc", "a"), ("abcde", "ab")])
+def test_majority_continues_after_the_leader_crashes(member_ids, crashed_ids):
+    cluster = start_cluster(member_ids)
+    for replica_id in crashed_ids:
+        cluster.crash_node(replica_id)
+    assert write_payload(cluster, b"next", timeout=1.5)
+
+
+@pytest.mark.parametrize("disk", ["intact", "old", "empty"])
+def test_restart_while_another_replica_is_down_pauses_and_loses_nothing(disk):
+    cluster = start_cluster("abc")
+    old_disk = cluster.copy_disk("b")
+    cluster.isolate_nodes("c")
+    assert write_payload(cluster, b"first")
+    cluster.crash_node("a")
+    cluster.replace_disk("b", {"intact": cluster.copy_disk("b"), "old": old_disk, "empty": None}[disk])
+    cluster.start_node("b")
+    cluster.links.clear()
+    cluster.blocked_links.clear()
+    assert not write_payload(cluster, b"second")
+    cluster.start_node("a")
+    assert write_payload(cluster, b"second")
+    assert cluster.list_payloads() == [b"first", b"second"]
+
+
+def test_five_replicas_recover_from_two_empty_disks():
+    cluster = start_cluster("abcde")
+    cluster.isolate_nodes("de")
+    assert write_payload(cluster, b"first")
+    cluster.links.clear()
+    cluster.blocked_links.clear()
+    cluster.crash_node("c")
+    for replica_id in "ab":
+        cluster.replace_disk(replica_id)
+        cluster.start_node(replica_id)
+    assert not write_payload(cluster, b"second")
+    cluster.start_node("c")
+    assert write_payload(cluster, b"second")
+    assert cluster.list_payloads() == [b"first", b"second"]
+
+
+def test_majority_of_empty_disks_pauses_even_with_every_member_running():
+    cluster = start_cluster("abc")
+    for replica_id in "ab":
+        cluster.replace_disk(replica_id)
+        cluster.start_node(replica_id)
+    assert not write_payload(cluster, b"next")
+
+
+def test_acknowledgement_from_before_a_wipe_cannot_lose_an_entry():
+    cluster = start_cluster("abc")
+    cluster.block_links("a", "c")
+    cluster.propose_entry("a", b"first")
+    cluster.complete_write("a")
+    cluster.deliver_link("a", "b")
+    cluster.complete_write("b")
+    delayed_replies = cluster.links.pop(("b", "a"))
+    cluster.replace_disk("b")
+    cluster.start_node("b")
+    for reply in delayed_replies:
+        cluster.deliver_message("b", "a", reply)
+    assert cluster.list_payloads() == [b"first"]
+    cluster.crash_node("a")
+    assert not write_payload(cluster, b"second")
+
+
+def test_acknowledgements_of_boots_that_never_overlapped_are_no_quorum():
+    """Each follower in turn is rolled back and hears from a paused, deposed leader."""
+    cluster = start_cluster("abcde")
+    old_disks = {replica_id: cluster.copy_disk(replica_id) for replica_id in "bcde"}
+    cluster.isolate_nodes("a")
+    cluster.propose_entry("a", b"stale")
+    cluster.complete_write("a")
+    paused_core, cluster.nodes["a"].core = cluster.get_core("a"), None
+    assert write_payload(cluster, b"current")
+    for replica_id in "bcde":
+        cluster.replace_disk(replica_id, old_disks[replica_id])
+        cluster.start_node(replica_id)
+        cluster.links[replica_id, "a"].clear()
+        cluster.nodes["a"].core = paused_core
+        exchange_messages(cluster, "a", replica_id)
+        cluster.nodes["a"].core = None
+        wait_for_voters(cluster, [replica_id])
+    assert isinstance(paused_core.role, Leader)
+    assert cluster.list_payloads() == [b"current"]
+
+
+def test_promises_of_boots_that_never_overlapped_are_no_quorum():
+    """Each other replica in turn is rolled back and hears from a paused candidate with an old log."""
+    cluster = start_cluster("abcde")
+    old_disks = {replica_id: cluster.copy_disk(replica_id) for replica_id in "abcd"}
+    for replica_id in "abcde":
+        cluster.get_core(replica_id).step_down()
+    cluster.advance_time("e", 1.3)
+    for replica_id in "ab":
+        exchange_messages(cluster, "e", replica_id, round_count=1)
+    assert not cluster.get_core("e").role.request.is_pre_vote
+    cluster.complete_write("e")
+    cluster.isolate_nodes("e")
+    paused_core, cluster.nodes["e"].core = cluster.get_core("e"), None
+    assert write_payload(cluster, b"current")
+    for replica_id in "abcd":
+        cluster.replace_disk(replica_id, old_disks[replica_id])
+        cluster.start_node(replica_id)
+        cluster.links[replica_id, "e"].clear()
+        cluster.nodes["e"].core = paused_core
+        exchange_messages(cluster, "e", replica_id)
+        cluster.nodes["e"].core = None
+        wait_for_voters(cluster, [replica_id])
+    assert isinstance(paused_core.role, Campaign)
+
+
+def test_scripts_detect_counting_the_replies_of_any_boot():
+    with count_replies_of_any_boot():
+        with pytest.raises(SafetyViolation, match="two entries were chosen"):
+            test_acknowledgements_of_boots_that_never_overlapped_are_no_quorum()
+        with pytest.raises(AssertionError, match=r"[Ll]eader"):
+            test_promises_of_boots_that_never_overlapped_are_no_quorum()
+
+
+def test_isolated_follower_does_not_unseat_the_leader():
+    cluster = start_cluster("abc")
+    ballot = cluster.get_core("a").role.ballot
+    cluster.isolate_nodes("c")
+    run_for(cluster, 10)
+    cluster.blocked_links.clear()
+    assert write_payload(cluster, b"next")
+    run_for(cluster, 3)
+    assert cluster.get_core("a").role.ballot == ballot
+
+
+def test_leader_that_hears_no_replies_is_replaced():
+    cluster = start_cluster("abc")
+    cluster.block_links("bc", "a")
+    assert write_payload(cluster, b"next", timeout=4)
+    assert cluster.list_leaders() != ["a"]
+
+
+def test_deposed_leader_answers_no_read():
+    cluster = start_cluster("abc")
+    cluster.isolate_nodes("a")
+    elect_leader(cluster, "b")
+    cluster.request_read("a")
+    run_for(cluster, 0.5)
+    assert "a" in cluster.list_leaders()
+    assert cluster.read_count == 0
+
+
+def test_follower_accepts_an_entry_only_after_its_segments():
+    cluster = start_cluster("abc")
+    slot = cluster.propose_entry("a", b"tests", has_segment=True)
+    exchange_messages(cluster, "a", "b")
+    assert cluster.get_core("b").log.last_slot < slot
+    cluster.fetch_segments("b")
+    exchange_messages(cluster, "a", "b")
+    assert cluster.list_payloads() == [b"tests"]
+
+
+def test_segment_that_every_member_lost_does_not_block_a_restart():
+    cluster = start_cluster("abc")
+    assert write_payload(cluster, b"first")
+    run_for(cluster, 0.2)
+    for node in cluster.nodes.values():
+        node.segments.durable.clear()
+    restart_node(cluster, "b")
+    wait_for_voters(cluster, "b")
+
+
+def test_override_removes_a_replica_that_is_gone_and_records_it():
+    cluster = start_cluster("abc")
+    assert write_payload(cluster, b"first")
+    cluster.crash_node("c")
+    restart_node(cluster, "a")
+    assert not write_payload(cluster, b"second")
+    cluster.get_core("b").abandon_members("c")
+    assert write_payload(cluster, b"second")
+    assert cluster.run_until(lambda: cluster.membership.forced == ("c",))
+    assert sorted(cluster.membership.addresses) == ["a", "b"]

@@ -1,0 +1,53 @@
+"""A quick subset of the random schedules and of the model check, and proof that both find bugs."""
+
+from collections import Counter
+
+import pytest
+
+from tests.replication.gate_model import Bounds, GateModel, ModelViolation
+from tests.replication.planted_bugs import PLANTED_BUGS
+from tests.replication.random_schedule import RandomSchedule
+from tests.replication.simulated_cluster import SafetyViolation
+
+
+def test_random_schedules_are_safe_and_make_progress():
+    totals = sum((RandomSchedule(seed).run() for seed in range(250)), Counter())
+    assert min(totals[name] for name in ("disk_rollbacks", "membership_changes", "leaders", "reads")) > 50
+
+
+def test_schedule_is_deterministic():
+    assert RandomSchedule(5).run() == RandomSchedule(5).run()
+
+
+@pytest.mark.parametrize("bug_name", PLANTED_BUGS)
+def test_random_schedules_find_a_planted_bug(bug_name):
+    with PLANTED_BUGS[bug_name](), pytest.raises(SafetyViolation):
+        for seed in range(5000):
+            RandomSchedule(seed).run(checks_progress=False)
+
+
+def test_model_has_no_violation():
+    assert (
+        GateModel(Bounds(replica_count=3, ballot_count=2, entry_count=2, reboot_count=2)).explore() > 10_000
+    )
+
+
+class ModelWithoutGate(GateModel):
+    def is_quorum(self, members, standings):
+        return 2 * len(standings) > len(members)
+
+
+class ModelThatOnlyCopiesState(GateModel):
+    def can_pass_gate(self, replica, chosen_entries):
+        return bool(chosen_entries)
+
+
+class ModelThatCountsAnyBoot(GateModel):
+    def can_count_non_voter(self, was_running):
+        return True
+
+
+@pytest.mark.parametrize("model_class", [ModelWithoutGate, ModelThatOnlyCopiesState, ModelThatCountsAnyBoot])
+def test_model_check_finds_a_planted_bug(model_class):
+    with pytest.raises(ModelViolation):
+        model_class(Bounds(replica_count=3, ballot_count=2, entry_count=2, reboot_count=2)).explore()
