@@ -84,7 +84,7 @@ class Enrolment:
             for cohort in self._list_usable_cohorts(name, offer.cohorts)
         }
         if not counts:
-            return ExcludedSite(name, "too_few_records", "the site has too few records to release any answer")
+            return ExcludedSite(name, "too_few_records")
         readiness = self._collector.assess_site(name, counts)
         if readiness is not Readiness.READY:
             return readiness

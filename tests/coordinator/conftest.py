@@ -1,0 +1,40 @@
+import pytest
+
+from fedcausal.protocol import api
+from tests.coordinator.harness import Cluster
+from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+
+
+@pytest.fixture(scope="package")
+def cluster(tmp_path_factory):
+    """One replica that many tests share, because a worker process takes seconds to start."""
+    with Cluster(tmp_path_factory.mktemp("cluster"), DICTIONARY) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture
+def create_site(cluster):
+    """Invite a site for this test alone. It is revoked afterwards, so later searches ignore it."""
+    sites = []
+
+    def create_scripted_site(*tables):
+        credential = cluster.invite(cluster.create_name("site"))
+        sites.append(ScriptedSite(credential, *(tables or [create_table(len(sites))])))
+        return sites[-1]
+
+    yield create_scripted_site
+    for search in api.LIST_SEARCHES.call(cluster.analyst):
+        if search.state not in api.FINAL_SEARCH_STATES:
+            api.CANCEL_SEARCH.call(cluster.analyst, search_id=search.search_id)
+    for site in sites:
+        site.request_stop()
+        api.REVOKE_IDENTITY.call(cluster.admin, name=site.name)
+    for site in sites:
+        site.stop()
+        site.connection.close()
+
+
+@pytest.fixture
+def sites(create_site):
+    """Five sites of equal size, not started. Any four are a quorum."""
+    return [create_site() for _ in range(5)]

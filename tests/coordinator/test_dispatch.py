@@ -1,0 +1,66 @@
+import msgspec
+
+from fedcausal.coordinator.dispatch import (
+    MAX_RESTART_COUNT,
+    REFUSAL_RETRY_INTERVAL,
+    Batch,
+    SiteQueue,
+    split_queries,
+)
+from fedcausal.protocol.site_messages import MAX_BATCH_QUERY_COUNT, WorkPoll
+
+QUERY = msgspec.Raw(b"\xc0")
+
+
+def add_batch(queue, batch_id, kind="official", query_ids=("a", "b")):
+    return queue.add_batch(Batch(batch_id, kind, "cohort", dict.fromkeys(query_ids, QUERY)))
+
+
+def get_update(queue, held=(), now=0.0):
+    update = queue.build_update(WorkPoll(held, 0), {"cohort"}, now)
+    return [(batch.batch_id, len(batch.queries)) for batch in update.batches], update.dropped_batch_ids
+
+
+def test_official_work_is_first_and_only_unanswered_queries_are_sent():
+    queue = SiteQueue()
+    add_batch(queue, "trial", "exploratory")
+    add_batch(queue, "nightly", query_ids=("a", "c", "d"))
+    queue.record_answers("cohort", {"a"}, 0.0)
+    assert get_update(queue) == ([("nightly", 2), ("trial", 1)], ())
+    queue.record_answers("cohort", {"b"}, 0.0)
+    assert get_update(queue, held=("nightly", "trial")) == ([], ("trial",))
+
+
+def test_shared_batch_is_dropped_with_its_last_search():
+    queue = SiteQueue()
+    first, second = add_batch(queue, "batch"), add_batch(queue, "batch")
+    queue.release_batch(first)
+    assert get_update(queue, held=("batch",)) == ([], ())
+    queue.release_batch(second)
+    assert get_update(queue, held=("batch",)) == ([], ("batch",))
+
+
+def test_refused_batch_is_issued_again_later():
+    queue = SiteQueue()
+    add_batch(queue, "batch")
+    queue.record_refusal("batch", "site_error", "", 0.0)
+    assert get_update(queue, now=REFUSAL_RETRY_INTERVAL - 1) == ([], ())
+    assert get_update(queue, now=REFUSAL_RETRY_INTERVAL) == ([("batch", 2)], ())
+
+
+def test_site_that_crashes_in_every_pass_stops_counting_as_progressing():
+    queue = SiteQueue()
+    queue.record_poll(WorkPoll((), 0), 0.0)
+    add_batch(queue, "batch")
+    for now in range(1, 100):
+        queue.record_poll(WorkPoll(("batch",), now % 10), now)
+    assert queue.last_progress_at == 10 * MAX_RESTART_COUNT + 9
+    queue.record_answers("cohort", {"a"}, 100)
+    queue.record_poll(WorkPoll(("batch",), 50), 101)
+    assert queue.last_progress_at == 101
+
+
+def test_large_request_is_split_into_batches_with_distinct_ids():
+    queries = dict.fromkeys(map(str, range(MAX_BATCH_QUERY_COUNT + 1)), QUERY)
+    batches = dict(split_queries("official", "cohort", queries))
+    assert [len(query_ids) for query_ids in batches.values()] == [MAX_BATCH_QUERY_COUNT, 1]

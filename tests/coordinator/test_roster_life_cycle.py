@@ -1,0 +1,269 @@
+"""Every published graph is compared with the pooled reference over the roster that it carries."""
+
+import os
+import signal
+import time
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedcausal.protocol import api
+from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.encoding import encode_arrays
+from fedcausal.protocol.errors import NotFoundError
+from fedcausal.protocol.queries import CountQuery, MomentQuery
+from fedcausal.protocol.settings import Quorum, Thresholds
+from tests.coordinator.harness import wait_until
+from tests.coordinator.scripted_site import DICTIONARY, compute_reference, create_table, is_row_level
+
+# Longer than a poll, so that a healthy site never times out.
+SITE_TIMEOUT = 3.0
+
+
+@pytest.fixture(scope="module", autouse=True)
+def compile_kernels():
+    """A scripted site reports no progress while numba compiles."""
+    from fedcausal.simulation.reference import PooledSites, run_reference
+
+    run_reference(PooledSites(DICTIONARY, {"site": create_table(0)}, seed=1, thread_count=1))
+
+
+def start_sites(sites):
+    for site in sites:
+        site.start()
+
+
+def script_row_level_work(site, action):
+    site.choose_action = lambda batch: action if is_row_level(batch) else "answer"
+
+
+def wait_for_row_level_work(site):
+    wait_until(lambda: any(map(is_row_level, list(site.held_batches.values()))))
+
+
+def check_graph(cluster, search_id, sites, expected_exclusions):
+    graph = cluster.wait_for_graph(search_id)
+    assert {site.name: site.reason for site in graph.excluded_sites} == expected_exclusions
+    assert set(graph.sites) == {site.name for site in sites} - set(expected_exclusions)
+    assert graph == compute_reference(sites, graph)
+    assert graph.roster_version == cluster.get_status(search_id).roster_version
+    assert all(count == 1 for site in sites for count in site.charge_counts.values())
+    return graph
+
+
+def test_repeated_search_needs_no_site_and_no_new_test(cluster, sites):
+    start_sites(sites)
+    graph = check_graph(cluster, cluster.submit_search(), sites, {})
+    test_count = api.LIST_TESTS.call(cluster.analyst, roster_version=graph.roster_version).total_count
+    for site in sites:
+        site.choose_action = lambda batch: "hold"
+    assert cluster.wait_for_graph(cluster.submit_search()) == graph
+    assert api.LIST_TESTS.call(cluster.analyst, roster_version=graph.roster_version).total_count == test_count
+
+
+def test_invited_site_that_never_connects_is_named(cluster, sites):
+    start_sites(sites[1:])
+    check_graph(cluster, cluster.submit_search(site_timeout=SITE_TIMEOUT), sites, {sites[0].name: "timeout"})
+
+
+def test_timeout_during_the_search_gives_a_new_roster_version(cluster, sites):
+    script_row_level_work(sites[0], "hold")
+    start_sites(sites)
+    search_id = cluster.submit_search(site_timeout=SITE_TIMEOUT)
+    wait_until(lambda: cluster.get_status(search_id).progress.pending_sites == (sites[0].name,))
+    check_graph(cluster, search_id, sites, {sites[0].name: "timeout"})
+    assert len(cluster.get_status(search_id).roster_versions) == 2
+
+
+def test_slow_site_is_awaited_and_delays_no_other_site(cluster, sites):
+    sites[0].choose_action = lambda batch: "compute"
+    start_sites(sites)
+    search_id = cluster.submit_search(site_timeout=SITE_TIMEOUT)
+    wait_until(
+        lambda: all(
+            any(query == MomentQuery() for _, query in list(site.charge_counts)) for site in sites[1:]
+        )
+    )
+    time.sleep(SITE_TIMEOUT + 1)
+    assert cluster.get_status(search_id).progress.pending_sites == (sites[0].name,)
+    sites[0].choose_action = lambda batch: "answer"
+    check_graph(cluster, search_id, sites, {})
+
+
+def test_search_pauses_without_a_quorum_and_resumes_with_every_returned_site(cluster, sites):
+    for site in sites[:2]:
+        script_row_level_work(site, "hold")
+    start_sites(sites)
+    search_id = cluster.submit_search(site_timeout=SITE_TIMEOUT)
+    status = cluster.wait_for_state(search_id, "paused")
+    assert "3 of 5 sites" in status.pause_reason
+    assert [site.name for site in status.excluded_sites] == [site.name for site in sites[:2]]
+    with pytest.raises(NotFoundError, match="paused"):
+        api.GET_GRAPH.call(cluster.analyst, search_id=search_id)
+    for site in sites[:2]:
+        script_row_level_work(site, "answer")
+    check_graph(cluster, search_id, sites, {})
+    assert len(cluster.get_status(search_id).roster_versions) == 1
+
+
+def test_quorum_is_measured_against_the_roster_as_submitted(cluster, sites):
+    sites[0].choose_action = lambda batch: "over_budget"
+    script_row_level_work(sites[1], "over_budget")
+    start_sites(sites)
+    # Three sites are 75% of the first roster version, but only 60% of the submitted one.
+    status = cluster.wait_for_state(cluster.submit_search(quorum=Quorum(0.7, 0.1)), "paused")
+    assert len(status.roster_versions) == 1
+    assert "3 of 5 sites" in status.pause_reason
+
+
+def test_loss_of_the_largest_site_pauses_the_search(cluster, create_site):
+    sites = [
+        create_site(create_table(0, 40_000)),
+        *(create_site(create_table(index, 5_000)) for index in range(1, 5)),
+    ]
+    sites[0].choose_action = lambda batch: "answer" if batch.queries == (CountQuery(),) else "site_error"
+    start_sites(sites)
+    assert "of the records" in cluster.wait_for_state(cluster.submit_search(), "paused").pause_reason
+
+
+def test_loss_of_a_variable_pauses_only_searches_that_use_it(cluster, create_site):
+    shared_names, lost_name = DICTIONARY.names[:-1], DICTIONARY.names[-1]
+    sites = [
+        create_site(),
+        *(create_site(create_table(index, 11_000, shared_names)) for index in range(1, 5)),
+    ]
+    sites[0].choose_action = lambda batch: "over_budget"
+    start_sites(sites)
+    assert lost_name in cluster.wait_for_state(cluster.submit_search(), "paused").pause_reason
+    check_graph(cluster, cluster.submit_search(variables=shared_names), sites, {sites[0].name: "over_budget"})
+
+
+def test_small_sites_do_not_count_against_the_quorum(cluster, create_site):
+    sites = [create_site(), *(create_site(create_table(index, 5)) for index in range(1, 4))]
+    start_sites(sites)
+    check_graph(cluster, cluster.submit_search(), sites, {site.name: "too_few_records" for site in sites[1:]})
+
+
+def test_small_cohort_is_left_out_and_its_site_stays(cluster, create_site):
+    site = create_site(create_table(0), create_table(1, 5), create_table(2)).start()
+    graph = cluster.wait_for_graph(cluster.submit_search())
+    roster = api.GET_ROSTER.call(cluster.analyst, roster_version=graph.roster_version)
+    assert [cohort.cohort_id for cohort in roster.sites[0].cohorts] == list(site.answerers)[::2]
+
+
+@pytest.mark.parametrize("reason", ["withdrawn", "revoked"])
+def test_site_that_leaves_is_dropped_although_it_has_answered(cluster, sites, reason):
+    script_row_level_work(sites[1], "hold")
+    start_sites(sites)
+    search_id = cluster.submit_search(quorum=Quorum(0.8, 0.7))
+    wait_for_row_level_work(sites[1])
+    wait_until(lambda: cluster.get_status(search_id).progress.pending_sites == (sites[1].name,))
+    if reason == "withdrawn":
+        sites[0].send_offer("withdrawn")
+    else:
+        api.REVOKE_IDENTITY.call(cluster.admin, name=sites[0].name)
+    script_row_level_work(sites[1], "answer")
+    check_graph(cluster, search_id, sites, {sites[0].name: reason})
+
+
+def test_snapshot_change_excludes_the_site_until_the_next_search(cluster, sites):
+    script_row_level_work(sites[0], "hold")
+    start_sites(sites)
+    search_id = cluster.submit_search(quorum=Quorum(0.8, 0.7))
+    wait_for_row_level_work(sites[0])
+    sites[0].set_tables(create_table(5))
+    sites[0].send_offer()
+    check_graph(cluster, search_id, sites, {sites[0].name: "snapshot_changed"})
+    wait_until(lambda: not sites[0].held_batches)
+    script_row_level_work(sites[0], "answer")
+    check_graph(cluster, cluster.submit_search(), sites, {})
+
+
+def test_site_that_joins_is_part_of_the_next_search(cluster, create_site):
+    sites = [create_site().start()]
+    first = check_graph(cluster, cluster.submit_search(), sites, {})
+    sites.append(create_site().start())
+    assert check_graph(cluster, cluster.submit_search(), sites, {}).roster_version != first.roster_version
+
+
+def test_new_offer_resumes_a_search_that_a_refusal_paused(cluster, create_site):
+    site = create_site()
+    site.choose_action = lambda batch: "over_budget"
+    site.start()
+    search_id = cluster.submit_search()
+    assert "over_budget" in cluster.wait_for_state(search_id, "paused").pause_reason
+    site.choose_action = lambda batch: "answer"
+    site.send_message("PUT", "/v1/site/offer", replace(site.build_offer(), lifetime_rho=2.0))
+    check_graph(cluster, search_id, [site], {})
+
+
+@pytest.mark.parametrize(
+    "is_altered",
+    [
+        lambda query: query == CountQuery(),
+        lambda query: query == MomentQuery(),
+        lambda query: hasattr(query, "given"),
+    ],
+    ids=["count", "moment", "row_level"],
+)
+@pytest.mark.parametrize(
+    "body", [b"\xc1", encode_arrays({"record_count": np.zeros(3)})], ids=["bytes", "arrays"]
+)
+def test_malformed_answer_excludes_its_site(cluster, sites, is_altered, body):
+    sites[0].alter_body = lambda query, correct_body: body if is_altered(query) else correct_body
+    start_sites(sites)
+    check_graph(
+        cluster, cluster.submit_search(quorum=Quorum(0.8, 0.7)), sites, {sites[0].name: "invalid_answer"}
+    )
+
+
+def test_cancellation_drops_the_work_of_sites(cluster, create_site):
+    site = create_site()
+    site.choose_action = lambda batch: "hold"
+    site.start()
+    search_id = cluster.submit_search()
+    wait_until(lambda: site.held_batches)
+    assert api.CANCEL_SEARCH.call(cluster.analyst, search_id=search_id).state == "cancelled"
+    wait_until(lambda: not site.held_batches)
+    assert not site.charge_counts
+
+
+def test_concurrent_searches_share_answers_and_the_last_official_one_wins(cluster, create_site):
+    sites = [create_site().start(), create_site().start()]
+    search_ids = [
+        cluster.submit_search(),
+        cluster.submit_search(thresholds=Thresholds(alpha=0.001)),
+        cluster.submit_search(kind="exploratory", max_depth=1),
+    ]
+    for search_id in search_ids:
+        graph = cluster.wait_for_graph(search_id)
+        assert graph == compute_reference(sites, graph)
+    assert api.GET_GRAPH.call(cluster.analyst, search_id=api.LATEST).search_id == search_ids[1]
+
+
+def test_crashed_worker_is_replaced(cluster, create_site):
+    site = create_site()
+    script_row_level_work(site, "hold")
+    site.start()
+    search_id = cluster.submit_search()
+    wait_for_row_level_work(site)
+    [worker] = cluster.nodes["replica-1"].services.compute_pool._busy
+    os.kill(worker._process.pid, signal.SIGKILL)
+    script_row_level_work(site, "answer")
+    check_graph(cluster, search_id, [site], {})
+
+
+def test_dictionary_update_needs_a_new_approval(cluster, create_site):
+    site = create_site().start()
+    extended = build_dictionary([*DICTIONARY.variables, Variable("zinc", "continuous")])
+    api.SET_DICTIONARY.call(cluster.admin, extended)
+    try:
+        search_id = cluster.submit_search()
+        assert "current dictionary" in cluster.wait_for_state(search_id, "paused").excluded_sites[0].detail
+        site.set_tables(*site.tables, dictionary=extended)
+        site.send_offer()
+        cluster.wait_for_graph(search_id)
+        assert api.GET_GRAPH_ROSTER.call(cluster.analyst, search_id=search_id).dictionary == extended
+    finally:
+        api.SET_DICTIONARY.call(cluster.admin, DICTIONARY)
