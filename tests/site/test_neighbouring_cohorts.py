@@ -11,6 +11,7 @@ import pytest
 
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
@@ -142,3 +143,41 @@ def test_one_record_moves_each_sum_within_its_sensitivity_and_nothing_else(seed,
     assert max(ratios)[0] <= 1, max(ratios)
     # The records are extreme enough to come close to the bounds of sums other than counts.
     assert sum(0.7 < ratio < 1 for ratio, _ in ratios) > 10
+
+
+def degrade_columns(generator, columns, variant):
+    row_count = len(columns["normal"])
+    if variant == 0:
+        columns["normal"][:] = generator.choice([FLOAT_MAX, -FLOAT_MAX], row_count)
+        columns["skewed"] *= np.float32(1e-42)
+    elif variant == 1:
+        columns["bounded"][:], columns["other"][:] = columns["normal"], columns["common"]
+        columns["skewed"][:] = columns["common"]
+    elif variant == 2:
+        columns["normal"][:] = 10.0 ** generator.uniform(-44, 38, row_count) * generator.choice(
+            [-1, 1], row_count
+        )
+        columns["zeros"][:], columns["ward"][:] = 0, MISSING_CODE
+    else:
+        columns["constant"][:] = FLOAT_MAX
+        columns["other"][~np.isnan(columns["sparse"])] = MISSING_CODE
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("variant", range(4))
+@pytest.mark.parametrize(
+    ("row_count", "search_rho"), [(400, 0.125), (400, 1e6), (ROW_COUNT, 0.001), (ROW_COUNT, 10.0)]
+)
+def test_degenerate_records_never_make_a_query_fail(variant, row_count, search_rho):
+    """A failure is reported without noise or charge, so it must not depend on the records."""
+    generator, keys = np.random.default_rng(variant), SiteKeys(bytes(32))
+    columns = {name: column[:row_count] for name, column in generate_columns(generator).items()}
+    degrade_columns(generator, columns, variant)
+    cohort = keys.describe_cohort("digest", DICTIONARY, DICTIONARY.names, NoisePlan(search_rho))
+    queries = [MomentQuery()]
+    for size in generator.integers(2, 9, 30):
+        names = generator.choice(DICTIONARY.names, size, replace=False).tolist()
+        queries.append(RowLevelQuery(*sorted(names[:2]), tuple(sorted(names[2:]))))
+    answerer = CohortAnswerer(MemoryTable(columns), DICTIONARY, cohort, create_keyed_factory(keys))
+    for query, body in answerer.compute_bodies(queries, {}).items():
+        assert all(np.isfinite(array).all() for array in decode_arrays(body).values()), query

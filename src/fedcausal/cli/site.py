@@ -8,7 +8,7 @@ import typer
 
 from fedcausal.cli import site_output
 from fedcausal.cli.analyst_options import JsonOption, split_names
-from fedcausal.cli.analyst_output import print_json, print_line
+from fedcausal.cli.analyst_output import print_json, print_line, print_warning
 from fedcausal.protocol.errors import InputError
 
 if TYPE_CHECKING:
@@ -80,7 +80,7 @@ def check_data(
     ignored_columns: tuple[str, ...] = ()
     if data is None:
         snapshot = directory.read_snapshot()
-        table = open_cohort(directory.cohorts_directory / snapshot.cohorts[-1].directory_name)
+        table = open_cohort(directory.get_cohort_path(snapshot.cohorts[-1]))
         preview = preview_cohort(table, snapshot.dictionary, approval or Approval(table.variable_names))
     else:
         dictionary = _load_dictionary(site_directory, dictionary_path)
@@ -108,7 +108,6 @@ def freeze_data(
     """Freeze the records that searches read. Without --add, they replace the previous snapshot."""
     from fedcausal.site import snapshots
     from fedcausal.site.directory import SiteDirectory
-    from fedcausal.site.reports import build_outlook
 
     directory = SiteDirectory(site_directory)
     if add and dictionary_path:
@@ -122,13 +121,7 @@ def freeze_data(
         dictionary = _load_dictionary(site_directory, dictionary_path)
         source = _open_source(data, dictionary, mapping)
         snapshots.take_snapshot(site_directory, source, dictionary)
-    cohort_count = len(directory.read_snapshot().cohorts)
-    print_line(f"Froze {len(source.variable_names)} variables. Cohorts in the snapshot: {cohort_count}.")
-    if (approval := directory.read_config().approval) is None:
-        print_line(f"Next: fedcausal site approve {site_directory}")
-        return
-    site_output.print_names("Not approved", sorted(set(source.variable_names) - set(approval.variable_names)))
-    site_output.print_outlook(build_outlook(site_directory, approval))
+    _print_snapshot(directory)
 
 
 @site_app.command("approve")
@@ -216,6 +209,29 @@ def withdraw_site(site_directory: SiteArgument) -> None:
 
     enrolment.withdraw_site(site_directory)
     print_line("Withdrawn. No further answer is released. The coordinator keeps those it already has.")
+
+
+def _print_snapshot(directory: "SiteDirectory") -> None:
+    from fedcausal.site.data.cohort import open_cohort
+    from fedcausal.site.directory import Approval
+    from fedcausal.site.preview import passes_count_gate
+    from fedcausal.site.reports import build_outlook
+
+    snapshot, approval = directory.read_snapshot(), directory.read_config().approval
+    table = open_cohort(directory.get_cohort_path(snapshot.cohorts[-1]))
+    print_line(
+        f"Cohorts in the snapshot: {len(snapshot.cohorts)}. "
+        f"The newest has {table.row_count:,} records of {len(table.variable_names)} variables."
+    )
+    if not passes_count_gate(table, snapshot.dictionary, approval or Approval(table.variable_names)):
+        print_warning(site_output.TOO_FEW_RECORDS_WARNING)
+    if approval is None:
+        print_line(f"Next: fedcausal site approve {directory.path}")
+    else:
+        site_output.print_names(
+            "Not approved", sorted(set(table.variable_names) - set(approval.variable_names))
+        )
+        site_output.print_outlook(build_outlook(directory.path, approval))
 
 
 def _load_dictionary(site_directory: Path, path: Path | None) -> "Dictionary":

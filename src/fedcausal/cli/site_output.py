@@ -10,6 +10,8 @@ if TYPE_CHECKING:
     from fedcausal.site.preview import CohortPreview, VariablePreview
     from fedcausal.site.reports import BudgetOutlook, LedgerReport
 
+TOO_FEW_RECORDS_WARNING = "the cohort has too few records to pass the count gate, so it would release nothing"
+
 _ANSWER_CONTENTS = {
     "count": "the number of records",
     "marginals": "quantiles, level counts and missing counts",
@@ -49,9 +51,7 @@ def print_preview(preview: "CohortPreview", ignored_columns: Sequence[str]) -> N
     )
     print_line()
     if preview.noisy_record_count is None:
-        print_warning(
-            "the cohort has too few records to stand clear of the noise, so it would release nothing"
-        )
+        print_warning(TOO_FEW_RECORDS_WARNING)
         return
     print_table(
         ("Answer", "Content, always with noise", "Most in a search", "rho"),

@@ -110,6 +110,9 @@ class SiteDirectory:
     def answers_path(self) -> Path:
         return self.state_directory / "answers.sqlite"
 
+    def get_cohort_path(self, entry: CohortEntry) -> Path:
+        return self.cohorts_directory / entry.directory_name
+
     def get_checkpoint_path(self, config: SiteConfig) -> Path:
         return Path(config.checkpoint_path or self.state_directory / "checkpoint.json")
 

@@ -55,9 +55,7 @@ def get_default_approval(site_directory: Path) -> Approval:
 
 
 def list_frozen_variables(directory: SiteDirectory) -> tuple[str, ...]:
-    paths = (
-        directory.cohorts_directory / entry.directory_name for entry in directory.read_snapshot().cohorts
-    )
+    paths = (directory.get_cohort_path(entry) for entry in directory.read_snapshot().cohorts)
     return tuple(sorted({name for path in paths for name in open_cohort(path).variable_names}))
 
 

@@ -134,7 +134,7 @@ def open_approved_cohorts(
     """Return the description of each cohort under `approval`, and its table with all frozen columns."""
     opened: list[tuple[Cohort, CohortTable]] = []
     for entry in snapshot.cohorts:
-        path = directory.cohorts_directory / entry.directory_name
+        path = directory.get_cohort_path(entry)
         table = open_cohort(path)
         if table.content_digest != entry.content_digest:
             raise InputError(f"{path} is not the cohort that {directory.config_path} lists")

@@ -66,14 +66,8 @@ def preview_source(
 
 
 def preview_cohort(table: CohortTable, dictionary: Dictionary, approval: Approval) -> CohortPreview:
-    # A key of its own: a preview that is shown to others must not be an uncharged copy of a real answer.
-    keys = SiteKeys(secrets.token_bytes(SECRET_BYTE_COUNT))
-    names = sorted(set(table.variable_names) & set(approval.variable_names))
-    cohort = keys.describe_cohort("preview", dictionary, names, approval.noise_plan)
-    approved_table = ApprovedTable(table, cohort.variable_names, lambda: None)
-    answerer = CohortAnswerer(
-        approved_table, dictionary, cohort, create_keyed_factory(keys), os.cpu_count() or 1
-    )
+    answerer = _create_answerer(table, dictionary, approval)
+    cohort, names = answerer.cohort, answerer.cohort.variable_names
     noisy_record_count, marginals = _draw_marginals(answerer)
     costs = [
         AnswerCost(name, 1, executor.get_query_rho(cohort, dictionary, query))
@@ -96,6 +90,24 @@ def preview_cohort(table: CohortTable, dictionary: Dictionary, approval: Approva
         search_rho=search_rho,
         search_epsilon=convert_rho_to_epsilon(search_rho, CONVERSION_DELTA),
     )
+
+
+def passes_count_gate(table: CohortTable, dictionary: Dictionary, approval: Approval) -> bool:
+    """Return one draw of the gate. Near the threshold, the real draw may differ."""
+    try:
+        _create_answerer(table, dictionary, approval).compute_bodies([CountQuery()], {})
+    except executor.TooFewRecordsError:
+        return False
+    return True
+
+
+def _create_answerer(table: CohortTable, dictionary: Dictionary, approval: Approval) -> CohortAnswerer:
+    # A key of its own, so that a preview is never a copy of an answer that has not been charged.
+    keys = SiteKeys(secrets.token_bytes(SECRET_BYTE_COUNT))
+    names = sorted(set(table.variable_names) & set(approval.variable_names))
+    cohort = keys.describe_cohort("preview", dictionary, names, approval.noise_plan)
+    approved_table = ApprovedTable(table, cohort.variable_names, lambda: None)
+    return CohortAnswerer(approved_table, dictionary, cohort, create_keyed_factory(keys), os.cpu_count() or 1)
 
 
 def _draw_marginals(answerer: CohortAnswerer) -> tuple[int | None, dict[str, Marginal]]:

@@ -87,9 +87,7 @@ def _check_disjoint(
     directory: SiteDirectory, entry: CohortEntry, others: Sequence[CohortEntry], is_known_disjoint: bool
 ) -> None:
     def read_hashes(cohort: CohortEntry) -> Hashes:
-        return read_identifier_hashes(
-            directory.cohorts_directory / cohort.directory_name / _IDENTIFIERS_FILE_NAME
-        )
+        return read_identifier_hashes(directory.get_cohort_path(cohort) / _IDENTIFIERS_FILE_NAME)
 
     if entry.has_identifiers:
         hashes = read_hashes(entry)
