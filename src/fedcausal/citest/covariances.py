@@ -34,17 +34,17 @@ class Strata(NamedTuple):
     # For each feature: its slot, and the factor by which scaling it multiplied the noise's variance.
     slots: NDArray[np.uint8]
     noise_gains: NDArray[np.float32]
-    # The record count of variables a >= b is at `pair_offset` of a plus `position` of b.
-    pair_counts: NDArray[np.float32]
-    # Laid out alike: how far either variable's mean moves, in standard deviations, where the other is observed.
-    pair_shifts: NDArray[np.float32]
+    # Two values for variables a >= b, at twice the sum of a's `pair_offset` and b's `position`: their record
+    # count, and how far either's mean moves, in standard deviations, where the other is observed.
+    pair_values: NDArray[np.float32]
     # For each stratum.
     sites: NDArray[np.int64]
     record_counts: NDArray[np.float64]
     noise_deviations: NDArray[np.float64]
-    # For each variable: how many slots are primary, and how many a test uses as X or Y.
+    # For each variable: its primary slots, the slots that it uses as X or Y, and its most features.
     primary_slot_counts: NDArray[np.int64]
     target_slot_counts: NDArray[np.int64]
+    max_feature_counts: NDArray[np.int64]
     is_continuous: NDArray[np.bool_]
     is_categorical: NDArray[np.bool_]
 
@@ -108,8 +108,9 @@ def convert_gram(
             second_columns = _Columns(origins[b, 0], origins[b, 1], np.int64(second.mask_kind))
             count = _count_pair(gram, first_columns, second_columns) if second.count else 0.0
             if count >= min_count:
-                strata.pair_counts[first.pair_offset + second.position] = count
-                strata.pair_shifts[first.pair_offset + second.position] = max(
+                pair = 2 * (first.pair_offset + second.position)
+                strata.pair_values[pair] = count
+                strata.pair_values[pair + 1] = max(
                     _measure_shift(gram, first_columns, second_columns, count),
                     _measure_shift(gram, second_columns, first_columns, count),
                 )

@@ -2,13 +2,14 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import cached_property
 
 import numpy as np
+from numpy.typing import NDArray
 
-from fedcausal.citest.combination import Estimates, Shape
 from fedcausal.citest.description import TestDescription, describe_estimates
-from fedcausal.citest.kernel import allocate_workspace, compute_tests
+from fedcausal.citest.kernel import run_kernel
 from fedcausal.citest.notes import collect_notes
 from fedcausal.citest.records import RECORD_DTYPE, Records
 from fedcausal.citest.rowlevel.engine import RowLevelEngine
@@ -18,10 +19,10 @@ from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.test_keys import build_batch, list_keys
-from fedcausal.protocol.tester import Method, TestBatch
+from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch
 
-# Tests times strata in one call of the kernel: a few milliseconds of work.
-_CHUNK_SIZE = 16384
+# Tests times strata in one call of the kernel. A call holds the interpreter lock for about 0.1 ms.
+_MIN_CHUNK_JOB_COUNT, _MAX_CHUNK_JOB_COUNT = 8192, 131072
 
 
 class TestEngine:
@@ -42,11 +43,11 @@ class TestEngine:
         self._pool = ThreadPoolExecutor(self.thread_count, "test-engine")
         self._packed = build_strata(roster.dictionary, self.strata, answers[::2], answers[1::2], self._pool)
         counts = self._packed.layout["count"]
-        self._feature_counts = np.append(counts.max(axis=0, initial=0), 0).astype(np.int64)
         # Shape (stratum, variable) and (site, variable): which hold usable data on which variables.
         self.stratum_variables = counts > 0
         self.site_variables = np.zeros((len(roster.sites), counts.shape[1]), bool)
         np.logical_or.at(self.site_variables, self._packed.sites, self.stratum_variables)
+        self._holders = np.vstack([self.stratum_variables.T, np.ones(len(self.strata), bool)])
         self._row_level = RowLevelEngine(roster, self.strata, self.stratum_variables, source)
 
     @cached_property
@@ -58,25 +59,37 @@ class TestEngine:
         if batch.method == Method.ROW_LEVEL:
             return self._row_level.compute_records(list_keys(batch, self.roster.dictionary.names))
         records = np.zeros(len(batch), RECORD_DTYPE)
-        chunk_size = max(_CHUNK_SIZE // max(len(self.strata), 1), 16)
-        chunks = [slice(start, start + chunk_size) for start in range(0, len(batch), chunk_size)]
-        map_chunks = self._pool.map if len(chunks) > 1 and self.thread_count > 1 else map
-        list(map_chunks(lambda rows: self._run_kernel(batch.select_rows(rows), records[rows]), chunks))
+        chunks = self._split_batch(batch)
+
+        def compute_chunk(rows: NDArray[np.intp]) -> None:
+            chunk, chunk_records = batch.select_rows(rows), np.zeros(len(rows), RECORD_DTYPE)
+            chunk = replace(chunk, z=chunk.z[:, chunk.z[0] != NO_VARIABLE])
+            run_kernel(self._packed, self._holders, chunk, chunk_records)
+            records[rows] = chunk_records
+
+        list((self._pool.map if len(chunks) > 1 and self.thread_count > 1 else map)(compute_chunk, chunks))
         return records
 
     def describe_test(self, key: TestKey) -> TestDescription:
         if key.method == "row_level":
             return self._row_level.describe_test(key)
         records = np.zeros(1, RECORD_DTYPE)
-        estimates, shape = self._run_kernel(build_batch([key], self.roster.dictionary), records)
+        estimates, shape = run_kernel(
+            self._packed, self._holders, build_batch([key], self.roster.dictionary), records
+        )
         site_names = [site.name for site in self.roster.sites]
         return describe_estimates(key, estimates, shape, int(records["component"][0]), site_names)
 
-    def _run_kernel(self, batch: TestBatch, records: Records) -> tuple[Estimates, Shape]:
-        workspace, estimates = allocate_workspace(self._packed, batch, self._feature_counts)
-        # Copies give the kernel one array type, so that it is compiled once.
-        x, y, z, restriction = (
-            np.array(indices, np.int16, order="C")
-            for indices in (batch.x, batch.y, batch.z, batch.restriction)
+    def _split_batch(self, batch: TestBatch) -> list[NDArray[np.intp]]:
+        """Return chunks of rows that have equally many conditioners."""
+        given_counts = (batch.z != NO_VARIABLE).sum(axis=1, dtype=np.int16)
+        job_count = len(batch) * len(self.strata) // (4 * self.thread_count)
+        chunk_size = max(
+            min(max(job_count, _MIN_CHUNK_JOB_COUNT), _MAX_CHUNK_JOB_COUNT) // max(len(self.strata), 1), 1
         )
-        return estimates, compute_tests(self._packed, x, y, z, restriction, workspace, estimates, records)
+        groups = [
+            np.flatnonzero(given_counts == count) for count in np.flatnonzero(np.bincount(given_counts))
+        ]
+        return [
+            rows[start : start + chunk_size] for rows in groups for start in range(0, len(rows), chunk_size)
+        ]

@@ -75,7 +75,8 @@ def build_strata(
     indices = [
         np.array([dictionary.get_index(n) for n in item.cohort.variable_names], int) for item in strata
     ]
-    block_total = pair_total = feature_total = 0
+    # Element 0 of the covariances stays 0, for the kernel to pad with.
+    block_total, pair_total, feature_total = 1, 0, 0
     for row, variable_indices, marginal_answer, answer in zip(
         layout, indices, marginal_answers, answers, strict=True
     ):
@@ -100,13 +101,13 @@ def build_strata(
         layout=layout,
         slots=np.concatenate([np.empty(0, np.uint8), *(answer["slots"] for answer in answers)]),
         noise_gains=np.zeros(feature_total, np.float32),
-        pair_counts=np.zeros(pair_total, np.float32),
-        pair_shifts=np.zeros(pair_total, np.float32),
+        pair_values=np.zeros(2 * pair_total, np.float32),
         sites=np.array([stratum.site_index for stratum in strata], np.int64),
         record_counts=np.array([answer["gram"][0] for answer in answers], np.float64),
         noise_deviations=np.array([answer["noise_deviation"][0] for answer in answers], np.float64),
         primary_slot_counts=primary_slot_counts,
         target_slot_counts=target_slot_counts,
+        max_feature_counts=layout["count"].max(axis=0, initial=0).astype(np.int64),
         is_continuous=np.array([not variable.is_discrete for variable in dictionary.variables]),
         is_categorical=np.array([variable.type == "categorical" for variable in dictionary.variables]),
     )
