@@ -1,10 +1,10 @@
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 
 from fedcausal.protocol.errors import InputError
-from fedcausal.site.data.chunks import decode_chunk, encode_chunk
 from fedcausal.site.data.cohort import RECORDS_FILE_NAME, freeze_cohort, open_cohort
 from fedcausal.site.data.digest import compute_content_digest
 from fedcausal.site.data.errors import CorruptCohortError, DataError
@@ -23,25 +23,24 @@ def create_columns(row_count=5000):
 
 
 @pytest.mark.parametrize("row_count", [1, 2, 7, 8, 9, 1001, 65536])
-def test_chunks_round_trip_at_every_width(row_count):
+def test_columns_round_trip_at_every_width(tmp_path, row_count):
     rng = np.random.default_rng(row_count)
-    for codes in (
-        [0],
-        [255],
-        [0, 1],
-        [7, 8],
-        [0, 1, 255],
-        range(4),
-        range(16),
-        range(17),
-        [*range(200), 255],
-    ):
-        column = rng.choice(np.array(codes, np.uint8), row_count)
-        np.testing.assert_array_equal(decode_chunk(encode_chunk(column), row_count), column)
+    code_sets = [[0], [255], [0, 1], [7, 8], [0, 1, 255], range(4), range(16), range(17), [*range(200), 255]]
+    columns = {f"codes_{codes}": rng.choice(np.array(codes, np.uint8), row_count) for codes in code_sets}
     for distinct_count in (1, 255, 256, 257, 16383, 16384, 16385, 100_000):
-        values = np.append(rng.normal(size=distinct_count - 1), np.nan).astype(np.float32)
-        column = rng.permutation(np.resize(values, row_count))
-        assert decode_chunk(encode_chunk(column), row_count).tobytes() == column.tobytes()
+        values = np.append(np.arange(distinct_count - 1) / 7, np.nan).astype(np.float32)
+        columns[f"values_{distinct_count}"] = rng.permutation(np.resize(values, row_count))
+    freeze_cohort(MemoryTable(columns), tmp_path / "cohort")
+    assert_same_columns(open_cohort(tmp_path / "cohort"), MemoryTable(columns))
+
+
+def test_file_that_shrinks_while_open_raises(tmp_path):
+    freeze_cohort(MemoryTable(create_columns()), tmp_path / "cohort")
+    cohort, path = open_cohort(tmp_path / "cohort"), tmp_path / "cohort" / RECORDS_FILE_NAME
+    path.chmod(0o600)
+    os.truncate(path, path.stat().st_size - 1000)
+    with pytest.raises(CorruptCohortError, match="block 0 of 'c'"):
+        cohort.read_block(0, ["a", "c", "b"])
 
 
 def test_frozen_cohort_equals_its_source(tmp_path):

@@ -9,19 +9,19 @@ import shutil
 import struct
 import tempfile
 import weakref
+import zlib
 from collections.abc import Sequence
 from pathlib import Path
-from typing import IO
+from typing import IO, NamedTuple
 
 import msgspec
 import numpy as np
-from xxhash import xxh3_64_intdigest
 
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import sync_directory
 from fedcausal.site.data.blocks import DEFAULT_THREAD_COUNT, map_blocks
-from fedcausal.site.data.chunks import decode_chunk, encode_chunk
+from fedcausal.site.data.chunks import encode_chunk, read_chunks
 from fedcausal.site.data.digest import BlockHash, combine_block_hashes, hash_block
 from fedcausal.site.data.errors import CorruptCohortError, DataError
 from fedcausal.site.table import CohortTable, Column
@@ -37,9 +37,18 @@ _TRAILER = struct.Struct("<QQ")
 class _Manifest(msgspec.Struct, frozen=True):
     content_digest: str
     variable_names: tuple[str, ...]
+    # Empty if there is no block.
+    is_discrete: list[bool]
     block_row_counts: list[int]
     # Little-endian uint64 of shape (block, variable, 2): each chunk's size and checksum.
     chunk_index: bytes
+
+
+class _EncodedBlock(NamedTuple):
+    content: bytes
+    chunk_index: bytes
+    is_discrete: list[bool]
+    block_hash: BlockHash
 
 
 def freeze_cohort(table: CohortTable, directory: Path, thread_count: int = DEFAULT_THREAD_COUNT) -> str:
@@ -70,25 +79,30 @@ def freeze_cohort(table: CohortTable, directory: Path, thread_count: int = DEFAU
 def write_records(file: IO[bytes], table: CohortTable, thread_count: int) -> str:
     """Write and flush the content of records.bin, and return the content digest."""
     file.write(_HEADER.pack(_MAGIC, COHORT_FORMAT_VERSION))
-    block_hashes, chunk_index = [], bytearray()
-    for block_hash, chunks, entries in map_blocks(_encode_block, table, thread_count):
-        file.write(chunks)
-        block_hashes.append(block_hash)
-        chunk_index += entries
+    block_hashes, chunk_index, is_discrete = [], bytearray(), []
+    for block in map_blocks(_encode_block, table, thread_count):
+        file.write(block.content)
+        block_hashes.append(block.block_hash)
+        chunk_index += block.chunk_index
+        is_discrete = block.is_discrete
     content_digest = combine_block_hashes(table.variable_names, block_hashes)
     row_counts = [block_hash.row_count for block_hash in block_hashes]
     manifest = msgspec.msgpack.encode(
-        _Manifest(content_digest, table.variable_names, row_counts, bytes(chunk_index))
+        _Manifest(content_digest, table.variable_names, is_discrete, row_counts, bytes(chunk_index))
     )
-    file.write(manifest + _TRAILER.pack(len(manifest), xxh3_64_intdigest(manifest)))
+    file.write(manifest + _TRAILER.pack(len(manifest), zlib.crc32(manifest)))
     file.flush()
     return content_digest
 
 
-def _encode_block(columns: list[Column]) -> tuple[BlockHash, bytes, bytes]:
+def _encode_block(columns: list[Column]) -> _EncodedBlock:
     chunks = [encode_chunk(column) for column in columns]
-    entries = np.array([(len(chunk), xxh3_64_intdigest(chunk)) for chunk in chunks], "<u8")
-    return hash_block(columns), b"".join(chunks), entries.tobytes()
+    return _EncodedBlock(
+        content=b"".join(chunk.data for chunk, _ in chunks),
+        chunk_index=np.array([(len(chunk), checksum) for chunk, checksum in chunks], "<u8").tobytes(),
+        is_discrete=[column.dtype == np.uint8 for column in columns],
+        block_hash=hash_block(columns),
+    )
 
 
 class FrozenTable:
@@ -104,6 +118,7 @@ class FrozenTable:
         self.row_count = sum(manifest.block_row_counts)
         self.block_count = len(manifest.block_row_counts)
         self._block_row_counts = manifest.block_row_counts
+        self._is_discrete = manifest.is_discrete
         self._column_indices = {name: index for index, name in enumerate(self.variable_names)}
         entries = np.frombuffer(manifest.chunk_index, "<u8").reshape(-1, 2)
         offsets = _HEADER.size + np.cumsum(entries[:, 0]) - entries[:, 0]
@@ -111,13 +126,13 @@ class FrozenTable:
         self._chunks = np.column_stack([offsets, entries]).reshape(shape)
 
     def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
-        columns = []
-        for name in variable_names:
-            offset, size, checksum = self._chunks[block_index, self._column_indices[name]].tolist()
-            content = self._read_bytes(offset, size)
-            if xxh3_64_intdigest(content) != checksum:
-                raise self._create_error(f"block {block_index} of {name!r} does not match its checksum")
-            columns.append(decode_chunk(content, self._block_row_counts[block_index]))
+        indices = [self._column_indices[name] for name in variable_names]
+        locations = self._chunks[block_index].take(indices, axis=0)
+        is_discrete = [self._is_discrete[index] for index in indices]
+        columns = read_chunks(self._descriptor, locations, is_discrete, self._block_row_counts[block_index])
+        if len(columns) < len(indices):
+            name = variable_names[len(columns)]
+            raise self._create_error(f"block {block_index} of {name!r} is unreadable or fails its checksum")
         return columns
 
     def _read_manifest(self) -> _Manifest:
@@ -130,7 +145,7 @@ class FrozenTable:
         content = (
             self._read_bytes(trailer_offset - size, size) if size <= min(trailer_offset, 1 << 30) else b""
         )
-        if xxh3_64_intdigest(content) != checksum:
+        if not content or zlib.crc32(content) != checksum:
             raise self._create_error("its manifest does not match its checksum")
         return msgspec.msgpack.decode(content, type=_Manifest)
 

@@ -2,10 +2,11 @@
 
 import math
 import re
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from decimal import Decimal
 from functools import lru_cache
 
+import numba
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -74,12 +75,28 @@ def format_value(value: object) -> str:
     return text[1:-1].strip() if len(text) > 1 and text[0] == text[-1] == '"' else text
 
 
-def _expand_dictionary(encoded: pa.DictionaryArray, values: Column, missing_value: float) -> Column:
-    """Return, for each row, the element of `values` that belongs to its dictionary entry."""
-    indices = encoded.indices
-    if indices.null_count:
+def _expand_indices(indices: pa.Array, values: Column, missing_value: float) -> Column:
+    """Return `values[index]` for each row, and `missing_value` where the index is null."""
+    if indices.null_count or indices.type not in (pa.uint8(), pa.int32()):
         indices = indices.cast(pa.int32()).fill_null(len(values))
-    return np.append(values, values.dtype.type(missing_value)).take(indices.to_numpy(), mode="clip")
+    return _gather_values(np.append(values, values.dtype.type(missing_value)), indices.to_numpy())
+
+
+@numba.njit(cache=True, nogil=True)
+def _gather_values(values: Column, indices: Column) -> Column:
+    column = np.empty(len(indices), values.dtype)
+    for row in range(len(indices)):
+        column[row] = values[min(np.uintp(indices[row]), np.uintp(len(values) - 1))]
+    return column
+
+
+@numba.njit(cache=True)
+def _count_outside(column: Column, lower: np.float32, upper: np.float32) -> int:
+    """Too short to be worth releasing the interpreter lock, which NumPy would do for every comparison."""
+    count = 0
+    for row in range(len(column)):
+        count += (column[row] < lower) | (column[row] > upper)
+    return count
 
 
 def _quote_value(array: pa.Array, row_index: int) -> str:
@@ -121,9 +138,9 @@ class LevelConverter:
         if array.null_count == len(array):
             return np.full(len(array), MISSING_CODE, np.uint8)
         _check_type(array, self._variable)
-        encoded = _encode_dictionary(array)
-        codes = np.array([self._find_code(value) for value in encoded.dictionary.to_pylist()], np.uint8)
-        column = _expand_dictionary(encoded, codes, MISSING_CODE)
+        values, indices = _index_levels(array)
+        codes = np.array([self._find_code(value) for value in values], np.uint8)
+        column = _expand_indices(indices, codes, MISSING_CODE)
         if _INVALID_CODE in codes and _INVALID_CODE in column:
             row_index = int(np.argmax(column == _INVALID_CODE))
             kind = "one of the mapping's codes" if self._is_mapped else "a declared level"
@@ -153,14 +170,20 @@ def _index_codes(codes: dict[str, int], compute_key: Callable[[str], Hashable]) 
     return index
 
 
-def _encode_dictionary(array: pa.Array) -> pa.DictionaryArray:
-    if pa.types.is_boolean(array.type) or pa.types.is_integer(array.type):
+def _index_levels(array: pa.Array) -> tuple[Sequence[object], pa.Array]:
+    """Return values that include those of `array`, and each row's index among them."""
+    if pa.types.is_boolean(array.type):
+        return [False, True], array.cast(pa.uint8())
+    if pa.types.is_integer(array.type):
         # Small integers are their own indices, which is several times faster than hashing them.
-        extremes = pc.min_max(array)
-        minimum, maximum = extremes["min"].as_py(), extremes["max"].as_py()
-        if minimum >= 0 and maximum < 256:
-            values = [False, True] if pa.types.is_boolean(array.type) else np.arange(maximum + 1)
-            return pa.DictionaryArray.from_arrays(array.cast(pa.uint8()), values, safe=False)
+        extremes = pc.min_max(array).as_py()
+        if extremes["min"] >= 0 and extremes["max"] < 256:
+            return range(extremes["max"] + 1), array
+    encoded = _encode_dictionary(array)
+    return encoded.dictionary.to_pylist(), encoded.indices
+
+
+def _encode_dictionary(array: pa.Array) -> pa.DictionaryArray:
     return array if pa.types.is_dictionary(array.type) else array.dictionary_encode()
 
 
@@ -221,7 +244,7 @@ class NumberConverter:
                 row_index = pc.index(encoded.indices, index).as_py()
                 if row_index >= 0:
                     raise _describe_number_error(error, array, row_index) from None
-        return _expand_dictionary(encoded, numbers, np.nan)
+        return _expand_indices(encoded.indices, numbers, np.nan)
 
     def _parse_text(self, text: str) -> float:
         if fold_text(text) in self._numbers_by_text:
@@ -233,9 +256,10 @@ class NumberConverter:
         limit = np.finfo(np.float32).max
         lower = -limit if self._variable.lower is None else np.float32(self._variable.lower)
         upper = limit if self._variable.upper is None else np.float32(self._variable.upper)
-        is_outside = (column < lower) | (column > upper)
-        if not is_outside.any():
+        column.flags.writeable = False
+        if _count_outside(column, lower, upper) == 0:
             return column
+        is_outside = (column < lower) | (column > upper)
         if self._mapping.out_of_bounds == "missing":
             return np.where(is_outside, np.float32(np.nan), column)
         if np.isinf(column).any():

@@ -26,7 +26,7 @@ class BlockHash:
 
 
 @numba.njit(inline="always")
-def _mix(state: np.uint64) -> np.uint64:
+def mix_bits(state: np.uint64) -> np.uint64:
     """The SplitMix64 finalizer: a bijection, so rows that differ in one value never collide."""
     state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
@@ -41,8 +41,8 @@ def _absorb_column(first_lane: NDArray[np.uint64], second_lane: NDArray[np.uint6
         # Negative zero is zero, and all NaN bit patterns are one missing value.
         word = np.uint64(0) if magnitude == 0 else word
         word = np.uint64(0x7FC00000) if magnitude > 0x7F800000 else word
-        first_lane[row] = _mix(first_lane[row] + word)
-        second_lane[row] = _mix(second_lane[row] ^ word)
+        first_lane[row] = mix_bits(first_lane[row] + word)
+        second_lane[row] = mix_bits(second_lane[row] ^ word)
 
 
 def hash_block(columns: Sequence[Column]) -> BlockHash:

@@ -7,12 +7,12 @@ patients are mistaken for one with probability 7e-5, which refuses the cohort an
 import hashlib
 import re
 import struct
+import zlib
 from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
 
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.files import write_atomically
@@ -97,9 +97,7 @@ def count_shared_identifiers(first: Hashes, second: Hashes) -> int:
 
 def write_identifier_hashes(path: Path, hashes: Hashes) -> None:
     content = np.ascontiguousarray(hashes, "<u8").data
-    write_atomically(
-        path, _HEADER.pack(IDENTIFIERS_FORMAT_VERSION, xxh3_64_intdigest(content)) + content, 0o400
-    )
+    write_atomically(path, _HEADER.pack(IDENTIFIERS_FORMAT_VERSION, zlib.crc32(content)) + content, 0o400)
 
 
 def read_identifier_hashes(path: Path) -> Hashes:
@@ -109,6 +107,6 @@ def read_identifier_hashes(path: Path) -> Hashes:
     except (OSError, struct.error) as error:
         raise CorruptCohortError(f"cannot read the identifier hashes {path}: {error}") from error
     check_format_version(str(path), version, IDENTIFIERS_FORMAT_VERSION)
-    if xxh3_64_intdigest(memoryview(content)[_HEADER.size :]) != checksum:
+    if zlib.crc32(memoryview(content)[_HEADER.size :]) != checksum:
         raise CorruptCohortError(f"{path} does not match its checksum; restore it from a backup")
     return np.frombuffer(content, "<u8", offset=_HEADER.size)
