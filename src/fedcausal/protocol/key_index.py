@@ -1,9 +1,9 @@
 """A hash index from test keys to their positions in insertion order."""
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.protocol.kernels import compile_cached
 from fedcausal.protocol.tester import TestBatch
 
 ABSENT = -1
@@ -52,7 +52,7 @@ def find_first_occurrences(hashes: NDArray[np.uint64]) -> NDArray[np.intp]:
     return np.flatnonzero(index.find_positions(hashes) == np.arange(len(hashes)))
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _absorb_value(low: np.uint64, high: np.uint64, value: int) -> tuple[np.uint64, np.uint64]:
     """Two rounds of a Feistel network, so the 128-bit state stays a bijection of the previous one."""
     low ^= np.uint64(value + 2)
@@ -63,7 +63,7 @@ def _absorb_value(low: np.uint64, high: np.uint64, value: int) -> tuple[np.uint6
     return low, high
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _hash_keys(
     method: int,
     x: NDArray[np.int16],
@@ -85,7 +85,7 @@ def _hash_keys(
     return hashes
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _find_slot(slots: NDArray[np.int32], stored: NDArray[np.uint64], low: np.uint64, high: np.uint64) -> int:
     """Return the slot that holds the hash, or else the empty slot that ends its probe sequence."""
     mask = len(slots) - 1
@@ -95,7 +95,7 @@ def _find_slot(slots: NDArray[np.int32], stored: NDArray[np.uint64], low: np.uin
     return slot
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _insert_positions(slots: NDArray[np.int32], stored: NDArray[np.uint64], start: int, stop: int) -> None:
     for position in range(start, stop):
         slot = _find_slot(slots, stored, stored[position, 0], stored[position, 1])
@@ -103,7 +103,7 @@ def _insert_positions(slots: NDArray[np.int32], stored: NDArray[np.uint64], star
             slots[slot] = position
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _find_positions(
     slots: NDArray[np.int32], stored: NDArray[np.uint64], hashes: NDArray[np.uint64]
 ) -> NDArray[np.int32]:

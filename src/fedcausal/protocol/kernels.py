@@ -1,0 +1,105 @@
+"""numba compilation with a disk cache that many processes share. See journal/kernel-cache.md."""
+
+import fcntl
+import hashlib
+import inspect
+import time
+from collections.abc import Callable, Iterator
+from functools import cache
+from pathlib import Path
+from types import CodeType
+from typing import IO, Any
+
+import numba
+import numpy as np
+from numba.core.caching import FunctionCache
+
+# After this many seconds, the process that holds a lock counts as paused.
+_LOCK_TIMEOUT = 120.0
+_LOCK_POLL_INTERVAL = 0.02
+
+
+def compile_cached(**options: object) -> Callable[[Callable[..., Any]], Any]:
+    """Return `numba.njit(cache=True, nogil=True, **options)`, with the two guarantees of `_SharedCache`."""
+
+    def compile_function(function: Callable[..., Any]) -> Any:
+        kernel = numba.njit(nogil=True, **options)(function)
+        kernel._cache = _SharedCache(function, repr(sorted(options.items())))
+        return kernel
+
+    return compile_function
+
+
+class _SharedCache(FunctionCache):
+    """One process compiles a kernel while the others wait, and no kernel outlives a callee or constant.
+
+    numba's own cache checks only the file of the kernel itself, so after an upgrade it can run old
+    code. It also lets two processes store different signatures under one file name.
+    """
+
+    def __init__(self, function: Callable[..., Any], options: str) -> None:
+        super().__init__(function)
+        self._options = options
+        self._lock_file: IO[bytes] | None = None
+
+    def load_overload(self, signature: object, target_context: Any) -> object:
+        target_context.refresh()
+        for mode in (fcntl.LOCK_SH, fcntl.LOCK_EX):
+            self._acquire_lock(mode)
+            if (overload := super().load_overload(signature, target_context)) is not None:
+                self._release_lock()
+                return overload
+        # numba now compiles, and then calls `save_overload`.
+        return None
+
+    def save_overload(self, signature: object, overload: object) -> None:
+        try:
+            super().save_overload(signature, overload)
+        finally:
+            self._release_lock()
+
+    def _index_key(self, signature: object, codegen: object) -> tuple[object, ...]:
+        return (*super()._index_key(signature, codegen), self._options, _hash_dependencies(self._py_func))
+
+    def _acquire_lock(self, mode: int) -> None:
+        self._release_lock()
+        self._lock_file = Path(self.cache_path, f"{self._impl.filename_base}.lock").open("ab")  # noqa: SIM115
+        deadline = time.monotonic() + _LOCK_TIMEOUT
+        while time.monotonic() < deadline:
+            try:
+                fcntl.flock(self._lock_file, mode | fcntl.LOCK_NB)
+                return
+            except BlockingIOError:
+                time.sleep(_LOCK_POLL_INTERVAL)
+
+    def _release_lock(self) -> None:
+        if self._lock_file is not None:
+            self._lock_file.close()
+            self._lock_file = None
+
+
+def _list_names(code: CodeType) -> Iterator[str]:
+    yield from code.co_names
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from _list_names(constant)
+
+
+@cache
+def _hash_dependencies(function: Callable[..., Any]) -> str:
+    """Hash the function's file, and the kernels, constants and named tuples that it refers to."""
+    digest = hashlib.sha256(Path(inspect.getfile(function)).read_bytes())
+    values = [function.__globals__.get(name) for name in _list_names(function.__code__)]
+    values += [cell.cell_contents for cell in function.__closure__ or ()]
+    for value in values:
+        # A jitted function has `py_func`, and an intrinsic has `_defn`.
+        callee = getattr(value, "py_func", None) or getattr(value, "_defn", None)
+        if inspect.isfunction(callee) and callee is not function:
+            digest.update(_hash_dependencies(callee).encode())
+        elif isinstance(value, np.ndarray):
+            digest.update(value.tobytes())
+        elif isinstance(value, int | float | tuple | np.generic | np.dtype):
+            digest.update(repr(value).encode())
+        elif inspect.isclass(value):
+            digest.update(repr(getattr(value, "_fields", None)).encode())
+    return digest.hexdigest()
