@@ -1,0 +1,27 @@
+# The local cluster's processes and ports
+
+## No process left behind
+
+`run` starts up to 200 processes, and replicas start workers of their own.
+
+| Option | Gap |
+|---|---|
+| Share the terminal's process group | Ctrl-C reaches the nodes first, so the supervisor reports crashes; SIGKILL of the supervisor leaves them all |
+| `prctl(PR_SET_PDEATHSIG)` | Linux only, and it fires when the starting *thread* ends; the fault injector restarts nodes from threads |
+| **A process group for each node, and a pipe that only the supervisor holds** | None found |
+
+A thread in each node blocks on the pipe and kills its own group at end of file. A paused node cannot read the pipe, but
+its group is then orphaned, and the kernel sends an orphaned stopped group SIGHUP and SIGCONT. That is why nodes get a
+new process group and not a new session. The tests end a run with SIGINT, SIGTERM and SIGKILL.
+
+## Ports
+
+A replica must come back on the same port. A port from `bind(0)` is in the ephemeral range, where an outgoing connection
+can take it while the replica is down. Random ports below that range avoid this, but 16 clusters that start together
+draw 96 of 12,000 ports, which collide about one time in three. So the supervisor holds the *UDP* port of the same number
+as a lock for as long as the cluster exists.
+
+## Faults that let a run finish
+
+A fixed fault rate can starve a site whose pass is longer than its mean time between kills. `--fault-seed` starts with a
+fault every 0.7 s, so that a 5 s search meets several, and lengthens each gap by 8%.

@@ -1,0 +1,50 @@
+import time
+
+from fedcausal.client import Client
+from fedcausal.simulation.local_cluster import create_local_cluster
+from fedcausal.simulation.local_study import open_study
+from fedcausal.simulation.reference import PooledSites, open_tables, run_reference
+from tests.system.studies import create_study, list_charges
+
+OUTAGE_TIMEOUT = 300
+
+
+def list_site_charges(cluster):
+    return {name: list_charges(node.directory) for name, node in cluster.sites.items()}
+
+
+def wait_for_decided_tests(client, search_id):
+    while True:
+        status = client.get_search(search_id)
+        assert status.state in ("queued", "running")
+        if status.roster_version and (page := client.list_tests(status.roster_version)).tests:
+            return status.roster_version, page.tests
+        time.sleep(0.005)
+
+
+def test_search_survives_the_loss_of_its_leader(tmp_path):
+    study = open_study(create_study(tmp_path / "study", site_count=4, variable_count=60, row_count=1_000_000))
+    with (
+        create_local_cluster(study, seed=3, thread_count=2) as cluster,
+        cluster,
+        Client(cluster.read_credential(), OUTAGE_TIMEOUT) as client,
+    ):
+        search_id = client.submit_search().search_id
+        roster_version, tests_before = wait_for_decided_tests(client, search_id)
+        leader = cluster.find_leader()
+        leader.kill()
+        killed_at = time.time()
+        status = client.wait_for_search(search_id)
+        graph = client.get_graph(search_id).document
+        assert status.finished_at > killed_at
+        assert client.find_tests(roster_version, [test.summary.key for test in tests_before]) == list(
+            tests_before
+        )
+
+        charges = list_site_charges(cluster)
+        for site_charges in charges.values():
+            assert len(site_charges) == len(set(site_charges)) >= 3
+        leader.start()
+        assert client.run_search().document == graph
+        assert list_site_charges(cluster) == charges
+    assert graph == run_reference(PooledSites(study.dictionary, open_tables(study), seed=3)).graph
