@@ -10,6 +10,8 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numba import njit
 from numpy.typing import NDArray
 
+from fedcausal.protocol.kernels import compile_cached
+
 # A sample exceeds 64 times the scale with probability below 1e-880, so it stays below 2**62.
 MAX_SCALE = 1 << 56
 
@@ -38,7 +40,7 @@ def sample_discrete_gaussian(key: bytes, scale: int, sample_count: int) -> NDArr
     return samples
 
 
-@njit(cache=True, nogil=True)
+@compile_cached()
 def _fill_samples(
     words: NDArray[np.int64], scale: int, samples: NDArray[np.int64], filled_count: int
 ) -> tuple[int, int]:

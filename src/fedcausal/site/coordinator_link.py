@@ -10,8 +10,9 @@ from fedcausal.protocol.connection import Connection, read_credential
 from fedcausal.protocol.errors import InputError, UnavailableError
 
 # A leader that is silent for this long is paused or cut off, and the request moves to another replica.
+# It leaves room for a poll, which the leader holds for POLL_DURATION.
 _RESPONSE_TIMEOUT = 2.0
-_MAX_RESPONSE_TIMEOUT = 120.0
+_MAX_RESPONSE_TIMEOUT = 16.0
 # The slowest expected rate at which the replicas commit a request body.
 _COMMIT_BYTES_PER_SECOND = 2e6
 
@@ -77,7 +78,6 @@ class CoordinatorLink:
     ) -> tuple[int, bytes]:
         content = None if message is None else messages.encode_message(message)
         base_timeout = self._response_timeouts.get(path, _RESPONSE_TIMEOUT)
-        hold_duration = messages.POLL_DURATION if path == messages.WORK_PATH else 0.0
         try:
             response = self._connection.send_request(
                 method,
@@ -85,9 +85,7 @@ class CoordinatorLink:
                 content=content,
                 content_type=messages.CONTENT_TYPE,
                 params=parameters or None,
-                response_timeout=base_timeout
-                + hold_duration
-                + len(content or b"") / _COMMIT_BYTES_PER_SECOND,
+                response_timeout=base_timeout + len(content or b"") / _COMMIT_BYTES_PER_SECOND,
             )
         except UnavailableError:
             # A leader that is merely slow must eventually get enough time.

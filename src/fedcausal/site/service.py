@@ -6,8 +6,10 @@ import threading
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fedcausal.privacy.ledger import Ledger, LedgerError
-from fedcausal.protocol.errors import UnavailableError
+from fedcausal.protocol.errors import AuthorizationError, UnavailableError
 from fedcausal.protocol.json_logging import configure_json_logging
 from fedcausal.site.agent import SiteAgent
 from fedcausal.site.answer_store import AnswerStore
@@ -47,7 +49,7 @@ def serve_site(site_directory: Path, stop_event: threading.Event, thread_count: 
         )
         replicated_ledger = ReplicatedLedger(ledger, link, _prepare_checkpoint(directory, config))
         releaser = Releaser(keys, replicated_ledger, store, loader.get_snapshot)
-        if _wait_until_caught_up(replicated_ledger, link, stop_event):
+        if _wait_until_caught_up(replicated_ledger, link, loader, stop_event):
             _logger.info(
                 "site_started",
                 extra={"site": config.site_name, "ledger_entry_count": ledger.chain.head_sequence_number},
@@ -56,11 +58,16 @@ def serve_site(site_directory: Path, stop_event: threading.Event, thread_count: 
 
 
 def _wait_until_caught_up(
-    ledger: ReplicatedLedger, link: CoordinatorLink, stop_event: threading.Event
+    ledger: ReplicatedLedger, link: CoordinatorLink, loader: SnapshotLoader, stop_event: threading.Event
 ) -> bool:
     while not stop_event.is_set():
         try:
-            ledger.catch_up()
+            try:
+                ledger.catch_up()
+            except AuthorizationError:
+                # A new or restored coordinator accepts entries only once an offer has pinned the site's key.
+                link.put_offer(replace(loader.get_snapshot().offer, status="not_approved", cohorts=()))
+                ledger.catch_up()
             return True
         except UnavailableError as error:
             _logger.warning("coordinator_unavailable", extra={"cause": str(error)})
