@@ -25,7 +25,7 @@ def create_empty_regression_answer(x: Variable, y: Variable) -> dict[str, NDArra
         "record_count": (1,),
         # Of the residual features of x, then of y. A feature that fails the count gate has zeros.
         "covariance": (x_count + y_count, x_count + y_count),
-        # For the block of x with y: the deviation of the noise, and the bias that the ridge may leave.
+        # For the block of x with y: the deviation of the noise, and the bias that the models may leave.
         "product_deviations": (x_count, y_count),
         "product_misfits": (x_count, y_count),
         # The deviation of the noise in the block of x, and in the block of y.

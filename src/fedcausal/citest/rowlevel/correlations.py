@@ -24,7 +24,7 @@ class Correlations(NamedTuple):
     # 0 for a cell that the cohort cannot estimate.
     sampling_variances: Matrix
     noise_variances: Matrix
-    # The bias that the regression's regularization may leave.
+    # The bias that the regression's ridge and finite splines may leave.
     misfits: Matrix
     record_count: float
 

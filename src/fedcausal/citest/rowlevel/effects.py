@@ -50,7 +50,7 @@ def _name_contrast(variable: Variable, level: int) -> str:
 def _estimate_table_odds_ratios(
     x: Variable, y: Variable, answers: Sequence[Arrays]
 ) -> Iterator[AdjustedEffect]:
-    """Yield Mantel-Haenszel odds ratios over all sites' strata, with the Robins-Breslow-Greenland variance."""
+    """Yield Mantel-Haenszel odds ratios over all strata, with the Robins-Breslow-Greenland variance."""
     tables, deviations = zip(*map(get_strata, answers), strict=True)
     strata, noise = np.concatenate(tables), np.repeat(deviations, [len(table) for table in tables])
     for x_level, y_level in itertools.product(range(1, len(x.levels)), range(1, len(y.levels))):

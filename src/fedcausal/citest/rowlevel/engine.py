@@ -28,7 +28,7 @@ from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_table_query, i
 
 # A table has a pooled and a stratified statistic. They are compared by their lower bounds at this z-score.
 _REFERENCE_Z = 4.5
-# The ridge's bias is a series of which the answer holds one term. This factor stands for the rest.
+# An answer estimates the leading term of its bias. This factor allows for the rest.
 _MISFIT_FACTOR = 1.5
 
 

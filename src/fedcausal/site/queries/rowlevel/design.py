@@ -29,7 +29,6 @@ INTERCEPT_VALUE = 0.5
 
 # Positive spline knots, in normal scores, from coarse to fine. Zero and the negatives are knots too.
 _KNOTS = (
-    (1.0, MAX_SCORE),
     (0.7, 1.5, MAX_SCORE),
     (0.5, 1.05, 1.8, MAX_SCORE),
     (0.3, 0.6, 0.95, 1.4, 2.0, MAX_SCORE),
@@ -37,12 +36,12 @@ _KNOTS = (
 )
 # Each tier: the least `compute_signal_ratio`, the most spline columns of all
 # conditioners together, and the most product columns.
-_TIERS = ((30000.0, 36, 16), (6000.0, 27, 10), (1500.0, 18, 6), (0.0, 7, 3))
+_TIERS = ((30000.0, 36, 16), (6000.0, 27, 10), (1500.0, 18, 6), (0.0, 14, 3))
 # Column scales. The line repeats what the spline spans, so that the ridge shrinks a trend least.
 _HAT_SCALE, _LINE_SCALE, _PRODUCT_SCALE = 0.85, 0.45, 0.25
 # The indicator of a level with a smaller share is scaled up, to at most twice, to rise above the noise.
 _COMMON_LEVEL_SHARE = 0.06
-# The bound on a design row has room for lines and products at this multiple of their mean square, plus 1.
+# The bound on a design row has room for lines and products at this multiple of their mean square, plus 2.
 _NORM_MARGIN = 3.0
 _MAX_INTERACTING_LEVEL_COUNT = 4
 
@@ -160,6 +159,23 @@ def _list_products(conditioners: dict[int, Marginal], limit: int) -> list[tuple[
     return [(*(feature for feature, _ in choice), _CONSTANT)[:3] for _, choice in ranked[:limit]]
 
 
+def list_spline_details(layout: Layout) -> list[tuple[int, NDArray[np.float64]]]:
+    """Return each interior hat's column, and weights for its coefficient and those of its two neighbors.
+
+    The weighted sum is the coefficient's distance from the line through its neighbors.
+    """
+    shapes, details = layout.column_shapes.astype(np.float64), []
+    for column in range(1, len(shapes) - 1):
+        is_interior = layout.band_stops[column - 1] == layout.band_stops[column + 1]
+        rise, fall = shapes[column, 0], -shapes[column, 2]
+        # An indicator rises within one code.
+        if is_interior and rise < DESIGN_UNIT:
+            # Curvature alone gives a large distance next to the long outermost segments.
+            weight = min(2 * min(rise, fall) / max(rise, fall), 1.0)
+            details.append((column, weight * np.array([-rise / (rise + fall), 1, -fall / (rise + fall)])))
+    return details
+
+
 def compute_signal_ratio(marginals: Sequence[Marginal], rho: float) -> float:
     """Return an upper estimate of the complete records, over the noise on a count that takes all of `rho`."""
     return min(marginal.observed_count for marginal in marginals) * math.sqrt(2 * rho)
@@ -185,7 +201,7 @@ def build_layout(
     max_squared_norm = math.fsum(peak * peak + 0.02 for peak in peaks)
     if lines or products:
         mean_square = _LINE_SCALE * _LINE_SCALE * len(lines) + _PRODUCT_SCALE * _PRODUCT_SCALE * len(products)
-        max_squared_norm += _NORM_MARGIN * mean_square + 1
+        max_squared_norm += _NORM_MARGIN * mean_square + 2
 
     columns = [column.transform(DESIGN_UNIT) for column in itertools.chain(*groups, lines)]
     group_sizes = [*map(len, groups), *[1] * (len(lines) + len(products))]

@@ -14,7 +14,7 @@ Matrix = NDArray[np.float64]
 
 # The spectral norm of a symmetric noise matrix is about 2 * deviation * sqrt(size).
 _RIDGE_PER_NOISE_NORM = 2.5
-_MIN_RELATIVE_RIDGE = 1e-6
+_MIN_RELATIVE_RIDGE = 1e-4
 
 
 @numba.njit(cache=True, nogil=True)

@@ -14,9 +14,9 @@ from fedcausal.site.queries.rowlevel.linear_algebra import Matrix, RidgeSolver, 
 from fedcausal.site.queries.rowlevel.noisy_sums import NoisySums
 from fedcausal.site.queries.rowlevel.residuals import GAUSSIAN, LOGIT, SOFTMAX
 
-# The largest change in one step, in log odds, of a coefficient and of the predictor's root mean square.
-# Without these bounds Newton's method diverges for a rare outcome with strong risk factors.
-_MAX_COEFFICIENT_STEP, _MAX_PREDICTOR_STEP = 3.0, 1.2
+# The largest change in one step, as the root mean square of the log odds.
+# Without this bound Newton's method diverges for a rare outcome with strong risk factors.
+_MAX_PREDICTOR_STEP = 1.2
 # The range of a continuous response's residual standard deviation, in normal scores.
 _MIN_RESIDUAL_DEVIATION, _MAX_RESIDUAL_DEVIATION = 0.1, 1.2
 
@@ -75,11 +75,25 @@ class ResponseModel:
         self.coefficients += self._limit_steps(steps)
 
     def _limit_steps(self, steps: Matrix) -> Matrix:
-        steps = steps.clip(-_MAX_COEFFICIENT_STEP, _MAX_COEFFICIENT_STEP)
         record_count = max(self._column_sums[0] / INTERCEPT_VALUE, 1.0)
         mean_squares = np.diag(multiply_rows(multiply_rows(steps, self._gram), steps)) / record_count
         limit = _MAX_PREDICTOR_STEP * _MAX_PREDICTOR_STEP
         return steps * np.sqrt(limit / np.maximum(mean_squares, limit))[:, None]
+
+
+def measure_details(model: ResponseModel, details: Sequence[tuple[int, Matrix]], variances: Matrix) -> Matrix:
+    """Return the finest detail of the fitted splines: one row for each residual feature, in its units.
+
+    `variances` are those of the residual features. The magnitude of a residual has no spline.
+    """
+    values = np.zeros((len(variances), len(details)))
+    for index, (column, weights) in enumerate(details):
+        neighborhood = np.ascontiguousarray(model.coefficients[:, column - 1 : column + 2])
+        values[: len(neighborhood), index] = multiply_rows(neighborhood, weights[None])[:, 0]
+    # The mean slope of the inverse logit is the residual's variance.
+    return values * (
+        variances.clip(0, 0.25)[:, None] if model.response.is_logistic else 1 / model.residual_range
+    )
 
 
 def gate_features(response: Response, level_gate: NDArray[np.bool_]) -> NDArray[np.bool_]:

@@ -20,10 +20,10 @@ from fedcausal.citest.rowlevel.answers import create_empty_regression_answer, is
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.site.queries.rowlevel import kernels
-from fedcausal.site.queries.rowlevel.design import build_layout, compute_signal_ratio
+from fedcausal.site.queries.rowlevel.design import build_layout, compute_signal_ratio, list_spline_details
 from fedcausal.site.queries.rowlevel.encoding import MAX_SCORE
-from fedcausal.site.queries.rowlevel.linear_algebra import RidgeSolver, multiply_rows
-from fedcausal.site.queries.rowlevel.models import ResponseModel, gate_features
+from fedcausal.site.queries.rowlevel.linear_algebra import Matrix, RidgeSolver, multiply_rows
+from fedcausal.site.queries.rowlevel.models import ResponseModel, gate_features, measure_details
 from fedcausal.site.queries.rowlevel.noisy_sums import NoisySums, StageNoise
 from fedcausal.site.queries.rowlevel.passes import Procedure, Stage
 from fedcausal.site.queries.rowlevel.products import Sums
@@ -34,6 +34,9 @@ from fedcausal.site.queries.rowlevel.tiles import DESIGN_UNIT
 LOGISTIC_STEP_COUNT = 2
 # Linear models take one such step, and only below this signal ratio, where the first fit is noisy.
 _LINEAR_STEP_SIGNAL_RATIO = 30000.0
+
+# Measured on step functions, at which the ratio is largest.
+_SPLINE_MISFIT_RATIO = 0.2
 
 # Relative shares of the query's rho.
 _RHO_WEIGHTS = {
@@ -170,6 +173,19 @@ class _Regression:
             else:
                 model.take_linear_step(own_scores)
 
+    def _estimate_spline_misfits(self, variances: Matrix) -> Matrix:
+        """Return the sum of products that effects too sharp for the splines may leave, such as a threshold
+        that x and y share. It is in proportion to the finest detail that both splines did fit."""
+        details = list_spline_details(self._layout)
+        x_details, y_details = (
+            measure_details(model, details, own_variances)
+            for model, own_variances in zip(
+                self._models, np.split(variances, [len(self._is_released[0])]), strict=True
+            )
+        )
+        squares = np.array([max(self._gram.values[column, column], 0.0) for column, _ in details])
+        return _SPLINE_MISFIT_RATIO * multiply_rows(x_details * squares, y_details)
+
     def build_answer(self, gram: Sums, scores: Sums, fourth_moment: Sums, probability_counts: Sums) -> Arrays:
         x_norm, y_norm = (response.max_squared_product_norm for response in self._responses)
         x, y, unit = (
@@ -205,7 +221,9 @@ class _Regression:
         answer["covariance"][:] = sums * scale
         answer["product_deviations"][:] = np.sqrt(variances) * scale[x, y]
         # The ridge leaves out the later terms of a series, of which this is the second.
-        answer["product_misfits"][:] = multiply_rows(correction[x], noisy_scores.values[y]) * scale[x, y]
+        misfits = multiply_rows(correction[x], noisy_scores.values[y])
+        misfits += self._estimate_spline_misfits(np.diag(sums) / self._record_count)
+        answer["product_misfits"][:] = misfits * scale[x, y]
         answer["variance_deviations"][:] = np.divide(
             [x_squares.deviation, y_squares.deviation], self._record_count
         )

@@ -1,0 +1,149 @@
+"""The row-level phase of a search: what it repairs, what it must not remove, and what it costs."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from fedcausal.protocol.dictionary import build_dictionary
+from fedcausal.protocol.graph_document import TestKey
+from fedcausal.protocol.roster import NoisePlan
+from fedcausal.protocol.rowlevel_queries import ROW_LEVEL_RHO_SHARE, RowLevelQuery
+from fedcausal.protocol.settings import Knowledge, SearchSettings
+from fedcausal.protocol.tester import Method, TestOutcomes, Verdict
+from fedcausal.search.engine import search_graph
+from fedcausal.search.refinement import SkeletonRefiner
+from fedcausal.simulation.accuracy import score_graph
+from fedcausal.simulation.reference import PooledSites, run_reference
+from fedcausal.simulation.synthetic.model import generate_model
+from fedcausal.simulation.synthetic.scenarios import get_scenario
+from fedcausal.simulation.synthetic.truth import build_truth
+from fedcausal.site.queries.executor import get_query_rho
+from tests.rowlevel.harness import create_table, create_variable
+from tests.search.cases import create_oracle
+
+
+class RecordingSites(PooledSites):
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
+        self.round_trips = []
+
+    def get_answers(self, keys):
+        if row_level_keys := {key for key in keys if isinstance(key.query, RowLevelQuery)}:
+            self.round_trips.append(row_level_keys)
+        return super().get_answers(keys)
+
+
+@pytest.fixture(scope="module")
+def network():
+    return generate_model(
+        get_scenario("discrete_network", site_count=8, variable_count=24, total_row_count=2_000_000), 3
+    )
+
+
+def search_network(model, site_names):
+    sites = RecordingSites(
+        model.dictionary, {name: model.get_table(name) for name in site_names}, 1, thread_count=2
+    )
+    return run_reference(sites), sites.round_trips
+
+
+@pytest.fixture(scope="module")
+def first_search(network):
+    return search_network(network, network.site_names)
+
+
+def test_discrete_network_is_recovered(network, first_search):
+    graph = first_search[0].graph
+    assert sum(separation.method == "row_level" for separation in graph.separated) >= 5
+    assert score_graph(graph, build_truth(network)).adjacency.f1 >= 0.95
+    assert any("row-level tests removed" in note for note in graph.notes)
+
+
+def test_search_fits_two_round_trips_and_its_share_of_the_budget(network, first_search):
+    result, round_trips = first_search
+    cohorts = {site.name: site.cohorts[0] for site in result.inspector.roster.sites}
+    spending = Counter()
+    for key in set.union(*round_trips):
+        spending[key.site] += get_query_rho(cohorts[key.site], network.dictionary, key.query)
+    assert len(round_trips) == 2
+    assert 0 < max(spending.values()) <= ROW_LEVEL_RHO_SHARE * NoisePlan().search_rho * (1 + 1e-9)
+
+
+def test_search_without_one_site_reuses_most_answers(network, first_search):
+    asked, asked_again = (
+        set.union(*first_search[1]),
+        set.union(*search_network(network, network.site_names[1:])[1]),
+    )
+    assert len(asked_again & asked) >= 0.8 * len(asked_again)
+
+
+def search_columns(columns, types, settings=SearchSettings()):  # noqa: B008 (frozen)
+    dictionary = build_dictionary(map(create_variable, columns, types))
+    result = run_reference(
+        PooledSites(dictionary, {"site": create_table(dictionary, columns)}, 1, thread_count=2), settings
+    )
+    return result, {edge.source + edge.target for edge in result.graph.edges}
+
+
+def generate_interacting_causes():
+    a, b, x, y = np.random.default_rng(1).normal(size=(4, 400_000))
+    predictor = 0.5 * a + 0.5 * b + 0.3 * a * b
+    return {"a": a, "b": b, "x": predictor + x, "y": predictor + y}
+
+
+def test_edge_from_interacting_causes_is_removed():
+    result, pairs = search_columns(generate_interacting_causes(), ["continuous"] * 4)
+    assert pairs == {"ax", "ay", "bx", "by"}
+    (separation,) = (item for item in result.graph.separated if item.x + item.y == "xy")
+    assert (separation.given, separation.method) == (("a", "b"), "row_level")
+    description = result.inspector.describe_test(TestKey("x", "y", ("a", "b"), method="row_level"))
+    assert [effect.measure for effect in description.adjusted_effects] == ["slope", "slope"]
+    assert all(abs(effect.estimate) < 0.01 for effect in description.adjusted_effects)
+
+
+def test_required_edge_is_kept():
+    settings = SearchSettings(knowledge=Knowledge(required=(("x", "y"),)))
+    assert "xy" in search_columns(generate_interacting_causes(), ["continuous"] * 4, settings)[1]
+
+
+class BiasedOracle:
+    """Moments give pair (x, y) an effect of 0.05 at least. Row-level tests have the given margin."""
+
+    def __init__(self, oracle, pair, margin):
+        self.oracle, self.pair, self.margin, self.site_variables = oracle, pair, margin, oracle.site_variables
+
+    def run_tests(self, batch):
+        outcomes = self.oracle.run_tests(batch)
+        is_biased = (
+            (batch.x == self.pair[0]) & (batch.y == self.pair[1]) & (outcomes.verdict == Verdict.INDEPENDENT)
+        )
+        verdict, effect, upper = outcomes.verdict.copy(), outcomes.effect.copy(), outcomes.effect.copy()
+        if batch.method == Method.MOMENT:
+            verdict[is_biased], effect[is_biased], upper[is_biased] = Verdict.DEPENDENT, 0.05, 0.05
+        else:
+            upper[is_biased] = self.margin
+        return TestOutcomes(verdict, effect, effect, upper, outcomes.site_specific)
+
+
+@pytest.mark.parametrize(("margin", "is_removed"), [(0.01, True), (0.09, False)])
+def test_only_a_test_with_power_removes_an_edge(margin, is_removed):
+    oracle, names = create_oracle("a>x a>y b>x b>y")
+    refiner = SkeletonRefiner(
+        build_dictionary(create_variable(name, "binary") for name in names), oracle.site_variables
+    )
+    tester = BiasedOracle(oracle, (names.index("x"), names.index("y")), margin)
+    edges = search_graph(tester, names, SearchSettings(), None, refiner.refine_skeleton).edges
+    assert {edge.source + edge.target for edge in edges} == {"ax", "ay", "bx", "by"} | (
+        set() if is_removed else {"xy"}
+    )
+
+
+def test_edge_whose_effect_nearly_cancels_between_strata_is_restored():
+    generator = np.random.default_rng(2)
+    a = generator.random(4_000_000) < 0.5
+    x = generator.random(len(a)) < np.where(a, 0.7, 0.3)
+    y = generator.random(len(a)) < 0.3 + 0.3 * a + np.where(a, 0.1035, -0.0965) * x
+    result, pairs = search_columns({"a": a, "x": x, "y": y}, ["binary"] * 3)
+    assert pairs == {"ax", "ay", "xy"}
+    assert any("restored 1" in note for note in result.graph.notes)

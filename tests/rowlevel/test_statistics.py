@@ -1,0 +1,163 @@
+"""Row-level tests give the statistics of standard models, and stay valid where moments do not."""
+
+import numpy as np
+import pytest
+from scipy.stats import chi2_contingency
+
+from fedcausal.citest.rowlevel.correlations import compute_table_correlations
+from fedcausal.protocol.dictionary import build_dictionary
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from tests.rowlevel import statsmodels_comparison as comparison
+from tests.rowlevel.harness import LEVEL_COUNTS, PAIR_QUERY, create_variable, run_test, simulate_pair
+
+CONTINUOUS, BINARY = ("continuous", "continuous"), ("binary", "binary")
+
+
+def assert_agreement(rows, tolerance):
+    for name, actual, expected in rows:
+        assert actual == pytest.approx(expected, rel=tolerance), name
+
+
+def is_dependent(record):
+    return record["effect"] * (1 - 4.5 / max(record["z_score"], 4.5)) > record["misfit"]
+
+
+@pytest.mark.parametrize("response_type", LEVEL_COUNTS)
+def test_effect_matches_the_likelihood_ratio_of_statsmodels(response_type):
+    assert_agreement(comparison.compare_test_statistic(1, response_type, 15_000), 0.05)
+
+
+@pytest.mark.parametrize("exposure_type", ["continuous", "binary"])
+def test_slope_matches_least_squares(exposure_type):
+    assert_agreement(comparison.compare_slope(2, exposure_type, 50_000), 0.04)
+
+
+def test_odds_ratio_matches_logistic_regression():
+    assert_agreement(comparison.compare_logistic_odds_ratio(3, 50_000), 0.04)
+
+
+def test_table_odds_ratio_matches_mantel_haenszel():
+    assert_agreement(comparison.compare_stratified_table(4, 50_000), 1e-4)
+
+
+def test_stratified_cells_sum_to_pearsons_chi_square():
+    counts = np.random.default_rng(5).integers(50, 500, (3, 4, 5))
+    result = compute_table_correlations({"counts": counts, "noise_deviation": np.zeros(1)}, is_pooled=False)
+    expected = sum(chi2_contingency(counts[:, :, stratum]).statistic for stratum in range(5))
+    assert (result.effects**2 / result.sampling_variances).sum() == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
+    ("types", "shape"),
+    [
+        *(
+            (CONTINUOUS, shape)
+            for shape in ("interaction", "threshold", "skewed", "heteroscedastic", "missing")
+        ),
+        (("binary", "continuous"), "interaction"),
+        (BINARY, "interaction"),
+        (("ordinal", "categorical"), "interaction"),
+        (("ordinal", "categorical"), "discrete"),
+    ],
+)
+def test_noisy_test_separates_a_null_from_a_dependence(types, shape):
+    null, alternative = (
+        run_test(*simulate_pair(6, types, shape, 3, 200_000, slope), PAIR_QUERY, noise_seed=6)[0]
+        for slope in (0, 0.3)
+    )
+    assert null["site_count"] == 3 and not is_dependent(null)
+    assert is_dependent(alternative)
+
+
+def test_logistic_fit_of_rare_outcomes_with_strong_risk_factors_converges():
+    generator = np.random.default_rng(7)
+    z1, z2 = generator.normal(size=(2, 600_000))
+    x, y = (1.5 * z1 + z2 + 0.5 * z1 * z2 + generator.logistic(size=len(z1)) > 6.5 for _ in range(2))
+    dictionary, _ = simulate_pair(0, BINARY, "linear", 0, 0)
+    record, _ = run_test(dictionary, [{"x": x, "y": y, "z1": z1, "z2": z2}], PAIR_QUERY)
+    assert x.mean() < 0.02 and np.corrcoef(x, y)[0, 1] > 0.15
+    assert record["site_count"] == 1 and record["z_score"] < 3
+
+
+@pytest.mark.parametrize(
+    ("types", "shape"), [(CONTINUOUS, "linear"), (BINARY, "linear"), (BINARY, "discrete")]
+)
+def test_intervals_cover_the_noise(types, shape):
+    dictionary, sites = simulate_pair(8, types, shape, 2, 30_000, slope=0.4)
+    exact = run_test(dictionary, sites, PAIR_QUERY)[1][0]
+    noisy = [run_test(dictionary, sites, PAIR_QUERY, noise_seed=seed)[1][0] for seed in range(1, 41)]
+    assert len({effect.estimate for effect in noisy}) == 40
+    assert sum(effect.lower < exact.estimate < effect.upper for effect in noisy) >= 36
+
+
+def test_swapping_x_and_y_gives_the_same_test():
+    dictionary, sites = simulate_pair(9, ("ordinal", "continuous"), "linear", 2, 40_000, slope=0.2)
+    swapped_dictionary, _ = simulate_pair(9, ("continuous", "ordinal"), "linear", 0, 0)
+    swapped_sites = [columns | {"x": columns["y"], "y": columns["x"]} for columns in sites]
+    record, swapped = (
+        run_test(dictionary, sites, PAIR_QUERY)[0],
+        run_test(swapped_dictionary, swapped_sites, PAIR_QUERY)[0],
+    )
+    assert record["effect"] > 0.1
+    assert swapped.tolist() == pytest.approx(record.tolist(), rel=1e-5)
+
+
+def test_u_shaped_effect_is_found():
+    dictionary, sites = simulate_pair(10, CONTINUOUS, "linear", 2, 50_000)
+    for columns in sites:
+        columns["x"] = np.random.default_rng(len(sites)).normal(size=50_000)
+        columns["y"] += 0.2 * columns["x"] ** 2
+    record, _ = run_test(dictionary, sites, PAIR_QUERY, noise_seed=10)
+    assert is_dependent(record) and record["effect"] > 0.15
+
+
+def test_effect_that_cancels_between_strata_is_found():
+    generator = np.random.default_rng(11)
+    x, z, flip = generator.random((3, 100_000)) < [[0.5], [0.5], [0.3]]
+    dictionary = build_dictionary(create_variable(name, "binary") for name in "xyz")
+    record, _ = run_test(
+        dictionary, [{"x": x, "y": x ^ z ^ flip, "z": z}], RowLevelQuery("x", "y", ("z",)), 11
+    )
+    assert record["effect"] == pytest.approx(0.4, abs=0.02)
+
+
+@pytest.mark.parametrize("x_type", ["binary", "continuous"])
+@pytest.mark.parametrize("noise_seed", [None, 12])
+def test_variable_that_the_conditioner_fixes_is_untestable(x_type, noise_seed):
+    z, y = np.random.default_rng(12).integers(0, 2, (2, 200_000))
+    dictionary = build_dictionary(map(create_variable, "xyz", (x_type, "binary", "binary")))
+    record, _ = run_test(dictionary, [{"x": z, "y": y, "z": z}], RowLevelQuery("x", "y", ("z",)), noise_seed)
+    assert record["site_count"] == 0
+
+
+def test_site_that_is_mostly_noise_does_not_widen_the_interval():
+    dictionary, (large_site,) = simulate_pair(13, CONTINUOUS, "linear", 1, 300_000)
+    _, small_sites = simulate_pair(14, CONTINUOUS, "linear", 6, 6_000)
+    alone, together = (
+        run_test(dictionary, sites, PAIR_QUERY, 13)[0] for sites in ([large_site], [large_site, *small_sites])
+    )
+    assert together["standard_error"] <= alone["standard_error"] and not is_dependent(together)
+
+
+def test_variables_with_dozens_of_levels():
+    generator = np.random.default_rng(15)
+    z = generator.integers(0, 40, 400_000)
+    shift = generator.normal(size=40)[z]
+    x = np.clip(15 + 4 * shift + 6 * generator.normal(size=len(z)), 0, 29).astype(int)
+    y = shift + generator.normal(size=len(z))
+    variables = (
+        create_variable("x", "categorical", 30),
+        create_variable("y", "continuous"),
+        create_variable("z", "categorical", 40),
+    )
+    null, alternative = (
+        run_test(
+            build_dictionary(variables),
+            [{"x": x, "y": y + slope * (x % 2), "z": z}],
+            RowLevelQuery("x", "y", ("z",)),
+            15,
+        )[0]
+        for slope in (0, 0.3)
+    )
+    assert null["site_count"] == 1 and not is_dependent(null)
+    assert is_dependent(alternative)
