@@ -1,7 +1,7 @@
 """Measures the replicated log with one process per replica, over mutual TLS and real fsyncs.
 
 python -m benchmarks.replication_processes throughput failover [--round-trip-ms 80] [--replicas 5]
-python -m benchmarks.replication_processes contention
+python -m benchmarks.replication_processes contention boot
 """
 
 import argparse
@@ -23,7 +23,7 @@ from fedcausal.protocol.errors import UnavailableError
 from fedcausal.replication.interface import ReplicaConfig
 from fedcausal.replication.replica import Replica
 from fedcausal.replication.transport import parse_address
-from tests.replication.cluster import Cluster, RecordingStateMachine
+from tests.replication.cluster import Cluster, RecordingStateMachine, wait_until
 
 
 class ReplicaProcess:
@@ -155,7 +155,8 @@ class ProcessCluster:
 
 
 def format_latencies(latencies):
-    return f"median {1000 * statistics.median(latencies):.1f} ms, p99 {1000 * latencies[len(latencies) * 99 // 100]:.1f} ms"
+    median, p99 = statistics.median(latencies), latencies[len(latencies) * 99 // 100]
+    return f"median {1000 * median:.1f} ms, p99 {1000 * p99:.1f} ms"
 
 
 async def measure_throughput(cluster, arguments):
@@ -179,9 +180,8 @@ async def measure_throughput(cluster, arguments):
         seconds, _ = await cluster.call(
             leader_id, "time_operations", "append", segment_count, concurrency, size
         )
-        print(
-            f"segments of {size >> 10} KiB, {concurrency} in flight: {size * segment_count / seconds / 1e6:.0f} MB/s"
-        )
+        rate = size * segment_count / seconds / 1e6
+        print(f"segments of {size >> 10} KiB, {concurrency} in flight: {rate:.0f} MB/s")
     await cluster.kill_process(follower_id)
     shutil.rmtree(cluster.cluster.directory / follower_id)
     await cluster.start_process(follower_id)
@@ -217,9 +217,8 @@ async def measure_failover(cluster, arguments):
                 await cluster.processes.pop(leader_id).wait()
                 await cluster.start_process(leader_id)
                 await cluster.call(leader_id, "start_writing", 0)
-        print(
-            f"next write after {fault.name}: median {statistics.median(durations):.2f} s, worst {max(durations):.2f} s"
-        )
+        median, worst = statistics.median(durations), max(durations)
+        print(f"next write after {fault.name}: median {median:.2f} s, worst {worst:.2f} s")
 
 
 async def measure_contention(cluster, arguments):
@@ -242,12 +241,25 @@ async def measure_contention(cluster, arguments):
         await process.wait()
     term_count = sum([len((await cluster.call(key, "get_state"))["terms"]) for key in cluster.processes])
     write_count = sum([len(await cluster.call(key, "list_confirmations", 0)) for key in cluster.processes])
-    print(
-        f"{arguments.blocking_ms:g} ms of CPU between appends: {term_count - 1} leader changes, {write_count} appends"
-    )
+    print(f"{term_count - 1} leader changes, {write_count} appends")
+
+
+async def measure_boot(cluster, arguments):
+    """Restart a replica whose directory holds 200,000 segment files and a log just short of a snapshot."""
+    leader_id, follower_id, *_ = await cluster.wait_until_healthy()
+    await cluster.call(leader_id, "time_operations", "append", 50_000, 256)
+    await cluster.kill_process(follower_id)
+    for index in range(200_000):
+        cluster.cluster.get_segment_path(follower_id, compute_digest(b"%d" % index)).touch()
+    start_time = time.monotonic()
+    replica = await cluster.cluster.start_replica(follower_id)
+    print(f"local state after {time.monotonic() - start_time:.2f} s")
+    await wait_until(lambda: replica.get_status().is_voter)
+    print(f"voter after {time.monotonic() - start_time:.2f} s")
 
 
 MEASUREMENTS = {
+    "boot": measure_boot,
     "throughput": measure_throughput,
     "failover": measure_failover,
     "contention": measure_contention,

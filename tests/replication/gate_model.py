@@ -116,16 +116,20 @@ class GateModel:
     def _list_successors(self, state):
         chosen = self._list_chosen(state)
         self._check_agreement(state, chosen)
-        chosen_prefixes = {prefix for entry in chosen for prefix in list_prefixes(state.entries, entry)}
         for index, replica in enumerate(state.replicas):
             yield from self._campaign(state, index)
             yield from self._promise(state, index)
             yield from self._create_entry(state, index)
             yield from self._accept(state, index)
             yield from self._reboot(state, index)
-            held = chosen_prefixes.intersection(list_prefixes(state.entries, replica.last_entry))
-            if not replica.is_voter and self.can_pass_gate(replica, held):
+            if not replica.is_voter and self.can_pass_gate(replica, self._list_held(state, replica, chosen)):
                 yield self._update(state, index, is_voter=True, is_rolled_back=False, first_new_entry=0)
+
+    def _list_held(self, state, replica, chosen):
+        """A replica learns that an entry is chosen only together with the ballot that chose it."""
+        known = [entry for entry in chosen if state.entries[entry].ballot <= replica.promised_ballot]
+        prefixes = {prefix for entry in known for prefix in list_prefixes(state.entries, entry)}
+        return prefixes.intersection(list_prefixes(state.entries, replica.last_entry))
 
     def _check_agreement(self, state, chosen):
         """Every entry of a later ballot extends every chosen entry, so no two chosen entries conflict."""

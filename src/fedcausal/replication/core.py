@@ -135,6 +135,13 @@ class Core:
             self._sticky_until = 0.0
             self._delay_election(0.0)
 
+    def receive_keepalive(self, sender: str, leader_ballot: int | None) -> None:
+        """Keep waiting for a peer that is running but busy."""
+        if isinstance(self.role, Leader):
+            self.role.extend_reply_time(sender, self._now)
+        elif isinstance(self.role, Follower) and leader_ballot == self.log.promised_ballot:
+            self._defer_to_peer()
+
     def advance_time(self, seconds: float) -> None:
         self._now += seconds
         role = self.role

@@ -10,7 +10,15 @@ from typing import Any, TypeVar
 
 from fedcausal.replication.core import Core
 from fedcausal.replication.database import Identity, LogDatabase
-from fedcausal.replication.frames import FrameError, Hello, HelloReply, Message, Presence, TransferMessage
+from fedcausal.replication.frames import (
+    FrameError,
+    Hello,
+    HelloReply,
+    Keepalive,
+    Message,
+    Presence,
+    TransferMessage,
+)
 from fedcausal.replication.interface import (
     Leadership,
     ReplicaConfig,
@@ -18,6 +26,7 @@ from fedcausal.replication.interface import (
     StorageError,
     UnknownOutcomeError,
 )
+from fedcausal.replication.keepalive import KeepaliveThread, LoopReport
 from fedcausal.replication.leader import Leader
 from fedcausal.replication.log import DiskState, DiskWrite, SegmentIndex
 from fedcausal.replication.segments import SegmentStore, verify_file
@@ -60,6 +69,7 @@ class Driver:
         self._segment_index = SegmentIndex(self.store.digests)
         self._database = LogDatabase(config.data_directory, Identity(config.cluster_id, config.replica_id))
         self._database_executor = ThreadPoolExecutor(1, "log-database")
+        self._keepalive = KeepaliveThread(config)
         self._clock = 0.0
         self._presence: dict[str, tuple[float, Presence]] = {}
         self._required_fetches: set[str] = set()
@@ -85,7 +95,8 @@ class Driver:
         await self._boot_core()
         while self._is_apply_due() and self.storage_error is None:
             await self._apply_chosen()
-        await self.transport.start()
+        await self.transport.listen()
+        self._keepalive.start()
         self._is_running = True
         for coroutine in (self._run_timer(), self._run_presence(), self._run_applier()):
             self._tasks.start_task(coroutine)
@@ -96,6 +107,7 @@ class Driver:
         self._update_leadership()
         await self.transport.stop()
         await self._tasks.cancel_tasks()
+        await self._run_on_disk(self._keepalive.stop)
         await self._run_on_disk(self._database.close)
         await self._run_on_disk(self.store.close)
         self._database_executor.shutdown()
@@ -146,6 +158,10 @@ class Driver:
             raise FrameError(f"unexpected {type(message).__name__} after the handshake")
         if isinstance(message, Presence):
             self._presence[peer_id] = (self._clock, message)
+        elif isinstance(message, Keepalive):
+            self.core.receive_keepalive(peer_id, message.leader_ballot)
+            if (presence := self.get_presence(peer_id)) is not None:
+                self._presence[peer_id] = (self._clock, presence)
         elif isinstance(message, TransferMessage):
             await self.transfer.receive_message(peer_id, message)
         elif self.storage_error is None:
@@ -157,9 +173,17 @@ class Driver:
         self.transfer.handle_disconnect(peer_id)
         self.core.suspect_peer(peer_id)
 
+    def _get_addresses(self) -> dict[str, str]:
+        memberships = self.core.log.get_active_memberships()
+        return memberships[0].addresses | memberships[-1].addresses
+
     async def _run_timer(self) -> None:
         while True:
             start_time = time.monotonic()
+            log, role = self.core.log, self.core.role
+            leader_ballot = role.ballot if isinstance(role, Leader) else None
+            origin = log.snapshot.membership.origin
+            self._keepalive.report = LoopReport(start_time, origin, self._get_addresses(), leader_ballot)
             self.schedule_flush()
             await asyncio.sleep(_TICK_SECONDS)
             elapsed = min(time.monotonic() - start_time, _MAX_TICK_SECONDS)
@@ -170,10 +194,7 @@ class Driver:
 
     async def _run_presence(self) -> None:
         while True:
-            addresses = dict(self.joining_addresses)
-            for membership in self.core.log.get_active_memberships():
-                addresses |= membership.addresses
-            self.transport.update_peers(addresses)
+            self.transport.update_peers(self._get_addresses() | self.joining_addresses)
             is_voter = self.core.is_voter and self.storage_error is None and self.transfer.write_error is None
             for peer_id in self.transport.list_connected_peers():
                 self.transport.send(peer_id, Presence(is_voter, self.missing_segment_count))

@@ -12,7 +12,7 @@ PROTOCOL_VERSION = 1
 MAX_HANDSHAKE_BYTES = 4096
 MAX_FRAME_BYTES = 64 << 20
 
-Channel = Literal["control", "bulk"]
+Channel = Literal["control", "bulk", "keepalive"]
 
 
 class Hello(Struct, frozen=True, tag=True, array_like=True):
@@ -35,6 +35,13 @@ class Presence(Struct, frozen=True, tag=True, array_like=True):
 
     is_voter: bool
     missing_segment_count: Counter
+
+
+class Keepalive(Struct, frozen=True, tag=True, array_like=True):
+    """The sender is running, but its event loop is busy."""
+
+    leader_ballot: Counter | None
+    """Set if the sender leads."""
 
 
 class FetchRequest(Struct, frozen=True, tag=True, array_like=True):
@@ -62,7 +69,7 @@ class RepairReply(Struct, frozen=True, tag=True, array_like=True):
 
 
 TransferMessage = FetchRequest | SegmentChunk | RepairRequest | RepairReply
-Message = CoreMessage | TransferMessage | Presence | Hello | HelloReply
+Message = CoreMessage | TransferMessage | Presence | Keepalive | Hello | HelloReply
 
 _decoder = msgspec.msgpack.Decoder(Message)
 

@@ -77,6 +77,10 @@ class Leader:
             progress.resend_sequence = self._sequence + 1
         progress.next_slot = min(max(progress.next_slot, progress.durable_slot + 1), self._log.last_slot + 1)
 
+    def extend_reply_time(self, sender: str, now: float) -> None:
+        if sender in self._progress:
+            self._progress[sender].reply_time = now
+
     def _select_standings(self, predicate: Callable[[Progress], bool]) -> dict[str, Standing]:
         return {
             member: progress.standing

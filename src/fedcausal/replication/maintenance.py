@@ -40,7 +40,7 @@ class Maintenance:
         self._snapshot_size = 0
         self._garbage: set[str] = set()
 
-    def list_live_segments(self) -> frozenset[str]:
+    def _list_live_segments(self) -> frozenset[str]:
         live = self._driver.state_machine.get_live_segments()
         return live.hot | live.archive
 
@@ -92,15 +92,15 @@ class Maintenance:
     async def run_collection(self) -> None:
         while True:
             await asyncio.sleep(self._schedule.collection_seconds)
-            # Compacting releases the segments that only old entries refer to.
-            log = self._driver.core.log
-            if log.list_segments() - self.list_live_segments() - {log.snapshot.state_digest}:
+            # The log keeps its segments from being collected, and a replica needs them before it votes.
+            log, hot_segments = self._driver.core.log, self._driver.state_machine.get_live_segments().hot
+            if log.list_segments() - hot_segments - {log.snapshot.state_digest}:
                 await self._compact_log()
             await self._collect_garbage()
 
     def _list_garbage(self) -> set[str]:
         driver = self._driver
-        referenced = driver.core.list_referenced_segments() | self.list_live_segments()
+        referenced = driver.core.list_referenced_segments() | self._list_live_segments()
         return driver.store.digests - referenced - self._pin_counts.keys()
 
     async def _collect_garbage(self) -> None:
@@ -121,16 +121,20 @@ class Maintenance:
                 _logger.error("cannot delete a segment: %s", outcome)
 
     def _list_missing_segments(self) -> frozenset[str]:
-        missing = self.list_live_segments() - self._driver.store.digests
+        missing = self._list_live_segments() - self._driver.store.digests
         self._driver.missing_segment_count = len(missing)
         return missing
 
     async def run_repair(self) -> None:
         while True:
-            if missing := self._list_missing_segments():
+            start_time = time.thread_time()
+            missing = self._list_missing_segments()
+            # However large the archive, listing it takes at most 1% of the event loop.
+            delay = max(self._schedule.check_seconds, 100 * (time.thread_time() - start_time))
+            if missing:
                 await self._driver.transfer.repair(missing)
                 self._list_missing_segments()
-            await asyncio.sleep(self._schedule.check_seconds)
+            await asyncio.sleep(delay)
 
     async def run_scrub(self) -> None:
         store = self._driver.store

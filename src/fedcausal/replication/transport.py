@@ -1,6 +1,6 @@
 """One-way message streams between replicas, over mutual TLS.
 
-Each replica dials two connections to each peer, so that segment data never delays a heartbeat.
+Each replica dials one connection per channel to each peer, so that segment data never delays a heartbeat.
 """
 
 import asyncio
@@ -9,7 +9,7 @@ import logging
 import socket
 import ssl
 from collections.abc import Mapping
-from typing import Protocol, get_args
+from typing import Protocol
 
 from fedcausal.protocol.credentials import REPLICA_DNS_NAME
 from fedcausal.protocol.errors import InputError
@@ -79,11 +79,15 @@ def _limit_retransmission(writer: asyncio.StreamWriter) -> None:
 
 
 class Transport:
-    def __init__(self, config: ReplicaConfig, handler: PeerHandler) -> None:
+    def __init__(
+        self, config: ReplicaConfig, handler: PeerHandler, channels: tuple[Channel, ...] = ("control", "bulk")
+    ) -> None:
         self.refusals: dict[str, HelloReply] = {}
         """The peers that refused the latest connection attempt."""
         self._config = config
         self._handler = handler
+        self._channels = channels
+        self._is_stopped = False
         self._server_context = _create_context(config, ssl.PROTOCOL_TLS_SERVER)
         self._client_context = _create_context(config, ssl.PROTOCOL_TLS_CLIENT)
         self._origin = ""
@@ -96,7 +100,7 @@ class Transport:
         self._receivers: set[asyncio.Task[None]] = set()
         self._redial_events: dict[tuple[str, Channel], asyncio.Event] = {}
 
-    async def start(self) -> None:
+    async def listen(self) -> None:
         host, port = parse_address(self._config.bind_address)
         try:
             self._server = await asyncio.start_server(
@@ -111,9 +115,9 @@ class Transport:
             raise InputError(f"cannot listen on bind_address {self._config.bind_address}: {error}") from error
 
     async def stop(self) -> None:
-        server, self._server = self._server, None
-        if server is not None:
-            server.close()
+        self._is_stopped = True
+        if self._server is not None:
+            self._server.close()
         tasks = [*self._dialers.values(), *self._receivers]
         for task in tasks:
             task.cancel()
@@ -137,8 +141,8 @@ class Transport:
         for key, writer in list(self._inbound.items()):
             if self._handler.is_refused(key[0]):
                 writer.transport.abort()
-        for key in [(peer_id, channel) for peer_id in peer_ids for channel in get_args(Channel)]:
-            if key not in self._dialers and self._server is not None:
+        for key in [(peer_id, channel) for peer_id in peer_ids for channel in self._channels]:
+            if key not in self._dialers and not self._is_stopped:
                 self._redial_events[key] = asyncio.Event()
                 self._dialers[key] = asyncio.create_task(self._keep_connected(*key))
 
@@ -147,9 +151,9 @@ class Transport:
         peer_ids = [peer_id for peer_id, channel in self._outbound if channel == "control"]
         return [peer_id for peer_id in peer_ids if (peer_id, "bulk") in self._inbound]
 
-    def send(self, peer_id: str, message: Message) -> None:
-        """Queue a control message. It is dropped if the peer is disconnected or does not read."""
-        writer = self._outbound.get((peer_id, "control"))
+    def send(self, peer_id: str, message: Message, channel: Channel = "control") -> None:
+        """Queue a message. It is dropped if the peer is disconnected or does not read."""
+        writer = self._outbound.get((peer_id, channel))
         if writer is None or writer.is_closing():
             return
         if writer.transport.get_write_buffer_size() > _MAX_BUFFERED_BYTES:
@@ -225,7 +229,7 @@ class Transport:
         self._receivers.add(task)
         task.add_done_callback(self._receivers.discard)
         task.add_done_callback(lambda _: writer.transport.abort())
-        if self._server is None:
+        if self._is_stopped:
             task.cancel()
 
     def _check_hello(self, peer_id: str, hello: Hello) -> HelloReply:
