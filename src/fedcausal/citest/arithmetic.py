@@ -5,10 +5,10 @@
 
 import math
 
-from numba import njit
+from fedcausal.protocol.kernels import compile_cached
 
 
-@njit(cache=True, nogil=True, error_model="numpy")
+@compile_cached(error_model="numpy")
 def compute_logarithm(value: float) -> float:
     """Return the natural logarithm of a positive `value`, with an absolute error under 1e-9."""
     mantissa, exponent = math.frexp(value)
@@ -20,7 +20,7 @@ def compute_logarithm(value: float) -> float:
     return 2 * ratio * series + exponent * 0.6931471805599453
 
 
-@njit(cache=True, nogil=True, error_model="numpy")
+@compile_cached(error_model="numpy")
 def convert_chi_square_to_z(statistic: float, degrees_of_freedom: float) -> float:
     """Return the normal quantile with the same upper tail, or 0 below the mean (saddlepoint formula)."""
     ratio = statistic / degrees_of_freedom

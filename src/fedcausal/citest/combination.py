@@ -235,7 +235,7 @@ def _compute_sign_free_statistic(
 def _exclude_outlying_site(estimates: Estimates, shape: Shape, overall: Statistic) -> Statistic:
     """Return the statistic without the most influential site if the others contradict it, else `overall`.
 
-    The others contradict it if they exclude half of its effect, and could see that effect even without the
+    The others contradict it if they exclude a third of its effect, and could see that effect even without the
     most precise of them. Too little power elsewhere is no evidence that an effect is specific to a site.
     """
     group = overall.component // 2
@@ -259,8 +259,8 @@ def _exclude_outlying_site(estimates: Estimates, shape: Shape, overall: Statisti
     if not squared_effect * remaining_precision > _MIN_NOTABLE_Z**2 * math.sqrt(max(outlier_count, 1.0)):
         return overall
     others = select_statistic(estimates, shape, outlier)
-    upper_bound = max(others.effect - others.misfit, 0.0) + 2 * others.standard_error
-    return others if 2 * upper_bound < math.sqrt(squared_effect) else overall
+    upper_bound = max(others.effect - others.misfit, 0.0) + _MIN_NOTABLE_Z * others.standard_error
+    return others if 3 * upper_bound < math.sqrt(squared_effect) else overall
 
 
 @compile_subroutine

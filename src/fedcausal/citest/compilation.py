@@ -2,8 +2,12 @@
 
 from numba import njit
 
+from fedcausal.protocol.kernels import compile_cached
+
 # A kernel allocates nothing. Without reference counting, threads do not contend for shared arrays' counters.
-compile_kernel = njit(cache=True, nogil=True, error_model="numpy", _nrt=False)
-# For a function that only kernels call. It is cached with its callers, and wrappers for Python would take
-# most of its compilation time.
-compile_subroutine = njit(error_model="numpy", _nrt=False, no_cpython_wrapper=True, no_cfunc_wrapper=True)
+compile_kernel = compile_cached(error_model="numpy", _nrt=False)
+# For a function that only kernels call. It is cached with its callers, wrappers for Python would take
+# most of its compilation time, and a real call would copy hundreds of words of array descriptors.
+compile_subroutine = njit(
+    error_model="numpy", _nrt=False, forceinline=True, no_cpython_wrapper=True, no_cfunc_wrapper=True
+)

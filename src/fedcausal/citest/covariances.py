@@ -1,14 +1,14 @@
 """Converts a noisy Gram matrix to the covariances of orthonormal features."""
 
 import math
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from fedcausal.citest.compilation import compile_subroutine
 from fedcausal.citest.features import MISSING_MASK, NO_MASK
+from fedcausal.protocol.kernels import compile_cached
 
 # A count or a variance is used only if it exceeds this many standard deviations of its noise.
 MIN_SIGNAL_TO_NOISE = 4.0
@@ -75,25 +75,26 @@ class _Columns(NamedTuple):
     mask_kind: int
 
 
-@njit(cache=True, nogil=True, error_model="numpy")
+@compile_cached(error_model="numpy")
 def convert_gram(
     gram: NDArray[np.float32], deviation: float, min_count: float, strata: Strata, stratum: int
 ) -> None:
     """Fill the stratum's part of `strata`. Features within the noise are removed from its layout."""
     layout = strata.layout[stratum]
-    # For each variable: its first column in `gram`, its feature count there, and its place in `transforms`.
-    origins = np.zeros((len(layout), 3), np.int64)
+    # For each variable: its first column and feature count in `gram`, its offset in `transforms`, its mask.
+    origins = np.zeros((len(layout), 4), np.int64)
     start, transform_size, largest = 1, 0, 1
     for a in range(len(layout)):
-        size = np.int64(layout[a].count)
+        size = int(layout[a].count)
         origins[a, 0], origins[a, 1], origins[a, 2] = start, size, transform_size
+        origins[a, 3] = layout[a].mask_kind
         start += size + (layout[a].mask_kind != NO_MASK)
         transform_size, largest = transform_size + size * size, max(largest, size)
     transforms, block = np.zeros(transform_size), np.empty((largest + 1, largest))
     for a in range(len(layout)):
         first, first_columns = (
             layout[a],
-            _Columns(origins[a, 0], origins[a, 1], np.int64(layout[a].mask_kind)),
+            _Columns(origins[a, 0], origins[a, 1], origins[a, 3]),
         )
         if first.count == 0:
             continue
@@ -105,7 +106,7 @@ def convert_gram(
             )
         for b in range(a + 1 if first.count else 0):
             second = layout[b]
-            second_columns = _Columns(origins[b, 0], origins[b, 1], np.int64(second.mask_kind))
+            second_columns = _Columns(origins[b, 0], origins[b, 1], origins[b, 3])
             count = _count_pair(gram, first_columns, second_columns) if second.count else 0.0
             if count >= min_count:
                 pair = 2 * (first.pair_offset + second.position)
@@ -155,7 +156,7 @@ def _count_pair(gram: NDArray[np.float32], first: _Columns, second: _Columns) ->
 
 @compile_subroutine
 def _measure_shift(gram: NDArray[np.float32], first: _Columns, second: _Columns, count: float) -> float:
-    """Return the standardized change in the means of the first's leading features where the second is observed."""
+    """Return how far the means of `first` move, in standard deviations, where `second` is observed."""
     if second.mask_kind == NO_MASK:
         return 0.0
     own_count = _sum_observed(gram, np.int64(0), first)
@@ -173,7 +174,7 @@ def _measure_shift(gram: NDArray[np.float32], first: _Columns, second: _Columns,
 def _read_covariances(
     gram: NDArray[np.float32], first: _Columns, second: _Columns, count: float, block: NDArray[np.float64]
 ) -> None:
-    """Fill `block` with covariances over the records that have both, and its last row with the second's means."""
+    """Fill `block` with covariances over the records with both, and its last row with `second`'s means."""
     inverse_count = 1 / count
     for j in range(second.size):
         block[-1, j] = _sum_observed(gram, second.start + j, first) * inverse_count
@@ -193,7 +194,7 @@ def _orthonormalize_features(
     deviation: float,
     strata: Strata,
     variable: int,
-    entry: np.void,
+    entry: Any,
     transform: NDArray[np.float64],
     block: NDArray[np.float64],
 ) -> None:
@@ -242,7 +243,7 @@ def _transform_block(
     second_count: int,
     output: NDArray[np.float32],
 ) -> None:
-    """Set `output` to first_transform @ block @ second_transform.T, with the last row of `block` as scratch."""
+    """Set `output` to first_transform @ block @ second_transform.T. The last row of `block` is scratch."""
     for row in range(first_count):
         for j in range(second_size):
             total = 0.0

@@ -6,8 +6,9 @@ from typing import Literal
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
-from fedcausal.citest.combination import Estimates, Shape
+from fedcausal.citest.combination import Estimates, Shape, select_statistic
 from fedcausal.protocol.graph_document import TestKey
 
 INTERVAL_Z = 1.96
@@ -21,7 +22,7 @@ class SiteEffect(msgspec.Struct, frozen=True):
     effect_lower: float
     effect_upper: float
     record_count: float
-    # The common effect of all other sites.
+    # The magnitude that the test finds in all other sites. The lower bound is net of the misfit.
     effect_without_site: float
     effect_lower_without_site: float
     effect_upper_without_site: float
@@ -66,13 +67,20 @@ def describe_estimates(
                 site_names[site],
                 *_pool_cells(effects[rows], precisions[rows]),
                 float(record_counts[rows].sum().round()),
-                *_pool_cells(effects[~rows], precisions[~rows]),
+                *_exclude_site(estimates, shape, int(site)),
             )
         )
     return TestDescription(key, tuple(site_effects))
 
 
-def _pool_cells(effects: np.ndarray, precisions: np.ndarray) -> tuple[float, float, float]:
+def _exclude_site(estimates: Estimates, shape: Shape, site: int) -> tuple[float, float, float]:
+    statistic = select_statistic(estimates, shape, site)
+    effect = min(statistic.effect, 1.0)
+    lower = effect * (1 - INTERVAL_Z / max(statistic.z_score, INTERVAL_Z)) - statistic.misfit
+    return effect, max(lower, 0.0), min(effect + INTERVAL_Z * statistic.standard_error, 1.0)
+
+
+def _pool_cells(effects: NDArray[np.float64], precisions: NDArray[np.float64]) -> tuple[float, float, float]:
     """Return the common effect and its interval, which is the whole range if no cell is present."""
     least = -1.0 if effects.shape[1] == 1 else 0.0
     totals = precisions.sum(axis=0)

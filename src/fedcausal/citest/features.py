@@ -5,7 +5,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from fedcausal.citest.arithmetic import compute_logarithm
@@ -18,11 +17,15 @@ from fedcausal.citest.marginals import (
     Marginal,
     fit_grid,
 )
+from fedcausal.protocol.kernels import compile_cached
 
 # The integer that stands for 1: the intercept, and one standard deviation of a primary feature.
 FEATURE_UNIT = 48
 # The most features of a continuous or ordinal variable.
 MAX_BASIS_SIZE = 8
+
+# Bounds a moment answer at 134 MB. Beyond it, the variables with the most features get fewer.
+MAX_FEATURE_COUNT = 8192
 
 _CELL_COUNT = 1024
 _DISCRETE_CODE_COUNT = 256
@@ -60,21 +63,30 @@ def build_feature_maps(marginals: Sequence[Marginal], noise_factor: float) -> li
     max_jump = math.sqrt(max(4.0, 0.3 * squared_norm))
     # About the standard deviation of the noise on a sum of products of two primary features.
     product_noise = 0.32 * noise_factor * (1.5 * squared_norm + 12)
+    basis_sizes = [_choose_basis_size(marginal, product_noise) for marginal in marginals]
+    max_basis_size = max(basis_sizes, default=0)
+    while 1 + sum(1 + min(size, max_basis_size) for size in basis_sizes) > MAX_FEATURE_COUNT:
+        max_basis_size -= 1
     feature_maps = []
-    for marginal in marginals:
+    for marginal, size in zip(marginals, basis_sizes, strict=True):
+        basis_size = min(size, max_basis_size)
         if marginal.variable.is_discrete:
-            feature_map = _build_discrete_map(marginal, max_jump)
+            feature_map = _build_discrete_map(marginal, basis_size, max_jump)
         else:
-            basis_size = _choose_basis_size(marginal.observed_count, product_noise)
             skew_ratio = _estimate_skew_ratio(marginal, noise_factor * math.sqrt(len(marginals)))
             feature_map = _build_continuous_map(marginal, basis_size, skew_ratio)
         feature_maps.append(_add_mask(feature_map, marginal))
     return feature_maps
 
 
-def _choose_basis_size(observed_count: int, product_noise: float) -> int:
+def _choose_basis_size(marginal: Marginal, product_noise: float) -> int:
     """A feature is worth its noise only while the misfit that it removes exceeds the statistical error."""
-    count = max(observed_count, 1)
+    if marginal.variable.is_discrete:
+        contrast_count = max(int(np.count_nonzero(marginal.level_counts)) - 1, 0)
+        return (
+            contrast_count if marginal.variable.type == "categorical" else min(contrast_count, MAX_BASIS_SIZE)
+        )
+    count = max(marginal.observed_count, 1)
     error = math.sqrt(1 / count + (product_noise / count) * (product_noise / count))
     for max_error, basis_size in ((0.0004, 8), (0.0012, 6), (0.003, 4), (0.02, 3)):
         if error < max_error:
@@ -133,7 +145,7 @@ def _estimate_skew_ratio(marginal: Marginal, count_noise: float) -> float:
     return float((upper - median) / (median - lower))
 
 
-@njit(cache=True, nogil=True)
+@compile_cached()
 def _compute_scores(standardized: NDArray[np.float64], skew_ratio: float) -> NDArray[np.float64]:
     """Return the increasing function that maps a shifted log-normal distribution to the standard normal.
 
@@ -151,11 +163,13 @@ def _compute_scores(standardized: NDArray[np.float64], skew_ratio: float) -> NDA
     return scores
 
 
-def _build_discrete_map(marginal: Marginal, max_jump: float) -> FeatureMap:
+def _build_discrete_map(marginal: Marginal, basis_size: int, max_jump: float) -> FeatureMap:
     """A suppressed level gets the features of a released one, so no sum covers it alone."""
     counts = marginal.level_counts
     levels = np.flatnonzero(counts)
-    if len(levels) < 2:
+    if marginal.variable.type == "categorical":
+        levels = np.sort(np.argsort(-counts, kind="stable")[: basis_size + 1])
+    if not basis_size:
         return FeatureMap(None, np.zeros((0, _DISCRETE_CODE_COUNT), np.int16), np.empty(0, np.int64))
     weights = counts[levels] / counts.sum()
     mode = int(np.argmax(weights))
@@ -167,7 +181,7 @@ def _build_discrete_map(marginal: Marginal, max_jump: float) -> FeatureMap:
         sources[levels] = np.arange(len(levels))
     else:
         positions = (2 * levels - levels[0] - levels[-1]) / (levels[-1] - levels[0])
-        basis = _compute_powers(positions, min(len(levels) - 1, MAX_BASIS_SIZE))
+        basis = _compute_powers(positions, basis_size)
         features, slots = _orthonormalize(basis, weights)
         scales = _FEATURE_WEIGHTS[slots]
         sources = np.abs(np.arange(len(counts))[:, None] - levels).argmin(axis=1)
@@ -190,7 +204,7 @@ def _add_mask(feature_map: FeatureMap, marginal: Marginal) -> FeatureMap:
 
 
 def _compute_powers(values: NDArray[np.float64], count: int) -> NDArray[np.float64]:
-    return np.cumprod(np.broadcast_to(values, (count, len(values))), axis=0)
+    return np.cumprod(np.broadcast_to(values, (count, len(values))), axis=0, dtype=np.float64)
 
 
 def _quantize(features: NDArray[np.float64]) -> NDArray[np.int16]:
@@ -206,7 +220,7 @@ def _orthonormalize(
     return rows[indices + 1], np.arange(len(indices))
 
 
-@njit(cache=True, nogil=True)
+@compile_cached()
 def _apply_gram_schmidt(rows: NDArray[np.float64], weights: NDArray[np.float64]) -> NDArray[np.float64]:
     """Orthonormalize in place and return each row's inverse norm, which is 0 for a dependent row."""
     inverse_norms = np.empty(len(rows))

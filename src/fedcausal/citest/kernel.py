@@ -60,7 +60,7 @@ def _run_jobs(
     records: Records,
 ) -> Shape:
     given_count = variables.shape[1] - 2
-    row_count = main_cell_count = cell_count = np.int64(0)
+    row_count = main_cell_count = cell_count = 0
     for start in range(0, len(tests), LANE_COUNT):
         for lane in range(LANE_COUNT):
             job = min(start + lane, len(tests) - 1)

@@ -4,11 +4,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.kernels import compile_cached
 
 QUANTILE_PROBABILITIES = np.array([0.001, 0.01, 0.05, 0.16, 0.3, 0.5, 0.7, 0.84, 0.95, 0.99, 0.999])
 # Indices of the median and of the points one standard deviation from it in a normal distribution.
@@ -94,11 +94,11 @@ class Grid:
     cell_count: int
     separates_zero: bool
 
-    def encode_values(self, values: NDArray[np.float32], codes: NDArray[np.uint16]) -> None:
+    def encode_values(self, values: NDArray[np.generic], codes: NDArray[np.uint16]) -> None:
         center, inverse_scale = np.float32(self.center), np.float32(1 / self.scale)
         _encode_values(values, center, inverse_scale, self.cell_count, self.separates_zero, codes)
 
-    def decode_positions(self, positions: NDArray[np.float64]) -> NDArray[np.float64]:
+    def decode_positions(self, positions: NDArray[np.floating]) -> NDArray[np.float64]:
         """Return the value at each position, where cell i spans the positions from i to i + 1."""
         compressed = positions.clip(0.25, self.cell_count - 0.25) * (2 / self.cell_count) - 1
         return self.center + self.scale * compressed / (1 - np.abs(compressed))
@@ -111,7 +111,7 @@ def fit_grid(quantiles: NDArray[np.float64], cell_count: int, separates_zero: bo
     return Grid(center, float(min(scale, 1e37)), cell_count, separates_zero)
 
 
-@njit(cache=True, nogil=True, error_model="numpy")
+@compile_cached(error_model="numpy")
 def _encode_values(
     values: NDArray[np.float32],
     center: np.float32,

@@ -27,7 +27,7 @@ def collect_notes(roster: Roster, strata: Sequence[Stratum], packed: Strata) -> 
         "released or seen through the privacy noise."
         if name in held_names
         else f"Variable {name!r} adds no evidence: no site of the roster holds it."
-        for name, usable in zip(names, is_usable, strict=True)
+        for name, usable in zip(names, np.ravel(is_usable), strict=True)
         if not usable
     ]
     for group in _find_functional_groups(packed):
@@ -36,18 +36,14 @@ def collect_notes(roster: Roster, strata: Sequence[Stratum], packed: Strata) -> 
             "noise, a function of the others. A test of one of them given the others decides nothing."
         )
     if skipped_count := sum(len(site.cohorts) for site in roster.sites) - len(strata):
-        notes.append(
-            f"{skipped_count} cohorts are too small to add evidence at their privacy noise, and are not used."
-        )
+        notes.append(f"Cohorts that are too small to add evidence, and are not used: {skipped_count}.")
     return (*notes, *_describe_noise(packed))
 
 
 def _describe_noise(packed: Strata) -> list[str]:
     rows = (packed.layout["count"] > 0).any(axis=1)
     if not rows.any():
-        return [
-            "No variable has usable data at this privacy budget, so the graph says nothing about any pair."
-        ]
+        return ["No variable has usable data at this privacy budget, so the graph says nothing."]
     counts, noise = packed.record_counts[rows], packed.noise_deviations[rows] / packed.record_counts[rows]
     error, sampling_error = (
         1 / math.sqrt(math.fsum(1 / v)) for v in (1 / counts + noise * noise, 1 / counts)
@@ -110,7 +106,7 @@ def _find_dependent_rows(correlations: NDArray[np.float64], noises: NDArray[np.f
         tolerances = _MAX_RESIDUAL_VARIANCE + 4 * noise_sums
         is_exact = is_open & (variances[rows, rows] < tolerances) & (tolerances < 0.05)
         groups += [
-            sorted([row, *(int(step[row]) for step in selections)]) for row in np.flatnonzero(is_exact)
+            sorted([int(row), *(int(step[row]) for step in selections)]) for row in np.flatnonzero(is_exact)
         ]
         is_open &= ~is_exact
         if not is_open.any():

@@ -155,7 +155,7 @@ def _shrink_effects(
 ) -> NDArray[np.float32]:
     """Return lower bounds: exact for one cell, conservative for more, and 0 exactly at `critical_z`."""
     critical = np.float32(max(critical_z, 1e-3))
-    return effects * (1 - critical / np.maximum(z_scores, critical))
+    return (effects * (1 - critical / np.maximum(z_scores, critical))).astype(np.float32)
 
 
 def _round_figure(value: np.floating) -> float:

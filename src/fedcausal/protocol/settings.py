@@ -26,7 +26,7 @@ class Thresholds(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     alpha: Annotated[float, Meta(gt=0, lt=1)] = 0.01
     # On the scale of a partial correlation.
-    min_effect: Annotated[float, Meta(ge=0, lt=1)] = 0.003
+    min_effect: Annotated[float, Meta(ge=0, lt=1)] = 0.002
     # A test that could not detect an effect of this size is inconclusive, never independent.
     max_undetected_effect: Fraction = 0.3
 

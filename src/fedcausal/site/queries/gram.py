@@ -1,18 +1,17 @@
 """Exact integer sums over the features of a cohort's records, whatever the row order or thread count."""
 
 import itertools
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator, Sequence
 from functools import cache
-from typing import TypeVar
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 from threadpoolctl import ThreadpoolController
 
 from fedcausal.citest.features import FEATURE_UNIT, FeatureMap
-from fedcausal.site.table import CohortTable
+from fedcausal.protocol.kernels import compile_cached
+from fedcausal.site.queries.passes import iterate_columns, sum_over_blocks
+from fedcausal.site.table import BLOCK_ROW_COUNT, CohortTable
 
 # A squared norm falls in the bin given by the exponent and two mantissa bits of its float32 value.
 NORM_BIN_COUNT = 1024
@@ -20,9 +19,8 @@ _NORM_BIN_SHIFT = 21
 # float32 holds every integer up to this.
 _MAX_EXACT_SUM = 2**24
 _CHUNK_ROW_COUNT = 2048
-_VARIABLES_PER_READ = 32
-
-Result = TypeVar("Result")
+# Bounds the threads' matrices and codes together.
+_MAX_WORKING_BYTES = 3 * 2**30
 
 
 def get_norm_bin_edges() -> NDArray[np.float32]:
@@ -47,6 +45,10 @@ class FeatureReader:
         for index, values in enumerate(tables):
             self._values[self._starts[index] : self._starts[index + 1], : values.shape[1]] = values
             self._squared_norms[index, : values.shape[1]] = (values.astype(np.int32) ** 2).sum(axis=0)
+        thread_bytes = 8 * self.feature_count * (
+            self.feature_count + _CHUNK_ROW_COUNT // 2
+        ) + 4 * BLOCK_ROW_COUNT * len(used)
+        self._max_thread_count = max(1, _MAX_WORKING_BYTES // thread_bytes)
         self.max_squared_norm = FEATURE_UNIT**2 + int(self._squared_norms.max(axis=1).sum(dtype=np.int64))
 
     def count_squared_norms(self, thread_count: int) -> NDArray[np.int64]:
@@ -59,7 +61,7 @@ class FeatureReader:
                 counts += np.bincount(bits >> _NORM_BIN_SHIFT, minlength=NORM_BIN_COUNT)
             return counts
 
-        return np.sum(self._map_blocks(count_blocks, thread_count), axis=0)
+        return sum_over_blocks(self._table, count_blocks, min(thread_count, self._max_thread_count))
 
     def compute_gram(self, squared_norm_bound: int, thread_count: int) -> NDArray[np.int64]:
         """Return the packed lower triangle of the Gram matrix, with each record scaled to the bound."""
@@ -78,35 +80,20 @@ class FeatureReader:
             return accumulator.sums
 
         with _get_blas_controller().limit(limits=1, user_api="blas"):
-            total, *others = self._map_blocks(sum_blocks, thread_count)
-        for sums in others:
-            total += sums
-        return total
-
-    def _map_blocks(self, process: Callable[[Iterator[int]], Result], thread_count: int) -> list[Result]:
-        """Call `process` on each thread. The threads take blocks from one counter until none is left."""
-        counter, block_count = itertools.count(), self._table.block_count
-        worker_count = max(1, min(thread_count, block_count))
-        iterators = [itertools.takewhile(block_count.__gt__, counter) for _ in range(worker_count)]
-        with ThreadPoolExecutor(worker_count) as pool:
-            return list(pool.map(process, iterators))
+            return sum_over_blocks(self._table, sum_blocks, min(thread_count, self._max_thread_count))
 
     def _read_codes(self, block_index: int) -> tuple[NDArray[np.uint16], NDArray[np.int64]]:
         """Return the block's codes, with one row for each variable, and each record's squared norm."""
-        codes = squared_norms = None
-        for start in range(0, len(self._names), _VARIABLES_PER_READ):
-            columns = self._table.read_block(block_index, self._names[start : start + _VARIABLES_PER_READ])
-            if codes is None or squared_norms is None:
-                codes = np.empty((len(self._names), len(columns[0])), np.uint16)
-                squared_norms = np.full(len(columns[0]), FEATURE_UNIT**2, np.int64)
-            for index, column in enumerate(columns, start):
-                if grid := self._grids[index]:
-                    grid.encode_values(column, codes[index])  # type: ignore[arg-type]
-                else:
-                    codes[index] = column
-                _add_lookups(codes[index], self._squared_norms[index], squared_norms)
-        if codes is None or squared_norms is None:
-            raise ValueError("a FeatureReader needs at least one variable with features")
+        columns = iterate_columns(self._table, block_index, self._names)
+        first_column = next(columns)
+        codes = np.empty((len(self._names), len(first_column)), np.uint16)
+        squared_norms = np.full(len(first_column), FEATURE_UNIT**2, np.int64)
+        for index, column in enumerate(itertools.chain([first_column], columns)):
+            if grid := self._grids[index]:
+                grid.encode_values(column, codes[index])
+            else:
+                codes[index] = column
+            _add_lookups(codes[index], self._squared_norms[index], squared_norms)
         return codes, squared_norms
 
 
@@ -135,13 +122,13 @@ def _get_blas_controller() -> ThreadpoolController:
     return ThreadpoolController()
 
 
-@njit(cache=True, nogil=True)
+@compile_cached()
 def _add_lookups(codes: NDArray[np.uint16], values: NDArray[np.int32], sums: NDArray[np.int64]) -> None:
     for row in range(len(codes)):
         sums[row] += values[codes[row]]
 
 
-@njit(cache=True, nogil=True, error_model="numpy")
+@compile_cached(error_model="numpy")
 def _fill_features(
     codes: NDArray[np.uint16],
     start: int,
@@ -168,7 +155,7 @@ def _fill_features(
                 features[feature, row] = np.trunc(features[feature, row] * factor)
 
 
-@njit(cache=True, nogil=True)
+@compile_cached()
 def _add_lower_triangle(product: NDArray[np.float32], sums: NDArray[np.int64]) -> None:
     for row in range(len(product)):
         source, target = product[row], sums[row * (row + 1) // 2 :]

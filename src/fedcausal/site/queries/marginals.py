@@ -1,19 +1,23 @@
-"""Noisy histograms. A record falls in one bin of each, so every histogram has sensitivity 1."""
+"""Noisy histograms. A record falls in one bin of each, so every histogram has sensitivity 1.
+
+Each variable has an equal share of the query's rho. A continuous variable spends it on fixed logarithmic
+bins and then on grids that are fitted to the earlier noisy counts, so no bound or scale is needed.
+"""
 
 import math
-import threading
-from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from typing import Any
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
-from fedcausal.citest.marginals import QUANTILE_PROBABILITIES, Marginal, encode_marginals, fit_grid
+from fedcausal.citest.marginals import QUANTILE_PROBABILITIES, Grid, Marginal, encode_marginals, fit_grid
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.kernels import compile_cached
+from fedcausal.site.queries.passes import iterate_columns, sum_over_blocks
 from fedcausal.site.table import MISSING_CODE, CohortTable
 
 # Shares of a continuous variable's rho: the logarithmic histogram, then each refinement.
@@ -21,18 +25,91 @@ _LOGARITHMIC_SHARE = 0.3
 _REFINEMENT_SHARES = (0.2, 0.15, 0.1, 0.1, 0.15)
 # Logarithmic bins span a factor of 4: 128 for each sign, then one for missing values and one for 0.
 _LOGARITHMIC_BIN_COUNT = 256
+_BIN_COUNT = _LOGARITHMIC_BIN_COUNT + 2
 _POSITIVE_EDGES = np.ldexp(1.0, 2 * np.arange(129) - 127)
 _LOGARITHMIC_EDGES = np.concatenate([-_POSITIVE_EDGES[:0:-1], [0.0], _POSITIVE_EDGES[1:]])
 
 
-@dataclass(frozen=True)
-class _Estimate:
-    """A marginal before the count gate. The counts are of its levels, or of its observed values."""
+class _Estimator:
+    """One variable's marginal before the count gate, which applies to its levels or its observed values."""
 
     marginal: Marginal
     exact_counts: NDArray[np.int64]
     noisy_counts: NDArray[np.int64]
     deviation: float
+
+    def __init__(self, variable: Variable, mechanism: Mechanism, rho_share: float) -> None:
+        self.variable = variable
+        # The grid of the next histogram. None before the first, and after the last.
+        self.grid: Grid | None = None
+        self._mechanism = mechanism
+        self._rho_share = rho_share
+        self._stage = 0
+        self._is_converged = False
+
+    def add_levels(self, counts: NDArray[np.int64]) -> None:
+        exact = np.append(counts[: len(self.variable.levels)], counts[MISSING_CODE])
+        noisy, self.deviation = self._add_noise("levels", exact, 1.0)
+        self.exact_counts, self.noisy_counts = exact[:-1], noisy[:-1]
+        missing_count = _denoise_count(noisy[-1], self.deviation)
+        self.marginal = Marginal(self.variable, 0, missing_count, noisy[:-1], 0, np.empty(0))
+
+    def add_magnitudes(self, exact: NDArray[np.int64], count_answer: Arrays) -> None:
+        noisy, deviation = self._add_noise("magnitudes", exact, _LOGARITHMIC_SHARE)
+        record_count, count_deviation = (
+            int(count_answer["record_count"][0]),
+            count_answer["noise_deviation"][0],
+        )
+        self.exact_counts, self.noisy_counts = exact.sum() - exact[-2:-1], record_count - noisy[-2:-1]
+        self.deviation = math.sqrt(deviation * deviation + count_deviation * count_deviation)
+        missing_count, zero_count = _denoise_count(noisy[-2], deviation), _denoise_count(noisy[-1], deviation)
+        counts = np.where(noisy[:-2] > 4 * deviation, noisy[:-2], 0)
+        observed_count = max(record_count - missing_count, int(counts.sum()) + zero_count)
+        if 2 * zero_count <= observed_count:
+            counts[_LOGARITHMIC_BIN_COUNT // 2] += zero_count
+            zero_count = 0
+        quantiles = np.zeros(len(QUANTILE_PROBABILITIES))
+        if counts.any():
+            positions = _locate_quantiles(counts, int(counts.sum()), 0.0)
+            bins = np.minimum(positions.astype(np.int64), _LOGARITHMIC_BIN_COUNT - 1)
+            quantiles = _LOGARITHMIC_EDGES[bins] + (positions - bins) * np.diff(_LOGARITHMIC_EDGES)[bins]
+            count = observed_count - zero_count
+            cell_count = 16 if count < 150 * deviation else 32 if count < 1000 * deviation else 128
+            self.grid = fit_grid(quantiles, cell_count, zero_count > 0)
+        else:
+            observed_count = 0
+        self.marginal = Marginal(
+            self.variable, observed_count, missing_count, np.empty(0, np.int64), zero_count, quantiles
+        )
+
+    def add_cells(self, exact: NDArray[np.int64], grid: Grid) -> None:
+        """Fit the next grid to this histogram. Once its scale has settled, the next one spends the rest."""
+        is_last = self._is_converged or self._stage + 1 == len(_REFINEMENT_SHARES)
+        share = math.fsum(_REFINEMENT_SHARES[self._stage :]) if is_last else _REFINEMENT_SHARES[self._stage]
+        noisy, deviation = self._add_noise(f"cells {self._stage}", exact[: grid.cell_count], share)
+        count = self.marginal.observed_count - self.marginal.zero_count
+        quantiles = grid.decode_positions(_locate_quantiles(noisy, count, deviation))
+        self.marginal = replace(self.marginal, quantiles=quantiles)
+        fitted = fit_grid(quantiles, grid.cell_count, grid.separates_zero)
+        self._is_converged = 5 * grid.scale / grid.cell_count < fitted.scale < 4 * grid.scale
+        self._stage += 1
+        self.grid = None if is_last else fitted
+
+    def apply_gate(self, is_released: NDArray[np.bool_]) -> Marginal:
+        counts, marginal = self.noisy_counts * is_released, self.marginal
+        if self.variable.is_discrete:
+            marginal = replace(marginal, observed_count=int(counts.sum()), level_counts=counts)
+        if marginal.observed_count and counts.any():
+            return marginal
+        return Marginal(
+            self.variable, 0, 0, np.zeros_like(marginal.level_counts), 0, np.zeros_like(marginal.quantiles)
+        )
+
+    def _add_noise(
+        self, stage: str, counts: NDArray[np.int64], share: float
+    ) -> tuple[NDArray[np.int64], float]:
+        label = f"{stage}:{self.variable.name}"
+        return self._mechanism.add_noise(label, counts, l2_sensitivity=1, rho_share=share * self._rho_share)
 
 
 def compute_marginal_answer(
@@ -42,144 +119,63 @@ def compute_marginal_answer(
     mechanism: Mechanism,
     thread_count: int,
 ) -> Arrays:
-    estimator = _Estimator(table, count_answer, mechanism, 1 / max(len(variables), 1))
-    with ThreadPoolExecutor(thread_count) as pool:
-        estimates = list(pool.map(estimator.estimate_marginal, variables))
-    marginals = [estimate.marginal for estimate in estimates]
+    estimators = [_Estimator(variable, mechanism, 1 / len(variables)) for variable in variables]
+    for estimator, counts in zip(estimators, _count_values(table, estimators, thread_count), strict=True):
+        if estimator.variable.is_discrete:
+            estimator.add_levels(counts)
+        else:
+            estimator.add_magnitudes(counts, count_answer)
+    while pending := [estimator for estimator in estimators if estimator.grid]:
+        for estimator, counts in zip(pending, _count_values(table, pending, thread_count), strict=True):
+            if estimator.grid:
+                estimator.add_cells(counts, estimator.grid)
+    marginals: dict[str, Marginal] = {}
     for is_discrete in (True, False):
-        indices = [index for index, variable in enumerate(variables) if variable.is_discrete == is_discrete]
-        gated = _apply_gate([estimates[index] for index in indices], mechanism)
-        for index, marginal in zip(indices, gated, strict=True):
-            marginals[index] = marginal
-    is_noisy = any(estimate.deviation for estimate in estimates)
-    return encode_marginals(marginals, 1 / math.sqrt(2 * mechanism.rho) if is_noisy else 0.0)
+        if group := [estimator for estimator in estimators if estimator.variable.is_discrete == is_discrete]:
+            marginals.update((marginal.variable.name, marginal) for marginal in _apply_gate(group, mechanism))
+    is_noisy = any(estimator.deviation for estimator in estimators)
+    noise_factor = 1 / math.sqrt(2 * mechanism.rho) if is_noisy else 0.0
+    return encode_marginals([marginals[variable.name] for variable in variables], noise_factor)
 
 
-def _apply_gate(estimates: Sequence[_Estimate], mechanism: Mechanism) -> list[Marginal]:
-    if not estimates:
-        return []
+def _apply_gate(estimators: Sequence[_Estimator], mechanism: Mechanism) -> list[Marginal]:
     is_released = mechanism.apply_count_gate(
-        np.concatenate([estimate.exact_counts for estimate in estimates]),
-        np.concatenate([estimate.noisy_counts for estimate in estimates]),
-        max(estimate.deviation for estimate in estimates),
+        np.concatenate([estimator.exact_counts for estimator in estimators]),
+        np.concatenate([estimator.noisy_counts for estimator in estimators]),
+        max(estimator.deviation for estimator in estimators),
     )
-    marginals = []
-    start = 0
-    for estimate in estimates:
-        stop = start + len(estimate.noisy_counts)
-        counts, marginal = estimate.noisy_counts * is_released[start:stop], estimate.marginal
-        if marginal.variable.is_discrete:
-            marginal = replace(marginal, observed_count=int(counts.sum()), level_counts=counts)
-        elif not counts[0] or not marginal.observed_count:
-            marginal = replace(
-                marginal, observed_count=0, zero_count=0, quantiles=np.zeros_like(marginal.quantiles)
-            )
-        marginals.append(marginal if marginal.observed_count else replace(marginal, missing_count=0))
-        start = stop
-    return marginals
+    parts = np.split(is_released, np.cumsum([len(estimator.noisy_counts) for estimator in estimators])[:-1])
+    return [estimator.apply_gate(part) for estimator, part in zip(estimators, parts, strict=True)]
 
 
-class _Estimator:
-    def __init__(
-        self, table: CohortTable, count_answer: Arrays, mechanism: Mechanism, rho_share: float
-    ) -> None:
-        self._table = table
-        self._record_count = int(count_answer["record_count"][0])
-        self._count_deviation = float(count_answer["noise_deviation"][0])
-        self._mechanism = mechanism
-        self._rho_share = rho_share
-        self._lock = threading.Lock()
+def _count_values(
+    table: CohortTable, estimators: Sequence[_Estimator], thread_count: int
+) -> NDArray[np.int64]:
+    """Return each variable's next exact histogram, from one pass."""
+    names = [estimator.variable.name for estimator in estimators]
 
-    def estimate_marginal(self, variable: Variable) -> _Estimate:
-        return self._estimate_levels(variable) if variable.is_discrete else self._estimate_quantiles(variable)
+    def count_blocks(block_indices: Iterator[int]) -> NDArray[np.int64]:
+        counts = np.zeros((len(estimators), _BIN_COUNT), np.int64)
+        for block_index in block_indices:
+            for index, column in enumerate(iterate_columns(table, block_index, names)):
+                codes: NDArray[Any] = column
+                if column.dtype == np.float32:
+                    codes = np.empty(len(column), np.uint16)
+                    if grid := estimators[index].grid:
+                        grid.encode_values(column, codes)
+                    else:
+                        _encode_magnitudes(column.view(np.uint32), codes)
+                _count_codes(codes, counts[index])
+        return counts
 
-    def _add_noise(
-        self, label: str, counts: NDArray[np.int64], share: float
-    ) -> tuple[NDArray[np.int64], float]:
-        with self._lock:
-            return self._mechanism.add_noise(
-                label, counts, l2_sensitivity=1, rho_share=share * self._rho_share
-            )
-
-    def _read_column(self, variable: Variable, block_index: int) -> NDArray:
-        return self._table.read_block(block_index, [variable.name])[0]
-
-    def _estimate_levels(self, variable: Variable) -> _Estimate:
-        counts = np.zeros(MISSING_CODE + 1, np.int64)
-        for block_index in range(self._table.block_count):
-            _count_codes(self._read_column(variable, block_index), counts)
-        exact = np.append(counts[: len(variable.levels)], counts[MISSING_CODE])
-        noisy, deviation = self._add_noise(f"levels:{variable.name}", exact, 1.0)
-        marginal = Marginal(variable, 0, _denoise_count(noisy[-1], deviation), noisy[:-1], 0, np.empty(0))
-        return _Estimate(marginal, exact[:-1], noisy[:-1], deviation)
-
-    def _estimate_quantiles(self, variable: Variable) -> _Estimate:
-        exact = np.zeros(_LOGARITHMIC_BIN_COUNT + 2, np.int64)
-        for block_index in range(self._table.block_count):
-            _count_magnitudes(self._read_column(variable, block_index).view(np.uint32), exact)
-        noisy, deviation = self._add_noise(f"magnitudes:{variable.name}", exact, _LOGARITHMIC_SHARE)
-        missing_count = _denoise_count(noisy[-2], deviation)
-        observed_count = max(self._record_count - missing_count, 0)
-        counts = np.where(noisy[:-2] > 4 * deviation, noisy[:-2], 0)
-        zero_count = min(_denoise_count(noisy[-1], deviation), observed_count)
-        if 2 * zero_count <= observed_count:
-            counts[_LOGARITHMIC_BIN_COUNT // 2] += zero_count
-            zero_count = 0
-        quantiles = np.zeros(len(QUANTILE_PROBABILITIES))
-        if counts.any():
-            positions = _locate_quantiles(counts, int(counts.sum()), 0.0, QUANTILE_PROBABILITIES)
-            bins = np.minimum(positions.astype(np.int64), _LOGARITHMIC_BIN_COUNT - 1)
-            quantiles = _LOGARITHMIC_EDGES[bins] + (positions - bins) * np.diff(_LOGARITHMIC_EDGES)[bins]
-            count = max(observed_count - zero_count, int(counts.sum()))
-            quantiles = self._refine_quantiles(variable, quantiles, count, zero_count > 0, deviation)
-            observed_count = count + zero_count
-        elif not zero_count:
-            observed_count = 0
-        marginal = Marginal(
-            variable, observed_count, missing_count, np.empty(0, np.int64), zero_count, quantiles
-        )
-        exact_count, noisy_count = self._table.row_count - exact[-2:-1], self._record_count - noisy[-2:-1]
-        gate_deviation = math.sqrt(deviation * deviation + self._count_deviation * self._count_deviation)
-        return _Estimate(marginal, exact_count, noisy_count, gate_deviation)
-
-    def _refine_quantiles(
-        self,
-        variable: Variable,
-        quantiles: NDArray[np.float64],
-        count: int,
-        separates_zero: bool,
-        deviation: float,
-    ) -> NDArray[np.float64]:
-        """Fit the grid to the latest quantiles until its scale stops shrinking, then spend the rest."""
-        cell_count = 16 if count < 150 * deviation else 32 if count < 1000 * deviation else 128
-        grid = fit_grid(quantiles, cell_count, separates_zero)
-        is_converged = False
-        for stage, share in enumerate(_REFINEMENT_SHARES):
-            exact = np.zeros(cell_count + 2, np.int64)
-            for block_index in range(self._table.block_count):
-                values = self._read_column(variable, block_index)
-                codes = np.empty(len(values), np.uint16)
-                grid.encode_values(values, codes)
-                _count_codes(codes, exact)
-            share = math.fsum(_REFINEMENT_SHARES[stage:]) if is_converged else share
-            noisy, deviation = self._add_noise(f"cells {stage}:{variable.name}", exact[:cell_count], share)
-            quantiles = grid.decode_positions(
-                _locate_quantiles(noisy, count, deviation, QUANTILE_PROBABILITIES)
-            )
-            if is_converged:
-                break
-            previous_scale, grid = grid.scale, fit_grid(quantiles, cell_count, separates_zero)
-            is_converged = previous_scale < grid.scale * cell_count / 5 and grid.scale < 4 * previous_scale
-        return quantiles
+    return sum_over_blocks(table, count_blocks, thread_count)
 
 
 def _denoise_count(noisy_count: np.int64, deviation: float) -> int:
     return int(noisy_count) if noisy_count > 3 * deviation else 0
 
 
-def _locate_quantiles(
-    counts: NDArray[np.int64], total: int, deviation: float, probabilities: NDArray[np.float64]
-) -> NDArray[np.float64]:
+def _locate_quantiles(counts: NDArray[np.int64], total: int, deviation: float) -> NDArray[np.float64]:
     """Return the position of each quantile in a noisy histogram, where bin i spans i to i + 1."""
     significant = np.where(counts > 3.5 * deviation, counts, 0)
     if significant.sum() >= 0.85 * total:
@@ -191,26 +187,30 @@ def _locate_quantiles(
             0, 1
         )
         cumulative = (np.maximum.accumulate(cumulative) + np.minimum.accumulate(cumulative[::-1])[::-1]) / 2
-    upper = np.searchsorted(cumulative, probabilities)
-    return upper - (cumulative[upper] - probabilities) / (cumulative[upper] - cumulative[upper - 1])
+    upper = np.searchsorted(cumulative, QUANTILE_PROBABILITIES)
+    return upper - (cumulative[upper] - QUANTILE_PROBABILITIES) / (cumulative[upper] - cumulative[upper - 1])
 
 
-@njit(cache=True, nogil=True)
+@compile_cached()
 def _count_codes(codes: NDArray[np.uint8] | NDArray[np.uint16], counts: NDArray[np.int64]) -> None:
-    # Four sets of counters let consecutive increments of one bin overlap.
-    partial_counts = np.zeros((4, len(counts)), np.int64)
-    for index in range(len(codes)):
-        partial_counts[index & 3, codes[index]] += 1
-    for part in range(4):
-        for code in range(len(counts)):
+    # Eight sets of counters let consecutive increments of one bin overlap.
+    partial_counts = np.zeros((8, _BIN_COUNT), np.int32)
+    for group in range(len(codes) // 8):
+        for part in range(8):
+            partial_counts[part, codes[8 * group + part]] += 1
+    for index in range(len(codes) // 8 * 8, len(codes)):
+        counts[codes[index]] += 1
+    for part in range(8):
+        for code in range(_BIN_COUNT):
             counts[code] += partial_counts[part, code]
 
 
-@njit(cache=True, nogil=True)
-def _count_magnitudes(bits: NDArray[np.uint32], counts: NDArray[np.int64]) -> None:
-    """Count float32 values, given as their bits, by sign and the upper seven bits of the exponent."""
+@compile_cached()
+def _encode_magnitudes(bits: NDArray[np.uint32], codes: NDArray[np.uint16]) -> None:
+    """Code float32 values, given as their bits, by sign and the upper seven bits of the exponent."""
     for index in range(len(bits)):
-        magnitude = np.int64(bits[index]) & 0x7FFFFFFF
-        code = 127 - (magnitude >> 24) if bits[index] >> 31 else 128 + (magnitude >> 24)
-        code = _LOGARITHMIC_BIN_COUNT if magnitude > 0x7F800000 else code
-        counts[_LOGARITHMIC_BIN_COUNT + 1 if magnitude == 0 else code] += 1
+        magnitude = bits[index] & np.uint32(0x7FFFFFFF)
+        exponent = np.int32(magnitude >> np.uint32(24))
+        code = 128 + exponent if magnitude == bits[index] else 127 - exponent
+        special_code = _LOGARITHMIC_BIN_COUNT + (magnitude == 0)
+        codes[index] = special_code if (magnitude == 0) | (magnitude > 0x7F800000) else code
