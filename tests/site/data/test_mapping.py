@@ -10,7 +10,7 @@ from fedcausal.site.data.identifiers import (
     write_identifier_hashes,
 )
 from fedcausal.site.data.source import open_source
-from fedcausal.site.table import load_table
+from fedcausal.site.table import MISSING_CODE, load_table
 from tests.site.data.samples import DICTIONARY, assert_same_columns, open_text
 
 KEY = bytes(32)
@@ -49,6 +49,12 @@ def test_mapping_beside_the_export_applies(tmp_path):
     (tmp_path / "north.csv").write_text(LOCAL_CSV)
     (tmp_path / "north.mapping.toml").write_text(LOCAL_MAPPING)
     assert_same_columns(open_source(tmp_path / "north.csv", DICTIONARY))
+
+
+@pytest.mark.parametrize(("section", "expected"), [("", [0, 2]), ("[variables.stage]", [0, MISSING_CODE])])
+def test_only_a_variables_own_missing_code_hides_a_level(tmp_path, section, expected):
+    source = open_text(tmp_path, "age,stage\n61,1\n47,3\n", f"{section}\nmissing = [3]")
+    assert load_table(source).columns["stage"].tolist() == expected
 
 
 def test_dictionary_level_is_not_accepted_beside_mapped_codes(tmp_path):

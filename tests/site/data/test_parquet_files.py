@@ -65,6 +65,7 @@ def test_column_type_gives_the_clean_columns(tmp_path, name, array, row_group_si
             pa.array([1, 2.00000001, 3, 1]),
             "row 2, column 'stage': '2.00000001' is not a declared level",
         ),
+        ("treatment", pa.array([b"R\xe9section"] * 4).view(pa.string()), "row 1.*not UTF-8 text"),
         ("smoker", pa.array([1, 0, -1, 255]), "row 3, column 'smoker': '-1' is not a declared level"),
         ("smoker", pa.array([1, 0, 1, 255]), "row 4, column 'smoker': '255' is not a declared level"),
         ("blood_glucose", pa.array([1, np.inf, 3, 4]), "row 2, column 'blood_glucose': 'inf' is infinite"),
@@ -138,6 +139,21 @@ def test_linked_part_is_not_read_twice(tmp_path):
     (tmp_path / "latest.parquet").symlink_to("2026.parquet")
     with pytest.raises(DataError, match="are the same file"):
         open_source(tmp_path, DICTIONARY)
+
+
+def test_part_in_two_formats_is_not_read_twice(tmp_path):
+    pq.write_table(CLEAN_TABLE, tmp_path / "2026.parquet")
+    (tmp_path / "2026.csv").write_text(CLEAN_CSV)
+    with pytest.raises(DataError, match="are the same file"):
+        open_source(tmp_path, DICTIONARY)
+
+
+def test_misnamed_mapping_file_is_not_ignored(tmp_path):
+    (tmp_path / "sites").mkdir()
+    for name in ("east.csv", "east.csv.mapping.toml"):
+        (tmp_path / "sites" / name).touch()
+    with pytest.raises(InputError, match="would be ignored"):
+        list_sites(tmp_path)
 
 
 def test_sites_are_listed_by_name(tmp_path):

@@ -9,8 +9,8 @@ from typing import Protocol, TypeVar
 from fedcausal.site.table import BLOCK_ROW_COUNT, CohortTable, Column
 
 DEFAULT_THREAD_COUNT = 4
-# Bounds the values in the blocks that are in progress. A value takes up to about 12 bytes meanwhile.
-_MAX_PENDING_VALUE_COUNT = 120_000_000
+# Bounds the values in the blocks that are in progress. A value takes up to about 15 bytes meanwhile.
+_MAX_PENDING_VALUE_COUNT = 90_000_000
 
 BlockReader = Callable[[], list[Column]]
 Item = TypeVar("Item")

@@ -13,6 +13,7 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.protocol.kernels import compile_cached
 from fedcausal.site.data.digest import mix_bits
 from fedcausal.site.table import Column
 
@@ -55,7 +56,7 @@ def read_chunks(
     return [next(code_rows if flag else value_rows) for flag in is_discrete[:valid_count]]
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _read_chunks(
     descriptor: int, locations: NDArray[np.uint64], is_discrete: NDArray[np.bool_], codes: Bytes, words: Words
 ) -> int:
@@ -74,7 +75,7 @@ def _read_chunks(
     return len(locations)
 
 
-@numba.njit(cache=True)
+@numba.njit
 def _compute_checksum(chunk: Bytes) -> np.uint64:
     """Any change within one 64-bit word changes the sum; other damage escapes with probability 2**-64."""
     words = chunk.view(np.uint64)
@@ -84,14 +85,14 @@ def _compute_checksum(chunk: Bytes) -> np.uint64:
     return checksum
 
 
-@numba.njit(cache=True)
+@numba.njit
 def _allocate_chunk(bit_width: int, parameter: int, content_size: int) -> Bytes:
     chunk = np.zeros(_HEADER_SIZE + (content_size + 7) // 8 * 8, np.uint8)
     chunk.view(np.uint32)[0], chunk.view(np.uint32)[1] = bit_width, parameter
     return chunk
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _encode_codes(codes: Bytes) -> tuple[Bytes, int]:
     """Byte i holds rows i, i + byte_count, i + 2 * byte_count and so on, so that the loops vectorize."""
     # Adding 1 wraps the missing code, 255, to 0, next to the first level.
@@ -113,7 +114,7 @@ def _encode_codes(codes: Bytes) -> tuple[Bytes, int]:
     return chunk, _compute_checksum(chunk)
 
 
-@numba.njit(cache=True)
+@numba.njit
 def _decode_codes(packed: Bytes, bit_width: int, offset: int, codes: Bytes) -> None:
     mask = (1 << bit_width) - 1
     for plane_index in range(8 // bit_width):
@@ -123,7 +124,7 @@ def _decode_codes(packed: Bytes, bit_width: int, offset: int, codes: Bytes) -> N
             plane[index] = ((packed[index] >> shift) & mask) + offset
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _encode_words(words: Words) -> tuple[Bytes, int]:
     distinct, indices = _index_words(words)
     if len(distinct) == 0:
@@ -141,7 +142,7 @@ def _encode_words(words: Words) -> tuple[Bytes, int]:
     return chunk, _compute_checksum(chunk)
 
 
-@numba.njit(cache=True)
+@numba.njit
 def _decode_words(content: Bytes, bit_width: int, distinct_count: int, words: Words) -> None:
     distinct, indices = content.view(np.uint32), content[4 * distinct_count :]
     if bit_width == 8:
@@ -163,7 +164,7 @@ def _copy_values(source: Column, destination: Column) -> None:
         destination[index] = source[index]
 
 
-@numba.njit(cache=True)
+@numba.njit
 def _index_words(words: Words) -> tuple[Words, Column]:
     """Return the distinct words and each row's index among them, or no words if there are too many."""
     # An open-addressing table of indices into `distinct`, counted from 1.

@@ -6,13 +6,13 @@ from collections.abc import Callable, Hashable, Iterable, Sequence
 from decimal import Decimal
 from functools import lru_cache
 
-import numba
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedcausal.protocol.dictionary import Variable
+from fedcausal.protocol.kernels import compile_cached
 from fedcausal.protocol.text_values import (
     MISSING_SPELLINGS,
     AmbiguousNumberError,
@@ -75,6 +75,11 @@ def format_value(value: object) -> str:
     return text[1:-1].strip() if len(text) > 1 and text[0] == text[-1] == '"' else text
 
 
+def list_values(array: pa.Array) -> list[object]:
+    """Text is returned as bytes, since a Parquet writer need not have checked that it is UTF-8."""
+    return (array.cast(pa.large_binary()) if is_text_type(array.type) else array).to_pylist()
+
+
 def _expand_indices(indices: pa.Array, values: Column, missing_value: float) -> Column:
     """Return `values[index]` for each row, and `missing_value` where the index is null."""
     if indices.null_count or indices.type not in (pa.uint8(), pa.int32()):
@@ -82,7 +87,7 @@ def _expand_indices(indices: pa.Array, values: Column, missing_value: float) -> 
     return _gather_values(np.append(values, values.dtype.type(missing_value)), indices.to_numpy())
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _gather_values(values: Column, indices: Column) -> Column:
     column = np.empty(len(indices), values.dtype)
     for row in range(len(indices)):
@@ -90,9 +95,8 @@ def _gather_values(values: Column, indices: Column) -> Column:
     return column
 
 
-@numba.njit(cache=True)
+@compile_cached()
 def _count_outside(column: Column, lower: np.float32, upper: np.float32) -> int:
-    """Too short to be worth releasing the interpreter lock, which NumPy would do for every comparison."""
     count = 0
     for row in range(len(column)):
         count += (column[row] < lower) | (column[row] > upper)
@@ -100,7 +104,7 @@ def _count_outside(column: Column, lower: np.float32, upper: np.float32) -> int:
 
 
 def _quote_value(array: pa.Array, row_index: int) -> str:
-    text = format_value(array[row_index].as_py())
+    text = format_value(list_values(array.slice(row_index, 1))[0])
     suffix = " (not UTF-8 text; set `encoding` in the mapping file)" if "\ufffd" in text else ""
     return repr(text[:60]) + suffix
 
@@ -130,7 +134,7 @@ class LevelConverter:
         elif variable.type == "binary":
             codes = dict(BINARY_SPELLINGS)
         self._expected = "|".join(mapping.codes or variable.levels)
-        codes = {**{format_value(text): MISSING_CODE for text in mapping.missing}, **codes}
+        codes = {**codes, **{format_value(text): MISSING_CODE for text in mapping.missing}}
         self._lookups = [(key, _index_codes(codes, key)) for key in (str, fold_text, _parse_integer)]
         self._find_code = lru_cache(_CACHED_VALUE_COUNT, typed=True)(self._match_value)
 
@@ -180,7 +184,7 @@ def _index_levels(array: pa.Array) -> tuple[Sequence[object], pa.Array]:
         if extremes["min"] >= 0 and extremes["max"] < 256:
             return range(extremes["max"] + 1), array
     encoded = _encode_dictionary(array)
-    return encoded.dictionary.to_pylist(), encoded.indices
+    return list_values(encoded.dictionary), encoded.indices
 
 
 def _encode_dictionary(array: pa.Array) -> pa.DictionaryArray:

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
+from fedcausal.protocol.kernels import compile_cached
 from fedcausal.site.data.blocks import DEFAULT_THREAD_COUNT, map_blocks
 from fedcausal.site.table import CohortTable, Column
 
@@ -33,7 +34,7 @@ def mix_bits(state: np.uint64) -> np.uint64:
     return state ^ (state >> np.uint64(31))
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _absorb_column(first_lane: NDArray[np.uint64], second_lane: NDArray[np.uint64], words: Column) -> None:
     for row in range(len(words)):
         word = np.uint64(words[row])

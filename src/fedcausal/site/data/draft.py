@@ -34,6 +34,7 @@ from fedcausal.site.data.conversion import (
     get_value_type,
     is_number_type,
     is_text_type,
+    list_values,
 )
 from fedcausal.site.data.files import list_part_paths, parse_partition_values
 from fedcausal.site.data.source import open_part
@@ -64,12 +65,12 @@ class _ColumnProfile:
             self.unsupported_type = str(array.type)
             return
         if pa.types.is_dictionary(array.type) and array.type.ordered:
-            self.ordered_levels = [format_value(value) for value in array.dictionary.to_pylist()]
+            self.ordered_levels = [format_value(value) for value in list_values(array.dictionary)]
         counts = pc.value_counts(array.cast(get_value_type(array.type)).drop_null())
-        for entry in counts.slice(0, 2 * MAX_LEVEL_COUNT).to_pylist():
-            text = format_value(entry["values"])
+        values, value_counts = counts.slice(0, 2 * MAX_LEVEL_COUNT).flatten()
+        for text, count in zip(map(format_value, list_values(values)), value_counts.to_pylist(), strict=True):
             if fold_text(text) not in DISCRETE_MISSING_SPELLINGS:
-                self.value_counts[text] += entry["counts"]
+                self.value_counts[text] += count
 
 
 @dataclass(frozen=True)

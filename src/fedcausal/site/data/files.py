@@ -48,8 +48,10 @@ def list_part_paths(path: Path) -> list[Path]:
     for directory, subdirectories, names in os.walk(path, onerror=raise_error, followlinks=True):
         subdirectories[:] = [name for name in subdirectories if not is_ignored(name)]
         for part in (Path(directory, name) for name in names if not is_ignored(name)):
-            if paths.setdefault(part.resolve(), part) != part:
-                raise DataError(f"{part} and {paths[part.resolve()]} are the same file; remove the link")
+            target = part.resolve()
+            other = paths.setdefault(target.with_name(get_export_name(target)), part)
+            if other != part:
+                raise DataError(f"{part} and {other} are the same file, linked or in two formats; keep one")
     if not paths:
         raise DataError(f"{path} holds no data file; {FORMAT_ADVICE}")
     return sorted(paths.values())

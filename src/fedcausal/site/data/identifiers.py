@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.files import write_atomically
 from fedcausal.protocol.text_values import MISSING_SPELLINGS
-from fedcausal.site.data.conversion import format_value
+from fedcausal.site.data.conversion import format_value, list_values
 from fedcausal.site.data.errors import CorruptCohortError, DataError
 from fedcausal.site.data.source import MatchedPart, Source
 
@@ -73,7 +73,7 @@ def _iterate_hashes(source: Source, key: bytes) -> Iterator[tuple[MatchedPart, N
         column = _get_identifier_column(matched)
         for rows in matched.iterate_row_ranges([column, *matched.variable_columns.values()]):
             row_indices = np.flatnonzero(~source.find_empty_rows([(matched, rows)]))
-            values = matched.read_arrays(rows, [column])[0].take(row_indices).to_pylist()
+            values = list_values(matched.read_arrays(rows, [column])[0].take(row_indices))
             texts = ["" if value is None else format_value(value).casefold() for value in values]
             if not MISSING_SPELLINGS.isdisjoint(texts):
                 index = next(index for index, text in enumerate(texts) if text in MISSING_SPELLINGS)

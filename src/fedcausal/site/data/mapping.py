@@ -9,7 +9,7 @@ import msgspec
 
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.text_values import DecimalMark
+from fedcausal.protocol.text_values import DecimalMark, fold_text
 
 MAPPING_SUFFIX = ".mapping.toml"
 
@@ -38,12 +38,14 @@ class SiteMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     out_of_bounds: OutOfBoundsPolicy = "error"
     variables: dict[str, VariableMapping] = {}
 
-    def resolve_variable(self, name: str) -> VariableMapping:
-        """Return the variable's mapping with the site-wide settings applied."""
-        mapping = self.variables.get(name, VariableMapping())
+    def resolve_variable(self, variable: Variable) -> VariableMapping:
+        """Apply the site-wide settings. Its missing codes do not hide the variable's own codes."""
+        mapping = self.variables.get(variable.name, VariableMapping())
+        own_codes = {fold_text(code) for code in mapping.codes or variable.levels}
+        site_missing = tuple(code for code in self.missing if fold_text(str(code)) not in own_codes)
         return msgspec.structs.replace(
             mapping,
-            missing=self.missing + mapping.missing,
+            missing=site_missing + mapping.missing,
             out_of_bounds=mapping.out_of_bounds or self.out_of_bounds,
         )
 
@@ -71,6 +73,8 @@ def _convert_entry(variable: Variable, entry: object) -> VariableMapping:
         if mapping.scale == 0 or not math.isfinite(mapping.scale + mapping.offset):
             raise ValueError("scale must be finite and not 0, and offset must be finite")
         for code, target in mapping.codes.items():
+            if code in map(str, mapping.missing):
+                raise ValueError(f"{code!r} is in both codes and missing")
             if variable.is_discrete and str(target) not in variable.levels:
                 raise ValueError(
                     f"code {code!r} maps to {target!r}; the levels are {'|'.join(variable.levels)}"

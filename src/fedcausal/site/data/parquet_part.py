@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fedcausal.site.data.blocks import group_into_blocks
-from fedcausal.site.data.conversion import format_value, is_text_type
+from fedcausal.site.data.conversion import format_value, is_text_type, list_values
 from fedcausal.site.data.part import RowRange, translate_read_errors
 from fedcausal.site.table import BLOCK_ROW_COUNT
 
@@ -51,7 +51,7 @@ class ParquetPart:
         indices = [index for index in column_indices if self.column_names[index] in self._text_names]
         table = next(self._stream_tables(indices, _SAMPLE_ROW_COUNT), None) if indices else None
         columns = [] if table is None else table.columns
-        return {format_value(value) for column in columns for value in column.drop_null().to_pylist()}
+        return {format_value(value) for column in columns for value in list_values(column.drop_null())}
 
     def describe_row(self, row_index: int) -> str:
         return f"row {row_index + 1}"

@@ -50,5 +50,13 @@ def translate_read_errors(path: Path) -> Iterator[None]:
         raise DataError(
             f"{path} is not in the expected encoding; set `encoding` in the mapping file"
         ) from error
-    except (OSError, EOFError, pa.ArrowException, LZMAError, BadZipFile, ZlibError) as error:
+    except (
+        OSError,
+        EOFError,
+        NotImplementedError,
+        pa.ArrowException,
+        LZMAError,
+        BadZipFile,
+        ZlibError,
+    ) as error:
         raise DataError(f"cannot read {path}: {error}") from error

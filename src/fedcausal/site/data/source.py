@@ -106,7 +106,9 @@ class Source:
         )
         self._get_converter: Callable[[str, NumberFormat], Converter] = cache(
             lambda name, number_format: create_converter(
-                dictionary.get_variable(name), mapping.resolve_variable(name), number_format
+                dictionary.get_variable(name),
+                mapping.resolve_variable(dictionary.get_variable(name)),
+                number_format,
             )
         )
         self._lock = threading.Lock()

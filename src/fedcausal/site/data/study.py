@@ -4,6 +4,7 @@ from pathlib import Path
 
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.data.files import FORMAT_ADVICE, get_export_name, is_ignored
+from fedcausal.site.data.mapping import MAPPING_SUFFIX
 
 
 def list_sites(study_directory: Path) -> dict[str, Path]:
@@ -23,4 +24,7 @@ def list_sites(study_directory: Path) -> dict[str, Path]:
         sites[name] = path
     if not sites:
         raise InputError(f"{sites_directory} holds no site; {FORMAT_ADVICE}")
+    for path in sites_directory.glob("[!.]*.toml"):
+        if path.name.removesuffix(MAPPING_SUFFIX) not in sites:
+            raise InputError(f"{path} would be ignored: a site's mapping file is named SITE{MAPPING_SUFFIX}")
     return dict(sorted(sites.items()))
