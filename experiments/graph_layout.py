@@ -21,24 +21,33 @@ def measure_layout(graph):
     seconds = time.perf_counter() - start
     points = {node.name: complex(node.x, node.y) for node in nodes}
     degrees = Counter(name for edge in graph.edges for name in (edge.source, edge.target))
-    edges = [edge for edge in graph.edges if max(degrees[edge.source], degrees[edge.target]) < 15]
+    edges = [
+        edge for edge in graph.edges if max(degrees[edge.source], degrees[edge.target]) < layout.HUB_DEGREE
+    ]
     a, b = np.array([[points[edge.source], points[edge.target]] for edge in edges]).T
     sides = [((b - a).conj()[:, None] * (end - a[:, None])).imag for end in (a, b)]
     straddles = sides[0] * sides[1] < -1e-6
     centres = np.array(list(points.values()))
     zoom = min(1060 / (np.ptp(centres.real) + 100), 750 / (np.ptp(centres.imag) + 26))
+    boxes = np.array([(node.width, layout.NODE_HEIGHT) for node in nodes])
+    starts, stops, box_centres = (np.column_stack([z.real, z.imag]) for z in (a, b, centres))
+    hit_count = layout.find_box_hits(starts[:, None], stops[:, None], box_centres, boxes).sum() - 2 * len(a)
     return (
         f"label {layout.FONT_SIZE * zoom:.1f} px, {(straddles & straddles.T).sum() // 2} crossings, "
-        f"median edge {np.median(abs(a - b)):.0f} px, {seconds:.2f} s"
+        f"{hit_count} edges behind boxes, median edge {np.median(abs(a - b)):.0f} px, {seconds:.2f} s"
     )
 
 
+NO_HUB_LENGTH, NO_SPREAD = {"_HUB_EDGE_DEGREE": 1e9}, {"_spread_evenly": lambda positions, *others: positions}
+NO_CLEARING = {"_MAX_CLEARED_NODE_COUNT": 0}
 VARIANTS = {
-    "stress alone": {"_HUB_EDGE_DEGREE": 1e9, "_MIN_SPREAD_NODE_COUNT": 1e9},
-    "long hub edges": {"_MIN_SPREAD_NODE_COUNT": 1e9},
-    "spread": {"_HUB_EDGE_DEGREE": 1e9},
-    "both, one round": {"_SPREAD_ROUND_COUNT": 1},
-    "both": {"FONT_SIZE": layout.FONT_SIZE},
+    "stress alone": NO_HUB_LENGTH | NO_SPREAD | NO_CLEARING,
+    "long hub edges alone": NO_SPREAD | NO_CLEARING,
+    "spread alone": NO_HUB_LENGTH | NO_CLEARING,
+    "clearing alone": NO_HUB_LENGTH | NO_SPREAD,
+    "long hub edges and one spread round": NO_CLEARING | {"_SPREAD_ROUND_COUNT": 1},
+    "long hub edges and spread": NO_CLEARING,
+    "all": {"FONT_SIZE": layout.FONT_SIZE},
 }
 
 if __name__ == "__main__":

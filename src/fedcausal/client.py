@@ -8,7 +8,7 @@ import time
 import warnings
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 
@@ -33,9 +33,12 @@ if TYPE_CHECKING:
 
 CREDENTIAL_VARIABLE = "FEDCAUSAL_CREDENTIAL"
 _POLL_SECONDS = 0.25
+_RESPONSE_TIMEOUT = 10.0
 # For a response that a replica computes from a roster's answers and tests.
-_COMPUTE_TIMEOUT = 600.0
+_COMPUTE_TIMEOUT = 300.0
 
+RequestT = TypeVar("RequestT")
+ResponseT = TypeVar("ResponseT")
 ProgressCallback = Callable[[api.SearchStatus], None]
 
 
@@ -125,7 +128,7 @@ class Client:
         now = datetime.datetime.now(datetime.UTC)
         search_id = search_id or f"{now:%Y%m%d-%H%M%S}-{secrets.token_hex(3)}"
         settings = override_settings(settings or SearchSettings(), **overrides)
-        return api.SUBMIT_SEARCH.call(self._connection, settings, search_id=search_id)
+        return self._call(api.SUBMIT_SEARCH, settings, search_id=search_id)
 
     def wait_for_search(
         self, search_id: str, on_progress: ProgressCallback | None = None, timeout: float | None = None
@@ -138,9 +141,7 @@ class Client:
         status = None
         while True:
             try:
-                status = api.GET_SEARCH.call(
-                    self._connection, api.StatusRequest(_POLL_SECONDS), search_id=search_id
-                )
+                status = self._call(api.GET_SEARCH, api.StatusRequest(_POLL_SECONDS), search_id=search_id)
             except UnavailableError as error:
                 if status is None:
                     raise
@@ -157,14 +158,14 @@ class Client:
                 )
 
     def get_search(self, search_id: str) -> api.SearchStatus:
-        return api.GET_SEARCH.call(self._connection, search_id=search_id)
+        return self._call(api.GET_SEARCH, search_id=search_id)
 
     def list_searches(self, limit: int = 100, offset: int = 0) -> list[api.SearchStatus]:
         """Newest first."""
-        return api.LIST_SEARCHES.call(self._connection, api.SearchListRequest(offset, limit))
+        return self._call(api.LIST_SEARCHES, api.SearchListRequest(offset, limit))
 
     def cancel_search(self, search_id: str) -> api.SearchStatus:
-        return api.CANCEL_SEARCH.call(self._connection, search_id=search_id)
+        return self._call(api.CANCEL_SEARCH, search_id=search_id)
 
     def set_schedule(self, name: str, utc_time: str, settings: SearchSettings | None = None) -> None:
         """Submit a search every day at `utc_time`, such as "02:00"."""
@@ -173,64 +174,62 @@ class Client:
         except msgspec.ValidationError:
             raise InputError(f"utc_time {utc_time!r} is not a time of day in the form HH:MM") from None
         schedule = msgspec.structs.replace(schedule, settings=settings or SearchSettings())
-        api.SET_SCHEDULE.call(self._connection, schedule, name=name)
+        self._call(api.SET_SCHEDULE, schedule, name=name)
 
     def list_schedules(self) -> dict[str, api.Schedule]:
-        return api.LIST_SCHEDULES.call(self._connection)
+        return self._call(api.LIST_SCHEDULES)
 
     def delete_schedule(self, name: str) -> None:
-        api.DELETE_SCHEDULE.call(self._connection, name=name)
+        self._call(api.DELETE_SCHEDULE, name=name)
 
     def list_sites(self) -> list[api.SiteStatus]:
-        return api.LIST_SITES.call(self._connection)
+        return self._call(api.LIST_SITES)
 
     def get_graph(self, search_id: str = api.LATEST) -> Graph:
-        published = api.GET_GRAPH.call(self._connection, search_id=search_id)
+        published = self._call(api.GET_GRAPH, search_id=search_id)
         return Graph(
             published.search_id, published.published_at, published.possibly_not_latest, published.graph
         )
 
     def get_roster(self, search_id: str = api.LATEST) -> Roster:
-        return api.GET_GRAPH_ROSTER.call(self._connection, search_id=search_id)
+        return self._call(api.GET_GRAPH_ROSTER, search_id=search_id)
 
     def explain_pair(self, x: str, y: str, search_id: str = api.LATEST) -> Explanation:
         request = api.PairRequest(x, y)
-        return endpoints.EXPLAIN_PAIR.call(self._connection, request, _COMPUTE_TIMEOUT, search_id=search_id)
+        return self._call_slow(endpoints.EXPLAIN_PAIR, request, search_id=search_id)
 
     def get_stability(self, search_id: str = api.LATEST) -> list[EdgeStability]:
-        return endpoints.GET_STABILITY.call(self._connection, None, _COMPUTE_TIMEOUT, search_id=search_id)
+        return self._call_slow(endpoints.GET_STABILITY, None, search_id=search_id)
 
     def compare_graphs(self, base_search_id: str, search_id: str = api.LATEST) -> GraphDiff:
         request = endpoints.DiffRequest(base_search_id)
-        return endpoints.COMPARE_GRAPHS.call(self._connection, request, search_id=search_id)
+        return self._call_slow(endpoints.COMPARE_GRAPHS, request, search_id=search_id)
 
     def decide_tests(
         self, roster_version: str, keys: Sequence[TestKey], thresholds: Thresholds | None = None
     ) -> list[api.DecidedTest]:
         """Read each test. An undecided one is computed from stored answers."""
         request = api.TestRequest(tuple(keys), thresholds or Thresholds())
-        return api.DECIDE_TESTS.call(
-            self._connection, request, _COMPUTE_TIMEOUT, roster_version=roster_version
-        )
+        return self._call_slow(api.DECIDE_TESTS, request, roster_version=roster_version)
 
     def find_tests(
         self, roster_version: str, keys: Sequence[TestKey], thresholds: Thresholds | None = None
     ) -> list[api.DecidedTest | None]:
         """Read each test. None means that it is not decided."""
         request = api.TestRequest(tuple(keys), thresholds or Thresholds())
-        return api.FIND_TESTS.call(self._connection, request, _COMPUTE_TIMEOUT, roster_version=roster_version)
+        return self._call_slow(api.FIND_TESTS, request, roster_version=roster_version)
 
     def list_tests(self, roster_version: str, limit: int = 1000, offset: int = 0) -> api.TestPage:
         """Return decided tests in the order of their decision, under the default thresholds."""
         request = api.TestPageRequest(offset, limit)
-        return api.LIST_TESTS.call(self._connection, request, _COMPUTE_TIMEOUT, roster_version=roster_version)
+        return self._call_slow(api.LIST_TESTS, request, roster_version=roster_version)
 
     def download_evidence(self, path: Path | str, search_id: str = api.LATEST) -> None:
-        content = api.GET_EVIDENCE_BUNDLE.call(self._connection, None, _COMPUTE_TIMEOUT, search_id=search_id)
+        content = self._call_slow(api.GET_EVIDENCE_BUNDLE, None, search_id=search_id)
         write_output(Path(path), content)
 
     def download_report(self, path: Path | str, search_id: str = api.LATEST) -> None:
-        content = endpoints.GET_REPORT.call(self._connection, None, _COMPUTE_TIMEOUT, search_id=search_id)
+        content = self._call_slow(endpoints.GET_REPORT, None, search_id=search_id)
         write_output(Path(path), content)
 
     def download_results(self, search_id: str, output_directory: Path | str) -> Graph:
@@ -240,6 +239,18 @@ class Client:
         self.download_report(Path(output_directory, "report.html"), graph.search_id)
         write_output(Path(output_directory, "graph.json"), encode_graph(graph.document))
         return graph
+
+    def _call(
+        self, endpoint: api.Endpoint[RequestT, ResponseT], request: RequestT | None = None, **path: str
+    ) -> ResponseT:
+        return endpoint.call(self._connection, request, _RESPONSE_TIMEOUT, **path)
+
+    def _call_slow(
+        self, endpoint: api.Endpoint[RequestT, ResponseT], request: RequestT | None, **path: str
+    ) -> ResponseT:
+        """Find a responsive replica first, so that a frozen one does not hold the request for minutes."""
+        self._call(api.GET_HEALTH)
+        return endpoint.call(self._connection, request, _COMPUTE_TIMEOUT, **path)
 
 
 def override_settings(settings: SearchSettings, **overrides: object) -> SearchSettings:

@@ -10,7 +10,8 @@ from fedcausal.cli.analyst_options import GRAPH_HELP, CredentialOption, JsonOpti
 from fedcausal.cli.analyst_output import print_json, print_line, print_table
 
 if TYPE_CHECKING:
-    from fedcausal.evidence.explanation import Explanation, SiteEstimate
+    from fedcausal.evidence.explanation import Explanation
+    from fedcausal.evidence.findings import SiteEstimate
 
 GraphOption = Annotated[str, typer.Option("--graph", "-g", help=GRAPH_HELP)]
 
@@ -96,6 +97,8 @@ def _print_explanation(explanation: "Explanation") -> None:
     for test in explanation.tests:
         _print_heading(f"{test.title}: {test.description}")
         print_line(test.sentence)
+        for sentence in test.adjusted_effects:
+            print_line(f"  - {sentence}")
         if test.site_effects:
             _print_forest_plot(test.site_effects)
     for mark in explanation.marks:

@@ -72,11 +72,19 @@ def _stack_variables(batch: TestBatch) -> NDArray[np.int16]:
 
 
 def _check_key_ranges(batch: TestBatch, variable_count: int) -> None:
-    """The compiled kernels do not check their indices."""
-    variables = _stack_variables(batch)
-    if ((variables < NO_VARIABLE) | (variables >= variable_count)).any() or not (
-        (batch.x >= 0) & (batch.x < batch.y)
-    ).all():
+    """Refuse a key that is not canonical, because the compiled kernels do not check their indices."""
+    variables = np.sort(_stack_variables(batch), axis=1)
+    is_repeated = (variables[:, 1:] == variables[:, :-1]) & (variables[:, 1:] != NO_VARIABLE)
+    is_valid = [
+        batch.x >= 0,
+        batch.x < batch.y,
+        variables >= NO_VARIABLE,
+        variables < variable_count,
+        ~is_repeated,
+    ]
+    # As unsigned integers, a canonical set and its padding never descend.
+    is_valid += [np.diff(part.astype(np.uint16).astype(int)) >= 0 for part in (batch.z, batch.restriction)]
+    if not all(condition.all() for condition in is_valid):
         raise InputError("a test segment has a key with an invalid variable index")
 
 

@@ -194,6 +194,8 @@ class _Verifier:
         ]
         differences = _describe_graph_differences(self._graph, replayed)
         summary = f"the search, repeated on {replayed.test_count:,} decided tests, gives the same graph"
+        if self._withheld_sites:
+            summary += f", taking its notes and {layout.SITE_VARIABLES_NAME} on trust"
         problem_count = len(differences) + sum(map(len, batches))
         return build_check("replay", summary, differences + problems, problem_count=problem_count)
 

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from typing import TYPE_CHECKING
 
 from fedcausal.graph.formats.pairs import Pair, format_marks, orient_pair
 from fedcausal.protocol.graph_document import (
@@ -15,6 +16,9 @@ from fedcausal.protocol.graph_document import (
 )
 from fedcausal.protocol.settings import Thresholds
 
+if TYPE_CHECKING:
+    from fedcausal.citest.description import AdjustedEffect
+
 _EDGE_MEANINGS = {
     "-->": "{a} is a cause of {b}, directly or indirectly. They may also share an unmeasured cause.",
     "<->": "Neither {a} nor {b} causes the other. They share an unmeasured cause.",
@@ -25,6 +29,7 @@ _EDGE_MEANINGS = {
 }
 _PC_UNDIRECTED_MEANING = "One causes the other, but the direction is not determined."
 
+# {0}, {1} and {2} are the triple in `MarkReason.variables`.
 _RULE_REASONS = {
     "knowledge_tier": "The background knowledge puts the two variables in different time tiers.",
     "knowledge_forbidden": "The background knowledge forbids this direction of cause.",
@@ -32,10 +37,10 @@ _RULE_REASONS = {
     "ancestry": "It follows from other causal relations that are already established.",
     "no_confounding": "The other end has an arrowhead, and PC assumes no unmeasured common cause.",
     "iod": "Every graph that is consistent with all the sites' tests has this mark.",
-    "R0": "It is a collider: two variables that can be separated become dependent once their common "
-    "neighbour is adjusted for, which happens only when that neighbour causes neither.",
-    "R1": "The tests show that the middle variable of a triple is not a collider. One edge already points "
-    "into it, so the other must point away.",
+    "R0": "{0} and {2} can be separated without {1}, and adjusting for {1} makes them dependent. That "
+    "pattern, a collider, needs {1} to cause neither.",
+    "R1": "Adjusting for {1} is needed to separate {0} and {2}, so {1} causes at least one of them. It is "
+    "not a cause of {0}, which leaves {2}.",
     "R2": "The opposite mark would contradict a chain of causes that is already oriented.",
     "R3": "A collider and a non-collider between the same two variables leave no other mark.",
     "R4": "A discriminating path decides it, by whether the variable is in the set that separates the "
@@ -85,10 +90,17 @@ def describe_test(test: TestSummary, thresholds: Thresholds) -> str:
         "inconclusive": "too imprecise to compare with",
     }[test.verdict]
     return (
-        f"The effect is {test.effect:.3f} (interval {test.effect_lower:.3f} to {test.effect_upper:.3f}; "
-        f"{format_p_value(test.log_p)} for no effect), {conclusion} the minimum effect of "
-        f"{thresholds.min_effect:g}. It rests on about {format_count(test.record_count, 'record')} "
-        f"at {format_count(test.site_count, 'site')}."
+        f"The effect has size {test.effect:.3f} (interval {test.effect_lower:.3f} to "
+        f"{test.effect_upper:.3f}; {format_p_value(test.log_p)} for no effect), {conclusion} "
+        f"the minimum effect of {thresholds.min_effect:g}. It rests on about "
+        f"{format_count(test.record_count, 'record')} at {format_count(test.site_count, 'site')}."
+    )
+
+
+def describe_adjusted_effect(effect: "AdjustedEffect") -> str:
+    return (
+        f"{effect.measure.replace('_', ' ').capitalize()} {effect.estimate:.3g} (95% interval "
+        f"{effect.lower:.3g} to {effect.upper:.3g}) for [{effect.outcome}] by [{effect.exposure}]"
     )
 
 
@@ -118,7 +130,7 @@ def describe_edge(edge: Edge, algorithm: str) -> list[str]:
         paragraphs = [doubt, f"If it exists: {paragraphs[0]}"]
     search = (
         f"The search ran {format_count(edge.test_count, 'test')} of this pair, adjusting for up to "
-        f"{format_count(edge.searched_depth, 'variable')} at once. None showed independence."
+        f"{format_count(edge.searched_depth, 'variable')} at once. None separated it."
     )
     return [*paragraphs, search, *describe_flags(edge.flags)]
 
@@ -143,11 +155,7 @@ def describe_mark_reason(reason: MarkReason | None) -> str:
     if reason is None:
         return "No orientation rule decides this end."
     sentence = _RULE_REASONS.get(reason.rule, "")
-    if reason.rule == "R0" and len(reason.variables) == 3:
-        first, middle, last = reason.variables
-        return (
-            f"{first} and {last} can be separated without {middle}, and adjusting for {middle} makes them "
-            f"dependent. That pattern, a collider, needs {middle} to cause neither. (Rule R0.)"
-        )
+    if "{" in sentence:
+        return f"{sentence.format(*reason.variables)} (Rule {reason.rule}.)"
     variables = f", on {', '.join(reason.variables)}" if reason.variables else ""
     return f"{sentence} (Rule {reason.rule}{variables}.)".lstrip()

@@ -5,7 +5,7 @@ from collections import Counter
 import msgspec
 
 from fedcausal.evidence.wording import describe_conflicts
-from fedcausal.graph.formats.layout import compute_layout
+from fedcausal.graph.formats.layout import HUB_DEGREE, compute_layout
 from fedcausal.graph.formats.pairs import format_edge, orient_pair
 from fedcausal.protocol.graph_document import Edge, GraphDocument, MarkName
 from fedcausal.protocol.roster import ExcludedSite, Roster
@@ -56,6 +56,7 @@ class GraphView(msgspec.Struct, frozen=True, kw_only=True):
     roster_version: str
     settings: SearchSettings
     nodes: list[NodeView]
+    hub_degree: int = HUB_DEGREE
     edges: list[EdgeView]
     separated_count: int
     never_observed_count: int

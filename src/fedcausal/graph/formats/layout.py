@@ -14,6 +14,8 @@ from fedcausal.protocol.graph_document import GraphDocument
 
 FONT_SIZE = 13
 NODE_HEIGHT = 26
+# The web app fades the edges of a node with this many.
+HUB_DEGREE = 15
 _CHARACTER_WIDTH = 0.6 * FONT_SIZE
 _NODE_PADDING = 18
 _MAX_LABEL_LENGTH = 28
@@ -21,9 +23,10 @@ _MARGIN = np.array([22.0, 22.0])
 _EDGE_LENGTH = 125.0
 _ASPECT_RATIO = 1.35
 _ITERATION_COUNT = 120
-# An edge's length grows with the square root of its larger degree, from this degree on.
+# In a large graph, an edge's length grows with the square root of its larger degree beyond this one.
 _HUB_EDGE_DEGREE = 5
-_MIN_SPREAD_NODE_COUNT = 60
+_MAX_CLEARED_NODE_COUNT = 500
+_MIN_LARGE_NODE_COUNT = 60
 _SPREAD_ROUND_COUNT = 12
 # The area of a spread drawing, as a multiple of the area of its boxes with their margins.
 _SPREAD_AREA_RATIO = 2.0
@@ -75,14 +78,18 @@ def _draw_component(adjacency: NDArray[np.bool_], sizes: Points) -> Points:
     if len(adjacency) == 1:
         return np.zeros((1, 2))
     degrees = adjacency.sum(axis=1)
-    lengths = np.maximum(1.0, np.sqrt(np.maximum.outer(degrees, degrees) / _HUB_EDGE_DEGREE))
+    edge_degrees, is_large = np.maximum.outer(degrees, degrees), len(degrees) >= _MIN_LARGE_NODE_COUNT
+    lengths = np.maximum(1.0, is_large * np.sqrt(edge_degrees / _HUB_EDGE_DEGREE))
     distances = scipy.sparse.csgraph.shortest_path(
         adjacency * lengths * _EDGE_LENGTH, method="D", directed=False
     )
     positions = _minimize_stress(distances) * [_ASPECT_RATIO, 1.0]
-    if len(positions) >= _MIN_SPREAD_NODE_COUNT:
+    if is_large:
         positions = _spread_evenly(positions, adjacency / lengths**4, sizes)
-    return _remove_overlaps(positions, sizes)
+    positions = _remove_overlaps(positions, sizes)
+    if len(positions) <= _MAX_CLEARED_NODE_COUNT:
+        _clear_edges(positions, sizes, np.argwhere(np.triu(adjacency & (edge_degrees < HUB_DEGREE))))
+    return positions
 
 
 def _minimize_stress(distances: NDArray[np.float64]) -> Points:
@@ -146,6 +153,43 @@ def _remove_overlaps(positions: Points, sizes: Points) -> Points:
             np.add.at(positions, (columns[overlapping], axes), -steps)
         else:
             positions *= 1.04
+
+
+def find_box_hits(starts: Points, stops: Points, centres: Points, sizes: Points) -> NDArray[np.bool_]:
+    """Return whether a segment meets a box. The arguments broadcast; their last axis is (x, y)."""
+    half_x, half_y = np.moveaxis((stops - starts) / 2, -1, 0)
+    offset_x, offset_y = np.moveaxis(centres - (starts + stops) / 2, -1, 0)
+    radius_x, radius_y = np.moveaxis(sizes / 2, -1, 0)
+    return (
+        (abs(offset_x) <= abs(half_x) + radius_x)
+        & (abs(offset_y) <= abs(half_y) + radius_y)
+        & (abs(half_x * offset_y - half_y * offset_x) <= radius_x * abs(half_y) + radius_y * abs(half_x))
+    )
+
+
+def _clear_edges(positions: Points, sizes: Points, edges: NDArray[np.intp]) -> None:
+    """Move nodes a little, in place, so that fewer edges pass behind a box and seem to end there."""
+    generator, boxes = np.random.default_rng(0), sizes - _MARGIN / 2
+
+    def compute_costs(node: int, candidates: Points) -> NDArray[np.float64]:
+        is_own = (edges == node).any(axis=1)
+        ends, neighbours = positions[edges[~is_own]], edges[is_own].sum(axis=1) - node
+        points = candidates[:, None]
+        covered = find_box_hits(ends[:, 0], ends[:, 1], points, boxes[node])
+        crossed = find_box_hits(points[:, None], positions[neighbours, None], positions, boxes)
+        crossed[:, :, node] = crossed[:, np.arange(len(neighbours)), neighbours] = False
+        gaps = (abs(points - positions) - (sizes + sizes[node]) / 2).max(axis=2)
+        gaps[:, node] = np.inf
+        # An edge needs room for its two marks.
+        crowded_count = (gaps[:, neighbours] < _MARGIN[0] / 2).sum(axis=1)
+        overlap_count = (gaps < -_MARGIN[0] / 2).sum(axis=1)
+        return covered.sum(axis=1) + crossed.sum(axis=(1, 2)) + crowded_count + 1000.0 * overlap_count
+
+    for node in [*range(len(positions))] * 3:
+        if compute_costs(node, positions[[node]])[0]:
+            steps = np.vstack([[0, 0], generator.normal(scale=_EDGE_LENGTH / 3, size=(16, 2))])
+            costs = compute_costs(node, positions[node] + steps) + np.hypot(*steps.T) / _EDGE_LENGTH
+            positions[node] += steps[costs.argmin()]
 
 
 def _pack_rows(drawings: list[Points], sizes: list[Points]) -> list[Points]:

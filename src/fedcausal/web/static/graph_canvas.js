@@ -1,7 +1,6 @@
 import { EDGE_KINDS, getEdgeKind } from "./marks.js";
 import { layOutNeighbourhood } from "./neighbourhood.js";
 
-const HUB_DEGREE = 15;
 const FONT_SIZE = 13;
 const NODE_HEIGHT = 26;
 const FIT_PADDING = 24;
@@ -81,12 +80,13 @@ export class GraphCanvas {
       layout: { name: "preset", fit: false },
       autounselectify: true,
       boxSelectionEnabled: false,
+      pixelRatio: Math.max(2, devicePixelRatio),
       minZoom: 0.05,
       maxZoom: 3,
     });
     this.hubs = this.cy
       .nodes()
-      .filter((node) => node.degree() >= HUB_DEGREE)
+      .filter((node) => node.degree() >= view.hub_degree)
       .addClass("hub");
     this.layoutKey = null;
     this.listenToPointer(container, onSelect);

@@ -14,6 +14,7 @@ function createTestSection(test, minEffect) {
     [test.title, createBadge(test.summary.verdict)],
     createParagraph(test.description, "strong"),
     createParagraph(test.sentence),
+    createList("Adjusted associations, not causal effects", test.adjusted_effects),
     test.site_effects.length > 0 && createForestPlot(test, minEffect),
   );
 }
