@@ -1,6 +1,6 @@
 """Measures the replicated log with one process per replica, over mutual TLS and real fsyncs.
 
-python -m benchmarks.replication_processes throughput failover [--round-trip-ms 80] [--replicas 5]
+python -m benchmarks.replication_processes latency throughput failover [--round-trip-ms 80] [--replicas 5]
 python -m benchmarks.replication_processes contention boot
 """
 
@@ -159,15 +159,21 @@ def format_latencies(latencies):
     return f"median {1000 * median:.1f} ms, p99 {1000 * p99:.1f} ms"
 
 
+async def measure_latency(cluster, arguments):
+    leader_id, follower_id, *_ = await cluster.wait_until_healthy()
+    count = 50 if arguments.round_trip_ms else 1000
+    for name, replica_id, operation, size in (
+        ("append", leader_id, "append", 0),
+        ("append with a segment of 4 KiB", leader_id, "append", 4096),
+        ("read barrier on a follower", follower_id, "read", 0),
+    ):
+        _, latencies = await cluster.call(replica_id, "time_operations", operation, count, 1, size)
+        print(f"{name}: {format_latencies(latencies)}")
+
+
 async def measure_throughput(cluster, arguments):
     leader_id, follower_id, *_ = await cluster.wait_until_healthy()
     count = 50 if arguments.round_trip_ms else 1000
-    for name, replica_id, operation in (
-        ("append", leader_id, "append"),
-        ("follower read barrier", follower_id, "read"),
-    ):
-        _, latencies = await cluster.call(replica_id, "time_operations", operation, count, 1)
-        print(f"{name}, 1 in flight: {format_latencies(latencies)}")
     seconds, latencies = await cluster.call(leader_id, "time_operations", "append", 30 * count, 256)
     print(f"append, 256 in flight: {len(latencies) / seconds:,.0f} /s, {format_latencies(latencies)}")
     for size, segment_count, concurrency in (
@@ -260,6 +266,7 @@ async def measure_boot(cluster, arguments):
 
 MEASUREMENTS = {
     "boot": measure_boot,
+    "latency": measure_latency,
     "throughput": measure_throughput,
     "failover": measure_failover,
     "contention": measure_contention,

@@ -72,6 +72,7 @@ class Appender:
             digest = await store.compute_digest(content)
             if append.term == self._driver.get_term():
                 append.pins.enter_context(self._maintenance.pin_segments([digest]))
+                self._driver.transfer.push(content)
                 await store.write(digest, content)
             return digest
 

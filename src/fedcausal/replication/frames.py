@@ -1,16 +1,17 @@
 """The wire format between replicas: a 4-byte length and a MessagePack message."""
 
 import asyncio
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from fedcausal.replication.records import CoreMessage, Counter, Digest
 
 PROTOCOL_VERSION = 1
 MAX_HANDSHAKE_BYTES = 4096
 MAX_FRAME_BYTES = 64 << 20
+MAX_PUSH_BYTES = 64 << 10
 
 Channel = Literal["control", "bulk", "keepalive"]
 
@@ -56,6 +57,12 @@ class SegmentChunk(Struct, frozen=True, tag=True, array_like=True):
     content: bytes
 
 
+class SegmentPush(Struct, frozen=True, tag=True, array_like=True):
+    """A small segment, sent ahead of its entry to save the round trip of a fetch."""
+
+    content: Annotated[bytes, Meta(max_length=MAX_PUSH_BYTES)]
+
+
 class RepairRequest(Struct, frozen=True, tag=True, array_like=True):
     """Asks the recipient to verify the segments, and to fetch those that it lacks."""
 
@@ -68,7 +75,7 @@ class RepairReply(Struct, frozen=True, tag=True, array_like=True):
     is_complete: bool
 
 
-TransferMessage = FetchRequest | SegmentChunk | RepairRequest | RepairReply
+TransferMessage = FetchRequest | SegmentChunk | SegmentPush | RepairRequest | RepairReply
 Message = CoreMessage | TransferMessage | Presence | Keepalive | Hello | HelloReply
 
 _decoder = msgspec.msgpack.Decoder(Message)

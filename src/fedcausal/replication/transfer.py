@@ -1,4 +1,4 @@
-"""Copies segments between replicas. Replication, catch-up and repair all pull by digest."""
+"""Copies segments between replicas. Replication, catch-up and repair all fetch by digest."""
 
 import asyncio
 import contextlib
@@ -6,15 +6,18 @@ import itertools
 import logging
 import secrets
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Coroutine, Iterable, Iterator
 from dataclasses import dataclass, field
 
+from fedcausal.protocol.encoding import compute_digest
 from fedcausal.replication.frames import (
+    MAX_PUSH_BYTES,
     FetchRequest,
     FrameError,
     RepairReply,
     RepairRequest,
     SegmentChunk,
+    SegmentPush,
     TransferMessage,
 )
 from fedcausal.replication.segments import SegmentStore
@@ -24,6 +27,7 @@ from fedcausal.replication.transport import Transport
 _CHUNK_BYTES = 256 << 10
 _MAX_CONCURRENT_FETCHES = 64
 _MAX_CONCURRENT_UPLOADS = 4
+_MAX_PENDING_PUSHES = 1024
 _MAX_UNWRITTEN_BYTES = 512 << 20
 _MAX_DOWNLOAD_BYTES = 4 << 30
 _IDLE_TIMEOUT_SECONDS = 5.0
@@ -31,6 +35,7 @@ _REPAIR_BATCH_SIZE = 1024
 _REPAIR_CONCURRENCY = 16
 
 _logger = logging.getLogger(__name__)
+_Outcome = frozenset[str] | None
 
 
 @dataclass
@@ -54,7 +59,7 @@ class SegmentTransfer:
         self._list_sources = list_sources
         self._request_ids = itertools.count(secrets.randbits(60))
         self._requests: dict[int, _Request] = {}
-        self._fetches: dict[str, asyncio.Task[frozenset[str] | None]] = {}
+        self._fetches: dict[str, asyncio.Task[_Outcome]] = {}
         self._chunk_counts: dict[str, int] = defaultdict(int)
         self._fetch_semaphore = asyncio.Semaphore(_MAX_CONCURRENT_FETCHES)
         self._upload_semaphores: dict[str, asyncio.Semaphore] = defaultdict(
@@ -70,6 +75,9 @@ class SegmentTransfer:
                 self._tasks.start_task(self._serve_repair(peer_id, message))
             case RepairReply() if (request := self._get_request(peer_id, message.request_id)) is not None:
                 request.result.set_result(message.is_complete)
+            case SegmentPush() if len(self._fetches) < _MAX_PENDING_PUSHES:
+                digest = compute_digest(message.content)
+                self._start_fetch(digest, lambda: self._store_push(digest, message.content))
             case SegmentChunk():
                 self._receive_chunk(peer_id, message)
                 while self._unwritten_bytes > _MAX_UNWRITTEN_BYTES:
@@ -147,16 +155,30 @@ class SegmentTransfer:
             content = result.result()
         return content if isinstance(content, bytes) else None
 
-    async def fetch(self, digest: str) -> frozenset[str] | None:
+    async def fetch(self, digest: str) -> _Outcome:
         """Store the segment and return None, or return the peers that answered that they lack it."""
-        if digest not in self._fetches:
-            self._fetches[digest] = self._tasks.start_task(self._fetch_once(digest))
-            self._fetches[digest].add_done_callback(lambda _: self._fetches.pop(digest))
-        task = self._fetches[digest]
+        task = self._start_fetch(digest, lambda: self._fetch_once(digest))
         await asyncio.wait([task])
         return frozenset() if task.cancelled() else task.result()
 
-    async def _fetch_once(self, digest: str) -> frozenset[str] | None:
+    def _start_fetch(self, digest: str, run: Callable[[], Coroutine[None, None, _Outcome]]) -> asyncio.Task[_Outcome]:
+        if digest not in self._fetches:
+            self._fetches[digest] = self._tasks.start_task(run())
+            self._fetches[digest].add_done_callback(lambda _: self._fetches.pop(digest))
+        return self._fetches[digest]
+
+    def push(self, content: bytes) -> None:
+        """Send a small segment to the peers that keep up. The others fetch it when its entry arrives."""
+        if len(content) <= MAX_PUSH_BYTES:
+            for peer_id in self._list_sources():
+                if self._transport.is_idle(peer_id, "bulk"):
+                    self._transport.send(peer_id, SegmentPush(content), "bulk")
+
+    async def _store_push(self, digest: str, content: bytes) -> _Outcome:
+        await self._store_download(digest, content)
+        return None if digest in self._store.digests else frozenset()
+
+    async def _fetch_once(self, digest: str) -> _Outcome:
         lacking_peers = set()
         async with self._fetch_semaphore:
             for peer_id in self._list_sources():

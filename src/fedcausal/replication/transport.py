@@ -151,6 +151,10 @@ class Transport:
         peer_ids = [peer_id for peer_id, channel in self._outbound if channel == "control"]
         return [peer_id for peer_id in peer_ids if (peer_id, "bulk") in self._inbound]
 
+    def is_idle(self, peer_id: str, channel: Channel) -> bool:
+        writer = self._outbound.get((peer_id, channel))
+        return writer is not None and not writer.is_closing() and not writer.transport.get_write_buffer_size()
+
     def send(self, peer_id: str, message: Message, channel: Channel = "control") -> None:
         """Queue a message. It is dropped if the peer is disconnected or does not read."""
         writer = self._outbound.get((peer_id, channel))
