@@ -13,7 +13,7 @@ def create_names(count):
 
 
 def create_random_dag(rng, observed_count, latent_count, mean_degree, selection_count=0):
-    """Return dag[a, b]. The observed nodes come first, in random causal order, and the selection nodes last."""
+    """Return dag[a, b]. Observed nodes come first, in random causal order, and selection nodes last."""
     upper = np.triu(rng.random((observed_count, observed_count)) < mean_degree / (observed_count - 1), 1)
     order = rng.permutation(observed_count)
     dag = np.zeros((observed_count + latent_count + selection_count,) * 2, bool)

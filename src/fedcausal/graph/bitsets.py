@@ -30,14 +30,13 @@ def pack_rows(matrix: NDArray[np.bool_]) -> list[int]:
 
 def find_reachable(successors: Sequence[int], start: int, allowed: int = -1) -> int:
     """Return the bitset `start` and every node that it reaches through nodes of the bitset `allowed`."""
-    reached = frontier = start
-    while frontier:
-        following = 0
-        for node in list_members(frontier):
-            following |= successors[node]
-        frontier = following & allowed & ~reached
-        reached |= frontier
-    return reached
+    unreached, frontier = allowed & ~start, start
+    while frontier and unreached:
+        node = frontier.bit_length() - 1
+        found = successors[node] & unreached
+        unreached ^= found
+        frontier ^= 1 << node | found
+    return start | allowed & ~unreached
 
 
 def unpack_rows(bitsets: Sequence[int], column_count: int) -> NDArray[np.bool_]:

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.graph.separation import BIDIRECTED, DIRECTED, is_separated
+from fedcausal.protocol.kernels import compile_cached
 
 # The states of a pair (a, b) with a < b.
 NO_EDGE, FORWARD, BACKWARD, BOTH_WAYS = range(4)
@@ -77,7 +78,7 @@ def enumerate_classes(constraints: GraphConstraints, max_class_count: int) -> Eq
     return EquivalenceClasses(matrices[:, 0], matrices[:, 1], matrices[:, 2])
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _enumerate_classes(
     pairs: NDArray[np.int64],
     is_allowed: NDArray[np.bool_],
@@ -146,7 +147,7 @@ def _enumerate_classes(
     return classes[:class_count]
 
 
-@numba.njit(cache=True, nogil=True, inline="always")
+@numba.njit(nogil=True, inline="always")
 def _update_descendants(
     edge_kinds: NDArray[np.uint8],
     a: int,
@@ -171,7 +172,7 @@ def _update_descendants(
     return True
 
 
-@numba.njit(cache=True, nogil=True, inline="always")
+@numba.njit(nogil=True, inline="always")
 def _compute_signature(
     edge_kinds: NDArray[np.uint8],
     neighbors: NDArray[np.int16],

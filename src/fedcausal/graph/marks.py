@@ -25,7 +25,7 @@ End = tuple[int, int]
 
 class MarkedGraph:
     def __init__(self, node_count: int, pairs: Iterable[tuple[int, int]]) -> None:
-        """Create edges with circles at both ends. `pairs` is sorted, which keeps neighbours sorted."""
+        """Create edges with circles at both ends. Neighbours are listed in the order of `pairs`."""
         # marks[a][b] is the mark at b on the edge between a and b.
         self.marks: list[dict[int, Mark]] = [{} for _ in range(node_count)]
         for a, b in pairs:
@@ -33,6 +33,14 @@ class MarkedGraph:
 
     def iterate_ends(self, mark: Mark) -> Iterator[End]:
         return ((a, b) for a, row in enumerate(self.marks) for b, found in row.items() if found is mark)
+
+    def list_common_neighbors(self, a: int, b: int) -> list[int]:
+        shorter, longer = (
+            (self.marks[a], self.marks[b])
+            if len(self.marks[a]) <= len(self.marks[b])
+            else (self.marks[b], self.marks[a])
+        )
+        return [node for node in shorter if node in longer]
 
     def list_descendant_neighbors(self, node: int) -> list[int]:
         """Return the neighbours whose edge has a tail at `node`."""

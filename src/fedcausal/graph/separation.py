@@ -1,15 +1,16 @@
 """m-separation in a graph with directed and bidirected edges."""
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
+
+from fedcausal.protocol.kernels import compile_cached
 
 # Bits of `edge_kinds[a, b]`.
 DIRECTED = 1  # a -> b
 BIDIRECTED = 2  # a <-> b, also set in edge_kinds[b, a]
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def is_separated(
     edge_kinds: NDArray[np.uint8],
     neighbors: NDArray[np.int16],
@@ -52,7 +53,7 @@ def is_separated(
     return True
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _find_separations(
     edge_kinds: NDArray[np.uint8],
     neighbors: NDArray[np.int16],

@@ -69,7 +69,7 @@ class Edge(msgspec.Struct, frozen=True, omit_defaults=True):
     flags: tuple[str, ...] = ()
 
 
-class Separation(TestKey, frozen=True, omit_defaults=True):
+class Separation(TestKey, frozen=True, omit_defaults=True, gc=False):
     """The test that removed the pair (x, y)."""
 
     effect_upper: float = 0.0

@@ -15,7 +15,7 @@ from fedcausal.search.candidates import CandidateRanker, create_subset_batch
 from fedcausal.search.runner import sort_sets
 from fedcausal.search.skeleton import Skeleton
 
-# Given ancestors alone, the pair's smallest effect must exceed the separating test's upper bound by this factor.
+# The pair's smallest effect given ancestors must exceed the separating test's upper bound by this factor.
 MIN_EFFECT_FACTOR = 2.0
 _CANDIDATE_COUNT = 8
 _PHASE = "possible_d_sep"

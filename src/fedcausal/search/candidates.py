@@ -5,10 +5,10 @@ from functools import cache
 from itertools import combinations
 from math import comb
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.protocol.kernels import compile_cached
 from fedcausal.protocol.tester import NO_VARIABLE, TestBatch, create_batch
 from fedcausal.search.skeleton import Skeleton
 
@@ -17,9 +17,11 @@ EXHAUSTIVE_CANDIDATE_COUNT = 12
 EXHAUSTIVE_SUBSET_COUNT = 1024
 # The number of subsets of one size where the search is guided. See journal/search-hubs.md.
 GUIDED_SUBSET_COUNT = 128
-# Bounds one pass at one depth. A pass that would exceed it gives every pair fewer subsets.
-PASS_TEST_COUNT_PER_VARIABLE = 4000
-MIN_PASS_TEST_COUNT = 1_000_000
+# The test budget of a search grows with the variable count, from this count on.
+MIN_BUDGET_VARIABLE_COUNT = 300
+TEST_BUDGET_PER_VARIABLE = 30_000
+# One pass may spend this share of the remaining budget. If it would need more, every pair gets fewer subsets.
+PASS_BUDGET_SHARE = 0.12
 
 
 @dataclass(frozen=True)
@@ -73,7 +75,7 @@ class CandidateRanker:
         return CandidateLists(x, y, ranked, counts)
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _rank_candidates(
     fixed: NDArray[np.intp],
     pools: NDArray[np.bool_],
@@ -164,7 +166,8 @@ def create_subset_batch(lists: CandidateLists, used_counts: NDArray[np.int64], s
 
 
 def get_pass_test_count(skeleton: Skeleton) -> int:
-    return max(MIN_PASS_TEST_COUNT, PASS_TEST_COUNT_PER_VARIABLE * skeleton.variable_count)
+    budget = TEST_BUDGET_PER_VARIABLE * max(MIN_BUDGET_VARIABLE_COUNT, skeleton.variable_count)
+    return int(PASS_BUDGET_SHARE * (budget - skeleton.runner.test_count))
 
 
 def search_subsets(

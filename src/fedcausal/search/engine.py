@@ -14,7 +14,7 @@ from fedcausal.search.cancellation import restore_cancelled_pairs
 from fedcausal.search.candidates import CandidateRanker
 from fedcausal.search.facts import Fact, FactKind
 from fedcausal.search.knowledge import IndexedKnowledge
-from fedcausal.search.orientation import Orientation, OrientationProblem, orient_edges
+from fedcausal.search.orientation import Orientation, OrientationProblem
 from fedcausal.search.report import Reporter
 from fedcausal.search.resolution import EdgeResolver, Obstacle
 from fedcausal.search.result import ProgressCallback, SearchResult
@@ -108,7 +108,7 @@ class _Search:
         is_linked = skeleton.is_adjacent.copy()
         x, middle = np.array([fact.variables[:2] for fact in facts], np.intp).reshape(-1, 2).T
         is_linked[x, middle] = is_linked[middle, x] = True
-        pairs = list_pairs(is_linked)
+        pairs = sorted(list_pairs(is_linked), key=lambda pair: -skeleton.marginal_effect[pair])
         problem = OrientationProblem(
             pairs=pairs,
             facts=[*facts, *assumptions],
@@ -117,7 +117,8 @@ class _Search:
             known_marks=list(self.knowledge.infer_marks(pairs)),
             forbidden_descendants=self.knowledge.forbidden_descendants,
         )
-        orientation = orient_edges(problem)
+        orientation = Orientation(problem)
+        orientation.apply_rules()
         finder = PoolFinder(skeleton, orientation, self.knowledge.may_precede, self._allow_confounding)
         return orientation, EdgeResolver(self._ranker, finder)
 
@@ -129,6 +130,7 @@ class _Search:
             *notes.describe_untested_variables(names, skeleton, self.variables),
             *notes.describe_fixed_variables(names, skeleton),
             *notes.describe_selection(names, orientation.graph),
+            *reporter.describe_unlisted_conflicts(),
             *notes.describe_bounds(skeleton, flags["guided"]),
         )
         return SearchResult(

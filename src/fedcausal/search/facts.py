@@ -1,6 +1,6 @@
 """What the tests say about ancestry, and the marks that follow. Both hold in every margin of the graph."""
 
-from enum import Enum
+from enum import StrEnum
 from typing import NamedTuple
 
 from fedcausal.graph.marks import End, Mark
@@ -17,7 +17,7 @@ class IndexKey(NamedTuple):
     method: Method = Method.MOMENT
 
 
-class FactKind(Enum):
+class FactKind(StrEnum):
     # Of the variables (x, middle, y), middle is an ancestor of neither x nor y.
     COLLIDER = "collider"
     # Of the variables (x, middle, y), middle is an ancestor of x or of y.

@@ -125,8 +125,9 @@ def add_consistent_graphs(result: SearchResult, classes: EquivalenceClasses | No
     graph_count = len(classes.is_adjacent)
     if graph_count == 0:
         conflict = Conflict(
-            "No ancestral graph agrees with every test of these variables, so none is listed and the edges are "
-            "those of FCI. An effect below min_effect, or a selection of the records, can cause this.",
+            "No ancestral graph agrees with every test of these variables, so none is listed "
+            "and the edges are those of FCI. An effect below min_effect, or a selection of the "
+            "records, can cause this.",
             result.variables,
         )
         return replace(result, conflicts=(*result.conflicts, conflict))

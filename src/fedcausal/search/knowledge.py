@@ -48,7 +48,8 @@ class IndexedKnowledge:
         for tier in knowledge.forbidden_within_tiers:
             if not 0 <= tier < len(knowledge.tiers):
                 raise InputError(
-                    f"knowledge.forbidden_within_tiers has index {tier}, but there are {len(knowledge.tiers)} tiers"
+                    f"knowledge.forbidden_within_tiers has index {tier}, "
+                    f"but there are {len(knowledge.tiers)} tiers"
                 )
         return tiers
 

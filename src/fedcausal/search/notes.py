@@ -52,8 +52,8 @@ def describe_fixed_variables(names: Sequence[str], skeleton: Skeleton) -> Iterat
         if (variable, given) not in cleared and variable not in reported:
             reported.add(variable)
             yield (
-                f"{names[variable]} is fixed given {', '.join(names[member] for member in given)}, or too few "
-                "records have them all. Its tests given that set are undefined and remove no edge."
+                f"{names[variable]} is fixed given {', '.join(names[member] for member in given)}, "
+                "or too few records have them all. Its tests given that set are undefined and remove no edge."
             )
 
 
@@ -79,7 +79,8 @@ def describe_bounds(skeleton: Skeleton, is_guided: NDArray[np.bool_]) -> Iterato
     if is_guided[x, y].any():
         yield (
             f"For {int(is_guided[x, y].sum())} edges, flagged guided, only subsets of the most promising "
-            f"candidate separators were tested, as happens with more than {EXHAUSTIVE_CANDIDATE_COUNT} candidates."
+            "candidate separators were tested, "
+            f"as happens with more than {EXHAUSTIVE_CANDIDATE_COUNT} candidates."
         )
 
 

@@ -1,7 +1,7 @@
 """Applies the rules until no mark changes, and discards the facts that contradict stronger ones."""
 
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import groupby
 from typing import NamedTuple
 
@@ -10,13 +10,13 @@ from fedcausal.graph.marks import End, Mark, MarkedGraph, find_ancestral_violati
 from fedcausal.search.facts import Fact, Inference
 from fedcausal.search.rules import RULES, FactIndex, Path, PathDecider, RuleInput
 
-# After this many attempts a contradiction costs all its facts, not only the weakest, which bounds the time.
-MAX_SELECTIVE_ATTEMPT_COUNT = 12
+# After this many retractions a contradiction costs all its facts, not only the weakest. This bounds the time.
+MAX_SELECTIVE_RETRACTION_COUNT = 100
 
 
 @dataclass(frozen=True)
 class OrientationProblem:
-    # The edges as (a, b) with a < b, in ascending order.
+    # The strongest first. Where several paths give a mark, the order decides which one is its reason.
     pairs: Sequence[tuple[int, int]]
     facts: Sequence[Fact]
     # For each node, the bitset of the nodes from which a test separates it.
@@ -33,37 +33,77 @@ class Contradiction(NamedTuple):
 
     # In ascending order of credibility.
     facts: tuple[Fact, ...]
-    knowledge: tuple[Inference, ...]
+    # The marks that the contradiction uses, with their own premises.
+    inferences: tuple[Inference, ...]
+    # (cause, effect), if the marks form a path that knowledge forbids.
+    forbidden_pair: tuple[int, ...] = ()
     discarded: tuple[Fact, ...] = ()
 
 
-@dataclass
 class Orientation:
-    graph: MarkedGraph
-    facts: FactIndex
-    reasons: dict[End, Inference] = field(default_factory=dict)
-    contradictions: list[Contradiction] = field(default_factory=list)
+    """Marks with their reasons. After `apply_rules` they are free of contradiction."""
 
-    def set_marks(self, inferences: Iterable[Inference]) -> bool:
-        """Set the marks, record each inference that opposes one, and return whether a mark changed."""
-        mark_count = len(self.reasons)
+    def __init__(self, problem: OrientationProblem) -> None:
+        self._problem = problem
+        node_count = len(problem.separated)
+        self.graph = MarkedGraph(node_count, problem.pairs)
+        self.facts = FactIndex(node_count, _sort_facts(problem.facts)[::-1])
+        # A mark comes after its premises.
+        self.reasons: dict[End, Inference] = {}
+        # Those that cost a fact.
+        self.contradictions: list[Contradiction] = []
+        self._discarded: set[Fact] = set()
+        self._path_facts: dict[Path, Fact | None] = {}
+
+    def apply_rules(self) -> None:
+        state = RuleInput(self.graph, self.facts, self._problem.separated, self._decide_paths)
+        self._set_marks(self._problem.known_marks)
+        retraction_count = 0
+        while True:
+            mark_count = len(self.reasons)
+            for rule in RULES:
+                # A rule reads all the marks before any of its conclusions is set.
+                contradictions = self._set_marks(list(rule(state)))
+                if contradictions or len(self.reasons) > mark_count:
+                    break
+            else:
+                contradictions = list(self._find_violations())
+                if not contradictions:
+                    return
+            if contradictions:
+                retraction_count += 1
+                self._discard_facts(contradictions, retraction_count <= MAX_SELECTIVE_RETRACTION_COUNT)
+                self._retract_marks()
+
+    def _decide_paths(self, paths: Sequence[Path]) -> dict[Path, Fact]:
+        if new_paths := [path for path in paths if path not in self._path_facts]:
+            self._path_facts.update(dict.fromkeys(new_paths) | self._problem.decide_paths(new_paths))
+        return {
+            path: fact for path in paths if (fact := self._path_facts[path]) and fact not in self._discarded
+        }
+
+    def _set_marks(self, inferences: Iterable[Inference]) -> list[Contradiction]:
+        """Set the marks that are circles. Return a contradiction for each inference that opposes a mark."""
+        contradictions = []
         for inference in inferences:
             a, b = inference.end
             if self.graph.marks[a][b] is Mark.CIRCLE:
                 self.graph.marks[a][b] = inference.mark
                 self.reasons[a, b] = inference
             elif self.graph.marks[a][b] is not inference.mark:
-                self.add_contradiction((inference.end, *inference.premises), inference.facts)
-        return len(self.reasons) > mark_count
+                contradictions.append(
+                    self._trace_contradiction((inference.end, *inference.premises), inference)
+                )
+        return contradictions
 
-    def add_contradiction(self, ends: Iterable[End], facts: Iterable[Fact] = ()) -> None:
-        inferences = self.trace_marks(ends)
-        support = {*facts, *(fact for inference in inferences for fact in inference.facts)}
-        knowledge = tuple(inference for inference in inferences if inference.rule.startswith("knowledge"))
-        self.contradictions.append(Contradiction(_sort_facts(support), knowledge))
+    def _find_violations(self) -> Iterator[Contradiction]:
+        yield from map(self._trace_contradiction, find_ancestral_violations(self.graph))
+        for node, descendants in enumerate(self.graph.find_descendants()):
+            for descendant in list_members(descendants & self._problem.forbidden_descendants[node]):
+                tails = list_tail_ends(self.graph.find_tail_path(node, descendant))
+                yield self._trace_contradiction(tails)._replace(forbidden_pair=(node, descendant))
 
-    def trace_marks(self, ends: Iterable[End]) -> list[Inference]:
-        """Return the inferences of `ends` and of all their premises."""
+    def _trace_contradiction(self, ends: Iterable[End], *opposing: Inference) -> Contradiction:
         found: dict[End, Inference] = {}
         pending = list(ends)
         while pending:
@@ -71,73 +111,44 @@ class Orientation:
             if end not in found:
                 found[end] = self.reasons[end]
                 pending.extend(found[end].premises)
-        return list(found.values())
+        inferences = (*opposing, *found.values())
+        facts = dict.fromkeys(fact for inference in inferences for fact in inference.facts)
+        return Contradiction(_sort_facts(facts), inferences)
+
+    def _discard_facts(self, contradictions: Iterable[Contradiction], is_selective: bool) -> None:
+        """Discard the weakest facts of each contradiction that a weaker fact does not explain."""
+        for credibility, group in groupby(sorted(contradictions, key=_get_credibility), key=_get_credibility):
+            unexplained = {item.facts: item for item in group if self._discarded.isdisjoint(item.facts)}
+            for contradiction in unexplained.values():
+                weakest = [
+                    fact
+                    for fact in contradiction.facts
+                    if fact.credibility == credibility or not is_selective
+                ]
+                # Any other collider that gives the same arrowhead is weaker still, and would lose next.
+                arrows = [
+                    item.end
+                    for item in contradiction.inferences
+                    if item.rule == "R0" and item.facts[0] in weakest
+                ]
+                if len(arrows) == 1:
+                    weakest.extend(self.facts.colliders[arrows[0]].values())
+                self._discarded.update(weakest)
+                for fact in weakest:
+                    self.facts.remove_fact(fact)
+                self.contradictions.append(contradiction._replace(discarded=tuple(dict.fromkeys(weakest))))
+
+    def _retract_marks(self) -> None:
+        for (a, b), inference in list(self.reasons.items()):
+            is_supported = self._discarded.isdisjoint(inference.facts)
+            if not is_supported or any(premise not in self.reasons for premise in inference.premises):
+                self.graph.marks[a][b] = Mark.CIRCLE
+                del self.reasons[a, b]
+
+
+def _get_credibility(contradiction: Contradiction) -> float:
+    return contradiction.facts[0].credibility
 
 
 def _sort_facts(facts: Iterable[Fact]) -> tuple[Fact, ...]:
     return tuple(sorted(facts, key=lambda fact: (fact.credibility, fact.variables)))
-
-
-def orient_edges(problem: OrientationProblem) -> Orientation:
-    """Return marks that are free of contradiction. `contradictions` lists those that cost a fact."""
-    facts = _sort_facts(problem.facts)[::-1]
-    discarded: set[Fact] = set()
-    resolved: list[Contradiction] = []
-    path_facts: dict[Path, Fact | None] = {}
-
-    def decide_paths(paths: Sequence[Path]) -> dict[Path, Fact]:
-        if new_paths := [path for path in paths if path not in path_facts]:
-            path_facts.update(dict.fromkeys(new_paths) | problem.decide_paths(new_paths))
-        return {path: fact for path in paths if (fact := path_facts[path]) and fact not in discarded}
-
-    attempt_count = 0
-    while True:
-        orientation = _apply_rules(problem, facts, decide_paths)
-        if not orientation.contradictions:
-            orientation.contradictions = resolved
-            return orientation
-        attempt_count += 1
-        is_selective = attempt_count <= MAX_SELECTIVE_ATTEMPT_COUNT
-        resolved.extend(_discard_facts(orientation.contradictions, discarded, is_selective))
-        facts = tuple(fact for fact in facts if fact not in discarded)
-
-
-def _apply_rules(
-    problem: OrientationProblem, facts: Sequence[Fact], decide_paths: PathDecider
-) -> Orientation:
-    node_count = len(problem.separated)
-    orientation = Orientation(MarkedGraph(node_count, problem.pairs), FactIndex(node_count, facts))
-
-    state = RuleInput(orientation.graph, orientation.facts, problem.separated, decide_paths)
-    orientation.set_marks(problem.known_marks)
-    # A rule reads all the marks before any of its conclusions is set.
-    while not orientation.contradictions and any(
-        orientation.set_marks(list(rule(state))) or orientation.contradictions for rule in RULES
-    ):
-        pass
-    if not orientation.contradictions:
-        for ends in (*find_ancestral_violations(state.graph), *_find_forbidden_paths(problem, state.graph)):
-            orientation.add_contradiction(ends)
-    return orientation
-
-
-def _find_forbidden_paths(problem: OrientationProblem, graph: MarkedGraph) -> Iterator[tuple[End, ...]]:
-    for node, descendants in enumerate(graph.find_descendants()):
-        for descendant in list_members(descendants & problem.forbidden_descendants[node]):
-            yield list_tail_ends(graph.find_tail_path(node, descendant))
-
-
-def _discard_facts(
-    contradictions: Sequence[Contradiction], discarded: set[Fact], is_selective: bool
-) -> list[Contradiction]:
-    """Add to `discarded` the weakest facts of each contradiction that a weaker fact does not explain."""
-    resolved = []
-    ordered = sorted(dict.fromkeys(contradictions), key=lambda item: item.facts[0].credibility)
-    for credibility, group in groupby(ordered, key=lambda item: item.facts[0].credibility):
-        for contradiction in [item for item in group if discarded.isdisjoint(item.facts)]:
-            weakest = tuple(
-                fact for fact in contradiction.facts if fact.credibility == credibility or not is_selective
-            )
-            discarded.update(weakest)
-            resolved.append(contradiction._replace(discarded=weakest))
-    return resolved

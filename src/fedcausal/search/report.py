@@ -1,6 +1,6 @@
 """Turns the state of a finished search into records by variable name."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -23,11 +23,13 @@ from fedcausal.search.resolution import Obstacle
 from fedcausal.search.skeleton import Skeleton
 from fedcausal.search.triples import list_fact_tests
 
+MAX_CONFLICTS_PER_VARIABLE = 2
+_MAX_DESCRIBED_FACT_COUNT = 8
 MARK_NAMES: dict[Mark, MarkName] = {Mark.CIRCLE: "circle", Mark.ARROW: "arrow", Mark.TAIL: "tail"}
 _METHOD_NAMES: dict[int, MethodName] = {Method.MOMENT: "moment", Method.ROW_LEVEL: "row_level"}
 _OBSTACLE_TEMPLATES = {
     None: "no site holds the pair together with {}",
-    Verdict.INDEPENDENT: "the test given {} finds no dependence, but other tests show that this set cannot separate the pair",
+    Verdict.INDEPENDENT: "the test given {} finds no dependence, but other tests contradict it",
     Verdict.INCONCLUSIVE: "the test given {} is inconclusive",
     Verdict.UNTESTABLE: "the test given {} is undefined or has too few records",
 }
@@ -139,21 +141,43 @@ class Reporter:
             for (x, y), key in sorted(self.skeleton.overruled.items())
             if is_required[x, y]
         )
-        return (*overruled, *map(self._describe_contradiction, self.orientation.contradictions))
+        return (*overruled, *map(self._describe_contradiction, self._select_contradictions()))
 
-    def _describe_facts(self, facts: Iterable[Fact]) -> list[str]:
-        return [f"the {fact.kind.value} {' - '.join(self.get_names(fact.variables))}" for fact in facts]
+    def _select_contradictions(self) -> list[Contradiction]:
+        """One wrong edge causes many contradictions, which differ only in an outer variable."""
+        by_variable: dict[int, list[Contradiction]] = {}
+        for contradiction in self.orientation.contradictions:
+            by_variable.setdefault(contradiction.discarded[0].variables[1], []).append(contradiction)
+        return [
+            item for _, items in sorted(by_variable.items()) for item in items[:MAX_CONFLICTS_PER_VARIABLE]
+        ]
+
+    def describe_unlisted_conflicts(self) -> Iterator[str]:
+        if count := len(self.orientation.contradictions) - len(self._select_contradictions()):
+            yield (
+                f"{count} further conflicts were settled in the same way. "
+                f"At most {MAX_CONFLICTS_PER_VARIABLE} are listed for each variable."
+            )
+
+    def _describe_facts(self, facts: Sequence[Fact]) -> list[str]:
+        described = [f"the {fact.kind} {' - '.join(self.get_names(fact.variables))}" for fact in facts]
+        hidden_count = len(described) - _MAX_DESCRIBED_FACT_COUNT
+        return described[:_MAX_DESCRIBED_FACT_COUNT] + [f"{hidden_count} more"] * (hidden_count > 0)
 
     def _describe_contradiction(self, contradiction: Contradiction) -> Conflict:
         statements = self._describe_facts(contradiction.facts)
-        for inference in contradiction.knowledge:
-            other, marked = self.get_names(inference.end)
-            verb = "causes" if inference.mark is Mark.TAIL else "does not cause"
-            statements.append(f"the knowledge that {marked} {verb} {other}")
+        variables = {variable for fact in contradiction.facts for variable in fact.variables}
+        for inference in contradiction.inferences:
+            if inference.rule.startswith("knowledge"):
+                other, marked = self.get_names(inference.end)
+                verb = "causes" if inference.mark is Mark.TAIL else "does not cause"
+                statements.append(f"the knowledge that {marked} {verb} {other}")
+                variables.update(inference.end)
+        if contradiction.forbidden_pair:
+            cause, effect = self.get_names(contradiction.forbidden_pair)
+            statements.append(f"the knowledge that {cause} does not cause {effect}")
         description = (
-            f"No graph agrees with all of these and the knowledge, if any: {'; '.join(statements)}. "
+            f"No graph agrees with all of these: {'; '.join(statements)}. "
             f"No mark uses {' or '.join(self._describe_facts(contradiction.discarded))}."
         )
-        variables = {variable for fact in contradiction.facts for variable in fact.variables}
-        variables.update(variable for inference in contradiction.knowledge for variable in inference.end)
         return Conflict(description, self.get_names(sorted(variables)), self._list_tests(contradiction.facts))

@@ -8,6 +8,7 @@ In the drawings, `*` is any mark, `o` a circle, and (B) a non-collider between i
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 from fedcausal.graph.bitsets import create_bitset, list_members
 from fedcausal.graph.marks import End, Mark, MarkedGraph, list_tail_ends
@@ -22,16 +23,31 @@ PathDecider = Callable[[Sequence[Path]], dict[Path, Fact]]
 class FactIndex:
     def __init__(self, node_count: int, facts: Iterable[Fact]) -> None:
         """`facts` is in descending order of credibility, so a mark is credited to its best support."""
-        self.colliders: list[Fact] = []
-        self.unconfounded: list[Fact] = []
+        # colliders[a, b][c] says that b is an ancestor of neither a nor c.
+        self.colliders: dict[End, dict[int, Fact]] = {}
         # noncolliders[b][a][c] says that b is an ancestor of a or of c.
         self.noncolliders: list[dict[int, dict[int, Fact]]] = [{} for _ in range(node_count)]
+        self.unconfounded: dict[tuple[int, ...], Fact] = {}
         for fact in facts:
-            if fact.kind is FactKind.NONCOLLIDER:
-                a, b, c = fact.variables
-                self.noncolliders[b].setdefault(a, {})[c] = self.noncolliders[b].setdefault(c, {})[a] = fact
-            else:
-                (self.colliders if fact.kind is FactKind.COLLIDER else self.unconfounded).append(fact)
+            for entries, key in self._list_entries(fact):
+                entries[key] = fact
+
+    def _list_entries(self, fact: Fact) -> list[tuple[dict[Any, Fact], object]]:
+        if fact.kind is FactKind.UNCONFOUNDED:
+            return [(self.unconfounded, fact.variables)]
+        a, b, c = fact.variables
+        if fact.kind is FactKind.COLLIDER:
+            return [(self.colliders.setdefault((end, b), {}), other) for end, other in ((a, c), (c, a))]
+        return [(self.noncolliders[b].setdefault(end, {}), other) for end, other in ((a, c), (c, a))]
+
+    def remove_fact(self, fact: Fact) -> None:
+        for entries, key in self._list_entries(fact):
+            if entries.get(key) == fact:
+                del entries[key]
+        if fact.kind is FactKind.NONCOLLIDER:
+            a, b, c = fact.variables
+            for end in (end for end in (a, c) if not self.noncolliders[b][end]):
+                del self.noncolliders[b][end]
 
     def get_continuations(self, a: int, b: int) -> dict[int, Fact]:
         """Return each c for which b is a non-collider between a and c."""
@@ -52,29 +68,29 @@ class RuleInput:
 
 def apply_rule_0(state: RuleInput) -> Iterator[Inference]:
     """A *-* B *-* C, with B a collider, gives A *-> B <-* C."""
-    for fact in state.facts.colliders:
-        a, b, c = fact.variables
-        for other in (a, c):
-            if state.graph.marks[other][b] is not ARROW:
-                yield Inference("R0", (other, b), ARROW, fact.variables, (), (fact,))
+    for (a, b), facts in state.facts.colliders.items():
+        if facts and state.graph.marks[a][b] is not ARROW:
+            fact = next(iter(facts.values()))
+            yield Inference("R0", (a, b), ARROW, fact.variables, (), (fact,))
 
 
 def apply_rule_1(state: RuleInput) -> Iterator[Inference]:
     """A *-> (B) o-* C gives B --> C."""
     marks = state.graph.marks
-    for a, b in state.graph.iterate_ends(ARROW):
-        for c, fact in state.facts.get_continuations(a, b).items():
-            if marks[c][b] is not TAIL:
-                yield Inference("R1", (c, b), TAIL, (a, b, c), ((a, b),), (fact,))
-            if marks[b][c] is not ARROW:
-                yield Inference("R1", (b, c), ARROW, (a, b, c), ((a, b),), (fact,))
+    for b, noncolliders in enumerate(state.facts.noncolliders):
+        sources = {a for a in noncolliders if marks[a][b] is ARROW}
+        for c, facts in noncolliders.items() if sources else ():
+            if (marks[c][b] is not TAIL or marks[b][c] is not ARROW) and not sources.isdisjoint(facts):
+                a = next(a for a in facts if a in sources)
+                for end, mark in (((c, b), TAIL), ((b, c), ARROW)):
+                    yield Inference("R1", end, mark, (a, b, c), ((a, b),), (facts[a],))
 
 
 def apply_rule_2(state: RuleInput) -> Iterator[Inference]:
     """A --> B *-> C or A *-> B --> C, with A *-o C, gives A *-> C."""
     marks = state.graph.marks
     for a, c in state.graph.iterate_ends(CIRCLE):
-        for b in sorted(marks[a].keys() & marks[c].keys()):
+        for b in state.graph.list_common_neighbors(a, c):
             if marks[b][a] is TAIL and marks[b][c] is ARROW:
                 yield Inference("R2", (a, c), ARROW, (a, b, c), ((b, a), (b, c)))
             elif marks[a][b] is ARROW and marks[c][b] is TAIL:
@@ -85,7 +101,7 @@ def apply_rule_3(state: RuleInput) -> Iterator[Inference]:
     """A *-> B <-* C and A *-* (D) *-* C, with D *-o B, gives D *-> B."""
     marks = state.graph.marks
     for d, b in state.graph.iterate_ends(CIRCLE):
-        sources = [a for a in sorted(marks[b].keys() & marks[d].keys()) if marks[a][b] is ARROW]
+        sources = [a for a in state.graph.list_common_neighbors(b, d) if marks[a][b] is ARROW]
         for a in sources:
             continuations = state.facts.get_continuations(a, d)
             for c in sources:
@@ -118,9 +134,7 @@ def apply_rule_4(state: RuleInput) -> Iterator[Inference]:
 def _find_discriminating_paths(state: RuleInput, b: int, c: int) -> Iterator[Path]:
     graph, marks = state.graph, state.graph.marks
     starts = [
-        a
-        for a in sorted(marks[b].keys() & marks[c].keys())
-        if marks[b][a] is ARROW and graph.is_directed(a, c)
+        a for a in state.graph.list_common_neighbors(b, c) if marks[b][a] is ARROW and graph.is_directed(a, c)
     ]
     queue: deque[Path] = deque((a, b, c) for a in starts)
     visited = {b, c, *starts}
@@ -209,15 +223,20 @@ def apply_rule_8(state: RuleInput) -> Iterator[Inference]:
     """A --* B --* C, with A o-* C, gives A --* C."""
     marks = state.graph.marks
     for c, a in state.graph.iterate_ends(CIRCLE):
-        for b in sorted(marks[a].keys() & marks[c].keys()):
+        for b in state.graph.list_common_neighbors(a, c):
             if marks[b][a] is TAIL and marks[c][b] is TAIL:
                 yield Inference("R8", (c, a), TAIL, (a, b, c), ((b, a), (c, b)))
 
 
 def _find_walks_from(state: RuleInput, a: int) -> dict[int, _Walks]:
-    """Return the possibly directed walks from `a` by their second node."""
-    is_allowed = state.graph.is_possibly_directed
-    return {b: _Walks(state.facts, a, b, is_allowed) for b in state.facts.noncolliders[a] if is_allowed(a, b)}
+    """Return the possibly directed walks from `a` by their second node, where R9 or R10 can use them."""
+    is_allowed, noncolliders = state.graph.is_possibly_directed, state.facts.noncolliders[a]
+    seconds = dict.fromkeys(b for b in noncolliders if is_allowed(a, b))
+    return {
+        b: _Walks(state.facts, a, b, is_allowed)
+        for b in seconds
+        if not seconds.keys().isdisjoint(noncolliders[b])
+    }
 
 
 def _list_circle_neighbors(graph: MarkedGraph, a: int) -> list[int]:
@@ -250,7 +269,7 @@ def apply_rule_10(state: RuleInput) -> Iterator[Inference]:
         for m, walks_through in walks.items():
             for node in walks_through.arrivals:
                 reached[m] |= descendants[node]
-        for m in walks:
+        for m in (m for m in walks if targets & reached[m]):
             for w, fact in facts.get_continuations(m, a).items():
                 for c in list_members(targets & reached[m] & reached.get(w, 0)):
                     targets ^= 1 << c
@@ -314,7 +333,7 @@ def apply_descendant_rule(state: RuleInput) -> Iterator[Inference]:
 def apply_no_confounding_rule(state: RuleInput) -> Iterator[Inference]:
     """For PC: A *-> B gives A --> B, and so does A --* B."""
     marks = state.graph.marks
-    for fact in state.facts.unconfounded:
+    for fact in state.facts.unconfounded.values():
         for a, b in (fact.variables, fact.variables[::-1]):
             if marks[a][b] is ARROW and marks[b][a] is not TAIL:
                 yield Inference("no_confounding", (b, a), TAIL, (a, b), ((a, b),), (fact,))
@@ -331,11 +350,11 @@ RULES = (
     apply_rule_3,
     apply_rule_8,
     apply_rule_4,
+    apply_rule_5,
+    apply_rule_6,
+    apply_rule_7,
     apply_rule_9,
     apply_rule_10,
     apply_ancestry_rule,
     apply_descendant_rule,
-    apply_rule_5,
-    apply_rule_6,
-    apply_rule_7,
 )

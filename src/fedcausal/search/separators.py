@@ -78,7 +78,7 @@ class PoolFinder:
         return SeparatorPools(tuple(cases), ancestors)
 
     def find_connectors(self, x: int, y: int, ancestors: int) -> int:
-        """Return the `ancestors` that reach both ends among `ancestors`, as each member of a minimal set does."""
+        """Return the `ancestors` with a path of `ancestors` to each end. A minimal set has no other."""
         return find_reachable(self._neighbors, 1 << x, ancestors) & find_reachable(
             self._neighbors, 1 << y, ancestors
         )
@@ -91,7 +91,7 @@ class PoolFinder:
         pending = [(node, self._spouses[node] & other_ancestors)]
         # The nodes from which every step has been taken, and the steps taken from the others.
         complete, taken = 0, [0] * len(self._marks)
-        while pending:
+        while pending and ancestors & ~pool:
             previous, colliders = pending.pop()
             pool |= colliders
             for collider in list_members(colliders & ~complete):

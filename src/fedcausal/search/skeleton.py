@@ -2,10 +2,10 @@
 
 from functools import partial
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.protocol.kernels import compile_cached
 from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch, TestOutcomes, Verdict
 from fedcausal.search.confirmation import confirm_separations
 from fedcausal.search.facts import IndexKey
@@ -167,7 +167,7 @@ class Skeleton:
         return rows[_find_group_minima(pairs, scores[rows], self.variable_count**2)]
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _find_group_minima(
     groups: NDArray[np.intp], scores: NDArray[np.float32], group_count: int
 ) -> NDArray[np.int32]:

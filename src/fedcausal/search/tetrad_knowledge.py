@@ -80,7 +80,8 @@ def _parse_tiers(
         if match[3]:
             raise _create_error(
                 line_number,
-                f"{label!r} lets a tier cause only the next tier, which an ancestral graph cannot express: remove '-'",
+                f"{label!r} lets a tier cause only the next tier, "
+                "which an ancestral graph cannot express: remove '-'",
             )
         tiers.setdefault(int(match[1]), []).extend(_expand_names(line_number, tokens, variable_names))
         if match[2]:

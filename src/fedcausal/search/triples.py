@@ -104,7 +104,7 @@ def _compare_directly(
 ) -> NDArray[np.float64]:
     """Test x and y with and without middle, on the same sites.
 
-    Return the gap between their effects: -inf if the tests contradict the fact, and NaN if one has no verdict.
+    Return the gap between their effects: -inf if they contradict the fact, and NaN if one has no verdict.
     """
     x, middle, y = triples.T
     coverage = skeleton.runner.coverage

@@ -6,10 +6,10 @@ a fifth of all colliders were false. Few of a pair's sets cancel. See journal/se
 
 from dataclasses import dataclass
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.protocol.kernels import compile_cached
 from fedcausal.protocol.key_index import find_first_occurrences, hash_keys
 from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch, TestOutcomes, Verdict
 from fedcausal.search.candidates import (
@@ -102,7 +102,7 @@ def _compute_weights(outcomes: TestOutcomes, rows: NDArray[np.intp]) -> NDArray[
     return 1 / (np.square(np.square(base)) * margins)
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _count_votes(
     sets: NDArray[np.int16],
     weights: NDArray[np.float64],

@@ -1,0 +1,95 @@
+"""Measures adjacencies and marks on simulated consortia with latents and overlap, at default privacy.
+
+python -m benchmarks.search_accuracy [--scenarios NAME...] [--seeds 201 202] [--rows N] [--peer-timeout S]
+
+The peer is causal-learn's FCI (Fisher's z, alpha 0.01, depth 3) on the exact rows, stacked over the sites
+that hold the most variables. It is scored on those variables.
+"""
+
+import argparse
+import contextlib
+import io
+import multiprocessing
+import time
+
+import numpy as np
+from causallearn.search.ConstraintBased.FCI import fci
+
+from fedcausal.protocol.graph_document import Edge
+from fedcausal.simulation.accuracy import score_edges
+from fedcausal.simulation.reference import PooledSites, run_reference
+from fedcausal.simulation.synthetic.model import generate_model
+from fedcausal.simulation.synthetic.scenarios import get_scenario
+from fedcausal.simulation.synthetic.truth import build_truth
+from fedcausal.site.table import find_missing
+from tests.search.comparisons import get_causal_learn_marks
+
+MAX_PEER_VALUE_COUNT = 100_000_000
+
+
+def stack_rows(tables):
+    """Return the variables of the widest site, and complete rows from every site that holds them."""
+    names = max((table.variable_names for table in tables), key=len)
+    holders = [table for table in tables if set(names) <= set(table.variable_names)]
+    share = min(1, MAX_PEER_VALUE_COUNT / len(names) / sum(table.row_count for table in holders))
+    blocks = []
+    for table in holders:
+        for block_index in range(max(1, int(share * table.block_count))):
+            columns = table.read_block(block_index, names)
+            is_complete = ~np.any([find_missing(column) for column in columns], axis=0)
+            blocks.append(np.array(columns, np.float64).T[is_complete])
+    return names, np.concatenate(blocks)
+
+
+def run_peer(scenario, seed):
+    model = generate_model(scenario, seed)
+    names, rows = stack_rows([model.get_table(name) for name in model.site_names])
+    with contextlib.redirect_stdout(io.StringIO()):
+        marks = get_causal_learn_marks(fci(rows, "fisherz", 0.01, depth=3, show_progress=False)[0])
+    return names, [Edge(names[a], names[b], marks[b, a], marks[a, b], "adjacent") for a, b in marks if a < b]
+
+
+def format_accuracy(edges, accuracy):
+    adjacency, marks = accuracy.adjacency, accuracy.marks
+    return (
+        f"F1 {adjacency.f1:.3f} (false {len(adjacency.false_pairs)}, missed {len(adjacency.missed_pairs)}, "
+        f"unresolved {sum(edge.status == 'unresolved' for edge in edges)} of {len(edges)})  "
+        f"arrowheads {marks.arrowhead_agreement or 0:.3f} of {marks.arrowhead_count}  "
+        f"tails {marks.tail_agreement or 0:.3f} of {marks.tail_count}  circles {marks.circle_share or 0:.2f}"
+    )
+
+
+def measure_study(name, seed, arguments):
+    scenario = get_scenario(name, total_row_count=arguments.rows)
+    model = generate_model(scenario, seed)
+    truth = build_truth(model)
+    tables = {site: model.get_table(site) for site in model.site_names}
+    graph = run_reference(PooledSites(model.dictionary, tables, seed, thread_count=arguments.threads)).graph
+    summary = format_accuracy(graph.edges, score_edges(graph.edges, truth))
+    print(f"{name} {seed} fedcausal     {summary}  tests {graph.test_count}", flush=True)
+    if arguments.peer_timeout:
+        start = time.perf_counter()
+        with multiprocessing.get_context("spawn").Pool(1) as pool:
+            try:
+                names, edges = pool.apply_async(run_peer, (scenario, seed)).get(arguments.peer_timeout)
+                summary = format_accuracy(edges, score_edges(edges, truth, variable_names=names))
+            except multiprocessing.TimeoutError:
+                summary = "timeout"
+        print(f"{name} {seed} causal-learn  {summary}  {time.perf_counter() - start:.0f} s", flush=True)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--scenarios", nargs="+", default=["demo", "homogeneous"])
+    parser.add_argument("--seeds", nargs="+", type=int, default=[201, 202, 203])
+    parser.add_argument("--rows", type=int, help="the total over all sites, in place of the scenario's")
+    parser.add_argument("--threads", type=int, default=4)
+    parser.add_argument("--peer-timeout", type=float, default=300, help="0 skips the peer")
+    arguments = parser.parse_args()
+    for name in arguments.scenarios:
+        for seed in arguments.seeds:
+            measure_study(name, seed, arguments)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,67 @@
+import networkx as nx
+import numpy as np
+
+from fedcausal.graph.enumeration import GraphConstraints, enumerate_classes
+from fedcausal.graph.marks import Mark, MarkedGraph, find_ancestral_violations
+from fedcausal.protocol.tester import Verdict, create_batch, pad_sets
+from tests.search.cases import create_complete_case, create_oracle
+
+
+def test_oracle_agrees_with_networkx():
+    rng = np.random.default_rng(0)
+    verdicts = set()
+    for seed in range(30):
+        oracle = create_complete_case(seed, selection_count=seed % 2)
+        graph = nx.from_numpy_array(oracle.dag.astype(int), create_using=nx.DiGraph)
+        count = oracle.site_variables.shape[1]
+        draws = [rng.permutation(count)[: rng.integers(2, 7)].tolist() for _ in range(30)]
+        x, y, *_ = zip(*draws, strict=False)
+        outcomes = oracle.run_tests(create_batch(x, y, pad_sets([draw[2:] for draw in draws])))
+        expected = [
+            nx.is_d_separator(graph, {a}, {b}, {*given, *oracle.selection_nodes}) for a, b, *given in draws
+        ]
+        assert (outcomes.verdict == Verdict.INDEPENDENT).tolist() == expected
+        verdicts.update(expected)
+    assert verdicts == {True, False}
+
+
+def test_oracle_cannot_test_variables_that_no_site_holds_together():
+    oracle, _ = create_oracle("a>b b>c", sites="ab bc ac")
+    outcomes = oracle.run_tests(create_batch([0, 0], [2, 2], pad_sets([(), (1,)])))
+    assert outcomes.verdict.tolist() == [Verdict.DEPENDENT, Verdict.UNTESTABLE]
+
+
+def count_classes(node_count, max_class_count):
+    unknown = np.zeros((node_count * (node_count - 1) // 2, 2 ** (node_count - 2)), bool)
+    no_knowledge = np.zeros((node_count, node_count), bool)
+    classes = enumerate_classes(
+        GraphConstraints(unknown, unknown, no_knowledge, no_knowledge), max_class_count
+    )
+    return classes and len(classes.is_adjacent)
+
+
+def test_enumeration_finds_the_known_numbers_of_equivalence_classes():
+    assert [count_classes(node_count, 30_000) for node_count in (2, 3, 4, 5)] == [2, 11, 248, 24_259]
+
+
+def test_enumeration_stops_beyond_its_limit():
+    assert count_classes(4, 248) == 248
+    assert count_classes(4, 247) is None
+
+
+def list_violations(marks):
+    graph = MarkedGraph(3, [(0, 1), (0, 2), (1, 2)])
+    for (a, b), mark in marks.items():
+        graph.marks[a][b] = mark
+    return [set(ends) for ends in find_ancestral_violations(graph)]
+
+
+def test_violations_name_the_marks_of_an_almost_directed_cycle():
+    path = {(1, 0): Mark.TAIL, (2, 1): Mark.TAIL}
+    assert list_violations({**path, (0, 2): Mark.ARROW}) == []
+    assert list_violations({**path, (2, 0): Mark.ARROW}) == [{(1, 0), (2, 1), (2, 0)}]
+
+
+def test_violations_include_an_arrowhead_into_an_undirected_edge():
+    marks = {(0, 1): Mark.ARROW, (1, 2): Mark.TAIL, (2, 1): Mark.TAIL}
+    assert list_violations(marks) == [set(marks)]

@@ -1,0 +1,60 @@
+"""A plain partial-correlation tester over a covariance matrix, and linear models to go with it."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedcausal.protocol.tester import NO_VARIABLE, TestOutcomes, Verdict
+
+
+def compute_covariance(weights, noise_variances=1.0):
+    """weights[a, b] is the effect of a on b."""
+    mixing = np.linalg.inv(np.eye(len(weights)) - weights)
+    return mixing.T @ (np.reshape(noise_variances, (-1, 1)) * mixing)
+
+
+def create_weights(names, effects):
+    """`effects` maps text such as "ab" to the effect of a on b."""
+    weights = np.zeros((len(names), len(names)))
+    for (cause, effect), weight in effects.items():
+        weights[names.index(cause), names.index(effect)] = weight
+    return weights
+
+
+def draw_weights(rng, dag, low=0.25, high=0.55):
+    return dag * rng.uniform(low, high, dag.shape) * rng.choice((-1, 1), dag.shape)
+
+
+@dataclass(frozen=True)
+class GaussianTester:
+    """Variables from index `site_variables.shape[1]` on are hidden."""
+
+    covariance: np.ndarray
+    site_variables: np.ndarray
+    # An effect above `margin` is dependent.
+    margin: float = 0.01
+
+    def run_tests(self, batch):
+        effect, is_fixed = np.empty(len(batch)), np.empty(len(batch), bool)
+        sizes = (batch.z != NO_VARIABLE).sum(axis=1)
+        for size in np.unique(sizes):
+            rows = np.flatnonzero(sizes == size)
+            variables = np.column_stack((batch.z[rows, :size], batch.x[rows], batch.y[rows]))
+            matrices = self.covariance[variables[:, :, None], variables[:, None, :]]
+            for _ in range(size):
+                pivots = np.maximum(matrices[:, :1, :1], 1e-9)
+                matrices = matrices[:, 1:, 1:] - matrices[:, 1:, :1] * matrices[:, :1, 1:] / pivots
+            is_fixed[rows] = np.minimum(matrices[:, 0, 0], matrices[:, 1, 1]) < 1e-7
+            effect[rows] = np.abs(matrices[:, 0, 1]) / np.sqrt(
+                np.maximum(matrices[:, 0, 0] * matrices[:, 1, 1], 1e-14)
+            )
+        verdict = np.where(effect > self.margin, Verdict.DEPENDENT, Verdict.INDEPENDENT).astype(np.uint8)
+        verdict[is_fixed] = Verdict.UNTESTABLE
+        effect = np.where(is_fixed, 0, effect).astype(np.float32)
+        lower, upper = np.maximum(effect - self.margin, 0), effect + self.margin
+        return TestOutcomes(verdict, effect, lower, upper, np.zeros(len(batch), bool))
+
+
+def create_gaussian_tester(weights, observed_count=None, noise_variances=1.0, margin=0.01):
+    site_variables = np.ones((1, observed_count or len(weights)), bool)
+    return GaussianTester(compute_covariance(weights, noise_variances), site_variables, margin)
