@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 
+import numba
 import numpy as np
 import pytest
 
@@ -19,9 +20,9 @@ from fedcausal.site.queries.executor import compute_answers, validate_query
 from fedcausal.site.queries.rowlevel.executor import compute_row_level_answers
 from fedcausal.site.queries.rowlevel.products import (
     MAX_MAGNITUDE,
+    TILE_ROW_COUNT,
     add_banded_gram,
     add_gram,
-    allocate_columns,
 )
 from tests.rowlevel.harness import answer_queries, create_table, create_variable, draw_response
 
@@ -85,14 +86,18 @@ def test_answer_does_not_depend_on_the_instruction_set(tmp_path):
     assert output.stdout.strip() == compute_answer_digest()
 
 
-def test_gram_is_exact_at_the_largest_magnitudes():
-    columns = allocate_columns(11)
-    columns[:] = np.random.default_rng(3).choice([-MAX_MAGNITUDE, MAX_MAGNITUDE], columns.shape)
-    # Columns 1 to 8 form a band: each overlaps only its neighbors.
-    columns[1:9] *= np.abs(np.arange(columns.shape[1]) % 8 + 0.5 - np.arange(8)[:, None]) < 1
-    dense, banded = np.zeros((2, 11, 11), np.int64)
+@numba.njit
+def sum_grams(columns, band_stops, dense, banded):
     add_gram(columns, dense)
-    add_banded_gram(columns, np.array([1, *[9] * 8, 10, 11]), banded)
+    add_banded_gram(columns, band_stops, banded)
+
+
+def test_gram_is_exact_at_the_largest_magnitudes():
+    columns = np.random.default_rng(3).choice(np.int16([-MAX_MAGNITUDE, MAX_MAGNITUDE]), (11, TILE_ROW_COUNT))
+    # Columns 1 to 8 form a band: each overlaps only its neighbors.
+    columns[1:9] *= np.abs(np.arange(TILE_ROW_COUNT) % 8 + 0.5 - np.arange(8)[:, None]) < 1
+    dense, banded = np.zeros((2, 11, 11), np.int64)
+    sum_grams(columns, np.array([1, *[9] * 8, 10, 11]), dense, banded)
     expected = np.triu(columns.astype(np.int64) @ columns.astype(np.int64).T)
     assert (dense == expected).all() and (banded == expected).all()
 

@@ -130,7 +130,9 @@ class BiasedOracle:
 def test_only_a_test_with_power_removes_an_edge(margin, is_removed):
     oracle, names = create_oracle("a>x a>y b>x b>y")
     refiner = SkeletonRefiner(
-        build_dictionary(create_variable(name, "binary") for name in names), oracle.site_variables
+        build_dictionary(create_variable(name, "binary") for name in names),
+        oracle.site_variables,
+        np.zeros(4, bool),
     )
     tester = BiasedOracle(oracle, (names.index("x"), names.index("y")), margin)
     edges = search_graph(tester, names, SearchSettings(), None, refiner.refine_skeleton).edges

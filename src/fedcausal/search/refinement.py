@@ -7,7 +7,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.protocol.dictionary import Dictionary
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery, get_allowance, get_query_cost, is_within_limits
+from fedcausal.protocol.rowlevel_queries import (
+    RowLevelQuery,
+    get_allowance,
+    get_query_cost,
+    is_table_query,
+    is_within_limits,
+)
 from fedcausal.protocol.tester import Method, TestBatch, Verdict
 from fedcausal.search.facts import IndexKey
 from fedcausal.search.refinement_candidates import PHASE, TestProposer
@@ -20,15 +26,18 @@ RESTORATION_SHARE = 0.2
 FIRST_ROUND_SHARE = 0.65
 # To remove an edge, this share of the margin of a test's interval must exclude the effect of the moments.
 _POWER_MARGIN_SHARE = 0.7
-# A bound below this overrules any larger moment effect of the same key.
+# A row-level bound below this overrules any larger moment effect of the same key.
 _NEGLIGIBLE_EFFECT = 0.02
-_MIN_RESTORATION_RATIO = 2.0
 
 
 class SkeletonRefiner:
     """The row-level phase of one search. Its tests are a function of the roster and the settings."""
 
-    def __init__(self, dictionary: Dictionary, site_variables: NDArray[np.bool_]) -> None:
+    def __init__(
+        self, dictionary: Dictionary, site_variables: NDArray[np.bool_], is_incomplete: NDArray[np.bool_]
+    ) -> None:
+        """`is_incomplete` marks the variables that are often missing."""
+        self._is_incomplete = is_incomplete
         self._dictionary = dictionary
         self._site_variables = site_variables
         self._allowances = np.array([get_allowance(count) for count in site_variables.sum(axis=1)])
@@ -39,7 +48,7 @@ class SkeletonRefiner:
     def refine_skeleton(self, skeleton: Skeleton) -> None:
         """Remove and restore edges, in two round trips."""
         was_adjacent, was_protected = skeleton.is_adjacent.copy(), skeleton.is_protected.copy()
-        proposer = TestProposer(skeleton)
+        proposer = self._create_proposer(skeleton)
         restorations = self._reserve_tests(proposer.propose_restorations(), RESTORATION_SHARE)
         removals = self._reserve_tests(proposer.propose_removals(self._tested), FIRST_ROUND_SHARE)
         skeleton.run_tests(_create_row_level_batch([*restorations, *removals]), PHASE)
@@ -48,7 +57,7 @@ class SkeletonRefiner:
 
         # A restored pair has only lost one separator, so the second round first looks for another.
         skeleton.is_protected[:] = was_protected
-        proposals = TestProposer(skeleton).propose_removals(self._tested)
+        proposals = self._create_proposer(skeleton).propose_removals(self._tested)
         proposals.sort(key=lambda key: bool(was_adjacent[key.x, key.y]))
         removals = self._reserve_tests(proposals, 1.0)
         _remove_edges(skeleton, removals)
@@ -62,11 +71,22 @@ class SkeletonRefiner:
             "run, because they exceed a site's privacy allowance for one search or the limits of a query.",
         )
 
+    def _create_proposer(self, skeleton: Skeleton) -> TestProposer:
+        return TestProposer(
+            skeleton,
+            self._is_incomplete,
+            lambda key: is_table_query(self._dictionary, self._create_query(key)),
+        )
+
+    def _create_query(self, key: IndexKey) -> RowLevelQuery:
+        names = self._dictionary.names
+        return RowLevelQuery(names[key.x], names[key.y], tuple(names[index] for index in key.given))
+
     def _reserve_tests(self, keys: Sequence[IndexKey], allowance_share: float) -> list[IndexKey]:
         """Return, in order, each key for which all sites that would answer have allowance left."""
-        names, reserved = self._dictionary.names, []
+        reserved = []
         for key in keys:
-            query = RowLevelQuery(names[key.x], names[key.y], tuple(names[index] for index in key.given))
+            query = self._create_query(key)
             sites = self._site_variables[:, [key.x, key.y, *key.given]].all(axis=1)
             costs = self._costs[sites] + get_query_cost(self._dictionary, query)
             is_affordable = (costs <= allowance_share * self._allowances[sites]).all()
@@ -96,9 +116,9 @@ def _remove_edges(skeleton: Skeleton, keys: Sequence[IndexKey]) -> None:
 
 
 def _restore_edges(skeleton: Skeleton, keys: Sequence[IndexKey]) -> None:
-    """A separating test is overruled by a row-level effect that is credibly well above its own."""
+    """A row-level effect overrules a separating test if it is twice that effect, or not negligible."""
     batch = _create_row_level_batch(keys)
     outcomes = skeleton.run_tests(batch, PHASE)
-    moment_effects = skeleton.weakest.effect[batch.x, batch.y]
-    decisive = batch.select_rows(outcomes.effect_lower > np.float32(_MIN_RESTORATION_RATIO) * moment_effects)
+    thresholds = np.minimum(2 * skeleton.weakest.effect[batch.x, batch.y], _NEGLIGIBLE_EFFECT)
+    decisive = batch.select_rows(outcomes.effect_lower > thresholds)
     skeleton.restore_pairs(decisive, skeleton.run_tests(decisive, PHASE))

@@ -6,13 +6,11 @@ sets are estimates of those parents. See journal/row-level-selection.md.
 """
 
 import math
-from collections.abc import Iterator
-from itertools import groupby
+from collections.abc import Callable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.protocol.tester import Verdict
 from fedcausal.search.facts import IndexKey
 from fedcausal.search.runner import create_moment_batch
 from fedcausal.search.skeleton import Skeleton
@@ -21,6 +19,12 @@ PHASE = "refinement"
 MAX_PARENT_COUNT = 4
 # No error of the moments that was measured came near this effect.
 MAX_SUSPECT_EFFECT = 0.25
+# A test's score is its edge's weakest effect times the square root of the ratio of its moment effect to
+# the dependence through its conditioners. Tests that removed an edge scored less than these: for discrete
+# variables; with missing values or two common neighbors, which may interact; and otherwise.
+MAX_TABLE_SCORE, MAX_BIASED_SCORE, MAX_ADDITIVE_SCORE = 0.25, 0.12, 0.02
+# A regression can restore a pair only if misfit excused at least this moment effect.
+_MIN_EXCUSED_EFFECT = 0.012
 # A marginal effect below this says little about how much dependence a variable carries.
 _MIN_RELEVANT_EFFECT = 0.02
 # Each further test of the same edge is this many times less promising.
@@ -50,34 +54,55 @@ def count_arrowhead_votes(skeleton: Skeleton) -> NDArray[np.float64]:
 class TestProposer:
     """Proposals for one state of the skeleton. They are keys of moment tests."""
 
-    def __init__(self, skeleton: Skeleton) -> None:
+    def __init__(
+        self, skeleton: Skeleton, is_incomplete: NDArray[np.bool_], is_table: Callable[[IndexKey], bool]
+    ) -> None:
         self._skeleton = skeleton
+        self._is_incomplete = is_incomplete
+        self._is_table = is_table
         self._votes = count_arrowhead_votes(skeleton)
 
     def propose_removals(self, tested: set[IndexKey]) -> list[IndexKey]:
         """Return tests that may remove an edge, the most promising first, without those in `tested`."""
         skeleton = self._skeleton
+        is_suspect = (
+            skeleton.is_adjacent & ~skeleton.is_protected & (skeleton.weakest.effect < MAX_SUSPECT_EFFECT)
+        )
         keys = [
             key
-            for x, y in np.argwhere(np.triu(skeleton.is_adjacent & ~skeleton.is_protected)).tolist()
-            if skeleton.weakest.effect[x, y] < MAX_SUSPECT_EFFECT
+            for x, y in np.argwhere(np.triu(is_suspect)).tolist()
             for given in dict.fromkeys(self._list_sets(x, y))
             if given and (key := IndexKey(x, y, given)) not in tested
         ]
         outcomes = skeleton.run_tests(create_moment_batch(keys), PHASE)
-        # An error of the moments is a fraction of the dependence that runs through the conditioners.
+        weights = {
+            key[:2]: max(float(skeleton.weakest.effect[key.x, key.y]), _MIN_RELEVANT_EFFECT) for key in keys
+        }
+        # An error of the moments is a fraction of the dependence that runs through the conditioners. A
+        # row-level test is noisier than the moment test, so the latter's margin must be within the effect.
         ratios = {
             key: effect / self._measure_paths(key)
-            for key, effect, verdict in zip(keys, outcomes.effect.tolist(), outcomes.verdict, strict=True)
-            if verdict != Verdict.UNTESTABLE and effect < MAX_SUSPECT_EFFECT
+            for key, effect, upper in zip(
+                keys, outcomes.effect.tolist(), outcomes.effect_upper.tolist(), strict=True
+            )
+            if effect < MAX_SUSPECT_EFFECT and upper - effect < weights[key.x, key.y]
         }
         scores = {}
-        for (x, y), group in groupby(ratios, key=lambda key: (key.x, key.y)):
-            weight = max(float(skeleton.weakest.effect[x, y]), _MIN_RELEVANT_EFFECT)
-            for key in sorted(group, key=ratios.__getitem__):
-                scores[key] = weight * math.sqrt(ratios[key])
-                weight *= _RANK_PENALTY
+        for key in sorted(ratios, key=ratios.__getitem__):
+            score = weights[key.x, key.y] * math.sqrt(ratios[key])
+            if score < self._get_max_score(key):
+                scores[key] = score
+                weights[key.x, key.y] *= _RANK_PENALTY
         return sorted(scores, key=scores.__getitem__)
+
+    def _get_max_score(self, key: IndexKey) -> float:
+        """Return the largest score that an error of the moments can explain for these variables."""
+        if self._is_table(key):
+            return MAX_TABLE_SCORE
+        given, is_adjacent = list(key.given), self._skeleton.is_adjacent
+        can_interact = np.count_nonzero(is_adjacent[key.x, given] & is_adjacent[key.y, given]) > 1
+        is_incomplete = self._is_incomplete[[key.x, key.y, *given]].any()
+        return MAX_BIASED_SCORE if can_interact or is_incomplete else MAX_ADDITIVE_SCORE
 
     def propose_restorations(self) -> list[IndexKey]:
         """Return separating tests that may be wrong, the most promising first.
@@ -97,7 +122,11 @@ class TestProposer:
         # The effect less half the margin of its interval, under the end's parents that give the least.
         bounds = (outcomes.effect - (outcomes.effect_upper - outcomes.effect) / 2).reshape(-1, 2).min(axis=1)
         keys = [weakest.get_key(*pairs[row]) for row in np.argsort(-bounds, kind="stable") if bounds[row] > 0]
-        return [key for key in keys if key.given]
+        return [
+            key
+            for key in keys
+            if key.given and (self._is_table(key) or weakest.effect[key.x, key.y] > _MIN_EXCUSED_EFFECT)
+        ]
 
     def _measure_paths(self, key: IndexKey) -> float:
         """Return roughly how much dependence between x and y the conditioners can carry."""

@@ -25,7 +25,7 @@ def answer_table_query(
     rows, level_counts = np.array(code_rows, np.int64), np.array(shape, np.int64)
     names = tuple(variable.name for variable in variables)
     (cells,) = yield Stage(names, lambda codes: _count_cells(codes, rows, level_counts))
-    table = cells.reshape(shape)
+    table = cells[:, :-1].sum(axis=0).reshape(shape)
 
     # A record adds 1 to one level of each variable.
     margins = np.concatenate(
@@ -46,8 +46,10 @@ def answer_table_query(
 
 @compile_kernel
 def _count_cells(codes: Codes, code_rows: NDArray[np.int64], level_counts: Sums) -> tuple[Sums]:
-    """Return the flattened contingency table of the complete rows. Each adds 1 to exactly one cell."""
-    cell_count = level_counts.prod()
+    """Return four partial tables, flattened. A row adds 1 to one cell, or to the last if it is incomplete."""
+    cell_count = np.int64(1)
+    for level_count in level_counts:
+        cell_count *= level_count
     # Consecutive rows count into different copies, so that equal cells do not wait for one another.
     counts = np.zeros((4, cell_count + 1), np.int64)
     cells = np.empty(TILE_ROW_COUNT, np.int32)
@@ -62,4 +64,4 @@ def _count_cells(codes: Codes, code_rows: NDArray[np.int64], level_counts: Sums)
                 cells[row] = cell if is_valid else incomplete
         for row in range(min(TILE_ROW_COUNT, codes.shape[1] - start)):
             counts[row & 3, np.uint32(cells[row])] += 1
-    return (counts.sum(axis=0)[:cell_count],)
+    return (counts,)

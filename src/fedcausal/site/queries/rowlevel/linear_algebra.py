@@ -6,9 +6,10 @@ whose results depend on the processor and the library version.
 
 import math
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
+
+from fedcausal.protocol.kernels import compile_cached
 
 Matrix = NDArray[np.float64]
 
@@ -17,7 +18,7 @@ _RIDGE_PER_NOISE_NORM = 2.5
 _MIN_RELATIVE_RIDGE = 1e-4
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def multiply_rows(left: Matrix, right: Matrix) -> Matrix:
     """Return left @ right.T."""
     product = np.zeros((len(left), len(right)))
@@ -28,7 +29,7 @@ def multiply_rows(left: Matrix, right: Matrix) -> Matrix:
     return product
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _factorize(upper: Matrix, ridge: float, factor: Matrix) -> bool:
     """Write the Cholesky factor of `upper` + ridge * I. Return whether every pivot exceeds ridge / 8."""
     for row in range(len(upper)):
@@ -42,7 +43,7 @@ def _factorize(upper: Matrix, ridge: float, factor: Matrix) -> bool:
     return True
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_cached()
 def _substitute(factor: Matrix, right_sides: Matrix) -> Matrix:
     solutions = right_sides.copy()
     for index in range(len(solutions)):

@@ -9,6 +9,8 @@ from numba.core import cgutils
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
+from fedcausal.protocol.kernels import compile_cached
+
 Codes = NDArray[np.int16]
 Sums = NDArray[np.int64]
 
@@ -20,9 +22,11 @@ MAX_MAGNITUDE = 2047
 _LANE_COUNT = 32
 _GROUP_SIZE = 4
 
-compile_kernel = numba.njit(cache=True, nogil=True, error_model="numpy")
+compile_kernel = compile_cached(error_model="numpy")
+# For functions that only kernels call. Omitting the Python entry point saves compilation time.
+compile_subroutine = numba.njit(error_model="numpy", no_cpython_wrapper=True, no_cfunc_wrapper=True)
 # Without reference counting, a view of an array costs nothing. Such a function cannot allocate.
-compile_leaf = numba.njit(cache=True, nogil=True, error_model="numpy", _nrt=False)
+compile_leaf = numba.njit(error_model="numpy", no_cpython_wrapper=True, no_cfunc_wrapper=True, _nrt=False)
 
 
 @intrinsic
@@ -66,7 +70,7 @@ def _multiply_column(typing_context: Any, left: Any, right: Any) -> Any:
     return numba.types.UniTuple(numba.int32, _GROUP_SIZE)(left, right), generate_code
 
 
-@compile_kernel
+@compile_subroutine
 def allocate_columns(column_count: int) -> Codes:
     """Return zeroed columns that start on cache lines."""
     buffer = np.zeros(column_count * TILE_ROW_COUNT + 32, np.int16)
@@ -75,7 +79,7 @@ def allocate_columns(column_count: int) -> Codes:
 
 
 @compile_leaf
-def _add_row(left: Codes, right: Codes, start: int, stop: int, sums: Sums) -> None:
+def _add_row(left: Codes, right: Codes, start: int | np.int64, stop: int, sums: Sums) -> None:
     last = stop - 1
     for first in range(start, stop, _GROUP_SIZE):
         group = (
@@ -110,4 +114,4 @@ def add_banded_gram(columns: Codes, band_stops: Sums, sums: Sums) -> None:
 @compile_leaf
 def add_cross_products(left: Codes, right: Codes, sums: Sums) -> None:
     for index in range(len(left)):
-        _add_row(left[index], right, 0, len(right), sums[index])
+        _add_row(left[index], right, np.int64(0), len(right), sums[index])

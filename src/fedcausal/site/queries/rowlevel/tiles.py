@@ -16,8 +16,8 @@ from fedcausal.site.queries.rowlevel.products import (
     TILE_ROW_COUNT,
     Codes,
     allocate_columns,
-    compile_kernel,
     compile_leaf,
+    compile_subroutine,
 )
 
 Floats = NDArray[np.float32]
@@ -75,7 +75,7 @@ def clamp_value(value: np.float32, lower: np.float32, upper: np.float32) -> np.f
     return value if value < upper else upper
 
 
-@compile_kernel
+@compile_subroutine
 def create_tile(codes: Codes, layout: Layout) -> Tile:
     is_complete = np.ones(codes.shape[1], np.uint8)
     for code_row in layout.code_rows:
