@@ -175,7 +175,7 @@ class Core:
                 if isinstance(self.role, Leader) and message.promised_ballot == self.role.ballot:
                     self.role.receive_accepted(sender, message, self._now)
             case ReadRequest() if isinstance(self.role, Leader):
-                self.role.receive_read_request(sender, message)
+                self._receive_read_request(self.role, sender, message)
             case ReadReply() if message.request.boot_id == self.boot_id:
                 self.confirmed_read = max(self.confirmed_read, (message.request.read_id, message.slot))
 
@@ -200,7 +200,8 @@ class Core:
         leader_id = self.get_leader_id()
         if leader_id is not None and self._read_id > max(self._sent_read_id, self.confirmed_read[0]):
             self._sent_read_id = self._read_id
-            self._outbox.append((leader_id, ReadRequest(self.boot_id, self._read_id)))
+            voter_ballot = self.log.promised_ballot if self.is_voter else None
+            self._outbox.append((leader_id, ReadRequest(self.boot_id, self._read_id, voter_ballot)))
         if isinstance(self.role, Leader):
             self._run_leader(self.role)
         elif isinstance(self.role, Follower):
@@ -306,6 +307,15 @@ class Core:
             self._start_campaign(is_pre_vote=False)
         else:
             self.role = Leader(self.replica_id, self.log, self.has_quorum, self._now)
+
+    def _receive_read_request(self, leader: Leader, sender: str, request: ReadRequest) -> None:
+        """With three members, the sender and the leader are a quorum, which saves a round trip."""
+        voters = {self.replica_id: self.get_standing(), sender: Standing(request.boot_id, True, False)}
+        is_confirmed = self.is_voter and request.voter_ballot == leader.ballot and self.has_quorum(voters)
+        if is_confirmed and self.log.chosen_slot >= leader.first_slot:
+            self._outbox.append((sender, ReadReply(request, self.log.chosen_slot)))
+        else:
+            leader.receive_read_request(sender, request)
 
     def _receive_accept(self, sender: str, message: Accept) -> None:
         self._observe_ballot(message.ballot)

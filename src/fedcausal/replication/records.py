@@ -113,6 +113,8 @@ class Accepted(Struct, frozen=True, tag=True, array_like=True):
 class ReadRequest(Struct, frozen=True, tag=True, array_like=True):
     boot_id: Counter
     read_id: Counter
+    voter_ballot: Counter | None
+    """A voter's promise when it sent the request, which counts toward confirming that ballot."""
 
 
 class ReadReply(Struct, frozen=True, tag=True, array_like=True):

@@ -161,7 +161,9 @@ class SegmentTransfer:
         await asyncio.wait([task])
         return frozenset() if task.cancelled() else task.result()
 
-    def _start_fetch(self, digest: str, run: Callable[[], Coroutine[None, None, _Outcome]]) -> asyncio.Task[_Outcome]:
+    def _start_fetch(
+        self, digest: str, run: Callable[[], Coroutine[None, None, _Outcome]]
+    ) -> asyncio.Task[_Outcome]:
         if digest not in self._fetches:
             self._fetches[digest] = self._tasks.start_task(run())
             self._fetches[digest].add_done_callback(lambda _: self._fetches.pop(digest))
