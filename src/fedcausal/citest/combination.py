@@ -24,6 +24,8 @@ _REFERENCE_Z = 4.5
 _MIN_NOTABLE_Z = 3.0
 # A sum of many squared estimates exposes any error in their variances, so they may be this much too low.
 _VARIANCE_TOLERANCE = 0.25
+# A site is left out if the effect elsewhere is credibly under this share of its own.
+_OUTLIER_RATIO = 0.5
 
 
 class Estimates(NamedTuple):
@@ -235,7 +237,7 @@ def _compute_sign_free_statistic(
 def _exclude_outlying_site(estimates: Estimates, shape: Shape, overall: Statistic) -> Statistic:
     """Return the statistic without the most influential site if the others contradict it, else `overall`.
 
-    The others contradict it if they exclude a third of its effect, and could see that effect even without the
+    The others contradict it if they exclude half of its effect, and could see that effect even without the
     most precise of them. Too little power elsewhere is no evidence that an effect is specific to a site.
     """
     group = overall.component // 2
@@ -258,9 +260,36 @@ def _exclude_outlying_site(estimates: Estimates, shape: Shape, overall: Statisti
     squared_effect = outlier_excess / outlier_precision
     if not squared_effect * remaining_precision > _MIN_NOTABLE_Z**2 * math.sqrt(max(outlier_count, 1.0)):
         return overall
+    if not _is_contradicted(estimates, shape, group, outlier):
+        return overall
     others = select_statistic(estimates, shape, outlier)
-    upper_bound = max(others.effect - others.misfit, 0.0) + _MIN_NOTABLE_Z * others.standard_error
-    return others if 3 * upper_bound < math.sqrt(squared_effect) else overall
+    return others if others.effect - others.misfit < _OUTLIER_RATIO * math.sqrt(squared_effect) else overall
+
+
+@compile_subroutine
+def _is_contradicted(estimates: Estimates, shape: Shape, group: int, site: int) -> bool:
+    """Regress the other sites' cells on those of `site`, and test that the slope is under _OUTLIER_RATIO.
+
+    A cell that only `site` has, such as that of a level that is rare elsewhere, carries no weight.
+    """
+    start, stop = _get_cell_range(shape, group)
+    product = variance = squared_norm = 0.0
+    for cell in range(start, stop):
+        own_sum = own_precision = other_sum = other_precision = 0.0
+        for row in range(shape.row_count):
+            precision = estimates.precisions[row, cell]
+            if estimates.sites[row] == site:
+                own_sum += precision * estimates.effects[row, cell]
+                own_precision += precision
+            else:
+                other_sum += precision * estimates.effects[row, cell]
+                other_precision += precision
+        if own_precision > 0:
+            effect = own_sum / own_precision
+            product += effect * other_sum
+            variance += effect * effect * other_precision
+            squared_norm += (effect * effect - 1 / own_precision) * other_precision
+    return abs(product) + 2 * math.sqrt(variance) < _OUTLIER_RATIO * squared_norm
 
 
 @compile_subroutine

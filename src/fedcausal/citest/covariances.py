@@ -15,8 +15,6 @@ MIN_SIGNAL_TO_NOISE = 4.0
 # The noise on the diagonal of a Gram matrix, relative to that off the diagonal.
 DIAGONAL_NOISE_RATIO = 10 / 7
 
-# A polynomial feature refines the fit only slightly, so it must be far above its noise.
-_MIN_SECONDARY_SIGNAL_TO_NOISE = 16.0
 # A feature with less of its variance left than this repeats earlier ones, apart from rounding.
 _MIN_NEW_VARIANCE = 0.01
 
@@ -219,8 +217,8 @@ def _orthonormalize_features(
             mean += row[i] * block[-1, i]
         # Centering adds the noise of the intercept's entries.
         energy += mean * mean
-        is_primary = feature == 0 or strata.is_categorical[variable]
-        min_ratio = MIN_SIGNAL_TO_NOISE if is_primary else _MIN_SECONDARY_SIGNAL_TO_NOISE
+        # A polynomial of high degree refines the fit only slightly, so it must be further above its noise.
+        min_ratio = MIN_SIGNAL_TO_NOISE * (1 if strata.is_categorical[variable] else min(max(feature, 1), 4))
         min_variance = min_ratio * DIAGONAL_NOISE_RATIO * deviation * energy / count + 1e-6 * mean * mean
         if variance > max(min_variance, _MIN_NEW_VARIANCE * block[feature, feature], 1e-12):
             for i in range(feature + 1):

@@ -58,7 +58,7 @@ class FeatureMap:
 
 
 def build_feature_maps(marginals: Sequence[Marginal], noise_factor: float) -> list[FeatureMap]:
-    """`noise_factor` is that of the marginal answer. A suppressed or constant variable has no features."""
+    """`noise_factor` is that of the marginal answer. A suppressed variable has no features."""
     squared_norm = 1.0 + sum(1.7 for marginal in marginals if marginal.observed_count)
     max_jump = math.sqrt(max(4.0, 0.3 * squared_norm))
     # About the standard deviation of the noise on a sum of products of two primary features.
@@ -80,16 +80,14 @@ def build_feature_maps(marginals: Sequence[Marginal], noise_factor: float) -> li
 
 
 def _choose_basis_size(marginal: Marginal, product_noise: float) -> int:
-    """A feature is worth its noise only while the misfit that it removes exceeds the statistical error."""
+    """A further polynomial helps only while the noise on a correlation is under the misfit that it removes."""
     if marginal.variable.is_discrete:
         contrast_count = max(int(np.count_nonzero(marginal.level_counts)) - 1, 0)
         return (
             contrast_count if marginal.variable.type == "categorical" else min(contrast_count, MAX_BASIS_SIZE)
         )
-    count = max(marginal.observed_count, 1)
-    error = math.sqrt(1 / count + (product_noise / count) * (product_noise / count))
-    for max_error, basis_size in ((0.0004, 8), (0.0012, 6), (0.003, 4), (0.02, 3)):
-        if error < max_error:
+    for max_noise, basis_size in ((0.0005, 8), (0.002, 6), (0.007, 4), (0.03, 3)):
+        if product_noise < max_noise * marginal.observed_count:
             return basis_size
     return 2
 
@@ -126,12 +124,12 @@ def _estimate_cell_weights(
     widths = np.gradient(scores)
     kernel = 1 / (1 + scores * scores / 10)
     prior = (kernel * kernel) * (kernel * kernel) * (kernel * kernel) * widths
-    # `np.interp` may use fused multiply-add, so the cumulative distribution is a sum of ramps.
+    # `np.interp` and `np.sum` may round differently on another CPU; ramps and `np.cumsum` do not.
     steps = np.maximum(np.diff(quantile_scores), 1e-9)
     ramps = ((scores - quantile_scores[:-1, None]) / steps[:, None]).clip(0, 1)
     cumulative = np.cumsum(ramps * np.diff(QUANTILE_PROBABILITIES)[:, None], axis=0)[-1]
-    weights = np.gradient(cumulative) * (1 - prior_share) + prior * (prior_share / math.fsum(prior))
-    return weights / math.fsum(weights)
+    weights = np.gradient(cumulative) * (1 - prior_share) + prior * (prior_share / np.cumsum(prior)[-1])
+    return weights / np.cumsum(weights)[-1]
 
 
 def _estimate_skew_ratio(marginal: Marginal, count_noise: float) -> float:

@@ -46,7 +46,7 @@ class Marginal:
 
 
 def encode_marginals(marginals: Sequence[Marginal], noise_factor: float) -> Arrays:
-    """`noise_factor` is the noise's standard deviation at sensitivity 1 and the query's whole rho."""
+    """`noise_factor` is 1 / sqrt(2 * rho), also without noise: the reference then has a site's features."""
     continuous = [marginal for marginal in marginals if not marginal.variable.is_discrete]
     return {
         "noise_factor": np.array([noise_factor]),

@@ -8,6 +8,7 @@ The weights are fitted in journal/misfit-allowance.md.
 from fedcausal.citest.compilation import compile_subroutine
 from fedcausal.citest.lanes import Lanes, broadcast, load, select, square_root, store
 from fedcausal.citest.workspace import (
+    BEYOND_BASIS,
     COUNT,
     IS_CONTINUOUS,
     MAIN_MISFIT,
@@ -15,7 +16,6 @@ from fedcausal.citest.workspace import (
     NOISE_WEIGHTED,
     NONLINEAR_MISFIT,
     PRIMARY_COUNT,
-    SECONDARY,
     SHIFT,
     TOTAL,
     Workspace,
@@ -23,8 +23,6 @@ from fedcausal.citest.workspace import (
 
 # A continuous conditioner acts beyond its clipped range and within its rounding.
 _MAIN_TAIL_WEIGHT, _NONLINEAR_TAIL_WEIGHT = 0.005, 0.02
-# Effects with large coefficients on the polynomials, such as steps, also have parts beyond them.
-_BASIS_WEIGHT = 0.1
 # Two conditioners interact in a feature by the product of their coefficients and the feature's curvature.
 _MAIN_INTERACTION_WEIGHT, _NONLINEAR_INTERACTION_WEIGHT = 0.5, 0.75
 _MIXED_INTERACTION_WEIGHT = 0.5
@@ -45,12 +43,10 @@ def estimate_misfits(work: Workspace, given_count: int) -> None:
     main_sum, nonlinear_sum = broadcast(0), broadcast(0)
     for position in range(given_count):
         main, nonlinear = _multiply_energies(work, given_count, position, TOTAL)
-        main_rest, nonlinear_rest = _multiply_energies(work, given_count, position, SECONDARY)
+        main_rest, nonlinear_rest = _multiply_energies(work, given_count, position, BEYOND_BASIS)
         is_continuous = load(work.fields, (position, IS_CONTINUOUS)) > 0
-        main_misfit += select(is_continuous, _MAIN_TAIL_WEIGHT * main + _BASIS_WEIGHT * main_rest, 0)
-        nonlinear_misfit += select(
-            is_continuous, _NONLINEAR_TAIL_WEIGHT * nonlinear + _BASIS_WEIGHT * nonlinear_rest, 0
-        )
+        main_misfit += select(is_continuous, _MAIN_TAIL_WEIGHT * main + main_rest, 0)
+        nonlinear_misfit += select(is_continuous, _NONLINEAR_TAIL_WEIGHT * nonlinear + nonlinear_rest, 0)
         main_misfit += _MAIN_INTERACTION_WEIGHT * x_curvature * y_curvature * main * main_sum
         nonlinear_misfit += _NONLINEAR_INTERACTION_WEIGHT * curvature * main * main_sum
         nonlinear_misfit += _MIXED_INTERACTION_WEIGHT * (nonlinear * main_sum + main * nonlinear_sum)

@@ -51,8 +51,9 @@ def _describe_noise(packed: Strata) -> list[str]:
     if _DETECTION_Z * error < _NOTABLE_EFFECT or error < 1.4 * sampling_error:
         return []
     return [
-        f"Privacy noise exceeds the sampling error: partial correlations below about {_DETECTION_Z * error:.2f} "
-        f"({_DETECTION_Z * sampling_error:.2f} without noise) can be missed, and more so for rare levels. "
+        "Privacy noise exceeds the sampling error: partial correlations below about "
+        f"{_DETECTION_Z * error:.2f} ({_DETECTION_Z * sampling_error:.2f} without noise) can be missed, "
+        "and larger ones for rare levels. "
         "More records, fewer variables or a larger search_rho lower this limit."
     ]
 

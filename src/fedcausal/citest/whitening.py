@@ -6,14 +6,15 @@ coefficients that form each residual carry the errors of the covariances to the 
 
 from fedcausal.citest.compilation import compile_subroutine
 from fedcausal.citest.covariances import DIAGONAL_NOISE_RATIO
-from fedcausal.citest.lanes import Lanes, broadcast, load, maximum, select, square_root, store
+from fedcausal.citest.lanes import Lanes, broadcast, load, maximum, minimum, select, square_root, store
 from fedcausal.citest.workspace import (
+    BEYOND_BASIS,
+    COUNT,
     GREATEST_COUNT,
     LEAST_COUNT,
     NOISE,
     NOISE_TRACE,
     NOISE_WEIGHTED,
-    SECONDARY,
     TOTAL,
     Workspace,
 )
@@ -22,8 +23,13 @@ from fedcausal.citest.workspace import (
 _MIN_TARGET_VARIANCE = 2e-3
 _MIN_CONDITIONER_VARIANCE = 1e-4
 _MIN_TARGET_SIGNAL_TO_NOISE = 3.0
+# The pivot of a conditioner that repeats another is mostly error, which division by it would amplify.
+_RIDGE_RATIO, _MAX_RIDGE = 10.0, 0.5
 # Noise in the masks adds to the variance of a covariance over incomplete variables.
 _MASK_NOISE_FACTOR = 1.5
+# The energy of an effect beyond the basis is extrapolated from that of its polynomials. A smooth effect
+# has little in the two highest degrees from 3 on; a step has about as much there as beyond them.
+_LOW_DEGREE_WEIGHT, _HIGH_DEGREE_WEIGHT = 0.1, 1.5
 
 
 @compile_subroutine
@@ -54,7 +60,8 @@ def factorize_covariances(work: Workspace, given_count: int) -> None:
             store(matrix, (row, column), value)
         if row < given_size:
             error = relative_noise * load(work.noise_gains, row)
-            pivot = maximum(pivot, 2 * (DIAGONAL_NOISE_RATIO * error + mismatch) + _MIN_CONDITIONER_VARIANCE)
+            min_pivot = minimum(_RIDGE_RATIO * (DIAGONAL_NOISE_RATIO * error + mismatch), _MAX_RIDGE)
+            pivot = maximum(pivot, min_pivot + _MIN_CONDITIONER_VARIANCE)
             noise_trace += error * relative_noise / pivot
             store(matrix, (row, row), 1 / square_root(pivot))
         else:
@@ -100,17 +107,21 @@ def _measure_energies(work: Workspace, given_count: int, row: int, own_start: in
     inverse_pivot = 1 / maximum(pivot, _MIN_TARGET_VARIANCE)
     noise_energy = broadcast(0)
     for position in range(given_count + 2):
-        total, weighted, secondary = broadcast(0), broadcast(0), broadcast(0)
+        total, weighted, beyond_basis = broadcast(0), broadcast(0), broadcast(0)
         if position < given_count or starts[position] == own_start:
             for column in range(starts[position], min(starts[position + 1], row + 1)):
                 square = load(coefficients, column) * load(coefficients, column)
                 total += square
                 weighted += square * load(work.noise_gains, column)
-                if column > starts[position]:
-                    secondary += square
+                degree = column - starts[position] + 1
+                if degree > 1:
+                    is_high = (degree + 2 > load(work.fields, (position, COUNT))) & (broadcast(degree) > 2)
+                    beyond_basis += square * select(
+                        is_high, broadcast(_HIGH_DEGREE_WEIGHT), _LOW_DEGREE_WEIGHT
+                    )
         store(work.energies, (row, position, TOTAL), total * inverse_pivot)
         store(work.energies, (row, position, NOISE_WEIGHTED), weighted * inverse_pivot)
-        store(work.energies, (row, position, SECONDARY), secondary * inverse_pivot)
+        store(work.energies, (row, position, BEYOND_BASIS), beyond_basis * inverse_pivot)
         noise_energy += weighted
     return noise_energy
 

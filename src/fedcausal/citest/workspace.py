@@ -20,8 +20,8 @@ _STORED_COUNT, _START, _BLOCK_OFFSET, _PAIR_OFFSET, _POSITION = range(5, 10)
 # Rows of `Workspace.scalars`. The counts are the least and the greatest of any two of the test's variables.
 NOISE, LEAST_COUNT, GREATEST_COUNT, SHIFT, NOISE_TRACE, MAIN_MISFIT, NONLINEAR_MISFIT = range(7)
 # Rows of `Workspace.energies`: sums of squared coefficients on the features of one variable. They are plain,
-# weighted by the features' noise gains, or without the first feature.
-TOTAL, NOISE_WEIGHTED, SECONDARY = range(3)
+# weighted by the features' noise gains, or extrapolated to the polynomials that the basis lacks.
+TOTAL, NOISE_WEIGHTED, BEYOND_BASIS = range(3)
 
 _VECTOR_ALIGNMENT = 64
 

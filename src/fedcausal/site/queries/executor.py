@@ -67,7 +67,12 @@ def compute_answers(
         )
     if (moment_query := MomentQuery()) in queries:
         answers[moment_query] = compute_moment_answer(
-            table, variables, get_answer(marginal_query), create_mechanism(moment_query), thread_count
+            table,
+            variables,
+            get_answer(count_query),
+            get_answer(marginal_query),
+            create_mechanism(moment_query),
+            thread_count,
         )
     if row_level_queries := [query for query in queries if isinstance(query, RowLevelQuery)]:
         row_level_answers = compute_row_level_answers(

@@ -133,8 +133,7 @@ def compute_marginal_answer(
     for is_discrete in (True, False):
         if group := [estimator for estimator in estimators if estimator.variable.is_discrete == is_discrete]:
             marginals.update((marginal.variable.name, marginal) for marginal in _apply_gate(group, mechanism))
-    is_noisy = any(estimator.deviation for estimator in estimators)
-    noise_factor = 1 / math.sqrt(2 * mechanism.rho) if is_noisy else 0.0
+    noise_factor = 1 / math.sqrt(2 * mechanism.rho)
     return encode_marginals([marginals[variable.name] for variable in variables], noise_factor)
 
 

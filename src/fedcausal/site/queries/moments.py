@@ -27,17 +27,25 @@ _MAX_CLIPPED_WEIGHT = 0.02
 def compute_moment_answer(
     table: CohortTable,
     variables: Sequence[Variable],
+    count_answer: Arrays,
     marginal_answer: Arrays,
     mechanism: Mechanism,
     thread_count: int,
 ) -> Arrays:
     marginals = decode_marginals(variables, marginal_answer)
-    feature_maps = build_feature_maps(marginals, float(marginal_answer["noise_factor"][0]))
+    noise_factor = float(marginal_answer["noise_factor"][0])
+    feature_maps = build_feature_maps(marginals, noise_factor)
     reader = FeatureReader(table, [variable.name for variable in variables], feature_maps)
     gram, deviation = np.zeros(1, np.float32), 0.0
     if reader.feature_count > 1:
         count_unit = max(FEATURE_UNIT**2, *(feature_map.count_unit for feature_map in feature_maps))
-        gram, deviation = _release_gram(reader, count_unit, mechanism, thread_count)
+        bound = reader.max_squared_norm
+        # Clipping only reduces noise, and the reference's mechanism adds none.
+        if count_answer["noise_deviation"][0]:
+            counts = reader.count_squared_norms(thread_count)
+            noisy = mechanism.add_noise("squared norms", counts, l2_sensitivity=1, rho_share=_NORM_SHARE)
+            bound = choose_squared_norm_bound(*noisy, bound)
+        gram, deviation = _release_gram(reader, bound, count_unit, mechanism, thread_count)
     return {
         "gram": gram,
         "noise_deviation": np.array([deviation]),
@@ -50,13 +58,9 @@ def compute_moment_answer(
 
 
 def _release_gram(
-    reader: FeatureReader, count_unit: int, mechanism: Mechanism, thread_count: int
+    reader: FeatureReader, bound: int, count_unit: int, mechanism: Mechanism, thread_count: int
 ) -> tuple[NDArray[np.float32], float]:
     """Return the packed triangle and the noise's deviation off the diagonal, with the intercept as 1."""
-    norm_counts, norm_deviation = mechanism.add_noise(
-        "squared norms", reader.count_squared_norms(thread_count), l2_sensitivity=1, rho_share=_NORM_SHARE
-    )
-    bound = choose_squared_norm_bound(norm_counts, norm_deviation, reader.max_squared_norm)
     weights = np.full(reader.feature_count * (reader.feature_count + 1) // 2, _OFF_DIAGONAL_WEIGHT)
     weights[np.cumsum(np.arange(1, reader.feature_count + 1)) - 1] = _DIAGONAL_WEIGHT
     noisy_sums, deviation = mechanism.add_noise(
@@ -77,8 +81,6 @@ def choose_squared_norm_bound(
 
     The scale of a record depends on all its variables, so clipping many records would create dependence.
     """
-    if not deviation:
-        return max_squared_norm
     edges = get_norm_bin_edges()
     first, stop = np.searchsorted(edges[:1020], [FEATURE_UNIT**2, max_squared_norm], side="right")
     edges, counts = edges[first - 1 : stop + 1].astype(np.float64), noisy_counts[first - 1 : stop].copy()

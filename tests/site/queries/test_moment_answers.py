@@ -1,0 +1,182 @@
+"""Marginal and moment answers: exactness, sensitivity, gates and scales."""
+
+import numpy as np
+import pytest
+
+from fedcausal.citest import features
+from fedcausal.citest.features import FEATURE_UNIT, FeatureMap, build_feature_maps
+from fedcausal.citest.marginals import decode_marginals
+from fedcausal.protocol.encoding import encode_arrays
+from fedcausal.protocol.queries import MarginalQuery, MomentQuery
+from fedcausal.site.queries.executor import TooFewRecordsError
+from fedcausal.site.queries.gram import FeatureReader
+from fedcausal.site.table import MISSING_CODE, MemoryTable
+from tests.citest.studies import answer_queries, build_table, declare_discrete, infer_dictionary, sample_fork
+
+DECLARED = (declare_discrete("level", 6), declare_discrete("stage", 4, "ordinal"))
+
+
+def sample_columns(row_count):
+    rng = np.random.default_rng(1)
+    columns = sample_fork(rng, row_count)
+    columns["x"][rng.random(row_count) < 0.3] = np.nan
+    columns["y"] = np.exp(columns["y"])
+    columns["rare"] = rng.random(row_count) < 0.02
+    columns["level"] = rng.choice([0, 1, 2, 4, MISSING_CODE], row_count)
+    columns["stage"] = rng.integers(4, size=row_count)
+    return columns
+
+
+def compute_marginals(columns, declared=(), noise_seed=0):
+    dictionary = infer_dictionary([columns], declared)
+    _, answers = answer_queries(build_table(columns, dictionary), dictionary, noise_seed)
+    return decode_marginals(dictionary.variables, answers[MarginalQuery()])
+
+
+def test_answers_do_not_depend_on_row_order_blocks_or_threads():
+    columns = sample_columns(30_000)
+    dictionary = infer_dictionary([columns], DECLARED)
+    order = np.lexsort((columns["z"], columns["rare"]))
+    sorted_table = build_table({name: values[order] for name, values in columns.items()}, dictionary, 777)
+
+    _, expected = answer_queries(build_table(columns, dictionary, 65_536), dictionary)
+    _, actual = answer_queries(sorted_table, dictionary, thread_count=3)
+
+    assert list(map(encode_arrays, actual.values())) == list(map(encode_arrays, expected.values()))
+
+
+@pytest.mark.parametrize("bound", [10**9, 10**6])
+def test_gram_equals_integer_arithmetic_with_large_features(bound):
+    rng = np.random.default_rng(2)
+    codes = {name: rng.integers(256, size=10_000).astype(np.uint8) for name in "ab"}
+    tables = rng.integers(-1200, 1200, (2, 3, 256)).astype(np.int16)
+    reader = FeatureReader(
+        MemoryTable(codes), "ab", [FeatureMap(None, table, np.arange(3)) for table in tables]
+    )
+    records = np.vstack([np.full(10_000, FEATURE_UNIT), tables[0][:, codes["a"]], tables[1][:, codes["b"]]])
+    records = np.trunc(records * np.sqrt(np.minimum(1, bound / (records**2).sum(axis=0)))).astype(np.int64)
+
+    gram = reader.compute_gram(bound, thread_count=1)
+
+    assert (records**2).sum(axis=0).max() <= bound
+    np.testing.assert_array_equal(gram, (records @ records.T)[np.tril_indices(7)])
+
+
+class StageRecorder:
+    """Records each stage, and returns the noisy sums of `earlier_stages` if they are given."""
+
+    def __init__(self, earlier_stages=None):
+        self.stages, self._earlier_stages = {}, earlier_stages
+
+    def wrap_mechanism(self, mechanism):
+        self._mechanism, self.rho, self.min_record_count = (
+            mechanism,
+            mechanism.rho,
+            mechanism.min_record_count,
+        )
+        self.apply_count_gate = mechanism.apply_count_gate
+        return self
+
+    def add_noise(self, label, exact_sums, **options):
+        result = self._mechanism.add_noise(label, exact_sums, **options)
+        self.stages[label] = exact_sums.copy(), options["l2_sensitivity"], result
+        return self._earlier_stages[label][2] if self._earlier_stages else result
+
+
+@pytest.mark.parametrize("value", [3e38, -3e38, 0.0, np.nan, 2.5])
+def test_one_record_changes_no_stage_by_more_than_its_sensitivity(value):
+    columns = sample_columns(20_000)
+    dictionary = infer_dictionary([columns], DECLARED)
+    record = {"x": value, "y": value, "z": -value, "rare": True, "level": 5, "stage": 3}
+    neighbour = {name: np.append(values, record[name]) for name, values in columns.items()}
+    first = StageRecorder()
+    _, expected = answer_queries(
+        build_table(columns, dictionary), dictionary, wrap_mechanism=first.wrap_mechanism
+    )
+    second = StageRecorder(first.stages)
+
+    _, actual = answer_queries(
+        build_table(neighbour, dictionary), dictionary, wrap_mechanism=second.wrap_mechanism
+    )
+
+    assert list(map(encode_arrays, actual.values())) == list(map(encode_arrays, expected.values()))
+    ratios = {
+        label: np.linalg.norm(second.stages[label][0] - sums) / sensitivity
+        for label, (sums, sensitivity, _) in first.stages.items()
+    }
+    assert max(ratios.values()) <= 1
+    if abs(value) > 10:
+        assert ratios["gram"] > 0.9
+
+
+def test_noise_on_a_cross_count_is_at_least_the_minimum_record_count():
+    rng = np.random.default_rng(3)
+    columns = {"a": rng.random(20_000) < 0.03, "b": rng.random(20_000) < 0.5}
+    dictionary = infer_dictionary([columns])
+    _, answers = answer_queries(build_table(columns, dictionary), dictionary)
+    marginal_answer = answers[MarginalQuery()]
+
+    feature_maps = build_feature_maps(
+        decode_marginals(dictionary.variables, marginal_answer), marginal_answer["noise_factor"][0]
+    )
+
+    jumps = [abs(int(item.table[0, 1]) - int(item.table[0, 0])) / FEATURE_UNIT for item in feature_maps]
+    assert answers[MomentQuery()]["noise_deviation"][0] / (jumps[0] * jumps[1]) >= 10
+
+
+@pytest.mark.parametrize(("row_count", "noise_seed"), [(0, 0), (9, None), (60, 0)])
+def test_small_cohort_releases_nothing(row_count, noise_seed):
+    with pytest.raises(TooFewRecordsError, match="min_record_count=10"):
+        compute_marginals({"x": np.arange(row_count) * 1.0}, noise_seed=noise_seed)
+
+
+@pytest.mark.parametrize("noise_seed", [None, 0])
+@pytest.mark.parametrize("variable_type", ["categorical", "ordinal"])
+def test_level_under_the_minimum_has_no_count_and_no_features_of_its_own(noise_seed, variable_type):
+    levels = np.repeat([0, 1, 2, 3], [6000, 3000, 2000, 9])
+    sparse = np.where(levels == 3, 1.5, np.nan)
+
+    level, sparse = compute_marginals(
+        {"level": levels, "sparse": sparse}, [declare_discrete("level", 4, variable_type)], noise_seed
+    )
+
+    table = build_feature_maps([level], 0.0)[0].table
+    assert (level.level_counts > 0).tolist() == [True, True, True, False]
+    assert table[:, 3].tolist() == table[:, 0 if variable_type == "categorical" else 2].tolist()
+    assert (sparse.observed_count, sparse.missing_count, sparse.quantiles.any()) == (0, 0, False)
+
+
+@pytest.mark.parametrize("row_count", [4000, 100_000])
+def test_scale_is_found_without_bounds(row_count):
+    rng = np.random.default_rng(4)
+    scales = {
+        "ph": (7.4, 0.03),
+        "year": (2015, 5),
+        "epoch": (1.7e9, 3e7),
+        "molar": (-2e-9, 5e-10),
+        "centered": (0, 1e4),
+    }
+    columns = {name: rng.normal(mean, deviation, row_count) for name, (mean, deviation) in scales.items()}
+
+    for marginal in compute_marginals(columns):
+        mean, deviation = scales[marginal.variable.name]
+        standardized = (marginal.get_quantiles(np.array([0.16, 0.5, 0.84])) - mean) / deviation
+        np.testing.assert_allclose(standardized, [-1, 0, 1], atol=0.4 if row_count < 10_000 else 0.05)
+
+
+def test_quantiles_of_mostly_zero_values_include_the_zeros():
+    rng = np.random.default_rng(5)
+    values = np.where(rng.random(100_000) < 0.8, 0, rng.uniform(10, 20, 100_000))
+
+    (marginal,) = compute_marginals({"dose": values})
+
+    np.testing.assert_allclose(marginal.get_quantiles(np.array([0.1, 0.7, 0.9])), [0, 0, 15], atol=0.2)
+
+
+def test_feature_count_is_bounded(monkeypatch):
+    rng = np.random.default_rng(6)
+    columns = {"level": rng.integers(50, size=20_000), "x": rng.normal(size=20_000)}
+    marginals = compute_marginals(columns, [declare_discrete("level", 50)], noise_seed=None)
+    monkeypatch.setattr(features, "MAX_FEATURE_COUNT", 20)
+
+    assert [len(item.table) for item in build_feature_maps(marginals, 0.0)] == [9, 8]
