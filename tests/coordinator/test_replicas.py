@@ -143,6 +143,7 @@ def test_graph_is_readable_without_a_quorum_and_after_a_restore(cluster, site, t
 def test_forced_removal_restores_a_quorum(cluster):
     cluster.stop_replica("replica-2")
     cluster.stop_replica("replica-3")
+    wait_until(lambda: api.GET_CLUSTER.call(cluster.admin).leader_id is None)
     run_command(cluster, "remove-replica", "replica-2", "replica-3", "--force")
     cluster.invite("site")
     assert api.GET_CLUSTER.call(cluster.admin).forced_removals == ("replica-2", "replica-3")

@@ -41,9 +41,10 @@ class Replica:
         )
 
     def start_search(self, search_id, cohort_id, kind="official"):
+        number = self.state.sites["site"].cohorts[cohort_id].number
         self.commit(searches.SubmitSearch(search_id, SearchSettings(kind=kind), "analyst"))
         self.commit(
-            searches.CommitRoster(search_id, cohort_id, f"roster-{cohort_id}", {"site": (cohort_id,)}, ())
+            searches.CommitRoster(search_id, cohort_id, f"roster-{cohort_id}", {"site": (number, number)}, ())
         )
         self.commit(searches.DecideTests(cohort_id, f"tests-{cohort_id}"), f"tests-{cohort_id}")
 

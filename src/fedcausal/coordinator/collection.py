@@ -1,5 +1,6 @@
 """Tracks what each site owes to one search, and decides when a site has failed."""
 
+import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Iterable
@@ -27,6 +28,11 @@ class Demand:
     @property
     def is_answered(self) -> bool:
         return not any(batch.unanswered for batch in self.batches)
+
+
+async def wait_for_next_check(check_started_at: float) -> None:
+    """Sleep long enough that checking thousands of cohorts takes a tenth of the event loop's time."""
+    await asyncio.sleep(min(max(0.02, 10 * (time.monotonic() - check_started_at)), 0.5))
 
 
 class AnswerCollector:

@@ -97,7 +97,7 @@ class SiteQueue:
                 del self._batches[batch.batch_id]
 
     def record_refusal(self, batch_id: str, reason: str, detail: str, now: float) -> None:
-        if batch := self._batches.get(batch_id):
+        if (batch := self._batches.get(batch_id)) and batch.issue_at <= now:
             batch.refusal, batch.issue_at = (reason, detail), now + REFUSAL_RETRY_INTERVAL
 
     def record_invalid_answer(self, cohort_id: str, detail: str, now: float) -> None:
@@ -105,7 +105,9 @@ class SiteQueue:
             if batch.cohort_id == cohort_id:
                 self.record_refusal(batch.batch_id, "invalid_answer", detail, now)
 
-    def clear_refusals(self) -> None:
+    def record_new_offer(self, now: float) -> None:
+        """The steward may have removed the cause of a refusal, so the site gets a new timeout."""
+        self.last_progress_at = now
         for batch in self._batches.values():
             batch.refusal, batch.issue_at = None, 0.0
 

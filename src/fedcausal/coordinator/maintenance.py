@@ -20,7 +20,9 @@ RETENTION = 30 * 86400.0
 _EXPIRY_INTERVAL = 3600.0
 # Keeps a Seal command under the payload limit.
 _MAX_SEALED_SEGMENT_COUNT = 10_000
-_SEAL_TIMEOUT = 10.0
+# A published search is sealed at once, and other segments at this interval.
+_SEAL_INTERVAL = 60.0
+_SEAL_TIMEOUT = 600.0
 
 
 def find_last_occurrence(utc_time: str, now: float) -> datetime.datetime:
@@ -36,7 +38,7 @@ class Maintenance:
     def __init__(self, services: Services, writer: Writer, site_service: SiteService) -> None:
         self._services, self._writer, self._store = services, writer, services.store
         self._site_service = site_service
-        self._started_at = time.monotonic()
+        self._started_at = self._sealed_at = time.monotonic()
         self._expired_at = self._started_at - _EXPIRY_INTERVAL + 60
 
     async def seal_segments(self) -> None:
@@ -44,10 +46,12 @@ class Maintenance:
         segments = tuple(islice(state.unsealed_segments, _MAX_SEALED_SEGMENT_COUNT))
         is_complete = len(segments) == len(state.unsealed_segments)
         search_ids = tuple(state.unsealed_searches) if is_complete else ()
-        if segments or search_ids:
+        is_due = search_ids or not is_complete or time.monotonic() - self._sealed_at > _SEAL_INTERVAL
+        if (segments or search_ids) and is_due and not self._store.log.get_status().unreachable_members:
             live = state.collect_live_segments().intersection(segments)
             await self._store.log.ensure_on_all_replicas(live, _SEAL_TIMEOUT)
             await self._writer.commit(Seal(segments, search_ids))
+            self._sealed_at = time.monotonic()
 
     async def record_presence(self) -> None:
         now = time.monotonic()
@@ -68,9 +72,10 @@ class Maintenance:
         for name, entry in list(self._store.state.schedules.items()):
             due = find_last_occurrence(entry.schedule.utc_time, time.time())
             if due.timestamp() > entry.handled_until:
-                await self._writer.commit(
-                    SubmitScheduledSearch(name, f"{name}-{due.date()}", due.timestamp())
-                )
+                search_id = f"{name}-{due.date()}"
+                if search_id in self._store.state.searches:
+                    search_id += f"-{due:%H%M}"
+                await self._writer.commit(SubmitScheduledSearch(name, search_id, due.timestamp()))
 
     async def compact_state(self) -> None:
         for name in list(self._store.state.sites):

@@ -1,10 +1,11 @@
 """One run of the analysis in a worker, under one roster version."""
 
 import asyncio
+import time
 from collections import deque
 from contextlib import suppress
 
-from fedcausal.coordinator.collection import AnswerCollector, Readiness
+from fedcausal.coordinator.collection import AnswerCollector, Readiness, wait_for_next_check
 from fedcausal.coordinator.commands.searches import DecideTests
 from fedcausal.coordinator.progress import ProgressTracker
 from fedcausal.coordinator.services import Services
@@ -15,8 +16,6 @@ from fedcausal.protocol.roster import ExcludedSite
 
 # How far the worker may compute ahead of the log.
 _MAX_UNCOMMITTED_SEGMENT_COUNT = 8
-# Timeouts are noticed within this many seconds.
-CHECK_INTERVAL = 0.1
 
 
 class SitesFailedError(Exception):
@@ -98,12 +97,13 @@ class SearchAttempt:
         )
         phase = self._tracker.get_progress().phase
         while True:
+            check_started_at = time.monotonic()
             outcomes = {site: self._collector.assess_site(site, ids) for site, ids in cohort_ids.items()}
             pending = tuple(site for site, outcome in outcomes.items() if outcome is Readiness.PENDING)
             self._tracker.update_progress(phase="site_answers" if pending else phase, pending_sites=pending)
             if not pending:
                 break
-            await self._services.store.changes.wait(CHECK_INTERVAL)
+            await wait_for_next_check(check_started_at)
         if failures := [outcome for outcome in outcomes.values() if isinstance(outcome, ExcludedSite)]:
             raise SitesFailedError(failures)
 

@@ -5,13 +5,13 @@ import logging
 import time
 from collections.abc import Sequence
 
-from fedcausal.coordinator.collection import AnswerCollector
+from fedcausal.coordinator.collection import AnswerCollector, wait_for_next_check
 from fedcausal.coordinator.commands.base import ConflictError
 from fedcausal.coordinator.commands.searches import CommitRoster, FailSearch, PauseSearch, PublishGraph
 from fedcausal.coordinator.enrolment import Assessment, Enrolment
 from fedcausal.coordinator.progress import ProgressTracker
 from fedcausal.coordinator.quorum import format_names
-from fedcausal.coordinator.search_attempt import CHECK_INTERVAL, SearchAttempt, SitesFailedError
+from fedcausal.coordinator.search_attempt import SearchAttempt, SitesFailedError
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.site_service import SiteService
 from fedcausal.coordinator.store import Writer
@@ -19,7 +19,7 @@ from fedcausal.coordinator.workers.pool import WorkerCrashedError
 from fedcausal.protocol.api import SearchStatus
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import FedcausalError, UnavailableError
-from fedcausal.protocol.roster import TEST_CODE_VERSION, ExcludedSite, Roster
+from fedcausal.protocol.roster import TEST_CODE_VERSION, ExcludedSite, Roster, RosterSite
 
 logger = logging.getLogger(__name__)
 
@@ -86,6 +86,7 @@ class SearchRun:
         """Commit a roster of all the sites that can take part now. Stay paused until they are a quorum."""
         resume_at = None
         while True:
+            check_started_at = time.monotonic()
             dictionary_digest = self._store.state.dictionary_digest
             assessment = await self._enrolment.assess_sites(dictionary_digest)
             is_paused = self._status.state == "paused"
@@ -102,7 +103,7 @@ class SearchRun:
                 )
                 if not (is_paused and _has_timeout(assessment)) or time.monotonic() >= resume_at:
                     break
-            await self._store.changes.wait(CHECK_INTERVAL)
+            await wait_for_next_check(check_started_at)
         roster = Roster(await self._store.read_dictionary(dictionary_digest), tuple(assessment.ready))
         await self._commit_roster(roster, assessment.excluded)
 
@@ -123,15 +124,18 @@ class SearchRun:
             search_id=self._search_id,
             roster_version=roster.version,
             digest=compute_digest(content),
-            cohort_ids={
-                site.name: tuple(cohort.cohort_id for cohort in site.cohorts) for site in roster.sites
-            },
+            cohort_ranges={site.name: self._find_cohort_range(site) for site in roster.sites},
             excluded_sites=tuple(sorted(excluded, key=lambda site: site.name)),
         )
         await self._writer.commit(command, content, command.digest)
         self._tracker.update_progress(test_count=0, edge_count=None)
         reasons = {site.name: site.reason for site in excluded}
         self._log_event("roster committed", roster_version=roster.version, excluded_sites=reasons)
+
+    def _find_cohort_range(self, site: RosterSite) -> tuple[int, int]:
+        states = self._store.state.sites[site.name].cohorts
+        numbers = [states[cohort.cohort_id].number for cohort in site.cohorts]
+        return min(numbers), max(numbers)
 
     async def _pause_search(self, failure: str, unavailable: Sequence[ExcludedSite]) -> None:
         names = format_names([f"{site.name} ({site.reason})" for site in unavailable])

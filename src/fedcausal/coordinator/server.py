@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import uvicorn
+from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from fedcausal.coordinator.http.app import create_app
 from fedcausal.coordinator.node import Node
@@ -18,7 +19,27 @@ logger = logging.getLogger(__name__)
 
 # Longer than the idle timeout of clients, so that the server never closes a connection that is being reused.
 _KEEP_ALIVE_TIMEOUT = 30
-_SPARE_CHECK_INTERVAL = 1.0
+
+
+class _HttpProtocol(H11Protocol):
+    """Closes a connection that stalls before or inside its request headers, which uvicorn would keep.
+
+    Unlike httptools, h11 also limits the size of the headers.
+    """
+
+    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
+        super().connection_made(transport)
+        self._close_if_stalled(object())
+
+    def _close_if_stalled(self, previous_cycle: object) -> None:
+        is_idle = self.cycle is None or self.cycle.response_complete
+        # A large response stays in the write buffer until a slow client has read it.
+        if is_idle and self.cycle is previous_cycle and not self.transport.get_write_buffer_size():
+            self.transport.abort()
+        elif not self.transport.is_closing():
+            self.loop.call_later(
+                self.timeout_keep_alive, self._close_if_stalled, self.cycle if is_idle else object()
+            )
 
 
 class _Server(uvicorn.Server):
@@ -36,7 +57,11 @@ async def serve_replica(directory: Path, thread_count: int, bind_host: str | Non
     async with run_node(directory, thread_count, bind_host) as node:
         tasks = [
             asyncio.create_task(step)
-            for step in (stop_requested.wait(), node.store.log.wait_until_stopped(), _keep_spare_worker(node))
+            for step in (
+                stop_requested.wait(),
+                node.store.log.wait_until_stopped(),
+                node.services.keep_workers_warm(),
+            )
         ]
         try:
             for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
@@ -54,8 +79,7 @@ async def run_node(directory: Path, thread_count: int, bind_host: str | None = N
         create_app(node),
         ssl_certfile=node.log_config.certificate_path,
         ssl_keyfile=node.log_config.key_path,
-        # Unlike httptools, h11 limits the size of request headers.
-        http="h11",
+        http=_HttpProtocol,
         ws="none",
         lifespan="off",
         log_config=None,
@@ -97,10 +121,3 @@ def _open_listener(host: str, port: int) -> socket.socket:
     # Accepted sockets inherit this. Without it, a response's body waits 40 ms for a delayed acknowledgement.
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return listener
-
-
-async def _keep_spare_worker(node: Node) -> None:
-    """Followers keep one too, so that a search continues at once after a failover."""
-    while True:
-        node.services.compute_pool.start_spare()
-        await asyncio.sleep(_SPARE_CHECK_INTERVAL)

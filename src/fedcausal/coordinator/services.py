@@ -1,21 +1,40 @@
 """The parts of a replica that outlive a term of leadership."""
 
 import asyncio
+import time
 from collections.abc import Sequence
+from contextlib import suppress
 
 from fedcausal.coordinator.answer_index import AnswerIndex
 from fedcausal.coordinator.cache import AsyncCache
 from fedcausal.coordinator.ledgers import Ledgers
+from fedcausal.coordinator.state import SearchRecord
 from fedcausal.coordinator.store import Store
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.pool import CallHandler, WorkerPool
-from fedcausal.protocol.errors import NotFoundError
+from fedcausal.protocol.errors import FedcausalError, NotFoundError
 
 # Searches yield the processor to heartbeats and reads.
 _COMPUTE_NICENESS = 5
-_READ_WORKER_COUNT = 2
 _EXPORT_TASK_COUNT = 2
+_WARM_UP_INTERVAL = 0.5
+# Seconds after a publication. A cluster that stops after one search never pays for the preload.
+_PRELOAD_DELAY = 5.0
 _SEGMENT_LOOKUP_COUNT = 8
+# A read of more tests than this is a bulk read.
+_MAX_INTERACTIVE_TEST_COUNT = 100
+
+
+class _Reader:
+    """One worker that serves reads in turn, so that a roster's index is in memory once."""
+
+    def __init__(self) -> None:
+        self.pool = WorkerPool(thread_count=1, niceness=0)
+        self._lock = asyncio.Lock()
+
+    async def run_task(self, task: messages.Task, handle_call: CallHandler) -> bytes:
+        async with self._lock:
+            return await self.pool.run_task(task, handle_call)
 
 
 class Services:
@@ -23,28 +42,64 @@ class Services:
         self.store = store
         self.ledgers = Ledgers(store)
         self.answer_index = AnswerIndex(store)
-        # Searches and exports. Short reads have their own workers, so they never queue behind these.
-        self.compute_pool = WorkerPool(thread_count, _COMPUTE_NICENESS, max_idle_count=1)
-        self._read_pool = WorkerPool(thread_count=1, niceness=0, max_idle_count=_READ_WORKER_COUNT)
-        self._read_slots = asyncio.Semaphore(_READ_WORKER_COUNT)
+        # Searches and exports. A short read never queues behind one of these, or behind a bulk read.
+        self.compute_pool = WorkerPool(thread_count, _COMPUTE_NICENESS)
+        self._interactive_reader, self._bulk_reader = _Reader(), _Reader()
         self._export_slots = asyncio.Semaphore(_EXPORT_TASK_COUNT)
         self._presentations: AsyncCache[messages.Task, bytes] = AsyncCache(capacity=128 << 20, get_size=len)
 
     def stop(self) -> None:
-        self.compute_pool.stop()
-        self._read_pool.stop()
+        for pool in (self.compute_pool, self._interactive_reader.pool, self._bulk_reader.pool):
+            pool.stop()
 
-    async def run_read_task(self, task: messages.Task, handle_call: CallHandler | None = None) -> bytes:
-        async with self._read_slots:
-            return await self._read_pool.run_task(task, handle_call or self.handle_read_call)
+    async def run_read_task(
+        self, task: messages.Task, test_count: int = 1, handle_call: CallHandler | None = None
+    ) -> bytes:
+        reader = self._interactive_reader if test_count <= _MAX_INTERACTIVE_TEST_COUNT else self._bulk_reader
+        return await reader.run_task(task, handle_call or self.handle_read_call)
 
     async def run_export_task(self, task: messages.Task) -> bytes:
         async with self._export_slots:
             return await self.compute_pool.run_task(task, self.handle_read_call)
 
-    async def present_graph(self, task: messages.PresentGraph | messages.CompareGraphs) -> bytes:
+    async def present_graph(
+        self, task: messages.PresentGraph | messages.CompareGraphs | messages.ExplainPair
+    ) -> bytes:
         """Published graphs never change, so each result is computed once."""
-        return await self._presentations.get_value(task, lambda: self.run_export_task(task))
+        run_task = self.run_read_task if isinstance(task, messages.ExplainPair) else self.run_export_task
+        return await self._presentations.get_value(task, lambda: run_task(task))
+
+    def build_graph_reference(
+        self, search: SearchRecord, possibly_not_latest: bool
+    ) -> messages.GraphReference:
+        status, publication = search.status, search.publication
+        if publication is None or status.roster_version is None or status.finished_at is None:
+            raise NotFoundError(f"search {status.search_id!r} is {status.state} and has no published graph")
+        return messages.GraphReference(
+            search_id=status.search_id,
+            published_at=status.finished_at,
+            possibly_not_latest=possibly_not_latest,
+            digest=publication.graph_digest,
+            roster_version=status.roster_version,
+            roster=self.get_roster_view(status.roster_version, publication.test_segment_count),
+        )
+
+    async def keep_workers_warm(self) -> None:
+        """Keep a spare worker, on followers too, so that a search continues at once after a failover.
+
+        Also load the official graph's tests and answers ahead of the first read.
+        """
+        loaded_digest = None
+        while True:
+            self.compute_pool.start_spare()
+            search = next(self.store.state.iterate_official_searches(), None)
+            if search and time.time() - (search.status.finished_at or 0) > _PRELOAD_DELAY:
+                graph = self.build_graph_reference(search, possibly_not_latest=False)
+                if graph.digest != loaded_digest:
+                    loaded_digest = graph.digest
+                    with suppress(FedcausalError):
+                        await self.run_read_task(messages.PreloadGraph(graph))
+            await asyncio.sleep(_WARM_UP_INTERVAL)
 
     def get_roster_view(self, roster_version: str, segment_count: int | None = None) -> messages.RosterView:
         roster = self.store.state.get_roster(roster_version)

@@ -110,14 +110,6 @@ def read_replica_settings(replica_directory: Path) -> ReplicaSettings:
     return _read_configuration(replica_directory / SETTINGS_FILE_NAME, ReplicaSettings)
 
 
-def read_layout(cluster_directory: Path) -> ClusterLayout:
-    """Return the layout of the replica directories that are in `cluster_directory`."""
-    read_authority(cluster_directory)
-    paths = sorted(cluster_directory.glob(f"replicas/*/{SETTINGS_FILE_NAME}"))
-    replicas = [read_replica_settings(path.parent) for path in paths]
-    return ClusterLayout(cluster_directory, {replica.replica_id: replica.address.url for replica in replicas})
-
-
 def init_cluster(
     directory: Path,
     dictionary: Dictionary,

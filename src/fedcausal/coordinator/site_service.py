@@ -79,22 +79,20 @@ class SiteService:
         ]
 
     async def record_offer(self, site: str, token_hash: str, offer: Offer) -> None:
-        state = self._store.state
+        """Sites repeat their offer often. A repeat costs no log entry."""
+        content = encode_canonical(offer)
+        digest, state = compute_digest(content), self._store.state
+        previous = state.sites[site]
+        if previous.offer and (previous.offer.digest, previous.public_key) == (digest, offer.public_key):
+            await self._store.log.read_barrier()
+            return
         is_current = offer.dictionary_digest == state.dictionary_digest
         _check_offer(
             offer, await self._store.read_dictionary(state.dictionary_digest) if is_current else None
         )
-        content = encode_canonical(offer)
-        summary = OfferState(
-            compute_digest(content), offer.status, tuple(item.cohort_id for item in offer.cohorts)
-        )
-        site_state = self._store.state.sites[site]
-        if (site_state.offer, site_state.public_key) == (summary, offer.public_key):
-            await self._store.log.read_barrier()
-        else:
-            command = RecordOffer(site, token_hash, offer.public_key, summary)
-            await self._writer.commit(command, content, summary.digest)
-        self.queues[site].clear_refusals()
+        summary = OfferState(digest, offer.status, tuple(cohort.cohort_id for cohort in offer.cohorts))
+        await self._writer.commit(RecordOffer(site, token_hash, offer.public_key, summary), content, digest)
+        self.queues[site].record_new_offer(time.monotonic())
         self._new_work[site].notify()
 
     async def poll_work(self, site: str, poll: WorkPoll) -> WorkUpdate:
@@ -116,23 +114,18 @@ class SiteService:
                 raise AuthorizationError(f"site {site!r} cannot submit another site's answer")
             by_cohort[charged.answer.key.cohort_id].append(charged)
         queue = self.queues[site]
-        try:
-            for cohort_id, answers in by_cohort.items():
-                try:
-                    key = site, cohort_id, compute_digest(b"".join(item.answer.signature for item in answers))
-                    await self._recorded.get_value(
-                        key, partial(self._record_answers, site, cohort_id, answers)
-                    )
-                except InputError as error:
-                    queue.record_invalid_answer(cohort_id, str(error), time.monotonic())
-                    raise
-            for refusal in submission.refusals:
-                refused_cohort_id = queue.get_cohort_id(refusal.batch_id)
-                if refusal.reason == "too_few_records" and refused_cohort_id:
-                    await self._writer.commit(RecordTooFewRecords(site, refused_cohort_id))
-                queue.record_refusal(refusal.batch_id, refusal.reason, refusal.detail, time.monotonic())
-        finally:
-            self._store.changes.notify()
+        for cohort_id, answers in by_cohort.items():
+            key = site, cohort_id, compute_digest(b"".join(item.answer.signature for item in answers))
+            try:
+                await self._recorded.get_value(key, partial(self._record_answers, site, cohort_id, answers))
+            except InputError as error:
+                queue.record_invalid_answer(cohort_id, str(error), time.monotonic())
+                raise
+        for refusal in submission.refusals:
+            refused_cohort_id = queue.get_cohort_id(refusal.batch_id)
+            if refusal.reason == "too_few_records" and refused_cohort_id:
+                await self._writer.commit(RecordTooFewRecords(site, refused_cohort_id))
+            queue.record_refusal(refusal.batch_id, refusal.reason, refusal.detail, time.monotonic())
 
     async def _record_answers(self, site: str, cohort_id: str, answers: Sequence[ChargedAnswer]) -> None:
         public_key = get_cohort(self._store.state.sites[site], cohort_id).public_key

@@ -26,6 +26,8 @@ class OfferState(msgspec.Struct, frozen=True):
 
 
 class CohortState(msgspec.Struct):
+    # Counts the site's cohorts in the order of their first offer.
+    number: int
     public_key: bytes
     # The state's clock when the cohort was last offered or in use.
     used_at: float
@@ -49,6 +51,7 @@ class SiteState(msgspec.Struct):
     public_key: bytes | None = None
     offer: OfferState | None = None
     cohorts: dict[str, CohortState] = {}
+    next_cohort_number: int = 0
     ledger_segments: list[LedgerSegment] = []
     ledger_head_digest: str = ""
     spent_rho: float = 0.0
@@ -65,8 +68,9 @@ class RosterState(msgspec.Struct):
     used_at: float
     # In log order. Where a key appears twice, the earliest segment wins.
     test_segments: list[str] = []
-    # Site name to the ids of the cohorts that the roster pins.
-    cohort_ids: dict[str, tuple[str, ...]] = {}
+    # Site name to the first and last number among its cohorts in the roster. With a cohort added every
+    # night, a list of ids in each nightly roster would make the state grow quadratically.
+    cohort_ranges: dict[str, tuple[int, int]] = {}
 
 
 class Publication(msgspec.Struct, frozen=True):
@@ -103,7 +107,7 @@ class State(msgspec.Struct):
     searches: dict[str, SearchRecord] = {}
     rosters: dict[str, RosterState] = {}
     schedules: dict[str, ScheduleState] = {}
-    # The latest time that a leader put in an entry. It never decreases.
+    # The time that the leader put in the last entry.
     clock: float = 0.0
     # Segments and published searches that some replica may still lack.
     unsealed_segments: set[str] = set()

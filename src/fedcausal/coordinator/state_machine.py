@@ -62,18 +62,19 @@ class CoordinatorStateMachine:
         # Empty until the first snapshot is restored.
         self.state = State(dictionary_digest="", identities={}, sites={}, replica_urls={})
         self._on_change = on_change
+        self._live_segments: LiveSegments | None = None
 
     def apply(self, slot: int, payload: bytes) -> FedcausalError | None:
         """Return the error of a refused command."""
         entry = msgspec.msgpack.decode(payload, type=_Entry)
         check_format_version(f"log entry {slot}", entry.format_version, ENTRY_FORMAT_VERSION)
-        self.state.clock = max(self.state.clock, entry.time)
+        self.state.clock = entry.time
         try:
             _COMMAND_DECODER.decode(entry.command).apply(self.state)
         except FedcausalError as error:
             return error
         self.state.unsealed_segments.update(entry.segments)
-        self._on_change()
+        self._handle_change()
         return None
 
     def create_snapshot(self) -> bytes:
@@ -81,16 +82,25 @@ class CoordinatorStateMachine:
 
     def restore_snapshot(self, snapshot: bytes) -> None:
         self.state = decode_state(snapshot)
-        self._on_change()
+        self._handle_change()
 
     def get_live_segments(self) -> LiveSegments:
-        """The official graph stays hot, so that every voter can serve it without a peer."""
-        state = self.state
-        if not state.dictionary_digest:
-            return LiveSegments()
-        live = state.collect_live_segments()
-        hot = (live & state.unsealed_segments) | {state.dictionary_digest}
-        official = next(state.iterate_official_searches(), None)
-        if official and official.publication and official.status.roster_version:
-            hot |= {official.publication.graph_digest, state.rosters[official.status.roster_version].digest}
-        return LiveSegments(frozenset(hot), frozenset(live - hot))
+        self._live_segments = self._live_segments or _classify_segments(self.state)
+        return self._live_segments
+
+    def _handle_change(self) -> None:
+        self._live_segments = None
+        self._on_change()
+
+
+def _classify_segments(state: State) -> LiveSegments:
+    """The official graph stays hot, so that every voter can serve it without a peer."""
+    if not state.dictionary_digest:
+        return LiveSegments()
+    live = state.collect_live_segments()
+    hot = (live & state.unsealed_segments) | {state.dictionary_digest}
+    official = next(state.iterate_official_searches(), None)
+    if official and official.publication and official.status.roster_version:
+        hot |= {official.publication.graph_digest, state.rosters[official.status.roster_version].digest}
+    live -= hot
+    return LiveSegments(frozenset(hot), frozenset(live))

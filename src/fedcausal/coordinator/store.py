@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -45,15 +46,19 @@ class ChangeSignal:
                     await self._event.wait()
 
 
+def _count_names(offer: Offer) -> int:
+    return 1 + sum(len(cohort.variable_names) for cohort in offer.cohorts)
+
+
 class Store:
     def __init__(self, create_log: Callable[[StateMachine], ReplicatedLog]) -> None:
         self.changes = ChangeSignal()
         self._machine = CoordinatorStateMachine(self.changes.notify)
         self.log = create_log(self._machine)
-        self._offers: AsyncCache[str, Offer] = AsyncCache(capacity=1000)
+        self._offers: AsyncCache[str, Offer] = AsyncCache(capacity=5_000_000, get_size=_count_names)
         self._dictionaries: AsyncCache[str, Dictionary] = AsyncCache(capacity=4)
         self._rosters: AsyncCache[str, Roster] = AsyncCache(capacity=4)
-        self._graphs: AsyncCache[str, bytes] = AsyncCache(capacity=128 << 20, get_size=len)
+        self._graphs: AsyncCache[tuple[str, bool], bytes] = AsyncCache(capacity=128 << 20, get_size=len)
 
     @property
     def state(self) -> State:
@@ -71,9 +76,8 @@ class Store:
         return await self._rosters.get_value(digest, lambda: self._read_document(digest, Roster))
 
     async def read_graph(self, digest: str, local_only: bool = False) -> bytes:
-        return await self._graphs.get_value(
-            digest, lambda: self.log.read_segment(digest, local_only=local_only)
-        )
+        load = partial(self.log.read_segment, digest, local_only=local_only)
+        return await self._graphs.get_value((digest, local_only), load)
 
     async def _read_document(self, digest: str, document_type: type[_Document]) -> _Document:
         return msgspec.json.decode(await self.log.read_segment(digest), type=document_type)

@@ -1,5 +1,7 @@
 """Commands about identities, the dictionary, replicas and storage."""
 
+from collections import defaultdict
+
 from fedcausal.coordinator.commands.base import Command
 from fedcausal.coordinator.state import Identity, SiteState, State
 from fedcausal.protocol.credentials import Role
@@ -101,11 +103,15 @@ class ExpireUnusedData(Command, frozen=True):
         state.rosters = {
             version: roster for version, roster in state.rosters.items() if roster.used_at >= cutoff
         }
+        numbers: dict[str, set[int]] = defaultdict(set)
         for roster in state.rosters.values():
-            for name, cohort_ids in roster.cohort_ids.items():
-                _mark_cohorts_used(state, name, cohort_ids)
+            for name, (first, last) in roster.cohort_ranges.items():
+                numbers[name].update(range(first, last + 1))
         for name, site in state.sites.items():
             _mark_cohorts_used(state, name, site.offer.cohort_ids if site.offer else ())
+            for cohort in site.cohorts.values():
+                if cohort.number in numbers[name]:
+                    cohort.used_at = state.clock
             site.cohorts = {key: cohort for key, cohort in site.cohorts.items() if cohort.used_at >= cutoff}
 
 

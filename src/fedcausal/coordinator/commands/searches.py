@@ -58,15 +58,12 @@ class CommitRoster(Command, frozen=True):
     search_id: str
     roster_version: str
     digest: str
-    cohort_ids: dict[str, tuple[str, ...]]
+    cohort_ranges: dict[str, tuple[int, int]]
     excluded_sites: tuple[ExcludedSite, ...]
 
     def apply(self, state: State) -> None:
         search = _get_active_search(state, self.search_id)
-        for name, cohort_ids in self.cohort_ids.items():
-            if not state.sites[name].cohorts.keys() >= set(cohort_ids):
-                raise ConflictError(f"a cohort of site {name!r} has expired")
-        roster = RosterState(self.digest, state.clock, cohort_ids=self.cohort_ids)
+        roster = RosterState(self.digest, state.clock, cohort_ranges=self.cohort_ranges)
         state.rosters.setdefault(self.roster_version, roster).used_at = state.clock
         versions = search.status.roster_versions
         search.status = replace(
@@ -74,7 +71,7 @@ class CommitRoster(Command, frozen=True):
             state="running",
             roster_version=self.roster_version,
             roster_versions=versions if self.roster_version in versions else (*versions, self.roster_version),
-            sites=tuple(self.cohort_ids),
+            sites=tuple(self.cohort_ranges),
             excluded_sites=self.excluded_sites,
             pause_reason="",
         )

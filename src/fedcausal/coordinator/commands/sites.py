@@ -21,11 +21,13 @@ class RecordOffer(Command, frozen=True):
                 f"site {self.site!r} is enrolled with another signing key; "
                 "a new key needs a new invitation from `fedcausal cluster rotate`"
             )
+        for cohort_id in site.offer.cohort_ids if site.offer else ():
+            site.cohorts[cohort_id].used_at = state.clock
         site.public_key, site.offer = self.public_key, self.offer
         for cohort_id in self.offer.cohort_ids:
-            site.cohorts.setdefault(
-                cohort_id, CohortState(self.public_key, state.clock)
-            ).used_at = state.clock
+            if cohort_id not in site.cohorts:
+                site.cohorts[cohort_id] = CohortState(site.next_cohort_number, self.public_key, state.clock)
+                site.next_cohort_number += 1
         if self.offer.status == "approved":
             for search in state.iterate_active_searches():
                 if self.site in search.baseline and search.baseline[self.site] is None:

@@ -3,13 +3,13 @@
 import os
 import tempfile
 from collections.abc import Iterator
+from functools import partial
 from typing import IO
 
 import msgspec
 from starlette.responses import Response, StreamingResponse
 
 from fedcausal.coordinator.http.routing import Consistency, Context, Router
-from fedcausal.coordinator.state import SearchRecord
 from fedcausal.coordinator.workers import messages
 from fedcausal.evidence.bundle import CohortKey
 from fedcausal.protocol import api
@@ -26,7 +26,8 @@ _CHUNK_BYTES = 1 << 20
 @router.serve(api.GET_GRAPH, Consistency.PREFER_QUORUM)
 async def get_graph(context: Context) -> api.PublishedGraph:
     graph = await _resolve_graph(context)
-    content = msgspec.Raw(await context.node.store.read_graph(graph.digest))
+    is_local = not context.has_quorum and context.path["search_id"] == api.LATEST
+    content = msgspec.Raw(await context.node.store.read_graph(graph.digest, local_only=is_local))
     return api.PublishedGraph(graph.search_id, graph.published_at, graph.possibly_not_latest, content)  # type: ignore[arg-type]
 
 
@@ -37,7 +38,7 @@ async def get_graph_roster(context: Context) -> Roster:
 
 @router.serve(endpoints.EXPLAIN_PAIR, Consistency.PREFER_QUORUM)
 async def explain_pair(context: Context, pair: api.PairRequest) -> bytes:
-    return await context.node.services.run_read_task(
+    return await context.node.services.present_graph(
         messages.ExplainPair(await _resolve_graph(context), pair)
     )
 
@@ -73,7 +74,8 @@ async def compare_graphs(context: Context, request: endpoints.DiffRequest) -> by
 async def get_evidence_bundle(context: Context) -> Response:
     graph = await _resolve_graph(context)
     keys, withheld_sites, answer_segments = [], [], []
-    for name, cohort_ids in context.state.get_roster(graph.roster_version).cohort_ids.items():
+    for site in (await context.node.store.read_roster(graph.roster_version)).sites:
+        name, cohort_ids = site.name, [cohort.cohort_id for cohort in site.cohorts]
         cohorts = context.state.sites[name].cohorts
         keys += [CohortKey(name, cohort_id, cohorts[cohort_id].public_key) for cohort_id in cohort_ids]
         if await _allows_bundles(context, name):
@@ -110,34 +112,23 @@ def _build_download_headers(file_name: str) -> dict[str, str]:
 
 
 async def _resolve_graph(context: Context, search_id: str | None = None) -> messages.GraphReference:
+    build_reference = partial(
+        context.node.services.build_graph_reference, possibly_not_latest=not context.has_quorum
+    )
     search_id = search_id or context.path["search_id"]
     if search_id != api.LATEST:
-        return _build_reference(context, context.state.get_search(search_id))
+        return build_reference(context.state.get_search(search_id))
     searches = list(context.state.iterate_official_searches())
     if not searches:
         raise NotFoundError("no official graph is published yet")
     if context.has_quorum:
-        return _build_reference(context, searches[0])
+        return build_reference(searches[0])
     # A replica can be cut off between learning of a graph and receiving it.
     for search in searches:
-        graph = _build_reference(context, search)
+        graph = build_reference(search)
         try:
             await context.node.store.read_graph(graph.digest, local_only=True)
         except SegmentUnavailableError:
             continue
         return graph
     raise UnavailableError("this replica has neither a quorum nor a copy of an official graph")
-
-
-def _build_reference(context: Context, search: SearchRecord) -> messages.GraphReference:
-    status, publication = search.status, search.publication
-    if publication is None or status.roster_version is None or status.finished_at is None:
-        raise NotFoundError(f"search {status.search_id!r} is {status.state} and has no published graph")
-    return messages.GraphReference(
-        search_id=status.search_id,
-        published_at=status.finished_at,
-        possibly_not_latest=not context.has_quorum,
-        digest=publication.graph_digest,
-        roster_version=status.roster_version,
-        roster=context.node.services.get_roster_view(status.roster_version, publication.test_segment_count),
-    )

@@ -77,7 +77,7 @@ async def list_schedules(context: Context) -> dict[str, api.Schedule]:
 
 @router.serve(api.SET_SCHEDULE, Consistency.LEADER)
 async def set_schedule(context: Context, schedule: api.Schedule) -> None:
-    api.check_name(f"{context.path['name']}-YYYY-MM-DD")
+    api.check_name(f"{context.path['name']}-YYYY-MM-DD-HHMM")
     await _check_settings(context, schedule.settings)
     await context.commit(commands.SetSchedule(context.path["name"], schedule))
 
@@ -96,14 +96,14 @@ async def get_roster(context: Context) -> Roster:
 async def list_tests(context: Context, request: api.TestPageRequest) -> bytes:
     services = context.node.services
     view = services.get_roster_view(context.path["roster_version"])
-    return await services.run_read_task(messages.ListTests(view, request))
+    return await services.run_read_task(messages.ListTests(view, request), request.limit)
 
 
 @router.serve(api.FIND_TESTS, Consistency.QUORUM, _MAX_TEST_REQUEST_BYTES)
 async def find_tests(context: Context, request: api.TestRequest) -> bytes:
     services = context.node.services
     view = services.get_roster_view(context.path["roster_version"])
-    return await services.run_read_task(messages.FindTests(view, request))
+    return await services.run_read_task(messages.FindTests(view, request), len(request.keys))
 
 
 @router.serve(api.DECIDE_TESTS, Consistency.LEADER, _MAX_TEST_REQUEST_BYTES)
@@ -118,7 +118,9 @@ async def decide_tests(context: Context, request: api.TestRequest) -> bytes:
 
     await context.node.store.log.read_barrier()
     await services.run_read_task(
-        messages.ComputeTests(services.get_roster_view(roster_version), request), handle_call
+        messages.ComputeTests(services.get_roster_view(roster_version), request),
+        len(request.keys),
+        handle_call,
     )
     return await find_tests(context, request)
 

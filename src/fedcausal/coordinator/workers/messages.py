@@ -74,6 +74,10 @@ class ExplainPair(Message, frozen=True):
     request: PairRequest
 
 
+class PreloadGraph(Message, frozen=True):
+    graph: GraphReference
+
+
 class PresentGraph(Message, frozen=True):
     graph: GraphReference
     presentation: Literal["view", "stability", "report"]
@@ -98,6 +102,7 @@ Task = (
     | ListTests
     | ComputeTests
     | ExplainPair
+    | PreloadGraph
     | PresentGraph
     | CompareGraphs
     | WriteBundle

@@ -18,7 +18,6 @@ from fedcausal.protocol.errors import FedcausalError, UnavailableError
 CallHandler = Callable[[Call, bytes], Awaitable[list[str]]]
 
 _DECODER: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(Call | Success | Failure)
-_THREAD_COUNT_VARIABLES = ("NUMBA_NUM_THREADS", "OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS")
 _BUFFER_BYTES = 4 << 20
 
 
@@ -37,7 +36,8 @@ class _Worker:
                 [sys.executable, "-P", "-m", "fedcausal.coordinator.workers.main", *arguments],
                 stdin=subprocess.PIPE,
                 pass_fds=[child_socket.fileno()],
-                env=os.environ | dict.fromkeys(_THREAD_COUNT_VARIABLES, str(thread_count)),
+                # The test engine has its own threads.
+                env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
             )
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
         self._has_task = False
@@ -90,12 +90,11 @@ def _build_error(failure: Failure) -> FedcausalError:
 
 
 class WorkerPool:
-    """Starts workers on demand and reuses the most recent one, whose caches are warm."""
+    """Starts workers on demand, and keeps one between tasks with its kernels and caches loaded."""
 
-    def __init__(self, thread_count: int, niceness: int, max_idle_count: int) -> None:
+    def __init__(self, thread_count: int, niceness: int) -> None:
         self._thread_count = thread_count
         self._niceness = niceness
-        self._max_idle_count = max_idle_count
         self._idle: list[_Worker] = []
         self._busy: set[_Worker] = set()
 
@@ -121,7 +120,7 @@ class WorkerPool:
         finally:
             if worker in self._busy:
                 self._busy.remove(worker)
-                if worker.is_reusable and len(self._idle) < self._max_idle_count:
+                if worker.is_reusable and not self._idle:
                     self._idle.append(worker)
                 else:
                     worker.stop()

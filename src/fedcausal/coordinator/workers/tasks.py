@@ -61,6 +61,10 @@ class TaskRunner:
             case messages.ExplainPair(graph, pair):
                 explainer = self._get_explainer(graph.digest, self._get_inspector(graph.roster))
                 return msgspec.json.encode(explainer.explain_pair(pair.x, pair.y))
+            case messages.PreloadGraph(graph):
+                explainer = self._get_explainer(graph.digest, self._get_inspector(graph.roster))
+                for edge in self._read_graph(graph.digest).edges[:1]:
+                    explainer.explain_pair(edge.source, edge.target)
             case messages.PresentGraph():
                 return self._present_graph(task)
             case messages.CompareGraphs(base, graph):
