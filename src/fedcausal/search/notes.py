@@ -58,13 +58,17 @@ def describe_fixed_variables(names: Sequence[str], skeleton: Skeleton) -> Iterat
 
 
 def _list_suspects(skeleton: Skeleton) -> list[tuple[int, tuple[int, ...]]]:
-    """List (variable, set) for both ends of each undefined test, the smallest sets first."""
+    """List each undefined test's set with the end that depends more on it, the smallest sets first."""
     suspects: set[tuple[int, tuple[int, ...]]] = set()
     for batch, verdicts in skeleton.undecided:
         is_observed = skeleton.runner.coverage.find_common_sites(batch).any(axis=1)
         for row in np.flatnonzero(is_observed & (verdicts == Verdict.UNTESTABLE))[:_MAX_SUSPECT_COUNT]:
             given = unpad_set(batch.z[row])
-            suspects.update(((int(batch.x[row]), given), (int(batch.y[row]), given)))
+            if given:
+                ends = (int(batch.x[row]), int(batch.y[row]))
+                suspects.add(
+                    (max(ends, key=lambda end: skeleton.marginal_effect[end, list(given)].max()), given)
+                )
     return sorted(suspects, key=lambda suspect: (len(suspect[1]), suspect))[:_MAX_SUSPECT_COUNT]
 
 

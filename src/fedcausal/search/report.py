@@ -16,10 +16,11 @@ from fedcausal.protocol.graph_document import (
     Separation,
     TestKey,
 )
-from fedcausal.protocol.tester import NO_VARIABLE, Method, Verdict
+from fedcausal.protocol.tester import Method, Verdict
 from fedcausal.search.facts import Fact, IndexKey
 from fedcausal.search.orientation import Contradiction, Orientation
 from fedcausal.search.resolution import Obstacle
+from fedcausal.search.runner import unpad_sets
 from fedcausal.search.skeleton import Skeleton
 from fedcausal.search.triples import list_fact_tests
 
@@ -97,25 +98,14 @@ class Reporter:
     def list_separations(self) -> tuple[Separation, ...]:
         names, weakest = self.names, self.skeleton.weakest
         pairs = np.nonzero(np.triu(self.skeleton.find_separated()))
-        columns = (
-            *pairs,
-            *(
-                array[pairs]
-                for array in (weakest.given, weakest.method, weakest.effect_upper, weakest.site_specific)
-            ),
-        )
+        arrays: tuple[NDArray, ...] = (weakest.method, weakest.effect_upper, weakest.site_specific)
+        columns = (*pairs, *(array[pairs] for array in arrays))
+        sets = unpad_sets(weakest.given[pairs])
+        named_sets = {given: self.get_names(given) for given in set(sets)}
         return tuple(
-            Separation(
-                names[x],
-                names[y],
-                tuple([names[variable] for variable in given if variable != NO_VARIABLE]),
-                (),
-                _METHOD_NAMES[method],
-                effect_upper,
-                site_specific,
-            )
-            for x, y, given, method, effect_upper, site_specific in zip(
-                *(column.tolist() for column in columns), strict=True
+            Separation(names[x], names[y], named_sets[given], (), _METHOD_NAMES[method], upper, site_specific)
+            for given, x, y, method, upper, site_specific in zip(
+                sets, *(column.tolist() for column in columns), strict=True
             )
         )
 

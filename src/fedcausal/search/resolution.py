@@ -19,7 +19,7 @@ from fedcausal.search.candidates import (
     get_max_candidate_count,
     search_subsets,
 )
-from fedcausal.search.runner import unpad_set
+from fedcausal.search.runner import unpad_set, unpad_sets
 from fedcausal.search.separators import PoolFinder
 from fedcausal.search.skeleton import Pair, list_pairs
 
@@ -141,9 +141,7 @@ class EdgeResolver:
         for batch, verdicts in skeleton.undecided:
             is_kept = skeleton.is_adjacent[batch.x, batch.y]
             is_kept &= skeleton.runner.coverage.find_common_sites(batch).any(axis=1)
-            columns = (column[is_kept].tolist() for column in (batch.x, batch.y, batch.z, verdicts))
-            for x, y, padded, verdict in zip(*columns, strict=True):
-                given = tuple(variable for variable in padded if variable >= 0)
-                obstacle = Obstacle(Verdict(verdict), given)
-                groups[x, y].append((create_bitset(given), obstacle))
+            columns = (column[is_kept].tolist() for column in (batch.x, batch.y, verdicts))
+            for given, x, y, verdict in zip(unpad_sets(batch.z[is_kept]), *columns, strict=True):
+                groups[x, y].append((create_bitset(given), Obstacle(Verdict(verdict), given)))
         return groups

@@ -44,6 +44,12 @@ def unpad_set(row: NDArray[np.int16]) -> tuple[int, ...]:
     return tuple(variable for variable in row.tolist() if variable != NO_VARIABLE)
 
 
+def unpad_sets(sets: NDArray[np.integer]) -> list[tuple[int, ...]]:
+    # Reading by column creates no list for each row, which would keep the garbage collector busy.
+    sizes = (sets != NO_VARIABLE).sum(axis=1).tolist()
+    return [row[1 : row[0] + 1] for row in zip(sizes, *sets.T.tolist(), strict=True)]
+
+
 class SiteCoverage:
     """Which sets of variables are observed together."""
 

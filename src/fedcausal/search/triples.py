@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch, TestOutcomes, Verdict, create_batch
 from fedcausal.search.candidates import CandidateRanker
 from fedcausal.search.facts import Fact, FactKind, IndexKey
-from fedcausal.search.runner import create_moment_batch, sort_sets
+from fedcausal.search.runner import create_moment_batch, sort_sets, unpad_sets
 from fedcausal.search.skeleton import Skeleton
 from fedcausal.search.voting import collect_votes
 
@@ -84,19 +84,14 @@ def decide_triples(ranker: CandidateRanker, triples: NDArray[np.intp], adopt_set
     )
     rows = np.flatnonzero(gaps > -np.inf)
     credibility = np.abs(votes.lead[rows]) * gaps[rows]
-    columns = (triples[rows], is_member[rows], credibility, votes.given[rows], is_indirect[rows])
-    return [
-        Fact(
-            FactKind.NONCOLLIDER if member else FactKind.COLLIDER,
-            tuple(triple),
-            score,
-            tuple([variable for variable in given if variable != NO_VARIABLE]),
-            indirect,
-        )
-        for triple, member, score, given, indirect in zip(
-            *(column.tolist() for column in columns), strict=True
-        )
-    ]
+    kinds = [FactKind.NONCOLLIDER if member else FactKind.COLLIDER for member in is_member[rows].tolist()]
+    columns = (
+        unpad_sets(triples[rows]),
+        credibility.tolist(),
+        unpad_sets(votes.given[rows]),
+        is_indirect[rows].tolist(),
+    )
+    return list(map(Fact, kinds, *columns))
 
 
 def _compare_directly(
