@@ -5,6 +5,7 @@ Usage: python benchmarks/site_data.py SCRATCH_DIRECTORY [--rows N] [--variables 
 
 import argparse
 import multiprocessing
+import os
 import resource
 import tempfile
 import time
@@ -31,7 +32,7 @@ def simulate_site(directory, options):
     scenario = get_scenario(
         "consortium", site_count=1, variable_count=options.variables, total_row_count=options.rows
     )
-    write_study(directory, generate_model(scenario, seed=11), thread_count=options.threads)
+    write_study(directory, generate_model(scenario, seed=11), process_count=options.threads)
 
 
 def open_export(directory):
@@ -76,10 +77,13 @@ def write_csv(directory):
 
 
 def measure_step(step):
-    wall_start, cpu_start = time.perf_counter(), time.process_time()
+    """Return wall seconds, CPU seconds with children, the largest process's peak bytes, and the digest."""
+    wall_start, cpu_start = time.perf_counter(), sum(os.times()[:4])
     digest = step()
-    peak_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
-    return time.perf_counter() - wall_start, time.process_time() - cpu_start, peak_bytes, digest
+    peak_kib = max(
+        resource.getrusage(who).ru_maxrss for who in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN)
+    )
+    return time.perf_counter() - wall_start, sum(os.times()[:4]) - cpu_start, peak_kib * 1024, digest
 
 
 def run_in_process(function, argument):
@@ -90,9 +94,9 @@ def run_in_process(function, argument):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scratch_directory", type=Path)
-    parser.add_argument("--rows", type=int, default=8_000_000)
+    parser.add_argument("--rows", type=int, default=4_194_304)
     parser.add_argument("--variables", type=int, default=300)
-    parser.add_argument("--threads", type=int, default=8)
+    parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--csv", action="store_true", help="also read the same records from a CSV file")
     options = parser.parse_args()
     steps = [simulate_site, freeze_parquet, digest_frozen, read_frozen, read_parquet]

@@ -10,7 +10,7 @@ from fedcausal.protocol.errors import InputError
 
 dictionary_app = typer.Typer(help="Work with the variable dictionary, variables.csv.", no_args_is_help=True)
 
-_MAX_DEFAULT_THREAD_COUNT = 16
+_MAX_DEFAULT_PROCESS_COUNT = 16
 
 
 def simulate_command(
@@ -25,8 +25,8 @@ def simulate_command(
     site_names: Annotated[
         list[str] | None, typer.Option("--site", help="Write only this site, such as site_07. Repeatable.")
     ] = None,
-    thread_count: Annotated[
-        int | None, typer.Option("--threads", min=1, help="Default: all cores, up to 16.")
+    process_count: Annotated[
+        int | None, typer.Option("--processes", min=1, help="Default: all cores, up to 16.")
     ] = None,
 ) -> None:
     """Write a synthetic study directory, with its true graph in truth.json."""
@@ -53,7 +53,7 @@ def simulate_command(
                 study,
                 model,
                 site_names=names,
-                thread_count=thread_count or min(os.cpu_count() or 1, _MAX_DEFAULT_THREAD_COUNT),
+                process_count=process_count or min(os.cpu_count() or 1, _MAX_DEFAULT_PROCESS_COUNT),
                 report_progress=lambda count: progress.advance(task, count),
             )
         except OSError as error:

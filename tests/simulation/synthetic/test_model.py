@@ -46,10 +46,12 @@ def test_written_study_reads_back_as_the_simulated_tables(tmp_path, name):
         assert compute_content_digest(open_source(path, dictionary)) == expected
 
 
-def test_large_site_is_written_in_parts(tmp_path, monkeypatch):
+@pytest.mark.parametrize("process_count", [1, 2])
+def test_large_site_is_written_in_parts(tmp_path, monkeypatch, process_count):
+    monkeypatch.setattr(study, "_MIN_VALUE_COUNT_FOR_PROCESSES", 0)
     monkeypatch.setattr(study, "_PART_BLOCK_COUNT", 1)
     model = create_model("demo", site_count=1, variable_count=5, total_row_count=140_000)
-    study.write_study(tmp_path, model)
+    study.write_study(tmp_path, model, process_count=process_count)
     path = list_sites(tmp_path)["site_01"]
     assert len(list(path.iterdir())) == 3
     assert compute_content_digest(open_source(path, model.dictionary)) == compute_content_digest(

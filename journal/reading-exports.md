@@ -1,0 +1,46 @@
+# Reading hospital exports
+
+## Problem
+
+Forty sites export with different tools and locales. A rejected file costs a steward minutes; a misread one
+changes a published graph and spends a budget that cannot be refunded. So each form either gives the clean file's
+columns or an error that names the file, line, column and cause.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Who parses values | Arrow's typed CSV reader; bytes, then our converter | Bytes. Arrow has one list of null spellings for all columns, so a level named `NA` would vanish, and its errors do not say what to do. Each distinct text of a block is parsed once, plain numbers in bulk. It costs 74 ns a value against 7 to 14 for Parquet. |
+| `1,234` | Decide by delimiter; infer the mark, then accept thousands; infer the mark for fractions only | My first version took a comma delimiter to mean decimal points, and so read a quoted `"1,234"` as 1234, though spreadsheets in decimal-comma locales write exactly that for 1.234. Refusing every such number rejects any tab-separated file with three decimals. Now it is a fraction if the file's unambiguous numbers use that mark, and thousands only if declared. |
+| Out of bounds | Clip; set missing; refuse | Refuse by default. The usual causes are another unit and a code such as 999, and clipping hides both. The mapping file offers the other two. |
+| `None` | Missing everywhere, as in pandas | Missing only in continuous columns. In a discrete one it is too often a level that the dictionary forgot. |
+| Mapped codes | Accept the dictionary's levels as well | No. With `1 = 0, 2 = 1`, a stray 0 would silently become level 0. |
+| Rows without values | Keep; drop in text only; drop everywhere | Everywhere. A spreadsheet's blank rows would count towards the minimum record count, and dropping them in text only would make the digest depend on the format. |
+| A part without a column | Fill with missing; refuse | Refuse: a renamed column would lose a year of values without a sign. |
+| Line numbers | Parse again on error; count rows | Count rows, with blank lines as rows. A second parse of 50 million rows would delay the message by many minutes. A quoted line break counts once, as in a spreadsheet. |
+
+## Silent misreads found after the first version
+
+- A final `Total` row passed as a patient when no column had bounds.
+- A mapping file with a misspelled name was ignored, so its unit conversion was not applied.
+- `2026.csv` beside `2026.parquet` in one directory doubled those patients.
+- A variable's `missing = [9]` lost to a declared level `9`.
+- A float of 2.00000001 matched level `2`, because cells were formatted to seven digits.
+
+Two guards were there from the start: an unclosed quote in the last column, which can swallow the rest of a file,
+and a link to another part.
+
+## Checks
+
+Rewriting a sample export in 73 ways (delimiters, encodings, titles, number spellings) gave the clean result 42
+times, 25 refusals and 6 results that followed a deliberate change of the data; none was misread. For
+`variables.csv`, 65 ways gave 37, 19 and 8, and one failure in the test harness's own printing. 10,500 runs on files with
+one to four random bytes changed raised two uncaught exception types, from unsupported zip methods and from invalid
+UTF-8 in Parquet strings; after the fix, none.
+
+## Known limits
+
+- A stray opening quote that a later row's quote closes in the same column is valid CSV, and merges the rows between.
+- A plain text file cut at the end of a line, or inside its last field, looks complete.
+- A row with both the wrong field count and invalid UTF-8 is refused, but pyarrow also prints a traceback.
+- Identifiers are hashed one by one in Python, at about 6 microseconds each: five minutes for 50 million.
