@@ -1,0 +1,104 @@
+"""Records runs under faults and checks them against the promises in docs/guarantees.md."""
+
+import multiprocessing
+import signal
+import threading
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
+from functools import partial
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from checker.campaign import format_summary, read_verdicts, run_and_check
+from checker.history import Recorder, read_history
+from checker.local_run import Profile, RunOptions
+from checker.plan import RunDirectory
+from checker.study import StudySize, prepare_run
+from checker.verdict import Verdict, check_history
+from checker.workload import Workload
+from fedcausal.coordinator.operations import parse_replica_address
+
+app = typer.Typer(help=__doc__, no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+
+
+@app.command("run")
+def run_campaign(
+    output_directory: Path,
+    profile: Profile = "mixed",
+    first_seed: int = 0,
+    run_count: int = 1,
+    jobs: Annotated[int, typer.Option(help="Concurrent runs; each needs about 3 cores.")] = 1,
+) -> None:
+    """Record and check runs on this machine."""
+    run_seed = partial(run_and_check, output_directory, options=RunOptions(profile))
+    with ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn")) as executor:
+        _report_verdicts({profile: list(executor.map(run_seed, range(first_seed, first_seed + run_count)))})
+
+
+@app.command("summarize")
+def summarize_campaigns(directories: list[Path]) -> None:
+    """Summarize the verdicts that `run` wrote."""
+    _report_verdicts(read_verdicts(directories))
+
+
+@app.command("prepare")
+def prepare_directory(
+    run_directory: Path,
+    replicas: Annotated[list[str], typer.Option("--replica", help="HOST[:API_PORT[:PEER_PORT]]")],
+    seed: int = 0,
+    site_count: int = 40,
+    variable_count: int = 20,
+    row_count: int = 2_000_000,
+) -> None:
+    """Write a study and a cluster for separate machines. Each node runs `python -m checker.node_main`."""
+    size = StudySize(site_count, variable_count, row_count)
+    prepare_run(RunDirectory(run_directory), seed, size, [parse_replica_address(text) for text in replicas])
+
+
+@app.command("load")
+def apply_load(
+    run_directory: Path,
+    history: Annotated[Path, typer.Option(help="The directory for events.")],
+    duration: Annotated[float, typer.Option(help="Seconds of submissions; end all faults by then.")] = 300,
+    site_timeout: float = 10,
+) -> None:
+    """Act as the analysts of a prepared cluster whose nodes run elsewhere. SIGTERM ends `duration` early."""
+    stop_requested = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stop_requested.set())
+    with closing(Recorder(history, "analysts")) as recorder:
+        workload = Workload(RunDirectory(run_directory), recorder, RunOptions().reader_count, site_timeout)
+        try:
+            workload.wait_for_sites()
+            workload.start_readers()
+            workload.start_writers()
+            stop_requested.wait(duration)
+            workload.finish()
+        finally:
+            workload.abort()
+
+
+@app.command("check")
+def check_directory(
+    run_directory: Path,
+    history_directories: Annotated[
+        list[Path] | None, typer.Argument(help="By default the run's own.")
+    ] = None,
+) -> None:
+    """Check a recorded history, and print the whole verdict."""
+    directory = RunDirectory(run_directory)
+    verdict = check_history(directory, read_history(*history_directories or [directory.history_directory]))
+    print(msgspec.json.format(msgspec.json.encode(verdict)).decode())
+    raise typer.Exit(int(bool(verdict.violations)))
+
+
+def _report_verdicts(groups: dict[str, list[Verdict]]) -> None:
+    for label, verdicts in groups.items():
+        print(*format_summary(label, verdicts), sep="\n")
+    raise typer.Exit(int(any(verdict.violations for verdicts in groups.values() for verdict in verdicts)))
+
+
+if __name__ == "__main__":
+    app()

@@ -1,0 +1,61 @@
+"""An analyst's recorded HTTP client. Unlike the product's client, it hides no failed attempt."""
+
+import random
+import time
+from collections.abc import Sequence
+from typing import Any
+
+import httpx
+import msgspec
+
+from checker.history import Recorder
+from fedcausal.protocol.connection import Credential
+from fedcausal.protocol.credentials import create_client_context
+
+# A replica that takes longer to serve a graph has failed the read.
+READ_TIMEOUT = 10.0
+_RETRY_INTERVAL = 0.03
+
+
+class Analyst:
+    def __init__(self, name: str, credential: Credential, recorder: Recorder, seed: int) -> None:
+        self.name = name
+        self.random = random.Random(f"{seed} {name}")
+        self.urls = credential.urls
+        self._recorder = recorder
+        self._preferred_url = self.urls[0]
+        self._client = httpx.Client(
+            verify=create_client_context(credential.authority_pem),
+            headers={"Authorization": f"Bearer {credential.token}"},
+            trust_env=False,
+        )
+
+    def close(self) -> None:
+        self._client.close()
+
+    def send_request(
+        self, url: str, method: str, path: str, body: object = None, timeout: float = READ_TIMEOUT
+    ) -> Any:
+        """Make one attempt. Return the decoded body of a 200 response, or else None."""
+        content = None if body is None else msgspec.json.encode(body)
+        request = self._client.build_request(method, url + path, content=content, timeout=timeout)
+        try:
+            response = self._recorder.record_exchange(self.name, request, self._client.send)
+        except httpx.TransportError:
+            return None
+        return msgspec.json.decode(response.content) if response.status_code == 200 else None
+
+    def retry_request(
+        self, method: str, path: str, body: object = None, *, deadline: float, urls: Sequence[str] = ()
+    ) -> Any:
+        """Try `urls`, by default all, until one succeeds. Return None after the Unix time `deadline`."""
+        urls = urls or self.urls
+        index = urls.index(self._preferred_url) if self._preferred_url in urls else 0
+        timeout = READ_TIMEOUT if len(urls) == 1 else 2.5
+        while time.time() < deadline:
+            if (result := self.send_request(urls[index], method, path, body, timeout)) is not None:
+                self._preferred_url = urls[index]
+                return result
+            index = (index + 1) % len(urls)
+            time.sleep(_RETRY_INTERVAL)
+        return None

@@ -1,0 +1,195 @@
+"""The history of a run: append-only event files, one for each process, and their merged form."""
+
+import hashlib
+import itertools
+import os
+import secrets
+import threading
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import httpx
+import msgspec
+
+HISTORY_FORMAT_VERSION = 1
+_SUFFIX = ".events"
+_LENGTH_BYTES = 4
+
+
+class _Event(msgspec.Struct, tag=True, array_like=True, frozen=True):
+    pass
+
+
+class Header(_Event, frozen=True):
+    format_version: int
+
+
+class Body(_Event, frozen=True):
+    """Each distinct body is stored once in a file."""
+
+    body_id: int
+    content: bytes
+
+
+class Request(_Event, frozen=True):
+    request_id: int
+    time: float
+    actor: str
+    method: str
+    url: str
+    body_id: int
+
+
+class Response(_Event, frozen=True):
+    request_id: int
+    time: float
+    # 0 for a transport error, whose description is then the body.
+    status: int
+    body_id: int
+
+
+class Heartbeat(_Event, frozen=True):
+    """Shows that a replica's process is neither dead nor paused."""
+
+    time: float
+    node: str
+    process_id: str
+
+
+class Fault(_Event, frozen=True):
+    time: float
+    kind: str
+    node: str
+    downtime: float = 0.0
+    was_leader: bool = False
+    detail: str = ""
+
+
+Event = Header | Body | Request | Response | Heartbeat | Fault
+
+
+class Recorder:
+    """Thread-safe. Writes are unbuffered, so a killed process loses no event."""
+
+    def __init__(self, directory: Path, name: str) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self.process_id = secrets.token_hex(6)
+        path = directory / f"{name}-{self.process_id}{_SUFFIX}"
+        self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        self._lock = threading.RLock()
+        self._request_ids = itertools.count()
+        self._body_ids: dict[bytes, int] = {}
+        self.record_event(Header(HISTORY_FORMAT_VERSION))
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+    def record_event(self, event: Event) -> None:
+        content = msgspec.msgpack.encode(event)
+        with self._lock:
+            os.write(self._descriptor, len(content).to_bytes(_LENGTH_BYTES) + content)
+
+    def record_exchange(
+        self, actor: str, request: httpx.Request, send_request: Callable[[httpx.Request], httpx.Response]
+    ) -> httpx.Response:
+        """Record the request before it is sent, and the response before the caller can act on it."""
+        request_id, body_id = next(self._request_ids), self._record_body(request.read())
+        self.record_event(Request(request_id, time.time(), actor, request.method, str(request.url), body_id))
+        try:
+            response = send_request(request)
+            content = response.read()
+        except httpx.TransportError as error:
+            self.record_event(Response(request_id, time.time(), 0, self._record_body(repr(error).encode())))
+            raise
+        self.record_event(Response(request_id, time.time(), response.status_code, self._record_body(content)))
+        return response
+
+    def _record_body(self, content: bytes) -> int:
+        digest = hashlib.sha256(content).digest()
+        with self._lock:
+            if digest not in self._body_ids:
+                self._body_ids[digest] = len(self._body_ids)
+                self.record_event(Body(self._body_ids[digest], content))
+            return self._body_ids[digest]
+
+
+@dataclass
+class Exchange:
+    """One attempt on one replica. Without a response, `end` is infinite and `status` is 0."""
+
+    actor: str
+    method: str
+    replica_url: str
+    path: str
+    query: str
+    request: bytes
+    start: float
+    end: float = float("inf")
+    status: int = 0
+    response: bytes = b""
+
+    @property
+    def is_success(self) -> bool:
+        return 200 <= self.status < 300
+
+    def __str__(self) -> str:
+        target = f"{self.method} {self.replica_url}{self.path}"
+        return f"[{self.actor} {target} from {self.start:.3f} to {self.end:.3f}: status {self.status}]"
+
+
+@dataclass
+class History:
+    """Each list is in ascending order of (start) time."""
+
+    exchanges: list[Exchange] = field(default_factory=list)
+    heartbeats: list[Heartbeat] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+
+
+def read_history(*directories: Path) -> History:
+    """Merge the event files under `directories`. Of several copies of one file, the longest is read."""
+    paths = [path for directory in directories for path in directory.rglob(f"*{_SUFFIX}")]
+    history = History()
+    for path in {path.name: path for path in sorted(paths, key=lambda path: path.stat().st_size)}.values():
+        _merge_file(history, path)
+    history.exchanges.sort(key=lambda exchange: exchange.start)
+    history.heartbeats.sort(key=lambda heartbeat: heartbeat.time)
+    history.faults.sort(key=lambda fault: fault.time)
+    return history
+
+
+def _merge_file(history: History, path: Path) -> None:
+    bodies: dict[int, bytes] = {}
+    exchanges: dict[int, Exchange] = {}
+    for event in _read_events(path):
+        match event:
+            case Header(version) if version != HISTORY_FORMAT_VERSION:
+                raise ValueError(f"{path} has history format version {version}, not {HISTORY_FORMAT_VERSION}")
+            case Body(body_id, content):
+                bodies[body_id] = content
+            case Request(request_id, start, actor, method, url, body_id):
+                location, _, query = url.partition("?")
+                authority, _, resource = location.removeprefix("https://").partition("/")
+                exchanges[request_id] = Exchange(
+                    actor, method, f"https://{authority}", f"/{resource}", query, bodies[body_id], start
+                )
+            case Response(request_id, end, status, body_id):
+                exchange = exchanges[request_id]
+                exchange.end, exchange.status, exchange.response = end, status, bodies[body_id]
+            case Heartbeat():
+                history.heartbeats.append(event)
+            case Fault():
+                history.faults.append(event)
+    history.exchanges += exchanges.values()
+
+
+def _read_events(path: Path) -> Iterator[Event]:
+    """A process that was killed during a write leaves an incomplete last event, which is ignored."""
+    content, offset = memoryview(path.read_bytes()), 0
+    decoder = msgspec.msgpack.Decoder(Event)
+    while (start := offset + _LENGTH_BYTES) < len(content):
+        offset = start + int.from_bytes(content[offset:start])
+        if offset <= len(content):
+            yield decoder.decode(content[start:offset])

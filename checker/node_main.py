@@ -1,0 +1,90 @@
+"""Runs one replica or site of a prepared run: the product's own entry point, with a recorder around it."""
+
+import argparse
+import os
+import runpy
+import signal
+import sys
+import threading
+import time
+from pathlib import Path
+
+import httpx
+
+from checker.history import Fault, Heartbeat, Recorder
+from checker.plan import RunDirectory, RunPlan
+
+HEARTBEAT_INTERVAL = 0.1
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python -m checker.node_main", description=__doc__)
+    parser.add_argument("run_directory", type=Path, help="a directory that `checker prepare` wrote")
+    parser.add_argument("name", help="a replica id or a site name")
+    parser.add_argument("--history", type=Path, help="the directory for events; by default in the run's")
+    parser.add_argument("--bind-host", help="the address on which a replica listens")
+    arguments = parser.parse_args()
+    directory = RunDirectory(arguments.run_directory)
+    plan = directory.read_plan()
+    recorder = Recorder(arguments.history or directory.history_directory, arguments.name)
+    if arguments.name in plan.replica_urls:
+        _serve_replica(directory, arguments.name, recorder, arguments.bind_host)
+    else:
+        _serve_site(directory, plan, arguments.name, recorder)
+
+
+def _serve_replica(directory: RunDirectory, name: str, recorder: Recorder, bind_host: str | None) -> None:
+    def record_heartbeats() -> None:
+        while True:
+            recorder.record_event(Heartbeat(time.time(), name, recorder.process_id))
+            time.sleep(HEARTBEAT_INTERVAL)
+
+    path = directory.get_replica_directory(name)
+    if not (path / "data").exists():
+        recorder.record_event(Fault(time.time(), "started_without_disk", name))
+    threading.Thread(target=record_heartbeats, daemon=True).start()
+    options = ["--bind-host", bind_host] if bind_host else []
+    _run_module("fedcausal.cli.main", "coordinator", "serve", path, "--threads", 1, *options)
+
+
+def _serve_site(directory: RunDirectory, plan: RunPlan, name: str, recorder: Recorder) -> None:
+    from fedcausal.protocol.site_messages import ANSWERS_PATH
+    from fedcausal.simulation.local_study import derive_site_secret
+    from fedcausal.site.enrolment import enrol_site
+
+    handle_request = httpx.HTTPTransport.handle_request
+
+    def send_request(transport: httpx.HTTPTransport, request: httpx.Request) -> httpx.Response:
+        if request.url.path == ANSWERS_PATH:
+            _crash_if_triggered(directory.get_crash_trigger_path(name))
+        return handle_request(transport, request)
+
+    def record_request(self: httpx.HTTPTransport, request: httpx.Request) -> httpx.Response:
+        return recorder.record_exchange(name, request, lambda request: send_request(self, request))
+
+    # Below the product's retry loop, so that every attempt is recorded.
+    httpx.HTTPTransport.handle_request = record_request  # type: ignore[method-assign]
+    path = directory.get_site_directory(name)
+    enrol_site(path, directory.read_credential(name), derive_site_secret(plan.seed, name))
+    options = ["--dictionary", directory.dictionary_path, "--lifetime-rho", plan.lifetime_rhos[name]]
+    _run_module("fedcausal.site.launch", path, directory.get_export_path(name), *options)
+
+
+def _crash_if_triggered(trigger_path: Path) -> None:
+    """The answers are then in the history but not at the coordinator, which must ask for them again."""
+    if not trigger_path.exists():
+        return
+    if remaining_count := int(trigger_path.read_text() or 0):
+        trigger_path.write_text(str(remaining_count - 1))
+    else:
+        trigger_path.rename(trigger_path.with_suffix(".crashed"))
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
+def _run_module(module: str, *arguments: object) -> None:
+    sys.argv = [module, *map(str, arguments)]
+    runpy.run_module(module, run_name="__main__", alter_sys=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,119 @@
+"""A history, decoded into what analysts read and what sites sent."""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cache, cached_property
+from typing import Any, TypeVar
+
+import msgspec
+
+from checker.history import Exchange, History
+from checker.plan import RunDirectory
+from checker.wire import Json
+from fedcausal.protocol import site_messages as messages
+
+_Message = TypeVar("_Message")
+
+
+@dataclass(frozen=True)
+class Release:
+    """An answer that a site sent, whether or not it arrived."""
+
+    exchange: Exchange
+    cohort_id: str
+    # As JSON, with its kind under "type".
+    query: Json
+    body: bytes
+    salt: bytes
+
+    @property
+    def site(self) -> str:
+        return self.exchange.actor
+
+    @cached_property
+    def key(self) -> tuple[str, str, bytes]:
+        return self.site, self.cohort_id, msgspec.json.encode(self.query, order="sorted")
+
+    def __str__(self) -> str:
+        return f"answer {self.key[2].decode()} of site {self.site}, cohort {self.cohort_id[:8]}"
+
+
+class Observations:
+    def __init__(self, directory: RunDirectory, history: History) -> None:
+        self.directory = directory
+        self.plan = directory.read_plan()
+        self.history = history
+        self.decode_json = cache(msgspec.json.decode)
+        self.site_exchanges = [item for item in history.exchanges if item.actor in self.plan.lifetime_rhos]
+        self._analyst_exchanges = [
+            item for item in history.exchanges if item.actor not in self.plan.lifetime_rhos
+        ]
+
+    def find_exchanges(self, path_pattern: str) -> Iterator[tuple[Exchange, str]]:
+        """Yield the analysts' exchanges whose path matches, with the pattern's first group."""
+        pattern = re.compile(path_pattern)
+        for exchange in self._analyst_exchanges:
+            if match := pattern.fullmatch(exchange.path):
+                yield exchange, match[1]
+
+    def find_responses(self, path_pattern: str) -> Iterator[tuple[Exchange, str, Any]]:
+        for exchange, group in self.find_exchanges(path_pattern):
+            if exchange.is_success:
+                yield exchange, group, self.decode_json(exchange.response)
+
+    def find_site_requests(
+        self, method: str, path: str, message_type: type[_Message]
+    ) -> Iterator[tuple[Exchange, _Message]]:
+        for exchange in self.site_exchanges:
+            if (exchange.method, exchange.path) == (method, path):
+                yield exchange, msgspec.msgpack.decode(exchange.request, type=message_type)
+
+    @cached_property
+    def statuses(self) -> dict[str, list[tuple[Exchange, Json]]]:
+        """By search id, in the order of the responses."""
+        statuses = defaultdict(list)
+        for exchange, _, content in self.find_responses(r"/v1/searches(|/[^/]+|/[^/]+/cancel)"):
+            for status in content if isinstance(content, list) else [content]:
+                statuses[status["search_id"]].append((exchange, status))
+        return {key: sorted(reads, key=lambda read: read[0].end) for key, reads in statuses.items()}
+
+    @cached_property
+    def last_statuses(self) -> dict[str, Json]:
+        return {key: max(reads, key=lambda read: read[0].start)[1] for key, reads in self.statuses.items()}
+
+    @cached_property
+    def graph_reads(self) -> list[tuple[Exchange, str, Json]]:
+        return list(self.find_responses(r"/v1/graphs/([^/]+)"))
+
+    @cached_property
+    def graphs(self) -> dict[str, Json]:
+        """The first graph that was read for each search id."""
+        return {published["search_id"]: published["graph"] for _, _, published in reversed(self.graph_reads)}
+
+    @cached_property
+    def rosters(self) -> dict[str, Json]:
+        return {version: roster for _, version, roster in self.find_responses(r"/v1/rosters/([^/]+)")}
+
+    @cached_property
+    def submissions(self) -> list[tuple[Exchange, messages.Submission]]:
+        return list(self.find_site_requests("POST", messages.ANSWERS_PATH, messages.Submission))
+
+    @cached_property
+    def releases(self) -> list[Release]:
+        return [
+            Release(
+                exchange,
+                charged.answer.key.cohort_id,
+                msgspec.to_builtins(charged.answer.key.query),
+                charged.answer.body,
+                charged.salt,
+            )
+            for exchange, submission in self.submissions
+            for charged in submission.answers
+        ]
+
+    @cached_property
+    def distinct_releases(self) -> list[Release]:
+        return list({(release.key, release.body): release for release in self.releases}.values())

@@ -1,0 +1,61 @@
+"""P6 and P7: each graph equals the pooled reference, and has no edge from differences between sites."""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from checker.exports import Exports
+from checker.observations import Observations
+from checker.study import PLANTED_VARIABLES
+from checker.wire import Json
+from fedcausal.protocol.graph_document import GraphDocument
+from fedcausal.simulation.reference import PooledSites, run_reference
+from fedcausal.site.data.source import open_source
+
+# A test at level alpha gives a false edge by chance too, but not one with an effect credibly above this.
+# Pooling the sites gives the planted variables correlations of 0.4 or more.
+MAX_CHANCE_EFFECT = 0.02
+
+
+def check_reference(observations: Observations, exports: Exports) -> Iterator[str]:
+    """The same as `fedcausal reference --seed N --roster-from GRAPH`, on the exports that the roster pins."""
+    for version, roster in observations.rosters.items():
+        graphs = {
+            key: graph for key, graph in observations.graphs.items() if graph["roster_version"] == version
+        }
+        if not graphs:
+            continue
+        tables = {
+            site["name"]: open_source(exports.paths[site["cohorts"][0]["cohort_id"]], exports.dictionary)
+            for site in roster["sites"]
+        }
+        sites = PooledSites(exports.dictionary, tables, observations.plan.seed, thread_count=1)
+        for search_id, graph in graphs.items():
+            document = msgspec.convert(graph, GraphDocument)
+            result = run_reference(sites, document.settings, document.excluded_sites)
+            expected = msgspec.json.decode(msgspec.json.encode(result.graph))
+            if fields := [name for name in expected | graph if expected.get(name) != graph.get(name)]:
+                yield f"graph {search_id} differs from the reference for roster {version} in {fields}"
+
+
+def check_site_differences(observations: Observations) -> Iterator[str]:
+    for search_id, edge in list_false_edges(observations):
+        if (effect := edge["weakest_test"]["effect_lower"]) > MAX_CHANCE_EFFECT:
+            yield f"graph {search_id} has false edge {edge['source']} - {edge['target']} of effect {effect}"
+
+
+def list_false_edges(observations: Observations) -> Iterator[tuple[str, Json]]:
+    truth = msgspec.json.decode((observations.directory.study_directory / "truth.json").read_bytes())
+    true_pairs = {frozenset((edge["source"], edge["target"])) for edge in truth["edges"]}
+    planted_names = {variable.name for variable in PLANTED_VARIABLES}
+    for search_id, graph in observations.graphs.items():
+        # Leaving out a variable adds true edges, and so can PC's assumption that none is latent.
+        has_truth = graph["settings"]["variables"] is None and graph["settings"]["algorithm"] == "fci"
+        for edge in graph["edges"]:
+            pair = frozenset((edge["source"], edge["target"]))
+            if (
+                edge["status"] == "adjacent"
+                and pair not in true_pairs
+                and (has_truth or pair & planted_names)
+            ):
+                yield search_id, edge

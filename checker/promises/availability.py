@@ -1,0 +1,173 @@
+"""P5: a search pauses below its quorum and finishes afterwards, and the last graph stays readable."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from checker.exports import Exports
+from checker.history import Exchange
+from checker.observations import Observations
+from checker.wire import Json
+from checker.workload import AUDITOR_NAME
+
+# A process without a heartbeat for this many seconds was paused.
+_MAX_HEARTBEAT_GAP = 1.0
+# The clocks of two machines may differ by this many seconds.
+_CLOCK_TOLERANCE = 0.1
+_DISK_FAULTS = ("empty_disk", "old_disk", "corrupt_disk", "started_without_disk")
+# The quorum is measured on noisy counts.
+_RECORD_FRACTION_TOLERANCE = 0.005
+
+
+@dataclass
+class _Uptime:
+    """An interval in which one process of a replica ran without a pause."""
+
+    process_start: float
+    start: float
+    end: float
+
+
+def check_availability(observations: Observations, exports: Exports) -> Iterator[str]:
+    for search_id, status in observations.last_statuses.items():
+        if status["state"] not in ("published", "cancelled"):
+            causes = f"{status['error']} {status['pause_reason']} {status['progress']}"
+            yield f"search {search_id} is {status['state']} after every fault has ended: {causes}"
+    for search_id, graph in observations.graphs.items():
+        yield from _check_quorum(observations, exports, search_id, graph)
+    yield from _check_exclusions(observations)
+    audited_urls = {
+        exchange.replica_url
+        for exchange, _, _ in observations.find_responses(r"/v1/(identity)")
+        if exchange.actor == AUDITOR_NAME
+    }
+    for url in sorted(set(observations.plan.replica_urls.values()) - audited_urls):
+        yield f"replica {url} did not serve every graph, test and ledger after every fault had ended"
+    for fault in observations.history.faults:
+        if fault.kind == "unplanned_exit":
+            yield f"{fault.node} exited by itself at {fault.time:.3f} with {fault.detail}"
+    for exchange, outcome in classify_latest_reads(observations):
+        if outcome == "failed":
+            yield f"a running replica did not serve the latest graph: {exchange} {exchange.response[:200]!r}"
+
+
+def classify_latest_reads(observations: Observations) -> Iterator[tuple[Exchange, str]]:
+    """Yield each read of the latest graph with "served", "not_running", "no_copy" or "failed".
+
+    A replica has a copy once it has served a graph or one is sealed, until its disk is lost or damaged.
+    """
+    uptimes = _list_uptimes(observations)
+    seal_times = [
+        next((exchange.end for exchange, status in reads if status["is_sealed"]), math.inf)
+        for search_id, reads in observations.statuses.items()
+        if observations.last_statuses[search_id]["settings"]["kind"] == "official"
+    ]
+    for name, url in observations.plan.replica_urls.items():
+        reads = [
+            item for item, _ in observations.find_exchanges(r"/v1/graphs/(latest)") if item.replica_url == url
+        ]
+        responses = [
+            item for item in observations.history.exchanges if item.replica_url == url and item.status
+        ]
+        faults = observations.history.faults
+        disk_times = [fault.time for fault in faults if fault.node == name and fault.kind in _DISK_FAULTS]
+        for read in reads:
+            if read.is_success:
+                yield read, "served"
+            elif not _is_running(read, uptimes[name], responses):
+                yield read, "not_running"
+            else:
+                damage_time = max((time for time in disk_times if time < read.end), default=-math.inf)
+                has_copy = any(
+                    item.is_success and damage_time < item.start and item.end < read.start for item in reads
+                )
+                is_sealed = damage_time == -math.inf and min(seal_times, default=math.inf) < read.start
+                yield read, "failed" if has_copy or is_sealed else "no_copy"
+
+
+def _list_uptimes(observations: Observations) -> dict[str, list[_Uptime]]:
+    uptimes: dict[str, list[_Uptime]] = defaultdict(list)
+    current: dict[str, _Uptime] = {}
+    for heartbeat in observations.history.heartbeats:
+        uptime, time = current.get(heartbeat.process_id), heartbeat.time
+        if uptime and time - uptime.end <= _MAX_HEARTBEAT_GAP:
+            uptime.end = time
+        else:
+            current[heartbeat.process_id] = _Uptime(uptime.process_start if uptime else time, time, time)
+            uptimes[heartbeat.node].append(current[heartbeat.process_id])
+    return uptimes
+
+
+def _is_running(read: Exchange, uptimes: list[_Uptime], responses: list[Exchange]) -> bool:
+    """The process had responded to some request before the read, and ran throughout the read."""
+    return any(
+        any(uptime.process_start < item.start and item.end < read.start for item in responses)
+        for uptime in uptimes
+        if uptime.start + _CLOCK_TOLERANCE < read.start and read.end + _CLOCK_TOLERANCE < uptime.end
+    )
+
+
+def _check_quorum(observations: Observations, exports: Exports, search_id: str, graph: Json) -> Iterator[str]:
+    plan, submitted_at = observations.plan, observations.last_statuses[search_id]["submitted_at"]
+    baselines = [set(plan.eligible_sites)]
+    if any(fault.kind == "withdrawal" and fault.time < submitted_at for fault in observations.history.faults):
+        baselines.append(baselines[0] - {plan.withdrawing_site})
+    failures = [_find_quorum_failure(observations, exports, search_id, graph, sites) for sites in baselines]
+    if all(failures):
+        yield f"search {search_id} published with sites {graph['sites']} instead of pausing: {failures[0]}"
+
+
+def _find_quorum_failure(
+    observations: Observations, exports: Exports, search_id: str, graph: Json, submitted: set[str]
+) -> str | None:
+    quorum, kept = graph["settings"]["quorum"], submitted & set(graph["sites"])
+    if len(kept) < quorum["site_fraction"] * len(submitted) - 1e-9:
+        return f"{len(kept)} of {len(submitted)} sites are below {quorum}"
+    columns = {site: exports.read_columns(observations.directory.get_export_path(site)) for site in submitted}
+    # The coordinator knows a site's size only from its count answer.
+    submitted_at = observations.last_statuses[search_id]["submitted_at"]
+    counted_sites = {
+        release.site
+        for release in observations.releases
+        if release.query["type"] == "count"
+        and release.exchange.is_success
+        and release.exchange.end < submitted_at
+    }
+    if counted_sites | kept >= submitted:
+        sizes = {site: len(next(iter(columns[site].values()))) for site in submitted}
+        fraction = sum(sizes[site] for site in kept) / sum(sizes.values())
+        if fraction < quorum["record_fraction"] - _RECORD_FRACTION_TOLERANCE:
+            return f"{fraction:.1%} of the records are below {quorum}"
+    lost_names = {name for site in submitted for name in columns[site]}
+    lost_names -= {
+        name
+        for site in graph["sites"]
+        for name in exports.read_columns(observations.directory.get_export_path(site))
+    }
+    if lost_names := lost_names & set(graph["settings"]["variables"] or lost_names):
+        return f"variables {sorted(lost_names)} are lost"
+    return None
+
+
+def _check_exclusions(observations: Observations) -> Iterator[str]:
+    """An exclusion needs a cause in the history. No fault here justifies any other reason."""
+    causes: set[tuple[str, str]] = {
+        (exchange.actor, refusal.reason)
+        for exchange, submission in observations.submissions
+        for refusal in submission.refusals
+        if refusal.reason in ("over_budget", "too_few_records")
+    }
+    reasons = {"withdrawal": "withdrawn", "new_snapshot": "snapshot_changed"}
+    causes |= {
+        (fault.node, reasons[fault.kind]) for fault in observations.history.faults if fault.kind in reasons
+    }
+    exclusions = {
+        (site["name"], site["reason"]): f"{search_id}: {site['detail']}"
+        for search_id, reads in observations.statuses.items()
+        for _, status in reads
+        for site in status["excluded_sites"]
+        if site["reason"] != "timeout"
+    }
+    for site, reason in sorted(exclusions.keys() - causes):
+        yield f"site {site} was excluded as {reason} without such a cause, in {exclusions[site, reason]}"

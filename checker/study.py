@@ -1,0 +1,106 @@
+"""Prepares a run: a simulated study with strong site shifts and planted values, and a cluster for it."""
+
+import random
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from checker.plan import RunDirectory, RunPlan
+from fedcausal.coordinator.setup import ReplicaAddress, init_cluster
+from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.dictionary_file import write_dictionary
+from fedcausal.simulation.synthetic.model import generate_model
+from fedcausal.simulation.synthetic.spec import GraphSpec, Scenario, ShiftSpec, SiteSpec
+from fedcausal.simulation.synthetic.study import write_study
+
+# Independent of every other variable within each site. Pooled, the first three are strongly dependent.
+PLANTED_VARIABLES = (
+    Variable("planted_offset", "continuous"),
+    Variable("planted_gain", "continuous"),
+    Variable("planted_prevalence", "binary", ("0", "1")),
+    Variable("planted_sparse", "continuous"),
+    Variable("planted_rare", "categorical", ("a", "b", "rare")),
+)
+# Exact in float32, and far from any statistic. They are the extremes of planted_offset, and every value
+# of planted_sparse.
+CANARY_VALUES = tuple(float(np.float32(value)) for value in (7.3190457e15, -4.1726183e15, 9.8765431e14))
+CANARY_IDENTIFIER_PREFIX = "CANARY-MRN-"
+# The records at the tiny site, with a value of planted_sparse, and with the level "rare".
+SMALL_GROUP_SIZE = 9
+
+_TINY_SITE = "tiny"
+_STRONG_SHIFTS = ShiftSpec(mean=0.8, scale=0.7, prevalence=0.8, noise=0.4, slope=0.4)
+# Too little for the moments; for most row-level queries; and for any query after the first search.
+_TIGHT_LIFETIME_RHOS = (0.05, 0.08, 0.125)
+
+
+class StudySize(msgspec.Struct, frozen=True):
+    # The tiny site and the planted variables are additional.
+    site_count: int = 7
+    variable_count: int = 12
+    row_count: int = 400_000
+
+
+def prepare_run(
+    directory: RunDirectory, seed: int, size: StudySize, replicas: Sequence[ReplicaAddress]
+) -> RunPlan:
+    graph = GraphSpec(variable_count=size.variable_count, module_size=4, core_share=0.7)
+    sites = SiteSpec(size.site_count, size.row_count, size_ratio=4.0)
+    model = generate_model(Scenario(graph=graph, sites=sites, shifts=_STRONG_SHIFTS), seed)
+    write_study(directory.study_directory, model)
+    dictionary = build_dictionary([*model.dictionary.variables, *PLANTED_VARIABLES])
+    write_dictionary(directory.dictionary_path, dictionary)
+    generator = np.random.default_rng(seed)
+    for index, name in enumerate(model.site_names):
+        _plant_columns(directory.get_export_path(name), index / size.site_count, generator)
+
+    by_size = sorted(model.site_names, key=lambda name: model.get_table(name).row_count)
+    choices = random.Random(seed)
+    tight_site, refreshing_site, withdrawing_site = choices.sample(by_size[:-1], 3)
+    export = pq.read_table(directory.get_export_path(refreshing_site))
+    # Neighbouring snapshots are the worst case for subtraction.
+    pq.write_table(export.slice(0, len(export) - 1), directory.refreshed_export_path)
+    pq.write_table(export.slice(0, SMALL_GROUP_SIZE), directory.get_export_path(_TINY_SITE))
+
+    lifetime_rhos = dict.fromkeys([*model.site_names, _TINY_SITE], 1.0)
+    lifetime_rhos[tight_site] = choices.choice(_TIGHT_LIFETIME_RHOS)
+    layout = init_cluster(directory.path, dictionary, replicas, list(lifetime_rhos))
+    plan = RunPlan(
+        seed=seed,
+        replica_urls=layout.replica_urls,
+        lifetime_rhos=lifetime_rhos,
+        tiny_site=_TINY_SITE,
+        refreshing_site=refreshing_site,
+        withdrawing_site=withdrawing_site,
+    )
+    directory.plan_path.write_bytes(msgspec.json.format(msgspec.json.encode(plan)))
+    return plan
+
+
+def _plant_columns(path: Path, shift: float, generator: np.random.Generator) -> None:
+    """`shift`, from 0 to 1, moves the offset, the gain and the prevalence together."""
+    table = pq.read_table(path)
+    row_count = len(table)
+    offset = (generator.normal(size=row_count) + 6 * shift).astype(np.float32)
+    offset[: len(CANARY_VALUES)] = CANARY_VALUES
+    sparse = np.full(row_count, np.nan, np.float32)
+    sparse[:SMALL_GROUP_SIZE] = np.resize(CANARY_VALUES, SMALL_GROUP_SIZE)
+    rare = generator.choice(np.array(["a", "b"], object), row_count)
+    rare[:SMALL_GROUP_SIZE] = "rare"
+    prevalence = (generator.random(row_count) < 0.1 + 0.8 * shift).astype(np.uint8)
+    prevalence[:2] = 0, 1
+    columns = {
+        "planted_offset": offset,
+        "planted_gain": (generator.normal(5, 1, row_count) * (1 + 3 * shift)).astype(np.float32),
+        "planted_prevalence": prevalence,
+        "planted_sparse": sparse,
+        "planted_rare": rare,
+        "record_number": [f"{CANARY_IDENTIFIER_PREFIX}{index}" for index in range(row_count)],
+    }
+    for name, values in columns.items():
+        table = table.append_column(name, pa.array(values, from_pandas=True))
+    pq.write_table(table, path)

@@ -1,0 +1,114 @@
+"""Checks a history against every promise, and measures what the run exercised."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+import msgspec
+
+from checker.exports import Exports
+from checker.history import History
+from checker.observations import Observations
+from checker.plan import RunDirectory
+from checker.promises import accuracy, availability, budget, decided_tests, disclosure, graphs
+from checker.workload import FIRST_SEARCH_ID
+
+_MAX_LISTED_VIOLATION_COUNT = 10
+
+
+class Verdict(msgspec.Struct, kw_only=True):
+    seed: int
+    # By promise; "harness" if the history is too incomplete to show anything.
+    violations: dict[str, list[str]]
+    # How often each fault, state and kind of read occurred.
+    counts: dict[str, int] = {}
+    # From the first attempt to submit the first search until an analyst sees it published.
+    publish_seconds: float | None = None
+    # From a leader's fault until an analyst sees the interrupted search published.
+    failover_seconds: list[float] = []
+
+
+def list_checks(observations: Observations) -> dict[str, Iterator[str]]:
+    """Return each promise's violations. A check runs only when its iterator is read."""
+    exports = Exports(observations.directory)
+    return {
+        "P1": decided_tests.check_decided_tests(observations),
+        "P2": graphs.check_graphs(observations),
+        "P3": disclosure.check_disclosure(observations, exports),
+        "P4": budget.check_budgets(observations),
+        "P5": availability.check_availability(observations, exports),
+        "P6": accuracy.check_reference(observations, exports),
+        "P7": accuracy.check_site_differences(observations),
+        "P8": disclosure.check_repeated_answers(observations, exports),
+    }
+
+
+def check_history(directory: RunDirectory, history: History) -> Verdict:
+    observations = Observations(directory, history)
+    violations = {promise: list(found) for promise, found in list_checks(observations).items()}
+    violations["harness"] = _list_recording_gaps(observations)
+    return Verdict(
+        seed=observations.plan.seed,
+        violations={key: found[:_MAX_LISTED_VIOLATION_COUNT] for key, found in violations.items() if found},
+        counts=_count_events(observations),
+        publish_seconds=_measure_publication(observations),
+        failover_seconds=_measure_failovers(observations),
+    )
+
+
+def _list_recording_gaps(observations: Observations) -> list[str]:
+    recorded_sites = {release.site for release in observations.releases}
+    used_sites = {site for graph in observations.graphs.values() for site in graph["sites"]}
+    recorded_replicas = {heartbeat.node for heartbeat in observations.history.heartbeats}
+    silent_nodes = (used_sites - recorded_sites) | (observations.plan.replica_urls.keys() - recorded_replicas)
+    gaps = [f"the history has no answer or heartbeat of {name}" for name in sorted(silent_nodes)]
+    return gaps if observations.graphs else [*gaps, "the history has no graph"]
+
+
+def _count_events(observations: Observations) -> dict[str, int]:
+    counts: Counter[str] = Counter()
+    for fault in observations.history.faults:
+        role = (
+            "leader"
+            if fault.was_leader
+            else "replica"
+            if fault.node in observations.plan.replica_urls
+            else "site"
+        )
+        counts[f"fault/{role}/{fault.kind}"] += 1
+    counts.update(f"latest_read/{outcome}" for _, outcome in availability.classify_latest_reads(observations))
+    for search_id, status in observations.last_statuses.items():
+        counts[f"search/{status['state']}"] += 1
+        counts["search/changed_roster"] += len(status["roster_versions"]) > 1
+        counts["search/was_paused"] += any(
+            read["state"] == "paused" for _, read in observations.statuses[search_id]
+        )
+        counts.update(f"exclusion/{site['reason']}" for site in status["excluded_sites"])
+    counts["latest_read/labelled"] = sum(read[2]["possibly_not_latest"] for read in observations.graph_reads)
+    counts["exchanges"] = len(observations.history.exchanges)
+    counts["test_reads"] = len(decided_tests.list_test_reads(observations))
+    counts["answers/distinct"] = len(observations.distinct_releases)
+    counts["answers/repeated"] = len(observations.releases) - len(observations.distinct_releases)
+    counts["edges/all"] = sum(len(graph["edges"]) for graph in observations.graphs.values())
+    counts["edges/false"] = len(list(accuracy.list_false_edges(observations)))
+    return dict(sorted(counts.items()))
+
+
+def _find_publication_time(observations: Observations, search_id: str) -> float | None:
+    reads = observations.statuses.get(search_id, [])
+    return next((exchange.end for exchange, status in reads if status["state"] == "published"), None)
+
+
+def _measure_publication(observations: Observations) -> float | None:
+    if (end := _find_publication_time(observations, FIRST_SEARCH_ID)) is None:
+        return None
+    return end - next(observations.find_exchanges(f"/v1/searches/({FIRST_SEARCH_ID})"))[0].start
+
+
+def _measure_failovers(observations: Observations) -> list[float]:
+    """A search that the old leader had already published is left out."""
+    seconds = []
+    for search_id, status in observations.last_statuses.items():
+        if search_id.startswith("failover-") and (end := _find_publication_time(observations, search_id)):
+            times = [fault.time for fault in observations.history.faults if fault.was_leader]
+            seconds += [end - time for time in times if status["submitted_at"] < time < status["finished_at"]]
+    return seconds

@@ -1,0 +1,37 @@
+"""Decoders for what analysts receive and sites send."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+Json = dict[str, Any]
+# x, y, given, restriction, method
+CanonicalKey = tuple[str, str, tuple[str, ...], tuple[str, ...], str]
+
+FINAL_STATES = ("published", "failed", "cancelled")
+_KEY_FIELDS = ("x", "y", "given", "restriction", "method")
+
+
+def canonicalize_key(key: Json) -> CanonicalKey:
+    given, restriction = tuple(key.get("given", ())), tuple(key.get("restriction", ()))
+    return key["x"], key["y"], given, restriction, key.get("method", "moment")
+
+
+def list_graph_tests(graph: Json) -> Iterator[tuple[Json, Json | None]]:
+    """Yield the key of each test that the graph cites, with its summary where the graph has one."""
+    for edge in graph["edges"]:
+        if summary := edge.get("weakest_test"):
+            yield summary["key"], summary
+        for reason in (edge.get("source_reason"), edge.get("target_reason")):
+            yield from ((key, None) for key in (reason or {}).get("tests", ()))
+    for separation in graph["separated"]:
+        yield {name: separation[name] for name in _KEY_FIELDS if name in separation}, None
+
+
+def decode_arrays(body: bytes) -> dict[str, NDArray[Any]]:
+    """Decode the body of a site's answer."""
+    _, arrays = msgspec.msgpack.decode(body)
+    return {name: np.frombuffer(data, dtype).reshape(shape) for name, (dtype, shape, data) in arrays.items()}

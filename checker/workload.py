@@ -1,0 +1,212 @@
+"""The analysts' load: two submitters, one who decides ad-hoc tests, and readers of every replica."""
+
+import itertools
+import math
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import closing
+from typing import Any
+
+from checker.analyst import Analyst
+from checker.history import Recorder
+from checker.plan import RunDirectory
+from checker.wire import FINAL_STATES, Json, list_graph_tests
+
+FIRST_SEARCH_ID = "official-0"
+AUDITOR_NAME = "auditor"
+# After the last fault, every search must finish within this many seconds.
+RECOVERY_TIMEOUT = 120.0
+_START_TIMEOUT = 300.0
+_AUDIT_TIMEOUT = 60.0
+_MEAN_READ_INTERVAL = 0.4
+_AUDIT_PAGE_SIZE = 5000
+
+
+class Workload:
+    def __init__(
+        self, directory: RunDirectory, recorder: Recorder, reader_count: int, site_timeout: float
+    ) -> None:
+        self._credential = directory.read_credential("analyst")
+        self._plan = directory.read_plan()
+        self._recorder = recorder
+        self._reader_count = reader_count
+        self._site_timeout = site_timeout
+        self._executor = ThreadPoolExecutor(reader_count + 3)
+        self._writers: list[Future[None]] = []
+        self._readers: list[Future[None]] = []
+        self._stop_writing, self._stop_reading = threading.Event(), threading.Event()
+        self.first_graph_time = math.inf
+        self._deadline = math.inf
+        self._variables: list[str] = []
+        # What any analyst has learnt. The lists only grow, so threads read them without a lock.
+        self._search_ids: list[str] = []
+        self._graph_ids: list[str] = []
+        self._test_keys: dict[str, list[Json]] = {}
+
+    def create_analyst(self, name: str) -> Analyst:
+        return Analyst(name, self._credential, self._recorder, self._plan.seed)
+
+    def wait_for_sites(self) -> None:
+        deadline = time.time() + _START_TIMEOUT
+        with closing(self.create_analyst("observer")) as analyst:
+            while sites := analyst.retry_request("GET", "/v1/sites", deadline=deadline):
+                if all(site["state"] != "invited" for site in sites):
+                    dictionary = analyst.retry_request("GET", "/v1/dictionary", deadline=deadline)
+                    self._variables = [variable["name"] for variable in dictionary["variables"]]
+                    return
+                time.sleep(0.2)
+        raise TimeoutError(f"not every site sent an offer within {_START_TIMEOUT:g} s")
+
+    def start_readers(self) -> None:
+        self._readers = [self._start_analyst(f"reader-{i}", self._read, i) for i in range(self._reader_count)]
+
+    def start_writers(self) -> None:
+        self._writers = [
+            self._start_analyst(kind, self._submit, kind) for kind in ("official", "exploratory")
+        ]
+        self._writers.append(self._start_analyst("tester", self._decide_tests))
+
+    def finish(self) -> None:
+        """Wait for the unfinished searches, and then read everything again from every replica."""
+        self._deadline = time.time() + RECOVERY_TIMEOUT
+        self._stop_writing.set()
+        try:
+            for writer in self._writers:
+                writer.result()
+            for audit in [
+                self._start_analyst(AUDITOR_NAME, self._audit, url) for url in self._credential.urls
+            ]:
+                audit.result()
+        finally:
+            self.abort()
+        for reader in self._readers:
+            reader.result()
+
+    def abort(self) -> None:
+        self._deadline = 0.0
+        self._stop_writing.set()
+        self._stop_reading.set()
+        self._executor.shutdown()
+
+    def submit_search(self, analyst: Analyst, search_id: str, settings: Json) -> None:
+        settings = {"site_timeout": self._site_timeout} | settings
+        if self._call_cluster(analyst, "PUT", f"/v1/searches/{search_id}", settings):
+            self._search_ids.append(search_id)
+
+    def wait_for_search(self, analyst: Analyst, search_id: str) -> None:
+        path = f"/v1/searches/{search_id}"
+        while status := self._call_cluster(analyst, "GET", f"{path}?wait=0.2"):
+            self._learn_status(status)
+            if status["state"] in FINAL_STATES:
+                return
+            reasons = {site["reason"] for site in status["excluded_sites"]}
+            if status["state"] == "paused" and reasons - {"too_few_records"} == {"over_budget"}:
+                # Only a steward could end this pause.
+                self._call_cluster(analyst, "POST", f"{path}/cancel")
+
+    def _start_analyst(self, name: str, run_analyst: Callable[..., None], *arguments: object) -> Future[None]:
+        def run_and_close() -> None:
+            with closing(self.create_analyst(name)) as analyst:
+                run_analyst(analyst, *arguments)
+
+        return self._executor.submit(run_and_close)
+
+    def _call_cluster(self, analyst: Analyst, method: str, path: str, body: object = None) -> Any:
+        while time.time() < self._deadline:
+            # A leader's URL must be reached within one call, so each call covers several timeouts.
+            if (result := analyst.retry_request(method, path, body, deadline=time.time() + 15)) is not None:
+                return result
+        return None
+
+    def _submit(self, analyst: Analyst, kind: str) -> None:
+        for index in itertools.count():
+            search_id = f"{kind}-{index}"
+            is_first = search_id == FIRST_SEARCH_ID
+            if self._stop_writing.wait(0 if is_first else analyst.random.uniform(0.2, 3)):
+                return
+            self.submit_search(analyst, search_id, self._draw_settings(analyst, kind, is_first))
+            if not is_first and analyst.random.random() < 0.2:
+                time.sleep(analyst.random.uniform(0, 0.5))
+                self._call_cluster(analyst, "POST", f"/v1/searches/{search_id}/cancel")
+            self.wait_for_search(analyst, search_id)
+
+    def _draw_settings(self, analyst: Analyst, kind: str, is_first: bool) -> Json:
+        choose = analyst.random.choice
+        quorum = {"site_fraction": choose([0.5, 0.7, 0.8]), "record_fraction": choose([0.3, 0.6, 0.7])}
+        settings: Json = {"kind": kind, "quorum": quorum}
+        if not is_first:
+            thresholds = {"alpha": choose([0.001, 0.01, 0.05]), "min_effect": choose([0.002, 0.01, 0.03])}
+            settings |= {"thresholds": thresholds, "algorithm": choose(["fci", "fci", "pc"])}
+        if kind == "exploratory" and choose([True, False]):
+            settings["variables"] = sorted(analyst.random.sample(self._variables, len(self._variables) - 4))
+        return settings
+
+    def _decide_tests(self, analyst: Analyst) -> None:
+        while not self._stop_writing.wait(analyst.random.uniform(0, 0.6)):
+            if versions := list(self._test_keys):
+                version = analyst.random.choice(versions)
+                keys = [self._draw_key(analyst) for _ in range(8)]
+                # Before the request, so that readers race with it and also read an unknown outcome.
+                self._test_keys[version] += keys
+                path = f"/v1/rosters/{version}/tests/decide"
+                analyst.retry_request("POST", path, {"keys": keys}, deadline=time.time() + 3)
+
+    def _draw_key(self, analyst: Analyst) -> Json:
+        x, y, *given = analyst.random.sample(self._variables, analyst.random.randint(2, 5))
+        return {"x": min(x, y), "y": max(x, y), "given": sorted(given)}
+
+    def _read(self, analyst: Analyst, index: int) -> None:
+        """Each reader stays on one replica, so that a paused replica does not hold up all of them."""
+        url, choose = analyst.urls[index % len(analyst.urls)], analyst.random.choice
+        while not self._stop_reading.wait(analyst.random.uniform(0, 2 * _MEAN_READ_INTERVAL)):
+            action, versions = analyst.random.random(), list(self._test_keys)
+            if action < 0.5 or not versions:
+                self._learn_graph(analyst.send_request(url, "GET", "/v1/graphs/latest"))
+            elif action < 0.6 and self._graph_ids:
+                self._learn_graph(analyst.send_request(url, "GET", f"/v1/graphs/{choose(self._graph_ids)}"))
+            elif action < 0.7 and self._search_ids:
+                # Often unfinished or cancelled, and then it must have no graph.
+                analyst.send_request(url, "GET", f"/v1/graphs/{choose(self._search_ids[-3:])}")
+                analyst.send_request(url, "GET", f"/v1/searches/{choose(self._search_ids)}")
+            elif action < 0.78:
+                page = f"offset={analyst.random.randrange(0, 400, 40)}&limit=40"
+                analyst.send_request(url, "GET", f"/v1/rosters/{choose(versions)}/tests?{page}")
+            elif keys := self._test_keys[version := choose(versions)]:
+                body = {"keys": keys[-8:] + analyst.random.choices(keys, k=12)}
+                analyst.send_request(url, "POST", f"/v1/rosters/{version}/tests/find", body)
+
+    def _learn_status(self, status: Json) -> None:
+        for version in status["roster_versions"]:
+            self._test_keys.setdefault(version, [])
+
+    def _learn_graph(self, published: Json | None) -> None:
+        if published and published["search_id"] not in self._graph_ids:
+            self._graph_ids.append(published["search_id"])
+            self.first_graph_time = min(self.first_graph_time, time.time())
+            keys = [key for key, _ in list_graph_tests(published["graph"])]
+            self._test_keys.setdefault(published["graph"]["roster_version"], []).extend(keys)
+
+    def _audit(self, analyst: Analyst, url: str) -> None:
+        """Stop at the first resource that the replica does not serve, which the checks then report."""
+
+        def get_resource(path: str) -> Any:
+            return analyst.retry_request("GET", path, deadline=time.time() + _AUDIT_TIMEOUT, urls=[url])
+
+        if (statuses := get_resource("/v1/searches?limit=1000")) is None:
+            return
+        paths = [f"/v1/graphs/{status['search_id']}" for status in statuses if status["state"] == "published"]
+        versions = sorted({version for status in statuses for version in status["roster_versions"]})
+        paths += [f"/v1/rosters/{version}" for version in versions]
+        paths += [f"/v1/sites/{site}/ledger" for site in self._plan.lifetime_rhos]
+        if not all(map(get_resource, paths)):
+            return
+        for version in versions:
+            for offset in itertools.count(0, _AUDIT_PAGE_SIZE):
+                page = get_resource(f"/v1/rosters/{version}/tests?offset={offset}&limit={_AUDIT_PAGE_SIZE}")
+                if page is None:
+                    return
+                if offset + _AUDIT_PAGE_SIZE >= page["total_count"]:
+                    break
+        get_resource("/v1/identity")
