@@ -1,3 +1,5 @@
+import logging
+
 import pytest
 
 from fedcausal.protocol import api
@@ -5,7 +7,14 @@ from tests.coordinator.harness import Cluster
 from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
 
 
-@pytest.fixture(scope="package")
+@pytest.fixture(autouse=True)
+def check_no_error_is_logged(caplog):
+    """The event loop and the leader's duties log an unexpected exception and carry on."""
+    yield
+    assert not [record for record in caplog.get_records("call") if record.levelno >= logging.ERROR]
+
+
+@pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     """One replica that many tests share, because a worker process takes seconds to start."""
     with Cluster(tmp_path_factory.mktemp("cluster"), DICTIONARY) as running_cluster:

@@ -56,7 +56,7 @@ class Cluster:
     def __exit__(self, *exception):
         for replica_id in list(self.nodes):
             self.stop_replica(replica_id)
-        self._run(self._loop.shutdown_default_executor())
+        self.run_coroutine(self._loop.shutdown_default_executor())
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._thread.join()
         self._loop.close()
@@ -68,11 +68,11 @@ class Cluster:
     def start_replica(self, replica_id, cluster_directory=None):
         directory = setup.get_replica_directory(cluster_directory or self.directory, replica_id)
         self._running[replica_id] = run_node(directory, thread_count=1)
-        self.nodes[replica_id] = self._run(self._running[replica_id].__aenter__())
+        self.nodes[replica_id] = self.run_coroutine(self._running[replica_id].__aenter__())
 
     def stop_replica(self, replica_id):
         del self.nodes[replica_id]
-        self._run(self._running.pop(replica_id).__aexit__(None, None, None))
+        self.run_coroutine(self._running.pop(replica_id).__aexit__(None, None, None))
 
     def find_leader_id(self):
         def find_leader():
@@ -81,7 +81,7 @@ class Cluster:
         return wait_until(find_leader)[0]
 
     def commit(self, command):
-        self._run(self.nodes[self.find_leader_id()].get_leader().writer.commit(command))
+        self.run_coroutine(self.nodes[self.find_leader_id()].get_leader().writer.commit(command))
 
     def connect(self, credential, retry_timeout=60):
         return self._stack.enter_context(contextlib.closing(Connection(credential, retry_timeout)))
@@ -119,5 +119,5 @@ class Cluster:
         self.wait_for_state(search_id, "published")
         return api.GET_GRAPH.call(self.analyst, search_id=search_id).graph
 
-    def _run(self, coroutine):
+    def run_coroutine(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result(TIMEOUT)

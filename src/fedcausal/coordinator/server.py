@@ -32,11 +32,13 @@ class _HttpProtocol(H11Protocol):
         self._close_if_stalled(object())
 
     def _close_if_stalled(self, previous_cycle: object) -> None:
+        if self not in self.connections or self.transport.is_closing():
+            return
         is_idle = self.cycle is None or self.cycle.response_complete
         # A large response stays in the write buffer until a slow client has read it.
         if is_idle and self.cycle is previous_cycle and not self.transport.get_write_buffer_size():
             self.transport.abort()
-        elif not self.transport.is_closing():
+        else:
             self.loop.call_later(
                 self.timeout_keep_alive, self._close_if_stalled, self.cycle if is_idle else object()
             )
