@@ -32,6 +32,13 @@ def test_tiers_give_an_arrowhead_that_is_credited_to_the_knowledge():
     )
 
 
+def test_asterisk_in_a_name_matches_any_text():
+    oracle, _ = create_oracle("a>b a>c")
+    knowledge = Knowledge(forbidden=(("lab*", "*"),))
+    result = run_search(oracle, ["age", "lab[1]", "lab[2]"], knowledge=knowledge, variables=("age", "lab[1]"))
+    assert format_edges(result.edges) == {"age o-> lab[1]"}
+
+
 def test_rules_continue_from_knowledge():
     result = search_with("a>b b>c", tiers=(("a",), ("b",)))
     assert format_edges(result.edges) == {"a o-> b", "b --> c"}
@@ -133,8 +140,8 @@ forbiddengroup
 lab_1 lab_2
 stroke
 """
-    assert parse_tetrad_knowledge(text, ["age", "lab_1", "lab_2"]) == Knowledge(
-        tiers=(("age", "sex"), ("lab_1", "lab_2", "blood pressure")),
+    assert parse_tetrad_knowledge(text) == Knowledge(
+        tiers=(("age", "sex"), ("lab_*", "blood pressure")),
         forbidden_within_tiers=(0,),
         forbidden=(("lab_1", "stroke"), ("lab_2", "stroke"), ("lab_1", "lab_2")),
         required=(("age", "lab_1"),),
@@ -148,7 +155,6 @@ stroke
         ("/knowledge\n0 a", "line 2: expected one of addtemporal"),
         ("/knowledge\naddtemporal\na b", "line 3: expected a tier number"),
         ("/knowledge\naddtemporal\n1- a", "line 3: '1-' lets a tier cause only the next"),
-        ("/knowledge\naddtemporal\n1 x*", r"line 3: the pattern 'x\*' matches no variable"),
         ("/knowledge\nforbiddirect\na b c", "line 3: expected a cause and an effect"),
         ("/knowledge\nrequiredgroup\na b", "line 3: a line of causes needs a line of effects"),
     ],

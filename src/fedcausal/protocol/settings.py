@@ -9,7 +9,7 @@ Fraction = Annotated[float, Meta(gt=0, le=1)]
 
 
 class Knowledge(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Background knowledge, by variable name."""
+    """Background knowledge, by variable name. In a name that no variable has, `*` stands for any text."""
 
     # A variable in a later tier is not a cause of one in an earlier tier.
     tiers: tuple[tuple[str, ...], ...] = ()

@@ -1,6 +1,8 @@
 """Background knowledge by variable index."""
 
+import glob
 from collections.abc import Iterable, Iterator, Sequence
+from fnmatch import fnmatchcase
 from graphlib import CycleError, TopologicalSorter
 
 import numpy as np
@@ -12,11 +14,22 @@ from fedcausal.protocol.settings import Knowledge
 from fedcausal.search.facts import Inference
 
 
-def find_indices(names: Iterable[str], indices: dict[str, int], parameter: str) -> list[int]:
-    try:
-        return [indices[name] for name in names]
-    except KeyError as error:
-        raise InputError(f"{parameter} names {error.args[0]!r}, which is not in the dictionary") from None
+class _NameResolver:
+    """Finds variables by name. In a name that no variable has, `*` stands for any text."""
+
+    def __init__(self, variable_names: Sequence[str]) -> None:
+        self._names = variable_names
+        self._matches = {name: [index] for index, name in enumerate(variable_names)}
+
+    def find_indices(self, name: str, parameter: str) -> list[int]:
+        if name not in self._matches:
+            pattern = "*".join(map(glob.escape, name.split("*")))
+            self._matches[name] = [
+                index for index, other in enumerate(self._names) if fnmatchcase(other, pattern)
+            ]
+        if not self._matches[name]:
+            raise InputError(f"{parameter} names {name!r}, which matches no variable of the dictionary")
+        return self._matches[name]
 
 
 class IndexedKnowledge:
@@ -24,7 +37,7 @@ class IndexedKnowledge:
 
     def __init__(self, knowledge: Knowledge, variable_names: Sequence[str]) -> None:
         self._names = variable_names
-        self._indices = {name: index for index, name in enumerate(variable_names)}
+        self._resolver = _NameResolver(variable_names)
         tiers = self._assign_tiers(knowledge)
         self.may_precede = ~((tiers[:, np.newaxis] > tiers) & (tiers >= 0))
         is_closed = np.isin(tiers, knowledge.forbidden_within_tiers)
@@ -39,7 +52,9 @@ class IndexedKnowledge:
         """Return each variable's tier, or -1."""
         tiers = np.full(len(self._names), -1)
         for tier, names in enumerate(knowledge.tiers):
-            for index in find_indices(names, self._indices, "knowledge.tiers"):
+            for index in (
+                index for name in names for index in self._resolver.find_indices(name, "knowledge.tiers")
+            ):
                 if tiers[index] not in (-1, tier):
                     raise InputError(
                         f"knowledge.tiers has {self._names[index]!r} in tiers {tiers[index]} and {tier}"
@@ -56,10 +71,11 @@ class IndexedKnowledge:
     def _create_matrix(self, pairs: Iterable[tuple[str, str]], parameter: str) -> np.ndarray:
         matrix = np.zeros((len(self._names), len(self._names)), np.bool_)
         for pair in pairs:
-            cause, effect = find_indices(pair, self._indices, parameter)
-            if cause == effect:
+            causes, effects = (self._resolver.find_indices(name, parameter) for name in pair)
+            if causes == effects and len(causes) == 1:
                 raise InputError(f"{parameter} has an edge from {pair[0]!r} to itself")
-            matrix[cause, effect] = True
+            matrix[np.ix_(causes, effects)] = True
+        np.fill_diagonal(matrix, False)
         return matrix
 
     def _check_required_edges(self) -> None:

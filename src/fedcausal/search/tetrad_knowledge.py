@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Iterator, Sequence
-from fnmatch import fnmatchcase
 from itertools import product
 
 from fedcausal.protocol.errors import InputError
@@ -16,15 +15,14 @@ _TOKEN = re.compile(r'"([^"]*)"|([^\s,]+)')
 _Line = tuple[int, list[str]]
 
 
-def parse_tetrad_knowledge(text: str, variable_names: Sequence[str] = ()) -> Knowledge:
-    """Parse `text`. A name with `*` in it stands for the `variable_names` that it matches."""
+def parse_tetrad_knowledge(text: str) -> Knowledge:
     sections = _split_sections(text)
-    tiers, forbidden_within_tiers = _parse_tiers(sections["addtemporal"], variable_names)
+    tiers, forbidden_within_tiers = _parse_tiers(sections["addtemporal"])
     return Knowledge(
         tiers=tiers,
         forbidden_within_tiers=forbidden_within_tiers,
-        forbidden=_parse_edges(sections["forbiddirect"], sections["forbiddengroup"], variable_names),
-        required=_parse_edges(sections["requiredirect"], sections["requiredgroup"], variable_names),
+        forbidden=_parse_edges(sections["forbiddirect"], sections["forbiddengroup"]),
+        required=_parse_edges(sections["requiredirect"], sections["requiredgroup"]),
     )
 
 
@@ -56,20 +54,7 @@ def _split_sections(text: str) -> dict[str, list[_Line]]:
     return sections
 
 
-def _expand_names(line_number: int, tokens: Sequence[str], variable_names: Sequence[str]) -> list[str]:
-    names = []
-    for token in tokens:
-        is_pattern = "*" in token and token not in variable_names
-        matches = [name for name in variable_names if fnmatchcase(name, token)] if is_pattern else [token]
-        if not matches:
-            raise _create_error(line_number, f"the pattern {token!r} matches no variable")
-        names.extend(matches)
-    return names
-
-
-def _parse_tiers(
-    lines: Sequence[_Line], variable_names: Sequence[str]
-) -> tuple[tuple[tuple[str, ...], ...], tuple[int, ...]]:
+def _parse_tiers(lines: Sequence[_Line]) -> tuple[tuple[tuple[str, ...], ...], tuple[int, ...]]:
     """Only the order of the tier numbers counts, so files that start at 0 and at 1 read alike."""
     tiers: dict[int, list[str]] = {}
     closed_numbers = set()
@@ -83,7 +68,7 @@ def _parse_tiers(
                 f"{label!r} lets a tier cause only the next tier, "
                 "which an ancestral graph cannot express: remove '-'",
             )
-        tiers.setdefault(int(match[1]), []).extend(_expand_names(line_number, tokens, variable_names))
+        tiers.setdefault(int(match[1]), []).extend(tokens)
         if match[2]:
             closed_numbers.add(int(match[1]))
     numbers = sorted(tiers)
@@ -92,9 +77,7 @@ def _parse_tiers(
     )
 
 
-def _parse_edges(
-    direct_lines: Sequence[_Line], group_lines: Sequence[_Line], variable_names: Sequence[str]
-) -> tuple[tuple[str, str], ...]:
+def _parse_edges(direct_lines: Sequence[_Line], group_lines: Sequence[_Line]) -> tuple[tuple[str, str], ...]:
     if len(group_lines) % 2:
         raise _create_error(group_lines[-1][0], "a line of causes needs a line of effects after it")
     # Alternately the causes and the effects.
@@ -103,10 +86,10 @@ def _parse_edges(
         if len(tokens) != 2:
             raise _create_error(line_number, f"expected a cause and an effect, found {len(tokens)} names")
         sides += [(line_number, tokens[:1]), (line_number, tokens[1:])]
-    names = [_expand_names(line_number, tokens, variable_names) for line_number, tokens in sides]
+    names = [tokens for _, tokens in sides]
     edges = (
         edge
         for causes, effects in zip(names[::2], names[1::2], strict=True)
         for edge in product(causes, effects)
     )
-    return tuple(dict.fromkeys((cause, effect) for cause, effect in edges if cause != effect))
+    return tuple(dict.fromkeys((cause, effect) for cause, effect in edges if cause != effect or "*" in cause))

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import SearchSettings
-from fedcausal.search.knowledge import IndexedKnowledge, find_indices
+from fedcausal.search.knowledge import IndexedKnowledge
 
 # The limit of `graph.enumeration`, which is not imported here because it loads numba.
 MAX_IOD_VARIABLE_COUNT = 6
@@ -14,8 +14,10 @@ def select_variables(settings: SearchSettings, variable_names: Sequence[str]) ->
     """Return the ascending indices of the variables of the search."""
     if settings.variables is None:
         return list(range(len(variable_names)))
-    indices = {name: index for index, name in enumerate(variable_names)}
-    return sorted(set(find_indices(settings.variables, indices, "variables")))
+    selected_names = set(settings.variables)
+    if unknown_names := sorted(selected_names.difference(variable_names)):
+        raise InputError(f"variables names {unknown_names[0]!r}, which is not in the dictionary")
+    return [index for index, name in enumerate(variable_names) if name in selected_names]
 
 
 def check_settings(settings: SearchSettings, variable_names: Sequence[str]) -> None:
