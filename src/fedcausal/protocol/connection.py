@@ -1,5 +1,6 @@
 """An HTTPS connection to whichever coordinator replica can serve a request."""
 
+import math
 import time
 from collections.abc import Mapping
 from pathlib import Path
@@ -58,13 +59,16 @@ class Connection:
     Outbound proxies follow HTTPS_PROXY and NO_PROXY. An error body is JSON: {"detail": message}.
     """
 
-    def __init__(self, credential: Credential, retry_timeout: float = 30.0) -> None:
+    def __init__(
+        self, credential: Credential, retry_timeout: float = 30.0, max_response_size: float = math.inf
+    ) -> None:
         self.credential = credential
+        self._max_response_size = max_response_size
         self._retry_timeout = retry_timeout
         self._url = credential.urls[0]
         self._client = httpx.Client(
             verify=create_client_context(credential.authority_pem),
-            headers={"Authorization": f"Bearer {credential.token}"},
+            headers={"Authorization": f"Bearer {credential.token}", "Accept-Encoding": "identity"},
         )
 
     def close(self) -> None:
@@ -84,29 +88,40 @@ class Connection:
         deadline = time.monotonic() + self._retry_timeout
         attempt_count = 0
         while True:
-            url, leader_url = self._url, None
+            url, leader_url = self._url, ""
             try:
-                response = self._client.request(
+                with self._client.stream(
                     method,
                     url + path,
                     content=content,
                     params=params,
                     headers={"Content-Type": content_type},
                     timeout=httpx.Timeout(response_timeout, connect=_CONNECT_TIMEOUT),
-                )
+                ) as stream:
+                    response = self._read_response(stream)
             except httpx.TransportError as error:
                 cause = f"{type(error).__name__}: {error}"
             else:
                 if response.status_code < 500:
                     return _check_status(response)
-                cause, leader_url = _get_detail(response), response.headers.get(LEADER_HEADER)
+                cause, leader_url = _get_detail(response), response.headers.get(LEADER_HEADER, "")
             attempt_count += 1
             round_count, attempt_index = divmod(attempt_count, len(self.credential.urls))
             if round_count and time.monotonic() >= deadline:
                 raise UnavailableError(f"no replica served {method} {path}; last tried {url}: {cause}")
-            self._url = leader_url or self._get_next_url(url)
+            # TLS admits only the cluster's replicas, so a hint cannot lead to any other server.
+            self._url = leader_url if leader_url.startswith("https://") else self._get_next_url(url)
             if attempt_index == 0:
                 time.sleep(min(_MAX_BACKOFF, 0.05 * round_count))
+
+    def _read_response(self, stream: httpx.Response) -> httpx.Response:
+        chunks = []
+        for chunk in stream.iter_raw():
+            if stream.num_bytes_downloaded > self._max_response_size:
+                raise httpx.ReadError(f"the response is larger than {self._max_response_size} bytes")
+            chunks.append(chunk)
+        stream.headers.pop("Content-Encoding", None)
+        return httpx.Response(stream.status_code, headers=stream.headers, content=b"".join(chunks))
 
     def _get_next_url(self, url: str) -> str:
         urls = self.credential.urls

@@ -15,6 +15,8 @@ _RESPONSE_TIMEOUT = 2.0
 _MAX_RESPONSE_TIMEOUT = 16.0
 # The slowest expected rate at which the replicas commit a request body.
 _COMMIT_BYTES_PER_SECOND = 2e6
+# A site does not trust the coordinator with its memory.
+_MAX_RESPONSE_SIZE = 256 << 20
 
 
 class _RawUpdate(msgspec.Struct):
@@ -32,7 +34,7 @@ class CoordinatorLink:
     def __init__(self, credential_path: Path, retry_timeout: float) -> None:
         self._credential_path = credential_path
         self._retry_timeout = retry_timeout
-        self._connection = Connection(read_credential(credential_path), retry_timeout)
+        self._connection = Connection(read_credential(credential_path), retry_timeout, _MAX_RESPONSE_SIZE)
         self._response_timeouts: dict[str, float] = {}
 
     def close(self) -> None:
@@ -42,7 +44,7 @@ class CoordinatorLink:
         """Requests in flight finish on the previous connection, which is then garbage collected."""
         credential = read_credential(self._credential_path)
         if credential != self._connection.credential:
-            self._connection = Connection(credential, self._retry_timeout)
+            self._connection = Connection(credential, self._retry_timeout, _MAX_RESPONSE_SIZE)
 
     def get_study(self) -> messages.Study:
         return messages.decode_message(self._send_message("GET", messages.STUDY_PATH)[1], messages.Study)

@@ -1,0 +1,84 @@
+import contextlib
+import gzip
+import http.server
+import ssl
+import threading
+
+import pytest
+
+from fedcausal.protocol.connection import LEADER_HEADER, Connection, Credential
+from fedcausal.protocol.credentials import create_authority, issue_replica_certificate
+from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
+
+AUTHORITY = create_authority("test")
+
+
+@pytest.fixture
+def start_server(tmp_path):
+    """Return a function that starts a server with one fixed response, and returns its URL and requests."""
+
+    def start_with_response(status, body=b"", headers=(), authority=AUTHORITY):
+        paths = []
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                paths.append(self.path)
+                self.send_response(status)
+                for name, value in (*headers, ("Content-Length", len(body))):
+                    self.send_header(name, value)
+                self.end_headers()
+                with contextlib.suppress(OSError):
+                    self.wfile.write(body)
+
+        server = stack.enter_context(http.server.HTTPServer(("127.0.0.1", 0), Handler))
+        if authority:
+            pair = issue_replica_certificate(authority, "replica-1")
+            (tmp_path / "pair.pem").write_text(pair.certificate_pem + pair.private_key_pem)
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            context.load_cert_chain(tmp_path / "pair.pem")
+            server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        stack.callback(server.shutdown)
+        return f"{'https' if authority else 'http'}://127.0.0.1:{server.server_port}", paths
+
+    with contextlib.ExitStack() as stack:
+        yield start_with_response
+
+
+def fetch_content(urls, retry_timeout=0.0, **options):
+    credential = Credential("analyst", "analyst", "token", "test", tuple(urls), AUTHORITY.certificate_pem)
+    with contextlib.closing(Connection(credential, retry_timeout, **options)) as connection:
+        return connection.send_request("GET", "/path").content
+
+
+def test_request_moves_to_the_next_replica_and_follows_its_hint(start_server):
+    leader_url, _ = start_server(200, b"result")
+    urls = [start_server(500)[0], start_server(503, headers=[(LEADER_HEADER, leader_url)])[0]]
+    assert fetch_content(urls, retry_timeout=60) == b"result"
+
+
+@pytest.mark.parametrize("authority", [None, create_authority("test")])
+def test_hint_never_leads_outside_the_cluster(start_server, authority):
+    other_url, other_paths = start_server(200, authority=authority)
+    url, _ = start_server(503, headers=[(LEADER_HEADER, other_url)])
+    with pytest.raises(UnavailableError):
+        fetch_content([url, url])
+    assert not other_paths
+
+
+@pytest.mark.parametrize(
+    ("status", "error_type"), [(400, InputError), (401, AuthorizationError), (404, NotFoundError)]
+)
+def test_refusal_is_raised_with_its_detail_and_not_repeated(start_server, status, error_type):
+    url, paths = start_server(status, b'{"detail": "the cause"}')
+    with pytest.raises(error_type, match="the cause"):
+        fetch_content([url], retry_timeout=60)
+    assert len(paths) == 1
+
+
+def test_response_size_is_limited_and_nothing_is_decompressed(start_server):
+    with pytest.raises(UnavailableError, match="larger than 10000 bytes"):
+        fetch_content([start_server(200, bytes(10**6))[0]], max_response_size=10_000)
+    compressed = gzip.compress(bytes(10**6))
+    url, _ = start_server(200, compressed, [("Content-Encoding", "gzip")])
+    assert fetch_content([url], max_response_size=10_000) == compressed
