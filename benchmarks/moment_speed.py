@@ -95,8 +95,11 @@ def measure_site(arguments):
             feature_count = int(np.sqrt(2 * answers[MomentQuery()]["gram"].size))
             share = time_syrk(feature_count) * table.row_count / durations[MomentQuery()][1]
             print(
-                f"{table.row_count:,} rows, {feature_count} features: marginals {durations[MarginalQuery()][0]:.1f} s, "
-                f"moments {durations[MomentQuery()][0]:.1f} s, {share:.0%} of syrk's rate by CPU time, peak {get_peak_gigabytes():.2f} GB"
+                f"{table.row_count:,} rows, {feature_count} features:",
+                f"marginals {durations[MarginalQuery()][0]:.1f} s,",
+                f"moments {durations[MomentQuery()][0]:.1f} s,",
+                f"{share:.0%} of syrk's rate by CPU time, peak {get_peak_gigabytes():.2f} GB",
+                flush=True,
             )
 
 
@@ -129,7 +132,8 @@ def measure_engine(arguments):
         engine.compute_records(batch)
         wall, cpu = time.perf_counter() - wall, time.process_time() - cpu
         print(
-            f"{given_count} conditioners: {len(batch) / wall:,.0f} tests/s, {cpu / len(batch) * 1e6:.1f} CPU microseconds each"
+            f"{given_count} conditioners: {len(batch) / wall:,.0f} tests/s,",
+            f"{cpu / len(batch) * 1e6:.1f} CPU microseconds each",
         )
     print(f"peak {get_peak_gigabytes():.2f} GB")
 

@@ -13,6 +13,7 @@ from fedcausal.citest.marginals import decode_marginals
 from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import MarginalQuery
 from fedcausal.protocol.test_keys import build_batch
+from fedcausal.site.queries.encoder import BlockEncoder
 from tests.citest.studies import Study, declare_discrete, sample_fork
 
 DECLARED = (declare_discrete("category", 4), declare_discrete("stage", 5, "ordinal"))
@@ -50,17 +51,12 @@ def expand_features(study, site):
     variables = [study.dictionary.get_variable(name) for name in table.variable_names]
     answer = study.answers[site][MarginalQuery()]
     feature_maps = build_feature_maps(decode_marginals(variables, answer), answer["noise_factor"][0])
-    features = {}
-    for name, feature_map in zip(table.variable_names, feature_maps, strict=True):
-        codes = (
-            table.columns[name].astype(np.uint16)
-            if not feature_map.grid
-            else np.empty(table.row_count, np.uint16)
-        )
-        if feature_map.grid:
-            feature_map.grid.encode_values(table.columns[name], codes)
-        features[name] = feature_map.table[:, codes].T.astype(float)
-    return features
+    encoder = BlockEncoder(table, variables, [feature_map.grid for feature_map in feature_maps])
+    codes = np.hstack([encoder.encode_block(index) for index in range(table.block_count)])
+    return {
+        name: feature_map.table[:, row].T.astype(float)
+        for name, feature_map, row in zip(table.variable_names, feature_maps, codes, strict=True)
+    }
 
 
 def whiten_residuals(targets, design):

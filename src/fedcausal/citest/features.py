@@ -60,7 +60,9 @@ class FeatureMap:
 def build_feature_maps(marginals: Sequence[Marginal], noise_factor: float) -> list[FeatureMap]:
     """`noise_factor` is that of the marginal answer. A suppressed variable has no features."""
     squared_norm = 1.0 + sum(1.7 for marginal in marginals if marginal.observed_count)
-    max_jump = math.sqrt(max(4.0, 0.3 * squared_norm))
+    # A change of level moves a feature by at most this. More would raise the noise, which must hide
+    # min_record_count such changes, above what the sensitivity needs.
+    max_jump = math.sqrt(max(3.0, 0.22 * squared_norm))
     # About the standard deviation of the noise on a sum of products of two primary features.
     product_noise = 0.32 * noise_factor * (1.5 * squared_norm + 12)
     basis_sizes = [_choose_basis_size(marginal, product_noise) for marginal in marginals]
@@ -80,7 +82,7 @@ def build_feature_maps(marginals: Sequence[Marginal], noise_factor: float) -> li
 
 
 def _choose_basis_size(marginal: Marginal, product_noise: float) -> int:
-    """A further polynomial helps only while the noise on a correlation is under the misfit that it removes."""
+    """A further polynomial helps only while the noise is under the misfit that it removes."""
     if marginal.variable.is_discrete:
         contrast_count = max(int(np.count_nonzero(marginal.level_counts)) - 1, 0)
         return (

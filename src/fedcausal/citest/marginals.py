@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.encoding import Arrays
-from fedcausal.protocol.kernels import compile_cached
 
 QUANTILE_PROBABILITIES = np.array([0.001, 0.01, 0.05, 0.16, 0.3, 0.5, 0.7, 0.84, 0.95, 0.99, 0.999])
 # Indices of the median and of the points one standard deviation from it in a normal distribution.
@@ -94,10 +93,6 @@ class Grid:
     cell_count: int
     separates_zero: bool
 
-    def encode_values(self, values: NDArray[np.generic], codes: NDArray[np.uint16]) -> None:
-        center, inverse_scale = np.float32(self.center), np.float32(1 / self.scale)
-        _encode_values(values, center, inverse_scale, self.cell_count, self.separates_zero, codes)
-
     def decode_positions(self, positions: NDArray[np.floating]) -> NDArray[np.float64]:
         """Return the value at each position, where cell i spans the positions from i to i + 1."""
         compressed = positions.clip(0.25, self.cell_count - 0.25) * (2 / self.cell_count) - 1
@@ -109,23 +104,3 @@ def fit_grid(quantiles: NDArray[np.float64], cell_count: int, separates_zero: bo
     center = float(np.float32(min(max(quantiles[MEDIAN_INDEX], -3e38), 3e38)))
     scale = max(quantiles[UPPER_INDEX] - quantiles[LOWER_INDEX], abs(center) * 2.0**-22, 1e-36)
     return Grid(center, float(min(scale, 1e37)), cell_count, separates_zero)
-
-
-@compile_cached(error_model="numpy")
-def _encode_values(
-    values: NDArray[np.float32],
-    center: np.float32,
-    inverse_scale: np.float32,
-    cell_count: int,
-    separates_zero: bool,
-    codes: NDArray[np.uint16],
-) -> None:
-    half, limit = np.float32(cell_count / 2), np.float32(1e4)
-    missing_code, zero_code = np.float32(cell_count), np.float32(cell_count + 1)
-    for index in range(len(values)):
-        value = values[index]
-        scaled = min(max((value - center) * inverse_scale, -limit), limit)
-        position = half + half * scaled / (np.float32(1) + abs(scaled))
-        position = position if value == value else missing_code
-        position = zero_code if separates_zero & (value == 0) else position
-        codes[index] = np.int32(position)

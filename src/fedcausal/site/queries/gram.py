@@ -1,6 +1,5 @@
 """Exact integer sums over the features of a cohort's records, whatever the row order or thread count."""
 
-import itertools
 from collections.abc import Iterator, Sequence
 from functools import cache
 
@@ -9,9 +8,11 @@ from numpy.typing import NDArray
 from threadpoolctl import ThreadpoolController
 
 from fedcausal.citest.features import FEATURE_UNIT, FeatureMap
+from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.kernels import compile_cached
-from fedcausal.site.queries.passes import iterate_columns, sum_over_blocks
-from fedcausal.site.table import BLOCK_ROW_COUNT, CohortTable
+from fedcausal.site.queries.encoder import BlockEncoder
+from fedcausal.site.queries.passes import sum_over_blocks
+from fedcausal.site.table import CohortTable
 
 # A squared norm falls in the bin given by the exponent and two mantissa bits of its float32 value.
 NORM_BIN_COUNT = 1024
@@ -19,8 +20,6 @@ _NORM_BIN_SHIFT = 21
 # float32 holds every integer up to this.
 _MAX_EXACT_SUM = 2**24
 _CHUNK_ROW_COUNT = 2048
-# Bounds the threads' matrices and codes together.
-_MAX_WORKING_BYTES = 3 * 2**30
 
 
 def get_norm_bin_edges() -> NDArray[np.float32]:
@@ -31,11 +30,14 @@ def get_norm_bin_edges() -> NDArray[np.float32]:
 class FeatureReader:
     """A record's features are the intercept, then the rows of each variable's table, in order."""
 
-    def __init__(self, table: CohortTable, names: Sequence[str], feature_maps: Sequence[FeatureMap]) -> None:
+    def __init__(
+        self, table: CohortTable, variables: Sequence[Variable], feature_maps: Sequence[FeatureMap]
+    ) -> None:
         used = [index for index, feature_map in enumerate(feature_maps) if len(feature_map.table)]
         self._table = table
-        self._names = [names[index] for index in used]
-        self._grids = [feature_maps[index].grid for index in used]
+        self._encoder = BlockEncoder(
+            table, [variables[index] for index in used], [feature_maps[index].grid for index in used]
+        )
         tables = [feature_maps[index].table for index in used]
         self.feature_count = 1 + sum(map(len, tables))
         code_count = max((table.shape[1] for table in tables), default=1)
@@ -45,10 +47,6 @@ class FeatureReader:
         for index, values in enumerate(tables):
             self._values[self._starts[index] : self._starts[index + 1], : values.shape[1]] = values
             self._squared_norms[index, : values.shape[1]] = (values.astype(np.int32) ** 2).sum(axis=0)
-        thread_bytes = 8 * self.feature_count * (
-            self.feature_count + _CHUNK_ROW_COUNT // 2
-        ) + 4 * BLOCK_ROW_COUNT * len(used)
-        self._max_thread_count = max(1, _MAX_WORKING_BYTES // thread_bytes)
         self.max_squared_norm = FEATURE_UNIT**2 + int(self._squared_norms.max(axis=1).sum(dtype=np.int64))
 
     def count_squared_norms(self, thread_count: int) -> NDArray[np.int64]:
@@ -61,7 +59,7 @@ class FeatureReader:
                 counts += np.bincount(bits >> _NORM_BIN_SHIFT, minlength=NORM_BIN_COUNT)
             return counts
 
-        return sum_over_blocks(self._table, count_blocks, min(thread_count, self._max_thread_count))
+        return sum_over_blocks(self._table, count_blocks, thread_count, self._encoder.working_bytes)
 
     def compute_gram(self, squared_norm_bound: int, thread_count: int) -> NDArray[np.int64]:
         """Return the packed lower triangle of the Gram matrix, with each record scaled to the bound."""
@@ -79,22 +77,15 @@ class FeatureReader:
                     accumulator.add_records(buffer[:, : len(norms)])
             return accumulator.sums
 
+        matrix_bytes = 4 * self.feature_count * (2 * self.feature_count + _CHUNK_ROW_COUNT)
+        thread_bytes = self._encoder.working_bytes + matrix_bytes
         with _get_blas_controller().limit(limits=1, user_api="blas"):
-            return sum_over_blocks(self._table, sum_blocks, min(thread_count, self._max_thread_count))
+            return sum_over_blocks(self._table, sum_blocks, thread_count, thread_bytes)
 
     def _read_codes(self, block_index: int) -> tuple[NDArray[np.uint16], NDArray[np.int64]]:
         """Return the block's codes, with one row for each variable, and each record's squared norm."""
-        columns = iterate_columns(self._table, block_index, self._names)
-        first_column = next(columns)
-        codes = np.empty((len(self._names), len(first_column)), np.uint16)
-        squared_norms = np.full(len(first_column), FEATURE_UNIT**2, np.int64)
-        for index, column in enumerate(itertools.chain([first_column], columns)):
-            if grid := self._grids[index]:
-                grid.encode_values(column, codes[index])
-            else:
-                codes[index] = column
-            _add_lookups(codes[index], self._squared_norms[index], squared_norms)
-        return codes, squared_norms
+        codes = self._encoder.encode_block(block_index)
+        return codes, _sum_squared_norms(codes, self._squared_norms)
 
 
 class _GramAccumulator:
@@ -123,9 +114,13 @@ def _get_blas_controller() -> ThreadpoolController:
 
 
 @compile_cached()
-def _add_lookups(codes: NDArray[np.uint16], values: NDArray[np.int32], sums: NDArray[np.int64]) -> None:
-    for row in range(len(codes)):
-        sums[row] += values[codes[row]]
+def _sum_squared_norms(codes: NDArray[np.uint16], squared_norms: NDArray[np.int32]) -> NDArray[np.int64]:
+    sums = np.full(codes.shape[1], FEATURE_UNIT**2, np.int64)
+    for variable in range(len(codes)):
+        variable_codes, lookup = codes[variable], squared_norms[variable]
+        for row in range(len(sums)):
+            sums[row] += lookup[variable_codes[row]]
+    return sums
 
 
 @compile_cached(error_model="numpy")

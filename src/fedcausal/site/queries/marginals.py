@@ -7,7 +7,6 @@ bins and then on grids that are fitted to the earlier noisy counts, so no bound 
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,17 +16,14 @@ from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.kernels import compile_cached
-from fedcausal.site.queries.passes import iterate_columns, sum_over_blocks
+from fedcausal.site.queries.encoder import LOGARITHMIC_BIN_COUNT, LOGARITHMIC_EDGES, BlockEncoder
+from fedcausal.site.queries.passes import sum_over_blocks
 from fedcausal.site.table import MISSING_CODE, CohortTable
 
 # Shares of a continuous variable's rho: the logarithmic histogram, then each refinement.
 _LOGARITHMIC_SHARE = 0.3
 _REFINEMENT_SHARES = (0.2, 0.15, 0.1, 0.1, 0.15)
-# Logarithmic bins span a factor of 4: 128 for each sign, then one for missing values and one for 0.
-_LOGARITHMIC_BIN_COUNT = 256
-_BIN_COUNT = _LOGARITHMIC_BIN_COUNT + 2
-_POSITIVE_EDGES = np.ldexp(1.0, 2 * np.arange(129) - 127)
-_LOGARITHMIC_EDGES = np.concatenate([-_POSITIVE_EDGES[:0:-1], [0.0], _POSITIVE_EDGES[1:]])
+_BIN_COUNT = LOGARITHMIC_BIN_COUNT + 2
 
 
 class _Estimator:
@@ -66,13 +62,13 @@ class _Estimator:
         counts = np.where(noisy[:-2] > 4 * deviation, noisy[:-2], 0)
         observed_count = max(record_count - missing_count, int(counts.sum()) + zero_count)
         if 2 * zero_count <= observed_count:
-            counts[_LOGARITHMIC_BIN_COUNT // 2] += zero_count
+            counts[LOGARITHMIC_BIN_COUNT // 2] += zero_count
             zero_count = 0
         quantiles = np.zeros(len(QUANTILE_PROBABILITIES))
         if counts.any():
             positions = _locate_quantiles(counts, int(counts.sum()), 0.0)
-            bins = np.minimum(positions.astype(np.int64), _LOGARITHMIC_BIN_COUNT - 1)
-            quantiles = _LOGARITHMIC_EDGES[bins] + (positions - bins) * np.diff(_LOGARITHMIC_EDGES)[bins]
+            bins = np.minimum(positions.astype(np.int64), LOGARITHMIC_BIN_COUNT - 1)
+            quantiles = LOGARITHMIC_EDGES[bins] + (positions - bins) * np.diff(LOGARITHMIC_EDGES)[bins]
             count = observed_count - zero_count
             cell_count = 16 if count < 150 * deviation else 32 if count < 1000 * deviation else 128
             self.grid = fit_grid(quantiles, cell_count, zero_count > 0)
@@ -151,23 +147,15 @@ def _count_values(
     table: CohortTable, estimators: Sequence[_Estimator], thread_count: int
 ) -> NDArray[np.int64]:
     """Return each variable's next exact histogram, from one pass."""
-    names = [estimator.variable.name for estimator in estimators]
+    encoder = BlockEncoder(table, [item.variable for item in estimators], [item.grid for item in estimators])
 
     def count_blocks(block_indices: Iterator[int]) -> NDArray[np.int64]:
         counts = np.zeros((len(estimators), _BIN_COUNT), np.int64)
         for block_index in block_indices:
-            for index, column in enumerate(iterate_columns(table, block_index, names)):
-                codes: NDArray[Any] = column
-                if column.dtype == np.float32:
-                    codes = np.empty(len(column), np.uint16)
-                    if grid := estimators[index].grid:
-                        grid.encode_values(column, codes)
-                    else:
-                        _encode_magnitudes(column.view(np.uint32), codes)
-                _count_codes(codes, counts[index])
+            _count_codes(encoder.encode_block(block_index), counts)
         return counts
 
-    return sum_over_blocks(table, count_blocks, thread_count)
+    return sum_over_blocks(table, count_blocks, thread_count, encoder.working_bytes)
 
 
 def _denoise_count(noisy_count: np.int64, deviation: float) -> int:
@@ -191,25 +179,16 @@ def _locate_quantiles(counts: NDArray[np.int64], total: int, deviation: float) -
 
 
 @compile_cached()
-def _count_codes(codes: NDArray[np.uint8] | NDArray[np.uint16], counts: NDArray[np.int64]) -> None:
-    # Eight sets of counters let consecutive increments of one bin overlap.
-    partial_counts = np.zeros((8, _BIN_COUNT), np.int32)
-    for group in range(len(codes) // 8):
+def _count_codes(codes: NDArray[np.uint16], counts: NDArray[np.int64]) -> None:
+    """Add each row's histogram to its row of `counts`."""
+    for variable in range(len(codes)):
+        # Eight sets of counters let consecutive increments of one bin overlap.
+        partial_counts, row = np.zeros((8, _BIN_COUNT), np.int32), codes[variable]
+        for group in range(len(row) // 8):
+            for part in range(8):
+                partial_counts[part, row[8 * group + part]] += 1
+        for index in range(len(row) // 8 * 8, len(row)):
+            counts[variable, row[index]] += 1
         for part in range(8):
-            partial_counts[part, codes[8 * group + part]] += 1
-    for index in range(len(codes) // 8 * 8, len(codes)):
-        counts[codes[index]] += 1
-    for part in range(8):
-        for code in range(_BIN_COUNT):
-            counts[code] += partial_counts[part, code]
-
-
-@compile_cached()
-def _encode_magnitudes(bits: NDArray[np.uint32], codes: NDArray[np.uint16]) -> None:
-    """Code float32 values, given as their bits, by sign and the upper seven bits of the exponent."""
-    for index in range(len(bits)):
-        magnitude = bits[index] & np.uint32(0x7FFFFFFF)
-        exponent = np.int32(magnitude >> np.uint32(24))
-        code = 128 + exponent if magnitude == bits[index] else 127 - exponent
-        special_code = _LOGARITHMIC_BIN_COUNT + (magnitude == 0)
-        codes[index] = special_code if (magnitude == 0) | (magnitude > 0x7F800000) else code
+            for code in range(_BIN_COUNT):
+                counts[variable, code] += partial_counts[part, code]

@@ -35,7 +35,7 @@ def compute_moment_answer(
     marginals = decode_marginals(variables, marginal_answer)
     noise_factor = float(marginal_answer["noise_factor"][0])
     feature_maps = build_feature_maps(marginals, noise_factor)
-    reader = FeatureReader(table, [variable.name for variable in variables], feature_maps)
+    reader = FeatureReader(table, variables, feature_maps)
     gram, deviation = np.zeros(1, np.float32), 0.0
     if reader.feature_count > 1:
         count_unit = max(FEATURE_UNIT**2, *(feature_map.count_unit for feature_map in feature_maps))
