@@ -23,6 +23,8 @@ SITE_TIMEOUT = 5.0
 _DISK_KINDS = ("empty_disk", "old_disk", "corrupt_disk")
 _PROCESS_KINDS = ("kill", "kill", "pause", "pause")
 _MAX_DOWNTIME = 4.0
+# In seconds. Frequent faults overlap; rare ones leave time for searches, disk faults and re-reads.
+_MEAN_FAULT_GAPS = (1.0, 2.5, 1.6)
 _TICK = 0.02
 
 
@@ -44,8 +46,9 @@ class FaultSchedule:
             self._stop_sites()
         actions = [self._fault_leader, self._fault_replica, self._fault_site, self._fault_workers]
         actions += [self._stop_sites, self._refresh_snapshot, self._withdraw_site]
+        mean_gap = _MEAN_FAULT_GAPS[self._plan.seed % len(_MEAN_FAULT_GAPS)]
         while not should_stop():
-            self.wait_and_recover(self.random.expovariate(1.0))
+            self.wait_and_recover(self.random.expovariate(1 / mean_gap))
             self.random.choices(actions, weights=[4, 6, 8, 2, 1, 2, 1])[0]()
 
     def inject_site_failures(self, should_stop: Callable[[], bool], failures_per_site_hour: float) -> None:

@@ -23,7 +23,7 @@ class Verdict(msgspec.Struct, kw_only=True):
     counts: dict[str, int] = {}
     # From the first attempt to submit the first search until an analyst sees it published.
     publish_seconds: float | None = None
-    # From a leader's fault until an analyst sees the interrupted search published.
+    # From a leader's fault until the next leader publishes the interrupted search.
     failover_seconds: list[float] = []
 
 
@@ -108,7 +108,7 @@ def _measure_failovers(observations: Observations) -> list[float]:
     """A search that the old leader had already published is left out."""
     seconds = []
     for search_id, status in observations.last_statuses.items():
-        if search_id.startswith("failover-") and (end := _find_publication_time(observations, search_id)):
+        if search_id.startswith("failover-") and (end := status["finished_at"]):
             times = [fault.time for fault in observations.history.faults if fault.was_leader]
-            seconds += [end - time for time in times if status["submitted_at"] < time < status["finished_at"]]
+            seconds += [end - time for time in times if status["submitted_at"] < time < end]
     return seconds

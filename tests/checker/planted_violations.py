@@ -1,0 +1,311 @@
+"""Edits of a real history. Each adds what a faulty system would have sent or served."""
+
+import copy
+import dataclasses
+import hashlib
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from checker.exports import Exports
+from checker.history import Exchange, Fault, Heartbeat
+from checker.observations import Observations
+from checker.study import CANARY_IDENTIFIER_PREFIX, CANARY_VALUES
+from checker.wire import decode_arrays
+from checker.workload import AUDITOR_NAME, FIRST_SEARCH_ID
+from fedcausal.protocol import site_messages as messages
+from fedcausal.protocol.answers import AnswerKey, SignedAnswer
+from fedcausal.protocol.encoding import encode_arrays
+from fedcausal.protocol.queries import Query
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+
+# By name: the promise, a part of the expected message, and the edit.
+VIOLATIONS = {}
+
+
+def register_violation(promise, expected_text):
+    def register_edit(edit):
+        VIOLATIONS[edit.__name__] = promise, expected_text, edit
+        return edit
+
+    return register_edit
+
+
+class HistoryEditor:
+    """Appends exchanges, one after another, after the end of the run."""
+
+    def __init__(self, directory, history):
+        self.directory, self.history = directory, history
+        self.observations = Observations(directory, history)
+        self.plan = self.observations.plan
+        self.time = history.exchanges[-1].start + 100
+        self.replica_id, self.url = next(iter(self.plan.replica_urls.items()))
+        self.published = copy.deepcopy(self.observations.graph_reads[-1][2])
+        self.search_id, self.graph = self.published["search_id"], self.published["graph"]
+        self.status = copy.deepcopy(self.observations.last_statuses[self.search_id])
+        self.tests_path = f"/v1/rosters/{self.graph['roster_version']}/tests"
+
+    def append_exchange(self, actor, method, path, request=b"", status=200, response=b"", query=""):
+        self.time += 1
+        exchange = Exchange(actor, method, self.url, path, query, request, self.time, self.time + 0.1, status)
+        exchange.response = response
+        self.history.exchanges.append(exchange)
+
+    def append_read(self, path, content, status=200, request=None, query=""):
+        method, body = ("GET", b"") if request is None else ("POST", msgspec.json.encode(request))
+        self.append_exchange("reader-0", method, path, body, status, msgspec.json.encode(content), query)
+
+    def append_search(self, graph=None, **fields):
+        """Add a newer official search that is published."""
+        graph = graph or self.graph
+        status = self.status | {
+            "search_id": "planted",
+            "submitted_at": self.time,
+            "settings": graph["settings"],
+        }
+        status["settings"] = status["settings"] | {"kind": "official"}
+        self.append_read("/v1/searches/planted", status | fields)
+        self.append_read("/v1/graphs/planted", self.published | {"search_id": "planted", "graph": graph})
+
+    def get_test(self):
+        pages = self.observations.find_responses(f"({self.tests_path})")
+        return copy.deepcopy(next(page["tests"][0] for _, _, page in pages if page["tests"]))
+
+    def get_release(self, query_type):
+        return next(item for item in self.observations.releases if item.query["type"] == query_type)
+
+    def append_release(self, release, site=None, query=None, **arrays):
+        """Send `release` again, with `arrays` in place of its own."""
+        key = AnswerKey(release.site, release.cohort_id, query or msgspec.convert(release.query, Query))
+        body = encode_arrays(arrays if query else decode_arrays(release.body) | arrays)
+        answer = messages.ChargedAnswer(SignedAnswer(key, body, bytes(64)), release.salt)
+        self.append_submission(site or release.site, messages.Submission((answer,)))
+
+    def append_submission(self, site, submission):
+        self.append_exchange(site, "POST", messages.ANSWERS_PATH, messages.encode_message(submission), 204)
+
+    def append_table(self, release, noise, cohort_id=None, keeps_rare_level=False):
+        exports, cohort_id = Exports(self.directory), cohort_id or release.cohort_id
+        columns = exports.read_columns(exports.paths[cohort_id])
+        names = ("planted_prevalence", "planted_rare")
+        exact = np.histogram2d(*(columns[name] for name in names), [range(3), range(4)])[0].astype(np.int64)
+        counts = (exact + noise) * [1, 1, keeps_rare_level]
+        release = dataclasses.replace(release, cohort_id=cohort_id)
+        self.append_release(
+            release, None, RowLevelQuery(*names), counts=counts, noise_deviation=np.array([99.0])
+        )
+
+    def get_last_entry(self):
+        appends = self.observations.find_site_requests(
+            "POST", messages.LEDGER_PATH, messages.SignedLedgerEntry
+        )
+        signed_entry = [entry for exchange, entry in appends if exchange.is_success][-1]
+        return signed_entry, msgspec.msgpack.decode(signed_entry.content, type=messages.LedgerEntry)
+
+    def append_entry(self, is_successor=True, kind="official", **charge_fields):
+        signed_entry, entry = self.get_last_entry()
+        if is_successor:
+            digest = hashlib.sha256(signed_entry.content).hexdigest()
+            entry = replace(entry, sequence_number=entry.sequence_number + 1, previous_digest=digest)
+        entry = replace(entry, kind=kind, charges=(replace(entry.charges[0], **charge_fields),), created_at=1)
+        content = messages.encode_message(replace(signed_entry, content=messages.encode_message(entry)))
+        self.append_exchange(entry.site, "POST", messages.LEDGER_PATH, content, 204)
+
+
+@register_violation("P1", " was {")
+def change_test_record(editor):
+    test = editor.get_test()
+    test["record"] = test["record"][::-1]
+    editor.append_read(f"{editor.tests_path}/find", [test], request={"keys": [test["summary"]["key"]]})
+
+
+@register_violation("P1", "but undecided")
+def read_decided_test_as_undecided(editor):
+    editor.append_read(
+        f"{editor.tests_path}/find", [None], request={"keys": [editor.get_test()["summary"]["key"]]}
+    )
+
+
+@register_violation("P1", "only 0")
+def shorten_test_listing(editor):
+    editor.append_read(editor.tests_path, {"total_count": 0, "tests": []}, query="offset=0")
+
+
+@register_violation("P1", "not in the final listing")
+def lose_confirmed_test(editor):
+    test = editor.get_test()
+    test["summary"]["key"]["x"] = "lost"
+    editor.time = editor.history.exchanges[0].start
+    editor.append_read(f"{editor.tests_path}/decide", [test], request={"keys": [test["summary"]["key"]]})
+
+
+@register_violation("P2", "but its roster decided")
+def mix_in_test_of_another_roster(editor):
+    next(edge for edge in editor.graph["edges"] if "weakest_test" in edge)["weakest_test"]["site_count"] += 1
+    editor.append_search()
+
+
+@register_violation("P2", "returned another graph")
+def serve_partial_graph(editor):
+    editor.graph["edges"].pop()
+    editor.append_read(f"/v1/graphs/{editor.search_id}", editor.published)
+
+
+@register_violation("P2", "has ('cancelled'")
+def serve_graph_of_cancelled_search(editor):
+    editor.append_search(state="cancelled")
+
+
+@register_violation("P2", "unlabelled")
+def move_latest_graph_back(editor):
+    editor.append_search()
+    stale = editor.published | {"search_id": FIRST_SEARCH_ID, "possibly_not_latest": False}
+    editor.append_read("/v1/graphs/latest", stale)
+
+
+@register_violation("P2", "but not found")
+def lose_confirmed_search(editor):
+    editor.append_read(f"/v1/searches/{editor.search_id}", {}, status=404)
+
+
+@register_violation("P3", "holds a canary value")
+def quote_identifier_in_refusal(editor):
+    refusal = messages.Refusal("batch", "site_error", f"bad row {CANARY_IDENTIFIER_PREFIX}17")
+    editor.append_submission(editor.plan.tiny_site, messages.Submission(refusals=(refusal,)))
+
+
+@register_violation("P3", "holds a canary value")
+def release_maximum(editor):
+    editor.append_release(editor.get_release("marginal"), maximum=np.array(CANARY_VALUES[:1], np.float32))
+
+
+@register_violation("P3", "not exactly a message")
+def add_field_to_poll(editor):
+    poll = msgspec.msgpack.encode({"held_batch_ids": [], "progress_count": 0, "row_count": 9})
+    editor.append_exchange(editor.plan.tiny_site, "POST", messages.WORK_PATH, poll)
+
+
+@register_violation("P3", "level rare of planted_rare")
+def release_rare_level_count(editor):
+    release = editor.get_release("marginal")
+    editor.append_release(release, level_counts=np.maximum(decode_arrays(release.body)["level_counts"], 9))
+
+
+@register_violation("P3", "level 2 of planted_rare")
+def release_rare_level_cells(editor):
+    editor.append_table(editor.get_release("count"), 7, keeps_rare_level=True)
+
+
+@register_violation("P3", "summarizes the cohort")
+def release_count_of_tiny_site(editor):
+    [cohort_id] = [key for key, path in Exports(editor.directory).paths.items() if path.stem == "tiny"]
+    editor.append_release(dataclasses.replace(editor.get_release("count"), cohort_id=cohort_id), "tiny")
+
+
+@register_violation("P4", "again in entry")
+def charge_twice(editor):
+    editor.append_entry()
+
+
+@register_violation("P4", "of its budget")
+def exceed_budget(editor):
+    editor.append_entry(query_id="new", rho=1.0)
+
+
+@register_violation("P4", "exploratory quota")
+def exceed_exploratory_quota(editor):
+    editor.append_entry(kind="exploratory", query_id="new", rho=0.26)
+
+
+@register_violation("P4", "forks or breaks")
+def fork_ledger(editor):
+    editor.append_entry(is_successor=False, query_id="new")
+
+
+@register_violation("P4", "confirmed ledger entry 1")
+def lose_ledger(editor):
+    page = messages.encode_message(messages.LedgerPage((), 0, ""))
+    editor.append_exchange(editor.get_last_entry()[1].site, "GET", messages.LEDGER_PATH, response=page)
+
+
+@register_violation("P4", "before its charge")
+def release_before_commit(editor):
+    editor.time = editor.history.exchanges[0].start - 1
+    editor.append_release(editor.get_release("moment"))
+
+
+@register_violation("P4", "without a committed charge")
+def release_without_charge(editor):
+    editor.append_table(editor.get_release("count"), 7)
+
+
+@register_violation("P5", "instead of pausing")
+def publish_below_quorum(editor):
+    editor.append_search(editor.graph | {"sites": editor.graph["sites"][:1]})
+
+
+@register_violation("P5", "is paused after every fault")
+def never_resume(editor):
+    editor.append_read("/v1/searches/planted", editor.status | {"search_id": "planted", "state": "paused"})
+
+
+@register_violation("P5", "did not serve the latest graph")
+def fail_read_on_running_replica(editor):
+    editor.history.heartbeats += [
+        Heartbeat(editor.time + index / 10, editor.replica_id, "planted") for index in range(50)
+    ]
+    editor.append_read("/v1/graphs/latest", editor.published)
+    editor.append_read("/v1/graphs/latest", {"detail": "no quorum"}, status=503)
+
+
+@register_violation("P5", "did not serve every graph")
+def never_catch_up(editor):
+    for exchange in editor.history.exchanges:
+        if (exchange.actor, exchange.replica_url) == (AUDITOR_NAME, editor.url):
+            exchange.status = 503
+
+
+@register_violation("P5", "exited by itself")
+def crash_replica(editor):
+    editor.history.faults.append(Fault(editor.time, "unplanned_exit", editor.replica_id))
+
+
+@register_violation("P6", "in ['edges']")
+def change_one_mark(editor):
+    edge = editor.graph["edges"][0]
+    edge["source_mark"] = "tail" if edge["source_mark"] == "arrow" else "arrow"
+    editor.append_search()
+
+
+@register_violation("P7", "planted_offset")
+def add_edge_of_pooled_sites(editor):
+    """The effect is the correlation that a test which ignores the site would find."""
+    exports = Exports(editor.directory)
+    tables = [exports.read_columns(editor.directory.get_export_path(site)) for site in editor.graph["sites"]]
+    names = ("planted_gain", "planted_offset")
+    pooled = [np.concatenate([columns[name][len(CANARY_VALUES) :] for columns in tables]) for name in names]
+    test = {"effect_lower": float(np.corrcoef(pooled)[0, 1]) - 0.01}
+    editor.graph["edges"].append(
+        {"source": names[0], "target": names[1], "status": "adjacent", "weakest_test": test}
+    )
+    editor.append_search()
+
+
+@register_violation("P8", "differs between")
+def draw_fresh_noise(editor):
+    release = editor.get_release("count")
+    editor.append_release(release, record_count=decode_arrays(release.body)["record_count"] + 1)
+
+
+@register_violation("P8", "have the same noise")
+def share_noise_between_snapshots(editor):
+    site, exports = editor.plan.refreshing_site, Exports(editor.directory)
+    paths = (editor.directory.get_export_path(site), editor.directory.refreshed_export_path)
+    for cohort_id in (key for key, path in exports.paths.items() if path in paths):
+        editor.append_table(editor.get_release("count"), np.arange(1, 7).reshape(2, 3), cohort_id, True)
+
+
+@register_violation("P8", "has no noise")
+def release_exact_table(editor):
+    editor.append_table(editor.get_release("count"), 0, keeps_rare_level=True)
