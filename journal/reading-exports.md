@@ -40,7 +40,9 @@ UTF-8 in Parquet strings; after the fix, none.
 
 ## Known limits
 
-- A stray opening quote that a later row's quote closes in the same column is valid CSV, and merges the rows between.
+- A stray opening quote that a later row's quote closes in the same column is valid CSV, and merged the rows between
+  without an error. It is now refused: such a field holds exactly one row's worth of delimiters for each line break. That
+  needs every column parsed, also the ignored ones, which are dropped at once.
 - A plain text file cut at the end of a line, or inside its last field, looks complete.
 - A row with both the wrong field count and invalid UTF-8 is refused, but pyarrow also prints a traceback.
 - Identifiers are hashed one by one in Python, at about 6 microseconds each: five minutes for 50 million.

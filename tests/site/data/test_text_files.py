@@ -93,7 +93,12 @@ def test_truncated_compressed_file_is_refused(tmp_path):
         ("age,smoker\n61,None\n", "'None' is not a declared level", "None"),
         ("age,stage\n61,2\n47,1,85\n", "line 3: the row has 3 fields and the header has 2", "85"),
         ("age,stage\n61,2\n47\n", "line 3: the row has 1 fields", "47"),
-        ('age,note\n61,"Jones\n47,b\n50,c\n', "line 2: a quote is never closed", "Jones"),
+        ('age,note\n61,"Jones\n47,b\n50,c\n', "line 2, column 'note': a quote is never closed", "Jones"),
+        (
+            'age,note,stage\n61,"Jones,1\n47,b,2\n50,5 ft 2",1\n',
+            "line 2, column 'note': a quote is never",
+            "Jones",
+        ),
         ("age,stage,Age\n61,2,62\n", r"columns 1 \('age'\) and 3 \('Age'\) both hold variable 'age'", "62"),
         ("mrn,blood_glucose\nA,40\nB,45\nTotal,85\n", "line 4: the last row holds totals", "85"),
         ("61,2\n47,1\n", "no header row that names a variable", "61"),

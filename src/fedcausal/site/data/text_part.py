@@ -71,8 +71,8 @@ class TextPart:
 
     def iterate_row_ranges(self, column_indices: Sequence[int]) -> Iterator[RowRange]:
         slices = (
-            batch.slice(start, BLOCK_ROW_COUNT)
-            for batch in self._parse_batches(column_indices)
+            batch.select(list(column_indices)).slice(start, BLOCK_ROW_COUNT)
+            for batch in self._parse_batches()
             for start in range(0, batch.num_rows, BLOCK_ROW_COUNT)
         )
         start = 0
@@ -105,7 +105,7 @@ class TextPart:
         # The last line of a full head may be cut off.
         return lines if len(content) < _HEAD_SIZE or len(lines) < 3 else lines[:-1]
 
-    def _parse_batches(self, column_indices: Sequence[int]) -> Iterator[pa.RecordBatch]:
+    def _parse_batches(self) -> Iterator[pa.RecordBatch]:
         """Yield unconverted fields, in columns that are named by their index. Blank lines are rows."""
         if not self._has_rows:
             return
@@ -118,11 +118,11 @@ class TextPart:
             self._skipped_lines.add(row.number)
             return "skip"
 
-        outer_indices = [0, len(self.column_names) - 1]
         last_batch, row_count = None, 0
         with translate_read_errors(self.path), _open_decompressed(self.path) as stream:
             try:
-                for batch in self._open_reader(stream, {*column_indices, *outer_indices}, handle_invalid_row):
+                for batch in self._open_reader(stream, handle_invalid_row):
+                    self._check_quotes(batch, row_count)
                     row_count += batch.num_rows
                     last_batch = batch if batch.num_rows else last_batch
                     yield batch
@@ -136,13 +136,13 @@ class TextPart:
                     "an unclosed quote, a footer or a truncated file"
                 ) from error
         if last_batch is not None:
-            first_field, last_field = (last_batch.column(str(i))[-1].as_py() or b"" for i in outer_indices)
-            self._check_last_row(first_field, last_field, row_count - 1)
+            first_field = last_batch.column(0)[-1].as_py() or b""
+            if first_field.strip(b" :").lower() in (b"total", b"totals", b"grand total", b"sum"):
+                location = f"{self.path}, {self.describe_row(row_count - 1)}"
+                raise DataError(f"{location}: the last row holds totals, not a patient; remove it")
 
-    def _open_reader(
-        self, stream: IO[bytes], column_indices: set[int], handle_invalid_row: Callable[..., str]
-    ) -> pa.RecordBatchReader:
-        names = [str(index) for index in sorted(column_indices)]
+    def _open_reader(self, stream: IO[bytes], handle_invalid_row: Callable[..., str]) -> pa.RecordBatchReader:
+        names = [str(index) for index in range(len(self.column_names))]
         return pyarrow.csv.open_csv(
             stream,
             # Arrow numbers the rows only without threads.
@@ -150,7 +150,7 @@ class TextPart:
                 use_threads=False,
                 block_size=_PARSE_BLOCK_SIZE,
                 skip_rows=self._header.line,
-                column_names=[str(index) for index in range(len(self.column_names))],
+                column_names=names,
                 encoding=self._encoding,
             ),
             pyarrow.csv.ParseOptions(
@@ -161,22 +161,29 @@ class TextPart:
             ),
             pyarrow.csv.ConvertOptions(
                 column_types=dict.fromkeys(names, pa.binary()),
-                include_columns=names,
                 null_values=[""],
                 strings_can_be_null=True,
             ),
         )
 
-    def _check_last_row(self, first_field: bytes, last_field: bytes, row_index: int) -> None:
-        location = f"{self.path}, {self.describe_row(row_index)}"
-        if first_field.strip(b" :").lower() in (b"total", b"totals", b"grand total", b"sum"):
-            raise DataError(f"{location}: the last row holds totals, not a patient; remove it")
-        # The parser reads an unclosed quote in the last column as one field that holds all later rows.
-        delimiter_counts = [
-            line.count(self._header.delimiter.encode()) for line in last_field.splitlines()[1:] if line
-        ]
-        if delimiter_counts and min(delimiter_counts) >= len(self.column_names) - 1:
-            raise DataError(f"{location}: a quote is never closed")
+    def _check_quotes(self, batch: pa.RecordBatch, start_row_index: int) -> None:
+        """A stray quote makes one field of all rows up to the next quote in its column, or to the end."""
+        for name, column in zip(self.column_names, batch.columns, strict=True):
+            content = column.buffers()[2].to_pybytes()
+            if b"\n" not in content and b"\r" not in content:
+                continue
+            for row_index, field in enumerate(column.to_pylist(), start_row_index):
+                if field and self._holds_rows(field):
+                    raise DataError(
+                        f"{self.path}, {self.describe_row(row_index)}, column {name.strip()!r}: a quote is "
+                        "never closed on its line, and the lines after it look like rows; remove the quote"
+                    )
+
+    def _holds_rows(self, field: bytes) -> bool:
+        delimiter, row_delimiter_count = self._header.delimiter.encode(), len(self.column_names) - 1
+        counts = [line.count(delimiter) for line in field.splitlines()[1:] if line]
+        is_whole_rows = field.count(delimiter) == len(counts) * row_delimiter_count
+        return bool(counts) and (is_whole_rows or min(counts) >= row_delimiter_count)
 
 
 def _select_columns(table: pa.Table, column_indices: Sequence[int]) -> list[pa.ChunkedArray]:
