@@ -1,8 +1,12 @@
+import re
+from pathlib import Path
+
 import pytest
 
 import fedcausal
 from fedcausal.client import SearchFailedError, build_test_frame, build_test_key
 from fedcausal.protocol.errors import InputError, NotFoundError
+from fedcausal.protocol.settings import SearchSettings
 from tests.client.commands import run_command, start_small_cluster
 
 
@@ -57,17 +61,17 @@ def test_download_verifies_and_explains_as_the_cluster_does(graph, tmp_path):
 
 
 def test_exploratory_search_and_diff(client, graph):
-    arguments = ["search", "submit", "--id", "strict", "--exploratory", "--min-effect", 0.2, "--json"]
+    arguments = ["search", "submit", "--id", "large-effects", "--exploratory", "--min-effect", 0.2, "--json"]
     assert run_command(*arguments).decode_json()["state"] == "published"
     assert client.get_graph().search_id == graph.search_id
-    diff = client.compare_graphs(graph.search_id, "strict")
+    diff = client.compare_graphs(graph.search_id, "large-effects")
     assert diff.changes and [change.kind for change in diff.input_changes] == ["settings"]
-    assert len(run_command("graph", "diff", "latest", "strict", "--json").decode_json()["changes"]) == len(
-        diff.changes
-    )
-    assert "strict" in run_command("search", "list").stdout
-    assert "published" in run_command("search", "status", "strict").stdout
-    assert "already ended" in run_command("search", "cancel", "strict").stderr
+    assert len(
+        run_command("graph", "diff", "latest", "large-effects", "--json").decode_json()["changes"]
+    ) == len(diff.changes)
+    assert "large-effects" in run_command("search", "list").stdout
+    assert "published" in run_command("search", "status", "large-effects").stdout
+    assert "already ended" in run_command("search", "cancel", "large-effects").stderr
 
 
 def test_exact_iod(client, graph):
@@ -105,3 +109,21 @@ def test_waiting_for_a_cancelled_search_raises(tmp_path):
             search_id = client.submit_search().search_id
             with pytest.raises(SearchFailedError, match="cancelled"):
                 client.wait_for_search(search_id, on_progress=lambda status: client.cancel_search(search_id))
+
+
+def test_examples_in_the_manual(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    manual = (Path(__file__).parents[2] / "docs" / "analysts.md").read_text(encoding="utf-8")
+    commands = re.findall(r"^fedcausal (.*)$", manual, re.MULTILINE)
+    assert len(commands) >= 10
+    for command in commands:
+        assert run_command(*command.split()).exit_code == 0, command
+    [example] = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
+    exec(example, {})
+    assert run_command("verify", "results").exit_code == 0
+    defaults = SearchSettings()
+    for option, value in {
+        "alpha": defaults.thresholds.alpha,
+        "min-effect": defaults.thresholds.min_effect,
+    }.items():
+        assert f"| `--{option}` | {value} |" in manual

@@ -177,7 +177,7 @@ def test_test_key_outside_the_dictionary(search, path):
     )
 
 
-@pytest.mark.parametrize("withheld_sites", [(), ("site_01",)])
+@pytest.mark.parametrize("withheld_sites", [(), ("site_01",), ("site_01", "site_02", "site_03", "site_04")])
 def test_removed_edge_and_changed_mark(search, path, withheld_sites):
     removed, changed, *others = search.graph.edges
     changed = replace(changed, source_mark="tail", target_mark="tail")

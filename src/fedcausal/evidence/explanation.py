@@ -12,6 +12,7 @@ from fedcausal.evidence.findings import (
     ExplainedMark,
     ExplainedTest,
     convert_to_key,
+    find_row_level_keys,
     get_deciding_key,
 )
 from fedcausal.evidence.stability import EdgeStability, describe_stability
@@ -50,6 +51,7 @@ class PairExplainer:
     def __init__(self, graph: GraphDocument, inspector: "Inspector | None" = None) -> None:
         self._graph = graph
         self._inspector = inspector
+        self._row_level_keys = find_row_level_keys(inspector) if inspector else {}
         self._findings: dict[frozenset[str], Edge | Separation] = {
             **{frozenset((test.x, test.y)): test for test in graph.separated},
             **{frozenset((edge.source, edge.target)): edge for edge in graph.edges},
@@ -78,7 +80,7 @@ class PairExplainer:
         )
 
     def explain_findings(self, findings: Sequence[Edge | Separation]) -> list[Explanation]:
-        evidence = Evidence(findings, self._graph.settings.thresholds, self._inspector)
+        evidence = Evidence(findings, self._graph.settings.thresholds, self._inspector, self._row_level_keys)
         return [
             self._explain_edge(finding, evidence)
             if isinstance(finding, Edge)

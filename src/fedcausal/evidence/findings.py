@@ -25,6 +25,8 @@ if TYPE_CHECKING:
 
 _MAX_ADJUSTED_EFFECT_COUNT = 8
 
+RowLevelKeys = dict[tuple[str, str], TestKey]
+
 
 class SiteEstimate(msgspec.Struct, frozen=True):
     """A row of a forest plot, with a 95% interval. Signed where the test has one coefficient."""
@@ -62,24 +64,28 @@ class Evidence:
     """The tests behind some findings, read in batches: a read has a fixed cost of about 0.5 ms."""
 
     def __init__(
-        self, findings: Sequence[Edge | Separation], thresholds: Thresholds, inspector: "Inspector | None"
+        self,
+        findings: Sequence[Edge | Separation],
+        thresholds: Thresholds,
+        inspector: "Inspector | None",
+        row_level_keys: RowLevelKeys,
     ) -> None:
         self._thresholds = thresholds
         edges = [finding for finding in findings if isinstance(finding, Edge)]
         self._summaries = {edge.weakest_test.key: edge.weakest_test for edge in edges if edge.weakest_test}
         self._descriptions: dict[TestKey, TestDescription] = {}
         self.stabilities: dict[TestKey | None, EdgeStability] = {}
-        self._row_level_keys: dict[tuple[str, str], TestKey] = {}
+        pairs = [(key.x, key.y) for key in list_adjacency_keys(edges)]
+        self._row_level_keys = {pair: row_level_keys[pair] for pair in pairs if pair in row_level_keys}
         if inspector is None:
             return
         deciding_keys = [key for key in map(get_deciding_key, findings) if key]
-        self._row_level_keys = _find_row_level_keys(inspector, list_adjacency_keys(edges))
         deciding_keys += self._row_level_keys.values()
         reasons = [reason for edge in edges for reason in (edge.source_reason, edge.target_reason) if reason]
         keys = [*deciding_keys, *(TestKey(key.x, key.y) for key in deciding_keys)]
         keys += [key for reason in reasons for key in reason.tests]
         self._summaries |= {t.summary.key: t.summary for t in inspector.find_tests(keys, thresholds) if t}
-        self._descriptions = {key: inspector.describe_test(key) for key in deciding_keys}
+        self._descriptions = {key: inspector.describe_test(key) for key in set(deciding_keys)}
         descriptions = [self._descriptions[key] for key in list_adjacency_keys(edges)]
         self.stabilities = {entry.test: entry for entry in assess_tests(descriptions, thresholds, inspector)}
 
@@ -118,15 +124,13 @@ class Evidence:
         return wording.describe_key(key) + (f": {test.verdict}, effect {test.effect:.3f}" if test else "")
 
 
-def _find_row_level_keys(inspector: "Inspector", keys: Sequence[TestKey]) -> dict[tuple[str, str], TestKey]:
-    """Return, for each pair of `keys` that has one, the row-level test that was decided first."""
-    pairs = {(key.x, key.y) for key in keys}
-    found: dict[tuple[str, str], TestKey] = {}
+def find_row_level_keys(inspector: "Inspector") -> RowLevelKeys:
+    """Return, for each pair that has one, the row-level test that was decided first."""
+    found: RowLevelKeys = {}
     for batch in inspector.decided_tests.list_batches(0, len(inspector.decided_tests)):
         if batch.method == Method.ROW_LEVEL:
             for key in list_keys(batch, inspector.roster.dictionary.names):
-                if (key.x, key.y) in pairs:
-                    found.setdefault((key.x, key.y), key)
+                found.setdefault((key.x, key.y), key)
     return found
 
 

@@ -74,10 +74,7 @@ def assess_tests(
     ]
     entries = []
     for description, verdicts in zip(descriptions, zip(*columns, strict=True), strict=True):
-        bounds = {
-            site.site: max(site.effect_lower_without_site, -site.effect_upper_without_site, 0.0)
-            for site in description.sites
-        }
+        bounds = {site.site: site.effect_lower_without_site for site in description.sites}
         critical_sites = tuple(site for site, bound in bounds.items() if bound <= thresholds.min_effect)
         entries.append(
             EdgeStability(

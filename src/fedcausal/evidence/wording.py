@@ -35,6 +35,7 @@ _RULE_REASONS = {
     "knowledge_forbidden": "The background knowledge forbids this direction of cause.",
     "knowledge_required": "The background knowledge requires this directed edge.",
     "ancestry": "It follows from other causal relations that are already established.",
+    "descendant": "Otherwise a chain of causes would make this variable a cause of one that it does not cause.",
     "no_confounding": "The other end has an arrowhead, and PC assumes no unmeasured common cause.",
     "iod": "Every graph that is consistent with all the sites' tests has this mark.",
     "R0": "{0} and {2} can be separated without {1}, and adjusting for {1} makes them dependent. That "
@@ -57,7 +58,7 @@ _FLAG_SENTENCES = {
     "heterogeneous": "The size or sign of the effect differs between sites.",
     "site_specific": "One site shows a dependence that the others do not, so it does not count as an edge.",
     "borderline": "The result is close to the threshold.",
-    "guided": "Both variables have many neighbours, so only the most promising conditioning sets were tried.",
+    "guided": "There were too many conditioning sets to try, so only the most promising were tested.",
     "required": "The background knowledge requires this edge, whatever the tests show.",
 }
 

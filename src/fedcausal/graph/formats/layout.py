@@ -4,6 +4,7 @@ Stress majorization on shortest-path distances. An edge to a hub is long, so tha
 the whole graph into one disc; see journal/graph-layout.md.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -28,6 +29,8 @@ _HUB_EDGE_DEGREE = 5
 _MAX_CLEARED_NODE_COUNT = 500
 _MIN_LARGE_NODE_COUNT = 60
 _SPREAD_ROUND_COUNT = 12
+# An assignment takes cubic time, so larger graphs get fewer rounds.
+_FULL_SPREAD_NODE_COUNT = 500
 # The area of a spread drawing, as a multiple of the area of its boxes with their margins.
 _SPREAD_AREA_RATIO = 2.0
 
@@ -126,7 +129,7 @@ def _spread_evenly(positions: Points, attractions: NDArray[np.float64], sizes: P
     lattice = np.column_stack([indices * (np.sqrt(5) - 1) / 2 % 1, indices / len(indices)]) - 0.5
     lattice *= [_ASPECT_RATIO * height, height]
     targets = positions - positions.mean(axis=0)
-    for _ in range(_SPREAD_ROUND_COUNT):
+    for _ in range(math.ceil(_SPREAD_ROUND_COUNT * min(1, _FULL_SPREAD_NODE_COUNT / len(positions)) ** 3)):
         positions = lattice[scipy.optimize.linear_sum_assignment(targets @ lattice.T, maximize=True)[1]]
         targets = (0.5 * positions + attractions @ positions) / (0.5 + attractions.sum(axis=1, keepdims=True))
     return positions

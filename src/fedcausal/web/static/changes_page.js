@@ -34,17 +34,20 @@ export function createChangesPage(searchId, graphOptions, select) {
   const others = graphOptions.filter(([id]) => id !== searchId);
   if (others.length === 0)
     return createCard("Changes", createParagraph("There is no other graph to compare with.", "muted"));
-  const previous = graphOptions[graphOptions.findIndex(([id]) => id === searchId) + 1];
+  const getAge = (id) => graphOptions.findIndex(([other]) => other === id);
+  const previous = graphOptions[getAge(searchId) + 1];
   const base = createSelect(others, previous?.[0], { onchange: () => compare() });
   const body = createElement("div");
 
   async function compare() {
     const baseId = base.value;
-    const request = getJson(getGraphPath(searchId, "diff"), { base: baseId });
+    const [newId, oldId] = [searchId, baseId].sort((a, b) => getAge(a) - getAge(b));
+    const request = getJson(getGraphPath(newId, "diff"), { base: oldId });
     const content = await request.then((diff) => createDiff(diff, select), createError);
-    if (base.value === baseId) setChildren(body, content);
+    if (base.value === baseId)
+      setChildren(body, createParagraph(`From ${oldId} to ${newId}`, "strong"), content);
   }
 
   compare();
-  return createCard(`Changes in ${searchId}`, createField("Compared with", base), body);
+  return createCard("Changes", createField(`Compare ${searchId} with`, base), body);
 }

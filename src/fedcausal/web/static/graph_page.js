@@ -65,6 +65,7 @@ export class GraphPage {
       oninput: onchange,
     });
     this.fadeHubs = createElement("input", { type: "checkbox", checked: true, onchange });
+    this.fadeHubsLabel = createElement("label", {}, this.fadeHubs, "Fade hub edges");
     return createElement(
       "div",
       { class: "toolbar" },
@@ -76,7 +77,7 @@ export class GraphPage {
       ),
       this.scope,
       createElement("label", {}, "Effect ≥", this.minEffect),
-      createElement("label", {}, this.fadeHubs, "Fade hub edges"),
+      this.fadeHubsLabel,
       createElement(
         "span",
         { class: "zoom" },
@@ -127,6 +128,7 @@ export class GraphPage {
   /** Call when the element is in the document, because Cytoscape measures it. */
   show(selection) {
     this.canvas ??= new GraphCanvas(this.container, this.view, (names) => this.selectOnCanvas(names));
+    this.fadeHubsLabel.hidden = this.canvas.hubs.empty();
     this.selection = [...new Set(selection)].filter((name) => this.names.has(name)).slice(0, 2);
     this.inputs.forEach((input, index) => (input.value = this.selection[index] ?? ""));
     if (!this.isCanvasClick) this.centre = this.findCentre();

@@ -51,6 +51,7 @@ export function createOverviewPanel(view, select) {
         `${formatCount(view.test_count)} tests, with alpha ${thresholds.alpha}, minimum effect ` +
         `${thresholds.min_effect} and up to ${maxDepth} conditioning variables.`,
     ),
+    createParagraph(`Roster ${view.roster_version}`, "muted"),
     createList(
       "Excluded sites",
       view.excluded_sites.map((s) => [s.name, " ", createBadge(s.reason, "paused"), " ", s.detail]),

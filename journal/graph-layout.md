@@ -1,0 +1,43 @@
+# Drawing 300 variables with hubs
+
+## Problem
+
+The graph has to be readable at 300 variables, where age and sex each touch 70 to 110 of them. The same drawing is needed
+in the browser, in the SVG export and in a notebook, so the layout is computed once, in Python, and the browser only draws
+it. That also spared three browser layout libraries; none of them was measured.
+
+The first screenshot showed the problem: 3-pixel labels in a dense centre, with half the canvas empty.
+
+## Options
+
+`python experiments/graph_layout.py graph.json` on a `consortium` graph (300 variables, 563 edges). The label size is
+after fitting a 1,060 x 750 canvas. Counts leave out edges to hubs, which the app fades. The machine was shared, so the
+times are rough. The constants were chosen on another graph of the same scenario.
+
+| Layout | Label, px | Crossings | Edges behind a box | Seconds |
+|---|---|---|---|---|
+| Stress majorization alone | 4.9 | 4,735 | 1,426 | 0.3 |
+| + long edges to hubs, alone | 4.1 | 468 | 210 | 0.2 |
+| + even spread, alone | 6.1 | 1,137 | 382 | 0.4 |
+| + clearing edges from boxes, alone | 4.7 | 4,719 | 1,011 | 1.8 |
+| Long hub edges and one round of spread | 6.1 | 516 | 206 | 0.2 |
+| Long hub edges and 12 rounds | 6.1 | 376 | 161 | 0.4 |
+| **All three** | **6.1** | **378** | **101** | 1.5 |
+
+- **Long hub edges.** Through a hub, any two variables are at most about four steps apart, so stress has no structure to
+  show. Lengthening those edges restores it, but spreads the drawing and shrinks the labels.
+- **Even spread.** An optimal assignment of the nodes to a Fibonacci lattice uses the whole rectangle. I expected it to cost
+  crossings. Repeating it, with each node first moved toward its neighbours, removed a fifth of them.
+- **Clearing.** In one screenshot the selected edge ran behind a third variable and read as a chain through it. A few random
+  local moves remove a third of such cases here, and 3 of 4 on a 25-variable graph.
+
+## Wrong guesses
+
+- Long hub edges for every graph: on 30 variables they raised the crossings from 29 to 53. They now start at 60 variables.
+- Twelve rounds for every graph: the assignment is cubic, and random graphs of 1,000 and 2,000 variables took 10.5 and 81 s.
+  With fewer rounds above 500 variables they take 4.7 and 14 s, once for each published graph.
+
+## What layout does not solve
+
+Six-pixel labels give orientation, not reading. Reading happens in the neighbourhood view, which puts causes on the left
+and effects on the right in columns, because wide labels waste a circle. A hub's 107 neighbours fit with readable labels.
