@@ -67,7 +67,7 @@ def enumerate_classes(constraints: GraphConstraints, max_class_count: int) -> Eq
         np.array(pairs),
         is_allowed,
         is_given,
-        constraints.is_independent,
+        np.ascontiguousarray(np.argwhere(constraints.is_independent)),
         constraints.is_dependent,
         constraints.is_forbidden_ancestor @ (1 << np.arange(node_count)),
         max_class_count + 1,
@@ -75,7 +75,7 @@ def enumerate_classes(constraints: GraphConstraints, max_class_count: int) -> Eq
     if len(found) > max_class_count:
         return None
     matrices = (found[..., np.newaxis] >> np.arange(node_count) & 1) == 1
-    return EquivalenceClasses(matrices[:, 0], matrices[:, 1], matrices[:, 2])
+    return EquivalenceClasses(matrices[:, 0] | matrices[:, 0].swapaxes(1, 2), matrices[:, 1], matrices[:, 2])
 
 
 @compile_cached()
@@ -83,25 +83,25 @@ def _enumerate_classes(
     pairs: NDArray[np.int64],
     is_allowed: NDArray[np.bool_],
     is_given: NDArray[np.bool_],
-    is_independent: NDArray[np.bool_],
+    independences: NDArray[np.intp],
     is_dependent: NDArray[np.bool_],
     forbidden: NDArray[np.int64],
     class_limit: int,
 ) -> NDArray[np.int64]:
     """Backtrack over the states of the pairs. Return for each class three rows of bitsets by node:
-    neighbours, possible descendants and certain descendants.
+    later neighbours, possible descendants and certain descendants.
 
     A further edge never mends a cycle or a violated independence, so both prune partial graphs.
     """
     node_count, pair_count = len(forbidden), len(pairs)
     edge_kinds = np.zeros((node_count, node_count), np.uint8)
     neighbors = np.empty((node_count, node_count), np.int16)
-    neighbors[:] = np.arange(node_count)
     scratch = np.empty((2, 2 * node_count), np.int32)
     # descendants[level] holds for the graph of the pairs before `level`.
     descendants = np.empty((pair_count + 1, node_count), np.int64)
-    descendants[0] = 1 << np.arange(node_count)
-    independences = np.argwhere(is_independent)
+    for node in range(node_count):
+        neighbors[:, node] = node
+        descendants[0, node] = 1 << node
     # 16 bits for each of 15 pairs, which limits the graph to six nodes.
     signature = np.zeros(4, np.int64)
     class_indices = {(0, 0, 0, -1): -1}
@@ -139,7 +139,8 @@ def _enumerate_classes(
             )
             if index == class_count:
                 class_count += 1
-                classes[index, 0] = ((edge_kinds + edge_kinds.T > 0) << np.arange(node_count)).sum(axis=1)
+                for pair in range(pair_count):
+                    classes[index, 0, pairs[pair, 0]] |= (states[pair] != NO_EDGE) << pairs[pair, 1]
                 classes[index, 2] = -1
             for node in range(node_count):
                 classes[index, 1, node] |= descendants[pair_count, node]

@@ -66,7 +66,8 @@ def _find_separations(
     scratch = np.empty((2, 2 * len(edge_kinds)), np.int32)
     is_given = np.empty_like(is_selected)
     for row in range(len(x)):
-        is_given[:] = is_selected
+        for node in range(len(is_given)):
+            is_given[node] = is_selected[node]
         for variable in z[row]:
             if variable >= 0:
                 is_given[variable] = True

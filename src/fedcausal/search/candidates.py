@@ -99,7 +99,7 @@ def _rank_candidates(
         for pool in pool_rows[row]:
             for variable in range(len(is_candidate)):
                 is_candidate[variable] |= pools[pool, variable]
-        common_sites[:] = site_words[x]
+        common_sites[:] = ~np.uint64(0)
         for variable in fixed[row]:
             if variable != NO_VARIABLE:
                 is_candidate[variable] = False
