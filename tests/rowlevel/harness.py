@@ -10,7 +10,7 @@ from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.queries import CountQuery, MarginalQuery
 from fedcausal.protocol.roster import Cohort, NoisePlan
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery, get_row_level_rho
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.simulation.exact_mechanism import ExactMechanism
 from fedcausal.site.queries.executor import compute_answers, get_query_rho
 from fedcausal.site.table import MISSING_CODE, MemoryTable
@@ -36,21 +36,25 @@ def create_table(dictionary, columns):
     )
 
 
-def answer_queries(dictionary, table, queries, noise_seed=None, thread_count=1):
-    """Return one cohort's answers, without noise if `noise_seed` is None."""
-    cohort = Cohort("cohort", dictionary.names, NoisePlan())
+def create_mechanism_factory(dictionary, noise_seed):
+    """The mechanisms add no noise if `noise_seed` is None."""
 
     def create_mechanism(query):
-        is_row_level = isinstance(query, RowLevelQuery)
-        rho = (get_row_level_rho if is_row_level else get_query_rho)(_BUDGET_COHORT, dictionary, query)
+        rho = get_query_rho(_BUDGET_COHORT, dictionary, query)
         if noise_seed is None:
             return ExactMechanism(rho, 10)
         return DiscreteGaussianMechanism(hashlib.sha256(f"{noise_seed}{query}".encode()).digest(), rho, 10)
 
+    return create_mechanism
+
+
+def answer_queries(dictionary, table, queries, noise_seed=None, thread_count=1):
+    cohort, factory = (
+        Cohort("cohort", dictionary.names, NoisePlan()),
+        create_mechanism_factory(dictionary, noise_seed),
+    )
     queries = [CountQuery(), MarginalQuery(), *queries]
-    return compute_answers(
-        table, dictionary, cohort, queries, None, create_mechanism, thread_count=thread_count
-    )[2:]
+    return compute_answers(table, dictionary, cohort, queries, None, factory, thread_count=thread_count)[2:]
 
 
 def run_test(dictionary, sites, query, noise_seed=None):

@@ -71,11 +71,12 @@ def test_search_fits_two_round_trips_and_its_share_of_the_budget(network, first_
 
 
 def test_search_without_one_site_reuses_most_answers(network, first_search):
-    asked, asked_again = (
-        set.union(*first_search[1]),
-        set.union(*search_network(network, network.site_names[1:])[1]),
-    )
-    assert len(asked_again & asked) >= 0.8 * len(asked_again)
+    asked, names = set.union(*first_search[1]), network.site_names
+    repeats = [
+        set.union(*search_network(network, [*names[:index], *names[index + 1 :]])[1])
+        for index in range(0, len(names), 2)
+    ]
+    assert np.mean([len(asked_again & asked) / len(asked_again) for asked_again in repeats]) >= 0.8
 
 
 def search_columns(columns, types, settings=SearchSettings()):  # noqa: B008 (frozen)

@@ -6,7 +6,6 @@ import msgspec
 
 from fedcausal.analysis.decided_tests import DecidedTests
 from fedcausal.analysis.inspection import Inspector
-from fedcausal.citest.rowlevel.completeness import find_incomplete_variables
 from fedcausal.citest.verdicts import ThresholdTester
 from fedcausal.protocol.answers import AnswerSource
 from fedcausal.protocol.graph_document import Edge, GraphDocument, TestSummary
@@ -39,8 +38,7 @@ def build_graph(
 ) -> GraphDocument:
     roster, engine = inspector.roster, inspector.load_engine()
     tester = ThresholdTester(engine.site_variables, inspector.decide_batch, settings.thresholds)
-    is_incomplete = find_incomplete_variables(roster.dictionary, engine.strata, engine.marginal_answers)
-    refiner = SkeletonRefiner(roster.dictionary, engine.site_variables, is_incomplete)
+    refiner = SkeletonRefiner(roster.dictionary, engine.site_variables, engine.is_incomplete)
     result = search_graph(tester, roster.dictionary.names, settings, report_progress, refiner.refine_skeleton)
     return GraphDocument(
         roster_version=roster.version,

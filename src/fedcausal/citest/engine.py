@@ -12,6 +12,7 @@ from fedcausal.citest.description import TestDescription, describe_estimates
 from fedcausal.citest.kernel import run_kernel
 from fedcausal.citest.notes import collect_notes
 from fedcausal.citest.records import RECORD_DTYPE, Records
+from fedcausal.citest.rowlevel.completeness import find_incomplete_variables
 from fedcausal.citest.rowlevel.engine import RowLevelEngine
 from fedcausal.citest.strata import build_strata, select_strata
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
@@ -54,6 +55,11 @@ class TestEngine:
     def notes(self) -> tuple[str, ...]:
         """Findings about the variables and the noise, for the published graph."""
         return collect_notes(self.roster, self.strata, self._packed)
+
+    @cached_property
+    def is_incomplete(self) -> NDArray[np.bool_]:
+        """For each variable: whether it is often missing."""
+        return find_incomplete_variables(self.roster.dictionary, self.strata, self.marginal_answers)
 
     def compute_records(self, batch: TestBatch) -> Records:
         if batch.method == Method.ROW_LEVEL:

@@ -50,14 +50,16 @@ class SkeletonRefiner:
         was_adjacent, was_protected = skeleton.is_adjacent.copy(), skeleton.is_protected.copy()
         proposer = self._create_proposer(skeleton)
         restorations = self._reserve_tests(proposer.propose_restorations(), RESTORATION_SHARE)
-        removals = self._reserve_tests(proposer.propose_removals(self._tested), FIRST_ROUND_SHARE)
+        removals = self._reserve_tests(proposer.propose_removals(), FIRST_ROUND_SHARE)
         skeleton.run_tests(_create_row_level_batch([*restorations, *removals]), PHASE)
         _remove_edges(skeleton, removals)
         _restore_edges(skeleton, restorations)
 
         # A restored pair has only lost one separator, so the second round first looks for another.
         skeleton.is_protected[:] = was_protected
-        proposals = self._create_proposer(skeleton).propose_removals(self._tested)
+        proposals = [
+            key for key in self._create_proposer(skeleton).propose_removals() if key not in self._tested
+        ]
         proposals.sort(key=lambda key: bool(was_adjacent[key.x, key.y]))
         removals = self._reserve_tests(proposals, 1.0)
         _remove_edges(skeleton, removals)

@@ -23,7 +23,6 @@ MAX_SUSPECT_EFFECT = 0.25
 # the dependence through its conditioners. Tests that removed an edge scored less than these: for discrete
 # variables; with missing values or two common neighbors, which may interact; and otherwise.
 MAX_TABLE_SCORE, MAX_BIASED_SCORE, MAX_ADDITIVE_SCORE = 0.25, 0.12, 0.02
-# A regression can restore a pair only if misfit excused at least this moment effect.
 _MIN_EXCUSED_EFFECT = 0.012
 # A marginal effect below this says little about how much dependence a variable carries.
 _MIN_RELEVANT_EFFECT = 0.02
@@ -62,17 +61,17 @@ class TestProposer:
         self._is_table = is_table
         self._votes = count_arrowhead_votes(skeleton)
 
-    def propose_removals(self, tested: set[IndexKey]) -> list[IndexKey]:
-        """Return tests that may remove an edge, the most promising first, without those in `tested`."""
+    def propose_removals(self) -> list[IndexKey]:
+        """Return tests that may remove an edge, the most promising first."""
         skeleton = self._skeleton
         is_suspect = (
             skeleton.is_adjacent & ~skeleton.is_protected & (skeleton.weakest.effect < MAX_SUSPECT_EFFECT)
         )
         keys = [
-            key
+            IndexKey(x, y, given)
             for x, y in np.argwhere(np.triu(is_suspect)).tolist()
             for given in dict.fromkeys(self._list_sets(x, y))
-            if given and (key := IndexKey(x, y, given)) not in tested
+            if given
         ]
         outcomes = skeleton.run_tests(create_moment_batch(keys), PHASE)
         weights = {
@@ -101,8 +100,7 @@ class TestProposer:
             return MAX_TABLE_SCORE
         given, is_adjacent = list(key.given), self._skeleton.is_adjacent
         can_interact = np.count_nonzero(is_adjacent[key.x, given] & is_adjacent[key.y, given]) > 1
-        is_incomplete = self._is_incomplete[[key.x, key.y, *given]].any()
-        return MAX_BIASED_SCORE if can_interact or is_incomplete else MAX_ADDITIVE_SCORE
+        return MAX_BIASED_SCORE if can_interact or self._has_missing_values(key) else MAX_ADDITIVE_SCORE
 
     def propose_restorations(self) -> list[IndexKey]:
         """Return separating tests that may be wrong, the most promising first.
@@ -122,11 +120,17 @@ class TestProposer:
         # The effect less half the margin of its interval, under the end's parents that give the least.
         bounds = (outcomes.effect - (outcomes.effect_upper - outcomes.effect) / 2).reshape(-1, 2).min(axis=1)
         keys = [weakest.get_key(*pairs[row]) for row in np.argsort(-bounds, kind="stable") if bounds[row] > 0]
-        return [
-            key
-            for key in keys
-            if key.given and (self._is_table(key) or weakest.effect[key.x, key.y] > _MIN_EXCUSED_EFFECT)
-        ]
+        return [key for key in keys if key.given and (self._is_table(key) or self._may_hide_edge(key))]
+
+    def _may_hide_edge(self, key: IndexKey) -> bool:
+        """Return whether a separating test excused a sizable effect as the misfit of missing values."""
+        return (
+            self._has_missing_values(key)
+            and self._skeleton.weakest.effect[key.x, key.y] > _MIN_EXCUSED_EFFECT
+        )
+
+    def _has_missing_values(self, key: IndexKey) -> bool:
+        return bool(self._is_incomplete[[key.x, key.y, *key.given]].any())
 
     def _measure_paths(self, key: IndexKey) -> float:
         """Return roughly how much dependence between x and y the conditioners can carry."""

@@ -23,8 +23,7 @@ def answer_table_query(
     """
     shape = [len(variable.levels) for variable in variables]
     rows, level_counts = np.array(code_rows, np.int64), np.array(shape, np.int64)
-    names = tuple(variable.name for variable in variables)
-    (cells,) = yield Stage(names, lambda codes: _count_cells(codes, rows, level_counts))
+    (cells,) = yield Stage(code_rows, lambda codes: _count_cells(codes, rows, level_counts))
     table = cells[:, :-1].sum(axis=0).reshape(shape)
 
     # A record adds 1 to one level of each variable.

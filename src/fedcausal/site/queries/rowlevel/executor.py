@@ -2,17 +2,14 @@
 
 from collections.abc import Callable, Sequence
 
-import numpy as np
-
 from fedcausal.citest.marginals import decode_marginals
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_table_query
 from fedcausal.site.queries.rowlevel.contingency import answer_table_query
-from fedcausal.site.queries.rowlevel.encoding import build_score_ramps, encode_column
+from fedcausal.site.queries.rowlevel.encoding import BlockEncoder
 from fedcausal.site.queries.rowlevel.passes import Procedure, run_procedures
-from fedcausal.site.queries.rowlevel.products import Codes
 from fedcausal.site.queries.rowlevel.regression import answer_regression_query
 from fedcausal.site.table import CohortTable
 
@@ -36,19 +33,7 @@ def compute_row_level_answers(
     marginals = dict(zip(dictionary.names, decode_marginals(variables, marginal_answer), strict=True))
     used_names = sorted({name for query in queries for name in query.variable_names})
     code_rows = {name: row for row, name in enumerate(used_names)}
-    scores = {
-        name: build_score_ramps(marginals[name])
-        for name in used_names
-        if not marginals[name].variable.is_discrete
-    }
-
-    def read_codes(block_index: int, names: set[str]) -> Codes:
-        ordered_names = sorted(names)
-        columns = table.read_block(block_index, ordered_names)
-        codes = np.empty((len(code_rows), len(columns[0])), np.int16)
-        for name, column in zip(ordered_names, columns, strict=True):
-            encode_column(column, scores.get(name), codes[code_rows[name]])
-        return codes
+    encoder = BlockEncoder(table, [marginals[name] for name in used_names])
 
     def start_procedure(query: RowLevelQuery) -> Procedure:
         rows = [code_rows[name] for name in query.variable_names]
@@ -62,5 +47,5 @@ def compute_row_level_answers(
         procedures = [
             start_procedure(query) for query in queries[start : start + _MAX_CONCURRENT_QUERY_COUNT]
         ]
-        answers += run_procedures(procedures, read_codes, table.block_count, thread_count)
+        answers += run_procedures(procedures, encoder.read_codes, table.block_count, thread_count)
     return answers

@@ -1,7 +1,8 @@
 """Runs many multi-stage queries in shared passes over a cohort."""
 
+import itertools
 import threading
-from collections.abc import Callable, Generator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -12,14 +13,15 @@ from fedcausal.site.queries.rowlevel.products import Codes, Sums
 class Stage(NamedTuple):
     """One pass of a query: `sum_block` returns the exact sums over one block of codes."""
 
-    variable_names: tuple[str, ...]
+    # The rows of codes that it reads.
+    code_rows: Sequence[int]
     sum_block: Callable[[Codes], tuple[Sums, ...]]
 
 
 # Yields each stage, receives that stage's sums over the whole cohort, and returns the answer.
 Procedure = Generator[Stage, tuple[Sums, ...], Arrays]
-# Takes a block index and the names of the variables whose rows of codes must be filled.
-BlockReader = Callable[[int, set[str]], Codes]
+# Takes a block index and the rows of codes that must be filled.
+BlockReader = Callable[[int, Sequence[int]], Codes]
 
 
 def run_procedures(
@@ -29,8 +31,9 @@ def run_procedures(
     answers: dict[int, Arrays] = {}
     stages = {index: next(procedure) for index, procedure in enumerate(procedures)}
     with ThreadPoolExecutor(thread_count) as executor:
+        map_tasks = executor.map if thread_count > 1 else map
         while stages:
-            totals = _run_pass(stages, read_codes, block_count, executor, thread_count)
+            totals = _run_pass(stages, read_codes, block_count, map_tasks, thread_count)
             stages = {}
             for index, sums in sorted(totals.items()):
                 try:
@@ -44,14 +47,14 @@ def _run_pass(
     stages: Mapping[int, Stage],
     read_codes: BlockReader,
     block_count: int,
-    executor: ThreadPoolExecutor,
+    map_tasks: Callable[..., Iterable[None]],
     thread_count: int,
 ) -> dict[int, tuple[Sums, ...]]:
     totals: dict[int, tuple[Sums, ...]] = {}
     lock = threading.Lock()
 
     def add_block(block_index: int, indices: list[int]) -> None:
-        codes = read_codes(block_index, {name for index in indices for name in stages[index].variable_names})
+        codes = read_codes(block_index, sorted({row for index in indices for row in stages[index].code_rows}))
         for index in indices:
             sums = stages[index].sum_block(codes)
             with lock:
@@ -62,7 +65,5 @@ def _run_pass(
     # A cohort with few blocks is also split by query, so that every thread has work.
     group_count = min(-(-thread_count // block_count), len(stages))
     groups = [list(stages)[start::group_count] for start in range(group_count)]
-    futures = [executor.submit(add_block, index, group) for index in range(block_count) for group in groups]
-    for future in futures:
-        future.result()
+    list(map_tasks(add_block, *zip(*itertools.product(range(block_count), groups), strict=True)))
     return totals

@@ -69,7 +69,7 @@ class _Regression:
     """The stages of one query, with the sensitivity of each."""
 
     def __init__(self, marginals: Sequence[Marginal], code_rows: Sequence[int], mechanism: Mechanism) -> None:
-        self._names = tuple(marginal.variable.name for marginal in marginals)
+        self._code_rows = code_rows
         self._pair = marginals[0].variable, marginals[1].variable
         signal_ratio = compute_signal_ratio(marginals, mechanism.rho)
         self._layout, self._responses = build_layout(marginals, code_rows, signal_ratio)
@@ -89,19 +89,19 @@ class _Regression:
     def create_moment_stage(self) -> Stage:
         level_counts = np.array([len(variable.levels) for variable in self._pair], np.int64)
         return Stage(
-            self._names,
+            self._code_rows,
             lambda codes: kernels.sum_moments(codes, self._layout, self._offsets[2], level_counts),
         )
 
     def create_newton_stage(self) -> Stage:
         norms = np.array([response.max_squared_residual_norm for response in self._responses], np.int64)
         arguments = self._layout, self._build_fit(), norms, self._logistic_features
-        return Stage(self._names, lambda codes: kernels.sum_newton_terms(codes, *arguments))
+        return Stage(self._code_rows, lambda codes: kernels.sum_newton_terms(codes, *arguments))
 
     def create_product_stage(self) -> Stage:
         norms = np.array([response.max_squared_product_norm for response in self._responses], np.int64)
         arguments = self._layout, self._build_fit(), norms, is_binary_pair(*self._pair)
-        return Stage(self._names, lambda codes: kernels.sum_residual_products(codes, *arguments))
+        return Stage(self._code_rows, lambda codes: kernels.sum_residual_products(codes, *arguments))
 
     def _build_fit(self) -> Fit:
         return Fit(
