@@ -15,6 +15,10 @@ settings and exclusions are the coordinator's word.
 One forgery passes every check inside the bundle: replace a site's key and sign its answers again. Only keys obtained from the
 stewards find it, hence `--trusted-keys`. A test asserts both halves.
 
+A one-off run of 389 single-character and single-bit changes, each with a fresh manifest, gave no crash. 341 failed verification,
+44 moved one statistic within the tolerance and were counted as such, and 4 misspelled a roster field that had its default value.
+The roster must now be in canonical form.
+
 ## Tolerance
 
 I expected the last bits of a record to differ between CPUs, and a borderline verdict to flip with them. So recomputation has a

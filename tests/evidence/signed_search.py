@@ -6,7 +6,7 @@ from functools import cache
 from fedcausal.analysis.decided_tests import DecidedTests
 from fedcausal.analysis.inspection import Inspector
 from fedcausal.analysis.pipeline import build_graph
-from fedcausal.evidence.bundle import BundleContent, CohortKey, write_bundle
+from fedcausal.evidence.bundle import BundleContent, CohortKey, record_search_inputs, write_bundle
 from fedcausal.protocol.answers import AnswerKey, SignedAnswer, encode_signed_content
 from fedcausal.protocol.credentials import get_public_key, sign_content
 from fedcausal.protocol.encoding import encode_arrays
@@ -42,7 +42,7 @@ class SignedSearch:
             roster=self.roster,
             keys=[CohortKey(*cohort, get_public_key(derive_signing_key(cohort[0]))) for cohort in cohorts],
             withheld_sites=(),
-            site_variables=self.inspector.load_engine().site_variables,
+            search_inputs=record_search_inputs(self.inspector.load_engine()),
             answers=list(self.answers.values()),
             test_segments=list(self.segments),
         )

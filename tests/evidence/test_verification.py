@@ -9,6 +9,7 @@ from fedcausal.evidence.bundle import BundleReader
 from fedcausal.evidence.signature_checks import list_fingerprints, read_trusted_keys
 from fedcausal.evidence.verification import verify_bundle
 from fedcausal.protocol.credentials import get_public_key
+from fedcausal.protocol.encoding import encode_canonical
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import CountQuery, MomentQuery
 from fedcausal.protocol.roster import Roster
@@ -209,6 +210,12 @@ def test_changed_record_count_in_the_roster(search, path):
     assert "hashes to" in get_problems(search.write_bundle(path, roster=roster))["roster and settings"]
     search.write_bundle(path, roster=roster, graph=replace(search.graph, roster_version=roster.version))
     assert "the roster 999999" in get_problems(path)["signatures"]
+
+
+def test_field_added_to_the_roster(search, path):
+    content = encode_canonical(search.roster)[:-1] + b',"approved":true}'
+    rewrite_members(search.write_bundle(path), {"roster.json": content})
+    assert "not in canonical form" in get_problems(path)["roster and settings"]
 
 
 def test_withheld_site_is_absent_and_named(search, path):

@@ -5,17 +5,18 @@ import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import IO, TypeVar
+from typing import IO, TYPE_CHECKING, TypeVar
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from fedcausal.protocol.answers import SignedAnswer
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument, decode_graph, encode_graph
 from fedcausal.protocol.roster import Roster
+
+if TYPE_CHECKING:
+    from fedcausal.citest.engine import TestEngine
 
 BUNDLE_FORMAT_VERSION = 1
 
@@ -24,7 +25,7 @@ GRAPH_NAME = "graph.json"
 ROSTER_NAME = "roster.json"
 SETTINGS_NAME = "settings.json"
 KEYS_NAME = "keys.json"
-SITE_VARIABLES_NAME = "site_variables.json"
+SEARCH_INPUTS_NAME = "search_inputs.json"
 ANSWER_PREFIX = "answers/"
 TEST_PREFIX = "tests/"
 
@@ -51,14 +52,24 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     digests: dict[str, str]
 
 
+class SearchInputs(msgspec.Struct, frozen=True):
+    """What a search reads from `TestEngine` besides tests. A replay needs it if answers are withheld."""
+
+    site_variables: list[list[bool]]
+    is_incomplete: list[bool]
+
+
+def record_search_inputs(engine: "TestEngine") -> SearchInputs:
+    return SearchInputs(engine.site_variables.tolist(), engine.is_incomplete.tolist())
+
+
 @dataclass(frozen=True)
 class BundleContent:
     graph: GraphDocument
     roster: Roster
     keys: Sequence[CohortKey]
     withheld_sites: Sequence[str]
-    # `TestEngine.site_variables`. A replay needs it where a site's answers are withheld.
-    site_variables: NDArray[np.bool_]
+    search_inputs: SearchInputs
     # Every answer that the tests rest on, and each cohort's count. Those of withheld sites are dropped.
     answers: Iterable[SignedAnswer]
     # In log order.
@@ -85,7 +96,7 @@ def _generate_members(content: BundleContent) -> Iterator[tuple[str, bytes | mem
     yield ROSTER_NAME, encode_canonical(content.roster)
     yield SETTINGS_NAME, msgspec.json.format(msgspec.json.encode(content.graph.settings))
     yield KEYS_NAME, msgspec.json.format(msgspec.json.encode(sorted(content.keys)))
-    yield SITE_VARIABLES_NAME, msgspec.json.encode(content.site_variables.astype(int).tolist())
+    yield SEARCH_INPUTS_NAME, msgspec.json.encode(content.search_inputs)
     withheld_sites = frozenset(content.withheld_sites)
     answers = (answer for answer in content.answers if answer.key.site not in withheld_sites)
     for index, group in enumerate(_group_answers(answers)):
@@ -165,8 +176,9 @@ class BundleReader:
         except msgspec.DecodeError as error:
             raise InputError(f"{name} in {self._path} is malformed: {error}") from error
 
-    def read_site_variables(self, roster: Roster) -> NDArray[np.bool_]:
-        rows = self.read_json(SITE_VARIABLES_NAME, list[list[int]])
-        if [len(row) for row in rows] != [len(roster.dictionary.names)] * len(roster.sites):
-            raise InputError(f"{SITE_VARIABLES_NAME} in {self._path} does not have the roster's shape")
-        return np.array(rows, bool)
+    def read_search_inputs(self, roster: Roster) -> SearchInputs:
+        inputs = self.read_json(SEARCH_INPUTS_NAME, SearchInputs)
+        lengths = [len(row) for row in (*inputs.site_variables, inputs.is_incomplete)]
+        if lengths != [len(roster.dictionary.names)] * (len(roster.sites) + 1):
+            raise InputError(f"{SEARCH_INPUTS_NAME} in {self._path} does not have the roster's shape")
+        return inputs

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from fedcausal.analysis.inspection import Inspector
 from fedcausal.analysis.segments import decode_segment, view_record_bytes
 from fedcausal.citest.records import RECORD_DTYPE, Records
-from fedcausal.evidence.bundle import SITE_VARIABLES_NAME
+from fedcausal.evidence.bundle import SEARCH_INPUTS_NAME, SearchInputs, record_search_inputs
 from fedcausal.evidence.checks import MAX_LISTED_PROBLEM_COUNT, Check, build_check
 from fedcausal.evidence.wording import describe_key, join_names
 from fedcausal.protocol.errors import InputError
@@ -28,7 +28,7 @@ def remove_sites(roster: Roster, names: Sequence[str]) -> Roster:
 
 
 def check_tests(
-    segments: Iterable[bytes], roster: Roster, inspector: Inspector, site_variables: NDArray[np.bool_]
+    segments: Iterable[bytes], roster: Roster, inspector: Inspector, inputs: SearchInputs
 ) -> Check:
     """`inspector` has the roster without the withheld sites. A test that they contribute to is skipped."""
     is_withheld = np.array([site not in inspector.roster.sites for site in roster.sites])
@@ -36,9 +36,11 @@ def check_tests(
     if is_withheld.all():
         return Check("tests", "skipped", "every site's answers are withheld, so no test can be recomputed")
     engine = inspector.load_engine()
-    problems = []
-    if not np.array_equal(engine.site_variables, site_variables[~is_withheld]):
-        problems.append(f"{SITE_VARIABLES_NAME} does not follow from the answers")
+    site_variables, problems = np.array(inputs.site_variables, bool), []
+    if not np.array_equal(engine.site_variables, site_variables[~is_withheld]) or (
+        not withheld_sites and inputs != record_search_inputs(engine)
+    ):
+        problems.append(f"{SEARCH_INPUTS_NAME} does not follow from the answers")
     total_count = checked_count = identical_count = altered_count = 0
     for segment in segments:
         batch, stored = decode_segment(segment)

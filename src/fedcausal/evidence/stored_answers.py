@@ -4,14 +4,13 @@ from collections.abc import Mapping, Sequence
 from typing import cast
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedcausal.analysis.decided_tests import DecidedTests
 from fedcausal.analysis.inspection import Inspector
 from fedcausal.citest.description import TestDescription
 from fedcausal.citest.engine import TestEngine
 from fedcausal.citest.records import Records
-from fedcausal.evidence.bundle import ANSWER_PREFIX, TEST_PREFIX, BundleReader
+from fedcausal.evidence.bundle import ANSWER_PREFIX, TEST_PREFIX, BundleReader, SearchInputs
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import Arrays, decode_arrays, encode_canonical
 from fedcausal.protocol.errors import NotFoundError
@@ -44,8 +43,9 @@ class _RecordedEngine:
 
     notes: tuple[str, ...] = ()
 
-    def __init__(self, site_variables: NDArray[np.bool_], names: Sequence[str]) -> None:
-        self.site_variables = site_variables
+    def __init__(self, inputs: SearchInputs, names: Sequence[str]) -> None:
+        self.site_variables = np.array(inputs.site_variables, bool)
+        self.is_incomplete = np.array(inputs.is_incomplete, bool)
         self._names = names
 
     def compute_records(self, batch: TestBatch) -> Records:
@@ -62,11 +62,9 @@ class _RecordedEngine:
 class RecordInspector(Inspector):
     """Reads decided tests alone, for a bundle without every site's answers."""
 
-    def __init__(
-        self, roster: Roster, decided_tests: DecidedTests, site_variables: NDArray[np.bool_]
-    ) -> None:
+    def __init__(self, roster: Roster, decided_tests: DecidedTests, inputs: SearchInputs) -> None:
         super().__init__(roster, StoredAnswers({}), decided_tests)
-        self._recorded_engine = _RecordedEngine(site_variables, roster.dictionary.names)
+        self._recorded_engine = _RecordedEngine(inputs, roster.dictionary.names)
 
     def load_engine(self) -> TestEngine:
         return cast(TestEngine, self._recorded_engine)
@@ -77,6 +75,6 @@ def load_inspector(bundle: BundleReader) -> Inspector:
     roster = bundle.read_roster()
     decided_tests = DecidedTests(bundle.read_member(name) for name in bundle.list_members(TEST_PREFIX))
     if bundle.manifest.withheld_sites:
-        return RecordInspector(roster, decided_tests, bundle.read_site_variables(roster))
+        return RecordInspector(roster, decided_tests, bundle.read_search_inputs(roster))
     bodies = {a.key: a.body for name in bundle.list_members(ANSWER_PREFIX) for a in bundle.read_answers(name)}
     return Inspector(roster, StoredAnswers(bodies), decided_tests)

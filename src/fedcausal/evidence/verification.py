@@ -25,7 +25,7 @@ from fedcausal.evidence.signature_checks import (
 from fedcausal.evidence.stored_answers import RecordInspector, StoredAnswers
 from fedcausal.evidence.wording import describe_key, join_names
 from fedcausal.protocol.answers import AnswerKey
-from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.protocol.graph_document import GraphDocument, decode_graph
 from fedcausal.protocol.roster import TEST_CODE_VERSION
@@ -100,7 +100,7 @@ class _Verifier:
         self._roster = bundle.read_roster()
         self._settings = bundle.read_json(layout.SETTINGS_NAME, SearchSettings)
         self.keys = bundle.read_json(layout.KEYS_NAME, list[CohortKey])
-        self._site_variables = bundle.read_site_variables(self._roster)
+        self._search_inputs = bundle.read_search_inputs(self._roster)
         self._segments = [bundle.read_member(name) for name in bundle.list_members(layout.TEST_PREFIX)]
         self._withheld_sites = bundle.manifest.withheld_sites
         if self._roster.test_code_version != TEST_CODE_VERSION:
@@ -145,6 +145,8 @@ class _Verifier:
             for name, claim in claims.items()
             if claim != version
         ]
+        if self._bundle.read_member(layout.ROSTER_NAME) != encode_canonical(self._roster):
+            problems.append(f"{layout.ROSTER_NAME} is not in canonical form")
         if self._settings != self._graph.settings:
             problems.append(f"{layout.SETTINGS_NAME} differs from the settings in {layout.GRAPH_NAME}")
         problems += [
@@ -168,11 +170,11 @@ class _Verifier:
 
     def _check_tests(self) -> Check:
         decided_tests = DecidedTests(self._segments, self._missing_segments.append)
-        self._inspector = RecordInspector(self._roster, decided_tests, self._site_variables)
+        self._inspector = RecordInspector(self._roster, decided_tests, self._search_inputs)
         inspector = Inspector(
             remove_sites(self._roster, self._withheld_sites), StoredAnswers(self._bodies), decided_tests
         )
-        check = check_tests(self._segments, self._roster, inspector, self._site_variables)
+        check = check_tests(self._segments, self._roster, inspector, self._search_inputs)
         if not self._withheld_sites:
             self._inspector = inspector
         return check
@@ -195,7 +197,7 @@ class _Verifier:
         differences = _describe_graph_differences(self._graph, replayed)
         summary = f"the search, repeated on {replayed.test_count:,} decided tests, gives the same graph"
         if self._withheld_sites:
-            summary += f", taking its notes and {layout.SITE_VARIABLES_NAME} on trust"
+            summary += f", taking its notes and {layout.SEARCH_INPUTS_NAME} on trust"
         problem_count = len(differences) + sum(map(len, batches))
         return build_check("replay", summary, differences + problems, problem_count=problem_count)
 

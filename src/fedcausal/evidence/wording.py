@@ -35,7 +35,7 @@ _RULE_REASONS = {
     "knowledge_forbidden": "The background knowledge forbids this direction of cause.",
     "knowledge_required": "The background knowledge requires this directed edge.",
     "ancestry": "It follows from other causal relations that are already established.",
-    "descendant": "Otherwise a chain of causes would make this variable a cause of one that it does not cause.",
+    "descendant": "Otherwise a chain of causes would make it a cause of a variable that it does not cause.",
     "no_confounding": "The other end has an arrowhead, and PC assumes no unmeasured common cause.",
     "iod": "Every graph that is consistent with all the sites' tests has this mark.",
     "R0": "{0} and {2} can be separated without {1}, and adjusting for {1} makes them dependent. That "

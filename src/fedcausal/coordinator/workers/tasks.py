@@ -13,7 +13,7 @@ from fedcausal.analysis.segments import encode_segment
 from fedcausal.coordinator.answer_segments import decode_answer_segment
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.channel import Channel, ReplicaAnswerSource
-from fedcausal.evidence.bundle import BundleContent, write_bundle
+from fedcausal.evidence.bundle import BundleContent, record_search_inputs, write_bundle
 from fedcausal.evidence.explanation import PairExplainer
 from fedcausal.evidence.graph_diff import compare_graphs
 from fedcausal.evidence.stability import assess_edges
@@ -61,10 +61,9 @@ class TaskRunner:
             case messages.ExplainPair(graph, pair):
                 explainer = self._get_explainer(graph.digest, self._get_inspector(graph.roster))
                 return msgspec.json.encode(explainer.explain_pair(pair.x, pair.y))
-            case messages.PreloadGraph(graph):
-                explainer = self._get_explainer(graph.digest, self._get_inspector(graph.roster))
-                for edge in self._read_graph(graph.digest).edges[:1]:
-                    explainer.explain_pair(edge.source, edge.target)
+            case messages.ListEdges(graph):
+                edges = self._read_graph(graph.digest).edges
+                return msgspec.json.encode([(edge.source, edge.target) for edge in edges])
             case messages.PresentGraph():
                 return self._present_graph(task)
             case messages.CompareGraphs(base, graph):
@@ -128,7 +127,7 @@ class TaskRunner:
         content = BundleContent(
             graph=self._read_graph(task.graph.digest),
             roster=inspector.roster,
-            site_variables=inspector.load_engine().site_variables,
+            search_inputs=record_search_inputs(inspector.load_engine()),
             keys=task.keys,
             withheld_sites=task.withheld_sites,
             answers=(
