@@ -50,6 +50,22 @@ The vote is the gain; its parameters trade about 30 circles for one wrong mark. 
 to a missing edge (`search-hubs.md`, `search-cancellation.md`). After those two fixes, 4, 5 and 6 neighbours gave 41, 30
 and 26 wrong marks for 1.28M, 1.46M and 1.63M tests, so 6 stayed.
 
+## When the true separator is never observed
+
+With variables split into blocks that no site holds together, 6% to 9% of the arrowheads were wrong again. There the set
+that cancels is often the only independent one, so it wins the vote. A true separating set has an effect near zero, and a
+cancelling one has any effect up to the threshold. Sums over the 12 studies and 6 with heavy overlap:
+
+| A collider also needs | Wrong marks | Circles |
+|---|---|---|
+| Nothing more | 51 | 1,867 |
+| The dependent test's lower bound above the independent test's effect | 46 | 1,873 |
+| The dependent test's effect above 3 x the independent test's upper bound | 38 | 1,951 |
+| The independent test's effect below 0.7 x its margin (chosen) | 24 | 1,984 |
+
+The first condition added nothing to the chosen one. The three block studies still have 6, 0 and 5 wrong marks: paths that
+cancel exactly, with the separator unobserved, give the same tests as a collider.
+
 ## Contradictions
 
 Each mark records the facts and marks that it used. A contradiction is traced to its facts, and the least credible one

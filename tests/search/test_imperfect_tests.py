@@ -80,6 +80,14 @@ def test_two_cancelling_paths_give_no_collider():
     assert not {"a o-> b", "a o-> c", "a <-> b", "a <-> c"} & format_edges(result.edges)
 
 
+def test_paths_that_barely_cancel_give_no_collider():
+    """The other path is hidden, so a and c have one separating set, with an effect close to the margin."""
+    tester = create_gaussian_tester(
+        create_weights("abcL", {"ab": 0.5, "bc": 0.5, "aL": 0.5, "Lc": -0.478}), 3
+    )
+    assert format_edges(run_search(tester, list("abc")).edges) == {"a o-o b", "b o-o c"}
+
+
 def test_edge_that_a_common_effect_cancels_is_restored():
     """Given c, a and b are independent, although a causes b."""
     effects = {"ab": 0.18, "ac": 0.5, "bc": 0.5, "dc": 0.6, "ec": 0.6, "fa": 0.5, "gb": 0.5}

@@ -21,6 +21,8 @@ from fedcausal.search.voting import collect_votes
 # The lead that a fact needs in the vote of the separating sets. A lead of 0.5 is three quarters.
 MIN_COLLIDER_LEAD = 0.5
 MIN_NONCOLLIDER_LEAD = 0.5
+# A collider's independent test may show an effect of at most this share of its interval's margin.
+MAX_COLLIDER_MARGIN_SHARE = 0.7
 # Along a chain the effects multiply. An indirect decision needs the product to exceed the
 # separating test's upper bound by this factor.
 INDIRECT_EFFECT_FACTOR = 2.0
@@ -113,6 +115,10 @@ def _compare_directly(
     credibility = np.where(
         is_member, _get_gap(without_middle, with_middle), _get_gap(with_middle, without_middle)
     )
+    # A collider is the fact that cancelling paths imitate, and they rarely cancel closely.
+    margin = without_middle.effect_upper - without_middle.effect
+    is_clear = without_middle.effect <= MAX_COLLIDER_MARGIN_SHARE * margin
+    credibility[~is_member & ~is_clear] = -np.inf
     is_decided = np.maximum(with_middle.verdict, without_middle.verdict) < Verdict.INCONCLUSIVE
     return np.where(is_decided, credibility, np.nan)
 
