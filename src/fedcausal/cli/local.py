@@ -113,7 +113,9 @@ def reference_command(
 
 
 def cluster_up_command(
-    directory: Annotated[Path, typer.Argument(help="A directory that `cluster init` wrote.")],
+    directory: Annotated[
+        Path, typer.Argument(help="A directory that `cluster init` wrote or, with --study, a new one.")
+    ],
     study_directory: Annotated[
         Path | None, typer.Option("--study", help="Also serve each site of this study directory.")
     ] = None,
@@ -123,11 +125,16 @@ def cluster_up_command(
     threads: ThreadsOption = None,
 ) -> None:
     """Keep a cluster's processes running on this machine until Ctrl-C."""
-    from fedcausal.simulation.local_cluster import LocalCluster
+    from fedcausal.simulation.local_cluster import LocalCluster, create_local_cluster
     from fedcausal.simulation.local_study import open_study
 
     study = open_study(study_directory) if study_directory else None
-    with LocalCluster(directory.resolve(), study, seed, threads) as cluster:
+    with (
+        create_local_cluster(study, seed, directory, thread_count=threads)
+        if study and not directory.exists()
+        else contextlib.nullcontext(LocalCluster(directory.resolve(), study, seed, threads)) as cluster,
+        cluster,
+    ):
         while cluster.find_leader() is None:
             cluster.check_nodes()
             time.sleep(0.2)

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import encode_canonical
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.roster import TEST_CODE_VERSION, Cohort, NoisePlan
+from fedcausal.protocol.roster import ANSWER_CODE_VERSION, Cohort, NoisePlan
 
 SECRET_BYTE_COUNT = 32
 
@@ -30,7 +30,7 @@ class SiteKeys:
         """The id covers every input of an answer but the query, so an id and a query name one answer."""
         names = tuple(sorted(variable_names))
         variables = [dictionary.get_variable(name) for name in names]
-        key = self._derive_key("cohort", content_digest, variables, noise_plan, TEST_CODE_VERSION)
+        key = self._derive_key("cohort", content_digest, variables, noise_plan, ANSWER_CODE_VERSION)
         return Cohort(key[:16].hex(), names, noise_plan)
 
     def derive_noise_key(self, cohort_id: str, query_id: str) -> bytes:

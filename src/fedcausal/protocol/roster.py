@@ -7,7 +7,10 @@ import msgspec
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 
-# Increment when the record of any test, or the answer to any query, can change for the same data.
+# Increment when an answer's bytes can change for the same data. It is part of every cohort id, so the
+# next search is charged like a refresh.
+ANSWER_CODE_VERSION = 1
+# Increment when a test's record, or the graph, can change for the same answers. That costs no budget.
 TEST_CODE_VERSION = 1
 
 
