@@ -9,7 +9,7 @@ from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery, get_level_counts, is_table_query
 
 # The fitted probabilities p of two binary variables are counted on a square grid of this size. Its bins
-# are uniform in sqrt(p) - sqrt(1 - p).
+# are uniform in p / (p + reference_odds * (1 - p)), which resolves rare outcomes as well as common ones.
 PROBABILITY_BIN_COUNT = 16
 
 
@@ -34,6 +34,7 @@ def create_empty_regression_answer(x: Variable, y: Variable) -> dict[str, NDArra
         "fourth_moment": (2,),
         # For x and y: what a residual feature of 1 is, in normal scores or as a probability.
         "residual_units": (2,),
+        "reference_odds": (2 if bin_count else 0,),
         "probability_counts": (bin_count, bin_count),
     }
     return {name: np.zeros(shape) for name, shape in shapes.items()}

@@ -81,45 +81,47 @@ def _compute_binary_covariances(p: Matrix, q: Matrix, odds_ratio: float) -> Matr
     return 2 * odds_ratio * p * q / (linear + root) - p * q
 
 
+def _get_fitted_distribution(answer: Arrays) -> tuple[Matrix, Matrix, Matrix] | None:
+    """Return for each bin the fitted probability of x, that of y, and the bin's share of the records."""
+    counts, covariance = answer["probability_counts"], answer["covariance"]
+    # The most negative count shows the range of the noise.
+    counts = counts * (counts > -counts.min())
+    if counts.sum() <= 0 or min(covariance[0, 0], covariance[1, 1]) <= 0:
+        return None
+    centers = (np.arange(PROBABILITY_BIN_COUNT) + 0.5) / PROBABILITY_BIN_COUNT
+    x_odds, y_odds = np.outer(answer["reference_odds"].clip(1e-9), centers / (1 - centers))
+    p, q = np.meshgrid(x_odds / (1 + x_odds), y_odds / (1 + y_odds), indexing="ij")
+    shares = counts / counts.sum()
+    # The residual variances correct for the difference between a bin's center and its mean.
+    correction = (
+        covariance[0, 0] / (shares * p * (1 - p)).sum() * covariance[1, 1] / (shares * q * (1 - q)).sum()
+    )
+    return p, q, shares * correction
+
+
 def _estimate_regression_odds_ratio(
     x: Variable, y: Variable, answers: Sequence[Arrays]
 ) -> Iterator[AdjustedEffect]:
     """Yield the odds ratio at which the fitted probabilities imply the residuals' covariance."""
-    centers = (np.arange(PROBABILITY_BIN_COUNT) + 0.5) * (2 / PROBABILITY_BIN_COUNT) - 1
-    probabilities = (1 + centers * np.sqrt(2 - centers * centers)) / 2
-    variances = probabilities * (1 - probabilities)
-    bin_weights = np.zeros((PROBABILITY_BIN_COUNT, PROBABILITY_BIN_COUNT))
-    score = information = 0.0
+    terms, score, information = [], 0.0, 0.0
     for answer in answers:
-        counts, covariance = answer["probability_counts"], answer["covariance"]
-        # The most negative count shows the range of the noise.
-        counts = counts * (counts > -counts.min())
-        if counts.sum() <= 0 or min(covariance[0, 0], covariance[1, 1]) <= 0:
+        if (distribution := _get_fitted_distribution(answer)) is None:
             continue
-        shares = counts / counts.sum()
-        # A bin's center misstates a rare probability. The residual variances correct for that.
-        shares = (
-            shares
-            * covariance[0, 0]
-            / (variances @ shares.sum(1))
-            * covariance[1, 1]
-            / (variances @ shares.sum(0))
-        )
-        slope = variances @ shares @ variances
-        sampling = max(answer["fourth_moment"][0] - covariance[0, 1] ** 2, slope) / answer["record_count"][0]
+        (p, q, shares), covariance = distribution, answer["covariance"][0, 1]
+        # The derivative of the covariance by the log odds ratio, at independence.
+        slope = (shares * p * (1 - p) * q * (1 - q)).sum()
+        sampling = max(answer["fourth_moment"][0] - covariance**2, slope) / max(answer["record_count"][0], 1)
         weight = slope / (sampling + answer["product_deviations"][0, 0] ** 2)
-        bin_weights += weight * shares
-        score += weight * covariance[0, 1]
+        terms.append((p, q, weight * shares))
+        score += weight * covariance
         information += weight * slope
-    if not information:
+    if not terms:
         return
+    p, q, weights = np.stack(terms, axis=1)
 
     def solve_odds_ratio(target: float) -> float:
         def compute_excess(log_ratio: float) -> float:
-            covariances = _compute_binary_covariances(
-                probabilities[:, None], probabilities, math.exp(log_ratio)
-            )
-            return float((bin_weights * covariances).sum() - target)
+            return float((weights * _compute_binary_covariances(p, q, math.exp(log_ratio))).sum() - target)
 
         limit = _MAX_LOG_ODDS_RATIO
         if compute_excess(-limit) >= 0 or compute_excess(limit) <= 0:

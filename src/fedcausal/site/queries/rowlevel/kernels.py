@@ -107,27 +107,27 @@ def sum_newton_terms(
 
 
 @compile_leaf
-def _count_probabilities(x_means: Floats, y_means: Floats, weights: Floats, counts: Sums) -> None:
-    """Count the fitted probabilities of each record in one bin. Overwrites the means."""
-    zero, one = np.float32(0), np.float32(1)
-    half, last = np.float32(PROBABILITY_BIN_COUNT / 2), np.float32(PROBABILITY_BIN_COUNT - 1)
-    for means in (x_means, y_means):
+def _count_probabilities(means: Floats, reference_odds: Floats, weights: Floats, counts: Sums) -> None:
+    """Count each record in the bin of its two fitted probabilities. Overwrites `means`."""
+    zero, one, bin_count = np.float32(0), np.float32(1), np.float32(PROBABILITY_BIN_COUNT)
+    for response in range(2):
+        values, odds = means[response], reference_odds[response]
         for row in range(TILE_ROW_COUNT):
-            means[row] = clamp_value(
-                (np.sqrt(means[row]) - np.sqrt(one - means[row]) + one) * half, zero, last
-            )
+            position = bin_count * values[row] / (values[row] + odds * (one - values[row]))
+            values[row] = clamp_value(position, zero, bin_count - one)
     for row in range(TILE_ROW_COUNT):
-        counts[np.uint32(x_means[row]), np.uint32(y_means[row])] += np.int32(weights[row])
+        counts[np.uint32(means[0, row]), np.uint32(means[1, row])] += np.int32(weights[row])
 
 
 @compile_kernel
 def sum_residual_products(
-    codes: Codes, layout: Layout, fit: Fit, max_squared_norms: Sums, is_binary_pair: bool
+    codes: Codes, layout: Layout, fit: Fit, max_squared_norms: Sums, reference_odds: Floats
 ) -> tuple[Sums, ...]:
     """Return the residual features' Gram matrix, their products with the design, the sum of
     |x features|**2 * |y features|**2 / RESPONSE_UNIT**2, and a binary pair's counts of fitted probabilities.
 
     A Gaussian response has the magnitude of its residual as a second residual feature.
+    `reference_odds` is empty unless both responses are binary.
     """
     tile, (feature_count, column_count) = create_tile(codes, layout), fit.coefficients.shape
     x_count = fit.offsets[1] + (fit.families[0] == GAUSSIAN)
@@ -153,6 +153,6 @@ def sum_residual_products(
         for row in range(TILE_ROW_COUNT):
             total += np.int64(x_norms[row]) * np.int64(y_norms[row]) // RESPONSE_UNIT**2
         fourth_moment[0] += total
-        if is_binary_pair:
-            _count_probabilities(means[0], means[1], tile.weights, probability_counts)
+        if len(reference_odds):
+            _count_probabilities(means, reference_odds, tile.weights, probability_counts)
     return gram, scores, fourth_moment, probability_counts

@@ -31,6 +31,8 @@ class ResponseModel:
         self.coefficients = np.zeros((response.feature_count, len(gram.values)))
         # The residual, in the units of the features, at which the kernels clip.
         self.residual_range = 1.0
+        # For a logistic model, the overall odds of each feature.
+        self.odds = np.empty(0)
 
     def start_continuous_fit(self, products: NoisySums, square_sum: float, record_count: float) -> None:
         means = products.values[:, 0] / (INTERCEPT_VALUE * record_count)
@@ -55,7 +57,8 @@ class ResponseModel:
         slopes, intercepts = self._solver.solve(products.values - means[:, None] * self._column_sums), means
         if self.response.is_logistic:
             references = 1 - means if is_cumulative else np.ones_like(means)
-            intercepts = np.array([compute_logarithm(odds) for odds in means / references])
+            self.odds = means / references
+            intercepts = np.array([compute_logarithm(odds) for odds in self.odds])
             slopes = self._limit_steps(slopes / (means * references)[:, None])
         self.coefficients = slopes
         self.coefficients[:, 0] += intercepts / INTERCEPT_VALUE

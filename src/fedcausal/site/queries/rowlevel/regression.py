@@ -14,6 +14,7 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.citest.marginals import Marginal
 from fedcausal.citest.rowlevel.answers import create_empty_regression_answer, is_binary_pair
@@ -35,8 +36,11 @@ LOGISTIC_STEP_COUNT = 2
 # Linear models take one such step, and only below this signal ratio, where the first fit is noisy.
 _LINEAR_STEP_SIGNAL_RATIO = 30000.0
 
-# Measured on step functions, at which the ratio is largest.
-_SPLINE_MISFIT_RATIO = 0.2
+# Measured on a step function with its step at a knot, where the ratio is largest.
+_SPLINE_MISFIT_RATIO = 0.45
+
+# Of the Gram matrix for each record, in the directions that carry most of a fit.
+_TYPICAL_EIGENVALUE = 0.2
 
 # Relative shares of the query's rho.
 _RHO_WEIGHTS = {
@@ -100,8 +104,12 @@ class _Regression:
 
     def create_product_stage(self) -> Stage:
         norms = np.array([response.max_squared_product_norm for response in self._responses], np.int64)
-        arguments = self._layout, self._build_fit(), norms, is_binary_pair(*self._pair)
+        arguments = self._layout, self._build_fit(), norms, self._get_reference_odds()
         return Stage(self._code_rows, lambda codes: kernels.sum_residual_products(codes, *arguments))
+
+    def _get_reference_odds(self) -> NDArray[np.float32]:
+        models = self._models if is_binary_pair(*self._pair) else []
+        return np.array([model.odds[0] for model in models], np.float32)
 
     def _build_fit(self) -> Fit:
         return Fit(
@@ -220,8 +228,10 @@ class _Regression:
         answer["record_count"][0] = self._record_count
         answer["covariance"][:] = sums * scale
         answer["product_deviations"][:] = np.sqrt(variances) * scale[x, y]
-        # The ridge leaves out the later terms of a series, of which this is the second.
+        # The ridge leaves out the later terms of a series, of which this is the second. The series
+        # converges more slowly as the ridge grows relative to the Gram matrix.
         misfits = multiply_rows(correction[x], noisy_scores.values[y])
+        misfits *= max(self._solver.ridge / (_TYPICAL_EIGENVALUE * self._record_count), 1.0)
         misfits += self._estimate_spline_misfits(np.diag(sums) / self._record_count)
         answer["product_misfits"][:] = misfits * scale[x, y]
         answer["variance_deviations"][:] = np.divide(
@@ -233,6 +243,7 @@ class _Regression:
             for model in self._models
         ]
         if is_binary_pair(*self._pair):
+            answer["reference_odds"][:] = self._get_reference_odds()
             # A record adds 1 to one bin.
             answer["probability_counts"][:] = self._noise.add_noise(
                 "probabilities", probability_counts, 1, 1
