@@ -210,6 +210,33 @@ def test_deposed_leader_answers_no_read():
     assert cluster.read_count == 0
 
 
+def test_follower_of_a_deposed_leader_gets_no_read():
+    cluster = start_cluster("abcde")
+    cluster.isolate_nodes("ab")
+    elect_leader(cluster, "c")
+    cluster.request_read("b")
+    run_for(cluster, 0.5)
+    assert cluster.get_core("b").get_leader_id() == "a"
+    assert cluster.read_count == 0
+
+
+def test_rolled_back_follower_does_not_confirm_a_deposed_leader():
+    cluster = start_cluster("abc")
+    old_disk = cluster.copy_disk("b")
+    cluster.isolate_nodes("a")
+    elect_leader(cluster, "c")
+    cluster.replace_disk("b", old_disk)
+    cluster.start_node("b")
+    cluster.links.clear()
+    cluster.blocked_links.clear()
+    cluster.isolate_nodes("c")
+    run_for(cluster, 0.2)
+    cluster.request_read("b")
+    run_for(cluster, 0.2)
+    assert cluster.get_core("b").get_leader_id() == "a"
+    assert cluster.read_count == 0
+
+
 def test_follower_accepts_an_entry_only_after_its_segments():
     cluster = start_cluster("abc")
     slot = cluster.propose_entry("a", b"tests", has_segment=True)
@@ -218,6 +245,23 @@ def test_follower_accepts_an_entry_only_after_its_segments():
     cluster.fetch_segments("b")
     exchange_messages(cluster, "a", "b")
     assert cluster.list_payloads() == [b"tests"]
+
+
+def test_follower_asks_again_for_a_lost_snapshot_that_replaced_the_one_it_awaits():
+    cluster = start_cluster("abc")
+    cluster.compact_log("a")
+    cluster.replace_disk("c")
+    cluster.start_node("c")
+    cluster.advance_time("a", 0.1)
+    cluster.propose_entry("a", b"first")
+    for follower_id in "cbc":
+        exchange_messages(cluster, "a", follower_id)
+    (awaited_digest,) = cluster.get_core("c").list_missing_segments()
+    cluster.compact_log("a")
+    cluster.nodes["a"].segments.durable.remove(awaited_digest)
+    cluster.advance_time("a", 0.1)
+    cluster.links["a", "c"].clear()
+    wait_for_voters(cluster, "c")
 
 
 def test_segment_that_every_member_lost_does_not_block_a_restart():

@@ -21,7 +21,7 @@ SNAPSHOT = Snapshot(1, 0, Membership({"a": "localhost:1"}), "a" * 64, ("b" * 64,
 MESSAGES = (
     PREPARE,
     Promise(PREPARE, True, Standing(1, True, False), 5, (2, 3)),
-    Accept(5, 1, (2, 3), (Entry(5, b"payload", ("c" * 64,)),), SNAPSHOT, 3, (1, 4)),
+    Accept(5, 1, (2, 3), (Entry(5, b"payload", ("c" * 64,)),), SNAPSHOT, SNAPSHOT.get_id(), 3, (1, 4)),
     Hello(1, "cluster", "", "control", "localhost:1"),
     frames.FetchRequest(1, "d" * 64),
     frames.SegmentChunk(1, 7, b"content"),

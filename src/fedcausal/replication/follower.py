@@ -19,6 +19,7 @@ class Follower:
         self._staged_snapshot: Snapshot | None = None
         self._sequence = 0
         self._has_gap = False
+        self._leader_snapshot_id: tuple[int, str | None] = (0, None)
         self._last_reply: Accepted | None = None
 
     def receive_accept(self, message: Accept, boot_id: int) -> None:
@@ -36,6 +37,7 @@ class Follower:
         if message.sequence > self._sequence:
             self._sequence = message.sequence
             self._has_gap = previous_slot > self._received_slot
+            self._leader_snapshot_id = message.snapshot_id
         if previous_slot <= self._received_slot:
             for entry in message.entries[self._received_slot - previous_slot :]:
                 self._received_slot += 1
@@ -81,9 +83,15 @@ class Follower:
     def get_durable_slot(self) -> int:
         return min(self._matched_slot, self._log.durable_slot)
 
+    def _get_resend_slot(self) -> int | None:
+        staged_id = self._staged_snapshot and self._staged_snapshot.get_id()
+        if self._matched_slot < self._leader_snapshot_id[0] and staged_id != self._leader_snapshot_id:
+            return self._matched_slot + 1
+        return self._received_slot + 1 if self._has_gap else None
+
     def take_reply(self, standing: Standing) -> Accepted | None:
         """Return a reply if it differs from the previous one."""
-        resend_slot = self._received_slot + 1 if self._has_gap else None
+        resend_slot = self._get_resend_slot()
         durable_slot = self.get_durable_slot()
         reply = Accepted(self._log.promised_ballot, self._sequence, standing, durable_slot, resend_slot)
         if reply == self._last_reply:

@@ -27,7 +27,6 @@ class Progress:
     resend_sequence: int = 0
     """Gaps reported for earlier messages are already being filled."""
     sent_chosen_slot: int = 0
-    sent_snapshot: object = None
 
     def get_acknowledged_slots(self) -> range:
         return range(self.gate_slot, self.durable_slot + 1)
@@ -147,12 +146,8 @@ class Leader:
 
     def _create_accept(self, progress: Progress) -> Accept:
         log, snapshot = self._log, None
-        # The segments of compacted entries and of a replaced snapshot are about to be deleted.
-        is_behind = progress.standing is not None and progress.durable_slot < log.snapshot.slot
-        if progress.next_slot <= log.snapshot.slot or (
-            is_behind and progress.sent_snapshot is not log.snapshot
-        ):
-            snapshot = progress.sent_snapshot = log.snapshot
+        if progress.next_slot <= log.snapshot.slot:
+            snapshot = log.snapshot
             progress.next_slot = snapshot.slot + 1
         previous_slot = progress.next_slot - 1
         while self._can_send_entry(progress):
@@ -166,4 +161,13 @@ class Leader:
         self._sequence += 1
         progress.sent_chosen_slot = log.chosen_slot
         position = log.get_position(previous_slot)
-        return Accept(self.ballot, self._sequence, position, entries, snapshot, log.chosen_slot, gate)
+        return Accept(
+            self.ballot,
+            self._sequence,
+            position,
+            entries,
+            snapshot,
+            log.snapshot.get_id(),
+            log.chosen_slot,
+            gate,
+        )

@@ -53,6 +53,9 @@ class Snapshot(Struct, frozen=True):
     """The segment that holds the serialized state machine; None for the initial state."""
     hot_segments: tuple[Digest, ...] = ()
 
+    def get_id(self) -> tuple[int, str | None]:
+        return self.slot, self.state_digest
+
     def list_segments(self) -> tuple[str, ...]:
         return self.hot_segments if self.state_digest is None else (self.state_digest, *self.hot_segments)
 
@@ -94,6 +97,8 @@ class Accept(Struct, frozen=True, tag=True, array_like=True):
     previous_position: tuple[Counter, Counter]
     entries: tuple[Entry, ...]
     snapshot: Snapshot | None
+    snapshot_id: tuple[Counter, Digest | None]
+    """Names the leader's snapshot. The segments of earlier entries and snapshots may be deleted."""
     chosen_slot: Counter
     gate: tuple[Counter, Counter] | None
     """A boot id of the recipient, and the slot of an entry created after that boot began."""

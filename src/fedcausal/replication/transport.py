@@ -19,6 +19,8 @@ from fedcausal.replication.interface import ReplicaConfig
 
 _HANDSHAKE_TIMEOUT_SECONDS = 5.0
 _CONNECT_TIMEOUT_SECONDS = 1.5
+# Allows for one name server that does not answer.
+_RESOLVE_TIMEOUT_SECONDS = 5.0
 _RECONNECT_SECONDS = 0.1
 _MAX_RECONNECT_SECONDS = 1.0
 _UNACKNOWLEDGED_TIMEOUT_SECONDS = 5
@@ -197,8 +199,10 @@ class Transport:
 
     async def _run_outbound(self, peer_id: str, channel: Channel) -> None:
         config = self._config
-        async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
-            reader, writer = await asyncio.open_connection(*parse_address(self._get_address(peer_id)))
+        host, port = parse_address(self._get_address(peer_id))
+        is_host_name = ":" not in host and not host.replace(".", "").isdecimal()
+        async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS + is_host_name * _RESOLVE_TIMEOUT_SECONDS):
+            reader, writer = await asyncio.open_connection(host, port)
         try:
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_SECONDS):
                 await writer.start_tls(self._client_context, server_hostname=REPLICA_DNS_NAME)
