@@ -71,6 +71,8 @@ class _Columns(NamedTuple):
     start: int
     size: int
     mask_kind: int
+    # Where its matrix that orthonormalizes the features starts, in an array of all such matrices.
+    transform_offset: int
 
 
 @compile_cached(error_model="numpy")
@@ -79,52 +81,38 @@ def convert_gram(
 ) -> None:
     """Fill the stratum's part of `strata`. Features within the noise are removed from its layout."""
     layout = strata.layout[stratum]
-    # For each variable: its first column and feature count in `gram`, its offset in `transforms`, its mask.
-    origins = np.zeros((len(layout), 4), np.int64)
+    columns = []
     start, transform_size, largest = 1, 0, 1
-    for a in range(len(layout)):
-        size = int(layout[a].count)
-        origins[a, 0], origins[a, 1], origins[a, 2] = start, size, transform_size
-        origins[a, 3] = layout[a].mask_kind
-        start += size + (layout[a].mask_kind != NO_MASK)
+    for entry in layout:
+        size, mask_kind = np.int64(entry.count).item(), np.int64(entry.mask_kind).item()
+        columns.append(_Columns(start, size, mask_kind, transform_size))
+        start += size + (mask_kind != NO_MASK)
         transform_size, largest = transform_size + size * size, max(largest, size)
     transforms, block = np.zeros(transform_size), np.empty((largest + 1, largest))
-    for a in range(len(layout)):
-        first, first_columns = (
-            layout[a],
-            _Columns(origins[a, 0], origins[a, 1], origins[a, 3]),
-        )
-        if first.count == 0:
-            continue
-        count = _sum_observed(gram, np.int64(0), first_columns)
+    for a, first_columns in enumerate(columns):
+        first = layout[a]
+        count = _count_pair(gram, first_columns, first_columns)
         first.count = 0
-        if count >= min_count:
+        if first_columns.size and count >= min_count:
             _orthonormalize_features(
-                gram, first_columns, count, deviation, strata, a, first, transforms[origins[a, 2] :], block
+                gram, first_columns, count, deviation, strata, a, first, transforms, block
             )
         for b in range(a + 1 if first.count else 0):
-            second = layout[b]
-            second_columns = _Columns(origins[b, 0], origins[b, 1], origins[b, 3])
+            second, second_columns = layout[b], columns[b]
             count = _count_pair(gram, first_columns, second_columns) if second.count else 0.0
-            if count >= min_count:
-                pair = 2 * (first.pair_offset + second.position)
-                strata.pair_values[pair] = count
-                strata.pair_values[pair + 1] = max(
-                    _measure_shift(gram, first_columns, second_columns, count),
-                    _measure_shift(gram, second_columns, first_columns, count),
-                )
-                _read_covariances(gram, first_columns, second_columns, count, block)
-                output = strata.covariances[first.block_offset + first.count * second.start :]
-                _transform_block(
-                    block,
-                    transforms[origins[a, 2] :],
-                    first_columns.size,
-                    first.count,
-                    transforms[origins[b, 2] :],
-                    second_columns.size,
-                    second.count,
-                    output,
-                )
+            if count < min_count:
+                continue
+            pair = 2 * (first.pair_offset + second.position)
+            strata.pair_values[pair] = count
+            strata.pair_values[pair + 1] = max(
+                _measure_shift(gram, first_columns, second_columns, count),
+                _measure_shift(gram, second_columns, first_columns, count),
+            )
+            _read_covariances(gram, first_columns, second_columns, count, block)
+            output = strata.covariances[first.block_offset + first.count * second.start :]
+            _transform_block(
+                block, transforms, first_columns, first.count, second_columns, second.count, output
+            )
 
 
 @compile_subroutine
@@ -193,11 +181,11 @@ def _orthonormalize_features(
     strata: Strata,
     variable: int,
     entry: Any,
-    transform: NDArray[np.float64],
+    transforms: NDArray[np.float64],
     block: NDArray[np.float64],
 ) -> None:
-    """Append to `entry` each feature that adds variance beyond its noise, with its row of `transform`."""
-    size = columns.size
+    """Append to `entry` each feature that adds variance beyond its noise, with its row of the transform."""
+    size, transform = columns.size, transforms[columns.transform_offset :]
     _read_covariances(gram, columns, columns, count, block)
     for feature in range(size):
         row = transform[entry.count * size : (entry.count + 1) * size]
@@ -233,23 +221,22 @@ def _orthonormalize_features(
 @compile_subroutine
 def _transform_block(
     block: NDArray[np.float64],
-    first_transform: NDArray[np.float64],
-    first_size: int,
+    transforms: NDArray[np.float64],
+    first: _Columns,
     first_count: int,
-    second_transform: NDArray[np.float64],
-    second_size: int,
+    second: _Columns,
     second_count: int,
     output: NDArray[np.float32],
 ) -> None:
-    """Set `output` to first_transform @ block @ second_transform.T. The last row of `block` is scratch."""
+    """Set `output` to `block` in the orthonormal features. The last row of `block` is scratch."""
     for row in range(first_count):
-        for j in range(second_size):
+        for j in range(second.size):
             total = 0.0
-            for i in range(first_size):
-                total += first_transform[row * first_size + i] * block[i, j]
+            for i in range(first.size):
+                total += transforms[first.transform_offset + row * first.size + i] * block[i, j]
             block[-1, j] = total
         for column in range(second_count):
             total = 0.0
-            for j in range(second_size):
-                total += second_transform[column * second_size + j] * block[-1, j]
+            for j in range(second.size):
+                total += transforms[second.transform_offset + column * second.size + j] * block[-1, j]
             output[row * second_count + column] = total

@@ -29,6 +29,9 @@ MAX_FEATURE_COUNT = 8192
 
 _CELL_COUNT = 1024
 _DISCRETE_CODE_COUNT = 256
+# The feature count of a continuous variable while the noise on a correlation is under each limit.
+_BASIS_SIZES = ((0.0005, MAX_BASIS_SIZE), (0.002, 6), (0.007, 4), (0.03, 3))
+_MIN_BASIS_SIZE = 2
 _MAX_SCORE = 4.0
 # Features after the first are polynomials in score / sqrt(score**2 + width**2), which is bounded.
 _POLYNOMIAL_WIDTH = 2.5
@@ -88,10 +91,10 @@ def _choose_basis_size(marginal: Marginal, product_noise: float) -> int:
         return (
             contrast_count if marginal.variable.type == "categorical" else min(contrast_count, MAX_BASIS_SIZE)
         )
-    for max_noise, basis_size in ((0.0005, 8), (0.002, 6), (0.007, 4), (0.03, 3)):
+    for max_noise, basis_size in _BASIS_SIZES:
         if product_noise < max_noise * marginal.observed_count:
             return basis_size
-    return 2
+    return _MIN_BASIS_SIZE
 
 
 def _build_continuous_map(marginal: Marginal, basis_size: int, skew_ratio: float) -> FeatureMap:

@@ -27,6 +27,7 @@ _MAX_EXCUSED_SHARE = 0.2
 _MIN_FLAGGED_HETEROGENEITY = 0.5
 # A verdict is borderline if noise of this many standard deviations would change it.
 _BORDERLINE_Z = 3.0
+_NOTABLE_Z = 3.0
 
 
 class ThresholdTester:
@@ -91,16 +92,15 @@ class ThresholdTester:
         verdict[has_lost_power | is_blind | self._find_unexplained(batch, records)] = Verdict.INCONCLUSIVE
         verdict[is_dependent] = Verdict.DEPENDENT
         verdict[is_untestable] = Verdict.UNTESTABLE
-        overall_lower = _shrink_effects(
-            records["all_sites_effect"], records["all_sites_z_score"], self.critical_z
-        )
-        was_site_excluded = records["all_sites_z_score"] != records["z_score"]
-        site_specific = (
-            (verdict == Verdict.INDEPENDENT)
-            & was_site_excluded
-            & (overall_lower > self._thresholds.min_effect)
-        )
+        site_specific = (verdict == Verdict.INDEPENDENT) & self._find_single_site_effects(records)
         return TestOutcomes(verdict, effect, lower, upper, site_specific)
+
+    def _find_single_site_effects(self, records: Records) -> NDArray[np.bool_]:
+        """Return which tests are dependent with the site that was left out, and show nothing without it."""
+        lower = _shrink_effects(records["all_sites_effect"], records["all_sites_z_score"], self.critical_z)
+        is_absent_elsewhere = records["effect"] - records["misfit"] < _NOTABLE_Z * records["standard_error"]
+        was_site_excluded = records["all_sites_z_score"] != records["z_score"]
+        return was_site_excluded & is_absent_elsewhere & (lower > self._thresholds.min_effect)
 
     def _find_unexplained(self, batch: TestBatch, records: Records) -> NDArray[np.bool_]:
         """Return which tests leave too much of the pair's dependence for misfit to pass as independence."""
