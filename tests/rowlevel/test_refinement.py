@@ -109,10 +109,11 @@ def test_required_edge_is_kept():
 
 
 class BiasedOracle:
-    """Moments give pair (x, y) an effect of 0.05 at least. Row-level tests have the given margin."""
+    """Moments give pair (x, y) an effect of 0.05 at least. Row-level tests have the given effect and margin."""
 
-    def __init__(self, oracle, pair, margin):
-        self.oracle, self.pair, self.margin, self.site_variables = oracle, pair, margin, oracle.site_variables
+    def __init__(self, oracle, pair, effect, margin):
+        self.oracle, self.site_variables = oracle, oracle.site_variables
+        self.pair, self.effect, self.margin = pair, effect, margin
 
     def run_tests(self, batch):
         outcomes = self.oracle.run_tests(batch)
@@ -123,19 +124,21 @@ class BiasedOracle:
         if batch.method == Method.MOMENT:
             verdict[is_biased], effect[is_biased], upper[is_biased] = Verdict.DEPENDENT, 0.05, 0.05
         else:
-            upper[is_biased] = self.margin
+            effect[is_biased], upper[is_biased] = self.effect, self.effect + self.margin
         return TestOutcomes(verdict, effect, effect, upper, outcomes.site_specific)
 
 
-@pytest.mark.parametrize(("margin", "is_removed"), [(0.01, True), (0.09, False)])
-def test_only_a_test_with_power_removes_an_edge(margin, is_removed):
+@pytest.mark.parametrize(
+    ("effect", "margin", "is_removed"), [(0, 0.01, True), (0, 0.09, False), (0.04, 0.002, False)]
+)
+def test_only_a_test_with_power_removes_an_edge(effect, margin, is_removed):
     oracle, names = create_oracle("a>x a>y b>x b>y")
     refiner = SkeletonRefiner(
         build_dictionary(create_variable(name, "binary") for name in names),
         oracle.site_variables,
         np.zeros(4, bool),
     )
-    tester = BiasedOracle(oracle, (names.index("x"), names.index("y")), margin)
+    tester = BiasedOracle(oracle, (names.index("x"), names.index("y")), effect, margin)
     edges = search_graph(tester, names, SearchSettings(), None, refiner.refine_skeleton).edges
     assert {edge.source + edge.target for edge in edges} == {"ax", "ay", "bx", "by"} | (
         set() if is_removed else {"xy"}

@@ -113,6 +113,8 @@ def _remove_edges(skeleton: Skeleton, keys: Sequence[IndexKey]) -> None:
     )
     bounds = outcomes.effect + np.float32(_POWER_MARGIN_SHARE) * (outcomes.effect_upper - outcomes.effect)
     removes_edge = (outcomes.verdict == Verdict.INDEPENDENT) & (bounds < moment_effects)
+    # An effect that the test's misfit merely excuses is no evidence against the edge.
+    removes_edge &= 2 * outcomes.effect < moment_effects
     decisive = batch.select_rows(removes_edge | (outcomes.verdict == Verdict.DEPENDENT))
     skeleton.record_outcomes(decisive, skeleton.run_tests(decisive, PHASE))
 

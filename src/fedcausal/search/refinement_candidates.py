@@ -17,12 +17,13 @@ from fedcausal.search.skeleton import Skeleton
 
 PHASE = "refinement"
 MAX_PARENT_COUNT = 4
-# No error of the moments that was measured came near this effect.
+# The largest moment effect of a false edge that was measured is 0.13.
 MAX_SUSPECT_EFFECT = 0.25
 # A test's score is its edge's weakest effect times the square root of the ratio of its moment effect to
-# the dependence through its conditioners. Tests that removed an edge scored less than these: for discrete
-# variables; with missing values or two common neighbors, which may interact; and otherwise.
+# the dependence through its conditioners. Nearly all tests that removed an edge scored less than these:
+# for a table; with missing values or two common neighbors, which may interact; and otherwise.
 MAX_TABLE_SCORE, MAX_BIASED_SCORE, MAX_ADDITIVE_SCORE = 0.25, 0.12, 0.02
+# A regression may restore a pair only if its separating test had at least this effect.
 _MIN_EXCUSED_EFFECT = 0.012
 # A marginal effect below this says little about how much dependence a variable carries.
 _MIN_RELEVANT_EFFECT = 0.02

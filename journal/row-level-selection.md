@@ -1,0 +1,54 @@
+# Which tests are repeated at row level
+
+## Problem
+
+A search decides tens of thousands of moment tests, and the budget allows about one row-level regression for each variable.
+Every query also costs passes over up to 50 million rows, and another roster pays again for each query that it does not share.
+
+## Which conditioning set
+
+Adjacency F1 on `discrete_network`, seeds 1 and 2. Moments alone gave 0.843 and 0.813.
+
+| Step | F1 | Queries | Code |
+|---|---|---|---|
+| Repeat each weak edge's weakest moment test | 0.874, 0.830 | 37, 39 | not kept: `weakest.get_key` for each edge under 0.1 |
+| Estimated parents of either end, two rounds | 0.944, 0.953 | 57, 80 | 5bfb4b2 |
+| Three parent estimates, no cutoff, tables of 4,096 cells; restore a pair if three row-level tests are all dependent | 0.960, 0.992 | 191, 200 | not kept |
+| Restore after one test, and let the second round remove the pair again | 0.992, 1.000 | 188, 200 | ebf872e |
+
+The first step was my wrong guess. Where moments are biased, the minimum over hundreds of sets is one in which the bias and an
+open path cancel. It had up to six members and seldom held the true separator. The parents come from collider votes that
+are weighted by edge strength, because the false edges themselves mislead a plain orientation.
+
+Restoring matters beyond its own edge. One missed parent (moment effect 0.003) kept three false edges at its child alive.
+
+## How few
+
+At first every search used its whole allowance. On 20 million rows with complete, additive data, 378 queries took 68 of the
+search's 132 s and removed one edge. I logged the score of every test that removed an edge:
+
+| Variables of the test | Scores of removing tests | Cutoff |
+|---|---|---|
+| Complete, not all discrete | 7 of 10 under 0.006, 9 under 0.012 | 0.02 |
+| Some often missing | 77 of 79 under 0.09 | 0.12 |
+| All discrete | up to 0.245 | 0.25 |
+
+The simulator has no interactions between continuous causes, so two common neighbors get the cutoff for missing values by
+argument, and `tests/rowlevel/test_refinement.py` has one such case.
+
+With the cutoffs, `homogeneous` went from 78 queries and 80 s of CPU to 4 and 8 s, and `demo` from 32 queries to 6. F1 on
+`missing_panels` and `combined`, seeds 2 to 4, moved by at most 0.005.
+
+## Reuse across rosters
+
+Leaving out one of 8 sites of a discrete network changed 0 to 2 of the 52 first-round removal tests, and 72% to 89% of all
+queries were reused. The rest follow from pairs that are restored for one round: their separating set is the noisy minimum of
+several. The second round first ranked each edge's untested sets afresh, and so added tests of true edges; counting the
+earlier tests cut that round from 20 queries to 13. On `combined` with 40 variables, reuse was 28% to 91%, lowest without the
+first site, because the moment skeleton itself then differs. Reusing the previous roster's choice would fix this, but
+would make the graph depend on history.
+
+## Not done
+
+No row-level test is asked for a mark. After the skeleton is repaired, 98% to 100% of the arrowheads in the discrete networks are
+right, and 91% to 100% with missing panels.
