@@ -78,6 +78,8 @@ def simulate_analyst(credential, graph, seed, duration, think_time):
     edges = [edge for edge in graph.edges if edge.weakest_test]
     with closing(Connection(credential)) as connection:
         api.GET_IDENTITY.call(connection)
+        # Let the other analysts finish their TLS handshakes.
+        time.sleep(1 + generator.exponential(think_time))
         deadline = time.perf_counter() + duration
         while time.perf_counter() < deadline:
             edge = edges[int(len(edges) * generator.random() ** 3)]
@@ -189,7 +191,7 @@ def main():
         for _ in range(options.repeats):
             run_search(connection, "repeat search")
         # Replicas load a new official graph into their readers a few seconds after its publication.
-        time.sleep(10)
+        time.sleep(20)
         measure_reads(connection, options)
         for _ in range(options.repeats):
             measure_failover(cluster, connection, test_count=250_000)

@@ -51,6 +51,23 @@ def test_every_endpoint_checks_the_token_and_the_role(cluster, create_site):
     assert send_request(cluster, "GET", "/v1/site/study", cluster.admin.credential.token).status_code == 403
 
 
+@pytest.mark.parametrize(
+    ("path", "expected_code"),
+    [
+        ("/v1/searches?offset=100000000000000000000", 400),
+        ("/v1/searches?limit=many", 400),
+        ("/v1/searches/absent?wait=nan", 400),
+        ("/v1/searches/absent", 404),
+        ("/v1/rosters/absent/tests", 404),
+        ("/v1/sites/absent/ledger", 404),
+        ("/v1/graphs/%00/roster", 400),
+        ("/v1/cluster/segments/log.sqlite", 400),
+    ],
+)
+def test_invalid_path_or_query_is_refused(cluster, path, expected_code):
+    assert send_request(cluster, "GET", path, cluster.admin.credential.token).status_code == expected_code
+
+
 def test_last_admin_cannot_be_revoked(cluster):
     with pytest.raises(InputError, match="last admin"):
         api.REVOKE_IDENTITY.call(cluster.admin, name="admin")

@@ -48,6 +48,7 @@ def serve_command(
 ) -> None:
     """Run one replica until SIGTERM or Ctrl-C. Logs are JSON lines on standard error."""
     import asyncio
+    import gc
     import os
 
     # The replica does no linear algebra, and BLAS threads would slow its start. Workers set their own count.
@@ -56,6 +57,8 @@ def serve_command(
     from fedcausal.coordinator.server import serve_replica
     from fedcausal.protocol.json_logging import configure_json_logging
 
+    # Later collections skip the imported modules, which would stall the event loop for 40 ms each time.
+    gc.freeze()
     configure_json_logging()
     core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
     asyncio.run(serve_replica(replica_directory, threads or core_count, bind_host))

@@ -14,8 +14,8 @@ from fedcausal.coordinator.workers import messages
 from fedcausal.protocol.api import SearchStatus
 from fedcausal.protocol.roster import ExcludedSite
 
-# How far the worker may compute ahead of the log.
-_MAX_UNCOMMITTED_SEGMENT_COUNT = 8
+# How far the worker may compute ahead of the log. Many small segments then share the round trips.
+_MAX_UNCOMMITTED_BYTES = 64 << 20
 
 
 class SitesFailedError(Exception):
@@ -37,7 +37,8 @@ class SearchAttempt:
         self._services, self._writer, self._collector, self._tracker = services, writer, collector, tracker
         self._status = status
         self._roster_version = status.roster_version
-        self._commits: deque[asyncio.Task[None]] = deque()
+        # Each with its segment's size.
+        self._commits: deque[tuple[asyncio.Task[None], int]] = deque()
         self._new_segments: list[str] = []
 
     async def compute_graph(self) -> bytes | None:
@@ -57,7 +58,7 @@ class SearchAttempt:
             self._collector.record_invalid_answer(error.site, error.cohort_id, str(error))
             raise SitesFailedError([ExcludedSite(error.site, "invalid_answer", str(error))]) from None
         finally:
-            for commit in self._commits:
+            for commit, _ in self._commits:
                 commit.add_done_callback(_discard_outcome)
         self._check_departures()
         # Another search may have decided some of the same keys first, and the earliest record wins.
@@ -68,9 +69,10 @@ class SearchAttempt:
     async def _handle_call(self, call: messages.Call, attachment: bytes) -> list[str]:
         if isinstance(call, messages.CommitTests):
             command = DecideTests(self._roster_version, call.digest)
-            self._commits.append(asyncio.create_task(self._writer.commit(command, attachment, call.digest)))
+            commit = asyncio.create_task(self._writer.commit(command, attachment, call.digest))
+            self._commits.append((commit, len(attachment)))
             self._new_segments.append(call.digest)
-            await self._wait_for_commits(_MAX_UNCOMMITTED_SEGMENT_COUNT)
+            await self._wait_for_commits(_MAX_UNCOMMITTED_BYTES)
             return []
         if isinstance(call, messages.ShowProgress):
             self._check_departures()
@@ -83,9 +85,9 @@ class SearchAttempt:
             await self._collect_answers(call.cohorts)
         return await self._services.handle_read_call(call, attachment)
 
-    async def _wait_for_commits(self, remaining_count: int = 0) -> None:
-        while len(self._commits) > remaining_count:
-            await self._commits.popleft()
+    async def _wait_for_commits(self, remaining_bytes: int = 0) -> None:
+        while sum(size for _, size in self._commits) > remaining_bytes:
+            await self._commits.popleft()[0]
 
     async def _collect_answers(self, cohorts: list[messages.CohortQueries]) -> None:
         """Wait until every site has answered or failed, so that one new roster drops all failed sites."""

@@ -15,7 +15,7 @@ from fedcausal.coordinator.search_attempt import SearchAttempt, SitesFailedError
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.site_service import SiteService
 from fedcausal.coordinator.store import Writer
-from fedcausal.coordinator.workers.pool import WorkerCrashedError
+from fedcausal.coordinator.workers.messages import WorkerCrashedError
 from fedcausal.protocol.api import SearchStatus
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import FedcausalError, UnavailableError
@@ -156,9 +156,7 @@ class SearchRun:
         self._crash_count = self._crash_count + 1 if segment_count == self._segment_count_at_crash else 1
         self._segment_count_at_crash = segment_count
         if self._crash_count >= _MAX_CRASH_COUNT:
-            raise FedcausalError(
-                f"the search worker crashed {self._crash_count} times; check the leader's memory"
-            )
+            raise FedcausalError(f"the search worker failed {self._crash_count} times in a row: {error}")
 
     def _log_event(self, message: str, **fields: object) -> None:
         logger.info(message, extra={"search_id": self._search_id, **fields})

@@ -62,7 +62,8 @@ async def serve_replica(directory: Path, thread_count: int, bind_host: str | Non
             for step in (
                 stop_requested.wait(),
                 node.store.log.wait_until_stopped(),
-                node.services.keep_workers_warm(),
+                node.services.keep_spare_worker(),
+                node.services.preload_official_graphs(),
             )
         ]
         try:

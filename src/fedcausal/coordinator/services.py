@@ -2,8 +2,10 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from contextlib import suppress
+
+import msgspec
 
 from fedcausal.coordinator.answer_index import AnswerIndex
 from fedcausal.coordinator.cache import AsyncCache
@@ -12,6 +14,7 @@ from fedcausal.coordinator.state import SearchRecord
 from fedcausal.coordinator.store import Store
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.pool import CallHandler, WorkerPool
+from fedcausal.protocol.api import PairRequest
 from fedcausal.protocol.errors import FedcausalError, NotFoundError
 
 # Searches yield the processor to heartbeats and reads.
@@ -46,7 +49,7 @@ class Services:
         self.compute_pool = WorkerPool(thread_count, _COMPUTE_NICENESS)
         self._interactive_reader, self._bulk_reader = _Reader(), _Reader()
         self._export_slots = asyncio.Semaphore(_EXPORT_TASK_COUNT)
-        self._presentations: AsyncCache[messages.Task, bytes] = AsyncCache(capacity=128 << 20, get_size=len)
+        self._presentations: AsyncCache[Hashable, bytes] = AsyncCache(capacity=128 << 20, get_size=len)
 
     def stop(self) -> None:
         for pool in (self.compute_pool, self._interactive_reader.pool, self._bulk_reader.pool):
@@ -62,12 +65,14 @@ class Services:
         async with self._export_slots:
             return await self.compute_pool.run_task(task, self.handle_read_call)
 
-    async def present_graph(
-        self, task: messages.PresentGraph | messages.CompareGraphs | messages.ExplainPair
-    ) -> bytes:
+    async def present_graph(self, task: messages.PresentGraph | messages.CompareGraphs) -> bytes:
         """Published graphs never change, so each result is computed once."""
-        run_task = self.run_read_task if isinstance(task, messages.ExplainPair) else self.run_export_task
-        return await self._presentations.get_value(task, lambda: run_task(task))
+        return await self._presentations.get_value(task, lambda: self.run_export_task(task))
+
+    async def explain_pair(self, graph: messages.GraphReference, x: str, y: str) -> bytes:
+        pair = PairRequest(*sorted((x, y)))
+        task = messages.ExplainPair(graph, pair)
+        return await self._presentations.get_value((graph.digest, pair), lambda: self.run_read_task(task))
 
     def build_graph_reference(
         self, search: SearchRecord, possibly_not_latest: bool
@@ -84,22 +89,29 @@ class Services:
             roster=self.get_roster_view(status.roster_version, publication.test_segment_count),
         )
 
-    async def keep_workers_warm(self) -> None:
-        """Keep a spare worker, on followers too, so that a search continues at once after a failover.
+    async def keep_spare_worker(self) -> None:
+        """Followers keep one too, so that a search continues at once after a failover."""
+        while True:
+            # If the machine is out of processes or memory, the next task reports it.
+            with suppress(OSError):
+                self.compute_pool.start_spare()
+            await asyncio.sleep(_WARM_UP_INTERVAL)
 
-        Also load the official graph's tests and answers ahead of the first read.
-        """
+    async def preload_official_graphs(self) -> None:
+        """Index each new official graph's tests and explain its edges, ahead of the first read."""
         loaded_digest = None
         while True:
-            self.compute_pool.start_spare()
-            search = next(self.store.state.iterate_official_searches(), None)
-            if search and time.time() - (search.status.finished_at or 0) > _PRELOAD_DELAY:
-                graph = self.build_graph_reference(search, possibly_not_latest=False)
-                if graph.digest != loaded_digest:
-                    loaded_digest = graph.digest
-                    with suppress(FedcausalError):
-                        await self.run_read_task(messages.PreloadGraph(graph))
             await asyncio.sleep(_WARM_UP_INTERVAL)
+            search = next(self.store.state.iterate_official_searches(), None)
+            if search is None or time.time() - (search.status.finished_at or 0) < _PRELOAD_DELAY:
+                continue
+            graph = self.build_graph_reference(search, possibly_not_latest=False)
+            if graph.digest != loaded_digest:
+                loaded_digest = graph.digest
+                # A read repeats whatever fails here, and reports the error.
+                with suppress(FedcausalError):
+                    for x, y in msgspec.json.decode(await self.run_read_task(messages.ListEdges(graph))):
+                        await self.explain_pair(graph, x, y)
 
     def get_roster_view(self, roster_version: str, segment_count: int | None = None) -> messages.RosterView:
         roster = self.store.state.get_roster(roster_version)

@@ -38,8 +38,9 @@ from fedcausal.replication.interface import MAX_SEGMENT_BYTES
 
 COUNT_QUERY_ID = compute_query_id(CountQuery())
 _MAX_RECORD_COUNT = 10**11
-# A new leader derives its batches by replay. Until then, sites keep the work that they hold.
-_REPLAY_GRACE_PERIOD = 10.0
+# A new leader derives the batches of unfinished searches by replay. Meanwhile, for at most this many
+# seconds, sites keep the work that they hold.
+_REPLAY_GRACE_PERIOD = 60.0
 # Apart from the default executor, so that signature checks never delay the log's disk writes.
 _VERIFICATION_EXECUTOR = ThreadPoolExecutor(max_workers=8, thread_name_prefix="verification")
 
@@ -60,6 +61,7 @@ class SiteService:
         self._answer_index = answer_index
         self._new_work: dict[str, ChangeSignal] = defaultdict(ChangeSignal)
         self._started_at = time.monotonic()
+        self._inherited_searches = list(self._store.state.iterate_active_searches())
         # A site that times out sends its answers again. The repeat joins the first attempt.
         self._recorded: AsyncCache[tuple[str, str, str], None] = AsyncCache(capacity=1000)
 
@@ -96,12 +98,18 @@ class SiteService:
         self._new_work[site].notify()
 
     async def poll_work(self, site: str, poll: WorkPoll) -> WorkUpdate:
+        if self._store.state.sites[site].public_key is None:
+            raise AuthorizationError(
+                f"site {site!r} must send an offer under its current token before it polls"
+            )
         deadline = time.monotonic() + POLL_DURATION
         self.queues[site].record_poll(poll, time.monotonic())
         while True:
             offer, now = self._store.state.sites[site].offer, time.monotonic()
             update = self.queues[site].build_update(poll, set(offer.cohort_ids if offer else ()), now)
-            if now < self._started_at + _REPLAY_GRACE_PERIOD:
+            if now < self._started_at + _REPLAY_GRACE_PERIOD and any(
+                search.is_active for search in self._inherited_searches
+            ):
                 update = WorkUpdate(update.batches)
             if update.batches or update.dropped_batch_ids or now >= deadline:
                 return update

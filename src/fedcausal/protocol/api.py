@@ -22,6 +22,7 @@ from fedcausal.protocol.site_messages import LedgerPage
 
 # The name of an identity, replica, search or schedule. It is used in paths and as a file name.
 Name = Annotated[str, Meta(pattern=r"^(?![.\s])(?![\s\S]*[\x00-\x1f\x7f/\\]).+$", max_length=100)]
+_Position = Annotated[int, Meta(ge=0, le=1 << 53)]
 MAX_TEST_KEY_COUNT = 10_000
 
 SearchState = Literal["queued", "running", "paused", "published", "failed", "cancelled"]
@@ -64,7 +65,7 @@ class SearchStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class SearchListRequest(_Request, frozen=True):
-    offset: Annotated[int, Meta(ge=0)] = 0
+    offset: _Position = 0
     limit: Annotated[int, Meta(ge=1, le=1000)] = 100
 
 
@@ -93,7 +94,7 @@ class DecidedTest(msgspec.Struct, frozen=True):
 
 
 class TestPageRequest(_Request, frozen=True):
-    offset: Annotated[int, Meta(ge=0)] = 0
+    offset: _Position = 0
     limit: Annotated[int, Meta(ge=1, le=MAX_TEST_KEY_COUNT)] = 1000
 
 
@@ -195,7 +196,7 @@ class ForcedRemovalRequest(_Request, frozen=True):
 
 class LedgerRequest(_Request, frozen=True):
     # The page starts with the entry after this sequence number.
-    after: Annotated[int, Meta(ge=0)] = 0
+    after: _Position = 0
 
 
 RequestT = TypeVar("RequestT")

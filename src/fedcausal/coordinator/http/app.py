@@ -1,5 +1,6 @@
 """Assembles the ASGI application."""
 
+import asyncio
 import functools
 import time
 from pathlib import Path
@@ -71,7 +72,11 @@ def create_app(node: Node) -> Starlette:
 
     async def serve_operation(operation: Operation, request: Request) -> Response:
         started_at = time.perf_counter()
-        response = await handle_request(node, operation, request)
+        try:
+            response = await handle_request(node, operation, request)
+        except asyncio.CancelledError:
+            # Only a shutdown cancels a request. uvicorn would log it as an error.
+            return build_json_response({"detail": "the replica is stopping"}, 503)
         histogram = metrics.request_seconds.labels(operation.handler.__name__, response.status_code)
         histogram.observe(time.perf_counter() - started_at)
         return response

@@ -38,9 +38,7 @@ async def get_graph_roster(context: Context) -> Roster:
 
 @router.serve(endpoints.EXPLAIN_PAIR, Consistency.PREFER_QUORUM)
 async def explain_pair(context: Context, pair: api.PairRequest) -> bytes:
-    return await context.node.services.present_graph(
-        messages.ExplainPair(await _resolve_graph(context), pair)
-    )
+    return await context.node.services.explain_pair(await _resolve_graph(context), pair.x, pair.y)
 
 
 @router.serve(endpoints.GET_GRAPH_VIEW, Consistency.PREFER_QUORUM)

@@ -44,9 +44,7 @@ async def submit_search(context: Context, settings: SearchSettings) -> api.Searc
 
 @router.serve(api.LIST_SEARCHES, Consistency.QUORUM)
 async def list_searches(context: Context, request: api.SearchListRequest) -> list[api.SearchStatus]:
-    searches = context.state.searches
-    offset = min(request.offset, len(searches))
-    page = islice(reversed(searches.values()), offset, offset + request.limit)
+    page = islice(reversed(context.state.searches.values()), request.offset, request.offset + request.limit)
     return [_describe_search(context.state, search) for search in page]
 
 

@@ -1,5 +1,6 @@
 """The entry point of a worker process: python -m ... SOCKET_DESCRIPTOR THREAD_COUNT NICENESS."""
 
+import gc
 import logging
 import os
 import signal
@@ -19,7 +20,12 @@ def exit_with_parent() -> None:
 def serve_tasks(descriptor: int, thread_count: int) -> None:
     # These take most of a second, so they come after the process is tied to its parent.
     from fedcausal.coordinator.workers.channel import Channel, TaskAbortedError
-    from fedcausal.coordinator.workers.messages import Failure, InvalidAnswerError, Success
+    from fedcausal.coordinator.workers.messages import (
+        Failure,
+        InvalidAnswerError,
+        Success,
+        WorkerCrashedError,
+    )
     from fedcausal.coordinator.workers.tasks import TaskRunner
     from fedcausal.protocol.dictionary import Dictionary
     from fedcausal.protocol.errors import FedcausalError
@@ -28,6 +34,8 @@ def serve_tasks(descriptor: int, thread_count: int) -> None:
 
     # The first kernel call pays for numba's initialization.
     hash_keys(build_batch([], Dictionary(())))
+    gc.freeze()
+    gc.enable()
     channel = Channel(socket.socket(fileno=descriptor))
     runner = TaskRunner(channel, thread_count)
     while True:
@@ -44,9 +52,8 @@ def serve_tasks(descriptor: int, thread_count: int) -> None:
             logging.getLogger("fedcausal.worker").exception(
                 "task failed", extra={"task": type(task).__name__}
             )
-            channel.send_message(
-                Failure("FedcausalError", f"internal error: {type(error).__name__}: {error}")
-            )
+            description = f"internal error: {type(error).__name__}: {error}"
+            channel.send_message(Failure(WorkerCrashedError.__name__, description))
         else:
             channel.send_message(Success(), result)
 
@@ -57,6 +64,8 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=exit_with_parent, daemon=True).start()
     os.nice(niceness)
+    # Imports create only long-lived objects. Scanning them would cost 0.15 s now and 0.1 s in later tasks.
+    gc.disable()
     configure_json_logging()
     with suppress(EOFError, ConnectionError):
         serve_tasks(descriptor, thread_count)

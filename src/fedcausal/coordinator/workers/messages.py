@@ -18,8 +18,15 @@ from fedcausal.protocol.settings import SearchSettings
 # The sizes of the message and of the attachment.
 HEADER = struct.Struct("<QQ")
 
+
+class WorkerCrashedError(UnavailableError):
+    """The worker exited or raised an unexpected exception. The cause, such as low memory, may pass."""
+
+
 # The errors that keep their type when they cross the process boundary.
-ERROR_TYPES = {error.__name__: error for error in (InputError, NotFoundError, UnavailableError)}
+ERROR_TYPES = {
+    error.__name__: error for error in (InputError, NotFoundError, UnavailableError, WorkerCrashedError)
+}
 
 
 class InvalidAnswerError(FedcausalError):
@@ -74,7 +81,7 @@ class ExplainPair(Message, frozen=True):
     request: PairRequest
 
 
-class PreloadGraph(Message, frozen=True):
+class ListEdges(Message, frozen=True):
     graph: GraphReference
 
 
@@ -102,7 +109,7 @@ Task = (
     | ListTests
     | ComputeTests
     | ExplainPair
-    | PreloadGraph
+    | ListEdges
     | PresentGraph
     | CompareGraphs
     | WriteBundle

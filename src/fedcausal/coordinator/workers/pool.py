@@ -11,18 +11,23 @@ from typing import Any
 import msgspec
 
 from fedcausal.coordinator.workers import messages
-from fedcausal.coordinator.workers.messages import HEADER, Call, Failure, Message, Reply, Success, Task
-from fedcausal.protocol.errors import FedcausalError, UnavailableError
+from fedcausal.coordinator.workers.messages import (
+    HEADER,
+    Call,
+    Failure,
+    Message,
+    Reply,
+    Success,
+    Task,
+    WorkerCrashedError,
+)
+from fedcausal.protocol.errors import FedcausalError
 
 # Receives a call and its attachment, and returns the reply's values. An exception aborts the task.
 CallHandler = Callable[[Call, bytes], Awaitable[list[str]]]
 
 _DECODER: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(Call | Success | Failure)
 _BUFFER_BYTES = 4 << 20
-
-
-class WorkerCrashedError(UnavailableError):
-    pass
 
 
 class _Worker:

@@ -1,0 +1,50 @@
+"""Real site processes keep running while the replicas are restored from a backup that predates their work."""
+
+import shutil
+from contextlib import closing
+
+from fedcausal.coordinator import setup
+from fedcausal.coordinator.backup import restore_backup, write_backup
+from fedcausal.protocol import api
+from fedcausal.protocol.connection import Connection
+from fedcausal.protocol.settings import SearchSettings
+from fedcausal.simulation.local_cluster import create_local_cluster
+from fedcausal.simulation.local_study import open_study
+from tests.coordinator.harness import TIMEOUT, wait_until
+from tests.system.studies import create_study
+
+
+def run_search(connection):
+    """Return the graph, and the ledger of each of its sites."""
+    api.SUBMIT_SEARCH.call(connection, SearchSettings(), search_id="search")
+    wait_until(lambda: api.GET_SEARCH.call(connection, search_id="search").state not in ("queued", "running"))
+    status = api.GET_SEARCH.call(connection, search_id="search")
+    assert status.state == "published", status
+    graph = api.GET_GRAPH.call(connection, search_id="search").graph
+    return graph, [api.GET_SITE_LEDGER.call(connection, name=name) for name in graph.sites]
+
+
+def test_search_after_a_restore_gives_the_same_graph_without_a_new_charge(tmp_path):
+    study = open_study(create_study(tmp_path / "study", site_count=1, row_count=50_000))
+    with (
+        create_local_cluster(study, 1, tmp_path / "cluster", replica_count=1, thread_count=1) as cluster,
+        closing(Connection(cluster.read_credential("admin"), TIMEOUT)) as connection,
+    ):
+        [replica] = cluster.replicas.values()
+        try:
+            replica.start()
+            write_backup(connection, tmp_path / "backup")
+            for site in cluster.sites.values():
+                site.start()
+            expected = run_search(connection)
+            replica.kill()
+            address = setup.read_replica_settings(replica.directory).address
+            authority = setup.read_authority(cluster.directory)
+            layout = restore_backup(tmp_path / "backup", authority, [address], tmp_path / "restored")
+            shutil.rmtree(replica.directory)
+            shutil.move(layout.replica_directories[replica.name], replica.directory)
+            replica.start()
+            assert run_search(connection) == expected
+        finally:
+            for node in cluster.nodes:
+                node.kill()
