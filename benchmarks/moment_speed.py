@@ -96,8 +96,8 @@ def measure_site(arguments):
             share = time_syrk(feature_count) * table.row_count / durations[MomentQuery()][1]
             print(
                 f"{table.row_count:,} rows, {feature_count} features:",
-                f"marginals {durations[MarginalQuery()][0]:.1f} s,",
-                f"moments {durations[MomentQuery()][0]:.1f} s,",
+                "marginals {:.1f} s ({:.0f} CPU s),".format(*durations[MarginalQuery()]),
+                "moments {:.1f} s ({:.0f} CPU s),".format(*durations[MomentQuery()]),
                 f"{share:.0%} of syrk's rate by CPU time, peak {get_peak_gigabytes():.2f} GB",
                 flush=True,
             )

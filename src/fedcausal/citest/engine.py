@@ -2,14 +2,13 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.citest.description import TestDescription, describe_estimates
-from fedcausal.citest.kernel import run_kernel
+from fedcausal.citest.kernel import run_chunk, split_batch
 from fedcausal.citest.notes import collect_notes
 from fedcausal.citest.records import RECORD_DTYPE, Records
 from fedcausal.citest.rowlevel.completeness import find_incomplete_variables
@@ -20,9 +19,9 @@ from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.test_keys import build_batch, list_keys
-from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch
+from fedcausal.protocol.tester import Method, TestBatch
 
-# Tests times strata in one call of the kernel. A call holds the interpreter lock for about 0.1 ms.
+# Tests times strata in one call of the kernel, which then takes 3 to 100 ms.
 _MIN_CHUNK_JOB_COUNT, _MAX_CHUNK_JOB_COUNT = 8192, 131072
 
 
@@ -48,7 +47,7 @@ class TestEngine:
         self.stratum_variables = counts > 0
         self.site_variables = np.zeros((len(roster.sites), counts.shape[1]), bool)
         np.logical_or.at(self.site_variables, self._packed.sites, self.stratum_variables)
-        self._holders = np.vstack([self.stratum_variables.T, np.ones(len(self.strata), bool)])
+        self._holders = np.ascontiguousarray(self.stratum_variables.T)
         self._row_level = RowLevelEngine(roster, self.strata, self.stratum_variables, source)
 
     @cached_property
@@ -65,37 +64,19 @@ class TestEngine:
         if batch.method == Method.ROW_LEVEL:
             return self._row_level.compute_records(list_keys(batch, self.roster.dictionary.names))
         records = np.zeros(len(batch), RECORD_DTYPE)
-        chunks = self._split_batch(batch)
-
-        def compute_chunk(rows: NDArray[np.intp]) -> None:
-            chunk, chunk_records = batch.select_rows(rows), np.zeros(len(rows), RECORD_DTYPE)
-            chunk = replace(chunk, z=chunk.z[:, chunk.z[0] != NO_VARIABLE])
-            run_kernel(self._packed, self._holders, chunk, chunk_records)
-            records[rows] = chunk_records
-
-        list((self._pool.map if len(chunks) > 1 and self.thread_count > 1 else map)(compute_chunk, chunks))
+        stratum_count = max(len(self.strata), 1)
+        job_count = len(batch) * stratum_count // (4 * self.thread_count)
+        job_count = min(max(job_count, _MIN_CHUNK_JOB_COUNT), _MAX_CHUNK_JOB_COUNT)
+        chunks = split_batch(self._packed, batch, max(job_count // stratum_count, 1))
+        map_chunks = self._pool.map if len(chunks) > 1 and self.thread_count > 1 else map
+        list(map_chunks(partial(run_chunk, self._packed, self._holders, records), chunks))
         return records
 
     def describe_test(self, key: TestKey) -> TestDescription:
         if key.method == "row_level":
             return self._row_level.describe_test(key)
         records = np.zeros(1, RECORD_DTYPE)
-        estimates, shape = run_kernel(
-            self._packed, self._holders, build_batch([key], self.roster.dictionary), records
-        )
+        (chunk,) = split_batch(self._packed, build_batch([key], self.roster.dictionary), 1)
+        estimates, shape = run_chunk(self._packed, self._holders, records, chunk)
         site_names = [site.name for site in self.roster.sites]
         return describe_estimates(key, estimates, shape, int(records["component"][0]), site_names)
-
-    def _split_batch(self, batch: TestBatch) -> list[NDArray[np.intp]]:
-        """Return chunks of rows that have equally many conditioners."""
-        given_counts = (batch.z != NO_VARIABLE).sum(axis=1, dtype=np.int16)
-        job_count = len(batch) * len(self.strata) // (4 * self.thread_count)
-        chunk_size = max(
-            min(max(job_count, _MIN_CHUNK_JOB_COUNT), _MAX_CHUNK_JOB_COUNT) // max(len(self.strata), 1), 1
-        )
-        groups = [
-            np.flatnonzero(given_counts == count) for count in np.flatnonzero(np.bincount(given_counts))
-        ]
-        return [
-            rows[start : start + chunk_size] for rows in groups for start in range(0, len(rows), chunk_size)
-        ]

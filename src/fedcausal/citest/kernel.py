@@ -1,5 +1,7 @@
 """Runs a batch of moment tests: fills the lanes with (test, stratum) jobs and combines their results."""
 
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -28,31 +30,88 @@ from fedcausal.citest.workspace import (
     allocate_workspace,
     gather_lanes,
 )
-from fedcausal.protocol.tester import TestBatch
+from fedcausal.protocol.tester import NO_VARIABLE, TestBatch
 
 
-def run_kernel(
-    strata: Strata, holders: NDArray[np.bool_], batch: TestBatch, records: Records
+class Chunk(NamedTuple):
+    """Tests with equally many conditioners, as one call of the kernel."""
+
+    # One row for each test: its Z, X and Y; its restriction; and its index in the batch.
+    variables: NDArray[np.int16]
+    restriction: NDArray[np.int16]
+    rows: NDArray[np.int64]
+    # The most features at each position of `variables`, and the most cells.
+    sizes: list[int]
+    cell_count: int
+
+
+def split_batch(strata: Strata, batch: TestBatch, chunk_size: int) -> list[Chunk]:
+    """Do all of a batch's NumPy work at once: on many threads it would contend for the interpreter lock."""
+    chunks = []
+    given_counts = (batch.z != NO_VARIABLE).sum(axis=1, dtype=np.int16)
+    for given_count in np.flatnonzero(np.bincount(given_counts)):
+        rows = np.flatnonzero(given_counts == given_count)
+        variables = np.empty((len(rows), given_count + 2), np.int16)
+        variables[:, :-2], variables[:, -2], variables[:, -1] = (
+            batch.z[rows, :given_count],
+            batch.x[rows],
+            batch.y[rows],
+        )
+        restriction = np.array(batch.restriction[rows], np.int16, order="C")
+        sizes = strata.max_feature_counts[variables]
+        sizes[:, -2:] = strata.target_slot_counts[variables[:, -2:]]
+        starts = np.arange(0, len(rows), chunk_size)
+        chunk_sizes = np.maximum.reduceat(sizes, starts).tolist()
+        cell_counts = np.maximum.reduceat(sizes[:, -2] * sizes[:, -1], starts).tolist()
+        for start, position_sizes, cell_count in zip(starts, chunk_sizes, cell_counts, strict=True):
+            part = slice(start, start + chunk_size)
+            chunks.append(Chunk(variables[part], restriction[part], rows[part], position_sizes, cell_count))
+    return chunks
+
+
+def run_chunk(
+    strata: Strata, holders: NDArray[np.bool_], records: Records, chunk: Chunk
 ) -> tuple[Estimates, Shape]:
     """Fill the testable `records`, which start as zeros, and return the estimates of the last test.
 
-    Every test has `batch.z.shape[1]` conditioners. `holders[variable, stratum]` says which strata hold a
-    variable, and has a last row of True for NO_VARIABLE.
+    `holders[variable, stratum]` says which strata hold a variable.
     """
-    variables = np.column_stack([batch.z, batch.x, batch.y]).astype(np.int16, order="C")
-    is_held = holders[variables].all(axis=1) & holders[batch.restriction].all(axis=1)
-    tests, job_strata = (np.ascontiguousarray(indices) for indices in np.nonzero(is_held))
-    x_sizes, y_sizes = strata.target_slot_counts[batch.x], strata.target_slot_counts[batch.y]
-    given_size = int(strata.max_feature_counts[batch.z].max(axis=0).sum())
-    work = allocate_workspace(variables.shape[1], given_size, int(x_sizes.max()), int(y_sizes.max()))
-    estimates = allocate_estimates(len(strata.sites), int((x_sizes * y_sizes).max()))
-    return estimates, _run_jobs(strata, variables, tests, job_strata, work, estimates, records)
+    jobs = np.empty((2, len(chunk.rows) * len(strata.sites)), np.int64)
+    job_count = _list_jobs(holders, chunk.variables, chunk.restriction, jobs)
+    work = allocate_workspace(len(chunk.sizes), sum(chunk.sizes[:-2]), *chunk.sizes[-2:])
+    estimates = allocate_estimates(len(strata.sites), chunk.cell_count)
+    tests, job_strata = jobs[:, :job_count]
+    return estimates, _run_jobs(
+        strata, chunk.variables, chunk.rows, tests, job_strata, work, estimates, records
+    )
+
+
+@compile_kernel
+def _list_jobs(
+    holders: NDArray[np.bool_],
+    variables: NDArray[np.int16],
+    restriction: NDArray[np.int16],
+    jobs: NDArray[np.int64],
+) -> int:
+    """Fill `jobs` with each test and each stratum that holds its variables, and return their number."""
+    job_count = 0
+    for test in range(len(variables)):
+        for stratum in range(holders.shape[1]):
+            is_held = True
+            for variable in variables[test]:
+                is_held &= holders[variable, stratum]
+            for variable in restriction[test]:
+                is_held &= variable == NO_VARIABLE or holders[variable, stratum]
+            jobs[0, job_count], jobs[1, job_count] = test, stratum
+            job_count += is_held
+    return job_count
 
 
 @compile_kernel
 def _run_jobs(
     strata: Strata,
     variables: NDArray[np.int16],
+    rows: NDArray[np.int64],
     tests: NDArray[np.int64],
     job_strata: NDArray[np.int64],
     work: Workspace,
@@ -82,7 +141,7 @@ def _run_jobs(
             shape = Shape(row_count, main_cell_count, cell_count)
             row_count += _write_estimates(strata, work, given_count, job - start, estimates, shape)
             if row_count and (job + 1 == len(tests) or test != tests[job + 1]):
-                write_record(estimates, Shape(row_count, main_cell_count, cell_count), records, test)
+                write_record(estimates, Shape(row_count, main_cell_count, cell_count), records, rows[test])
     return Shape(row_count, main_cell_count, cell_count)
 
 

@@ -27,7 +27,8 @@ _MAX_EXCUSED_SHARE = 0.2
 _MIN_FLAGGED_HETEROGENEITY = 0.5
 # A verdict is borderline if noise of this many standard deviations would change it.
 _BORDERLINE_Z = 3.0
-_NOTABLE_Z = 3.0
+# A site-specific effect is, at the other sites, within this z-score or under this share of its size.
+_NOTABLE_Z, _MAX_SHARE_ELSEWHERE = 3.0, 0.25
 
 
 class ThresholdTester:
@@ -96,9 +97,10 @@ class ThresholdTester:
         return TestOutcomes(verdict, effect, lower, upper, site_specific)
 
     def _find_single_site_effects(self, records: Records) -> NDArray[np.bool_]:
-        """Return which tests are dependent with the site that was left out, and show nothing without it."""
+        """Return which tests are dependent with the site that was left out, and show little without it."""
         lower = _shrink_effects(records["all_sites_effect"], records["all_sites_z_score"], self.critical_z)
-        is_absent_elsewhere = records["effect"] - records["misfit"] < _NOTABLE_Z * records["standard_error"]
+        limits = np.maximum(_NOTABLE_Z * records["standard_error"], _MAX_SHARE_ELSEWHERE * lower)
+        is_absent_elsewhere = records["effect"] - records["misfit"] < limits
         was_site_excluded = records["all_sites_z_score"] != records["z_score"]
         return was_site_excluded & is_absent_elsewhere & (lower > self._thresholds.min_effect)
 
