@@ -88,6 +88,7 @@ def compare_with_iod(seed, max_count):
     is_complete = f"Consistent graphs: {len(exact.consistent_graphs)}." in exact.notes[-1]
     return Counter(
         cases=1,
+        conflicts=len(exact.conflicts),
         lists_without_the_true_pag=int(
             is_complete and true_pag not in map(get_marks, exact.consistent_graphs)
         ),

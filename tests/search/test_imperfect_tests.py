@@ -169,7 +169,9 @@ def test_random_verdicts_give_a_result():
         tester = EditedTester(
             oracle, names, lambda key, rng=rng: Verdict(rng.integers(4)) if rng.random() < 0.1 else None
         )
-        result = run_search(tester, names, algorithm=("fci", "pc")[seed % 2], max_depth=seed % 5)
+        result = run_search(
+            tester, names, algorithm="iod" if len(names) < 6 else ("fci", "pc")[seed % 2], max_depth=seed % 5
+        )
         pair_count = len(result.edges) + len(result.separated) + len(result.never_observed)
         assert pair_count == len(names) * (len(names) - 1) // 2
 

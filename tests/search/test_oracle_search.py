@@ -15,6 +15,7 @@ from tests.search.comparisons import (
     compare_with_iod,
     compare_with_true_pag,
 )
+from tests.search.gaussian import create_gaussian_tester, create_weights
 from tests.search.reference_pag import build_mag, build_pag
 
 
@@ -111,12 +112,20 @@ def test_iod_applies_knowledge_and_a_variable_subset():
     ]
 
 
-def test_iod_reports_tests_that_no_graph_explains():
+def test_iod_ignores_an_independence_that_no_graph_explains():
+    """Along the chain, a and c are independent only because their effect is below the margin."""
+    tester = create_gaussian_tester(create_weights("abc", {"ab": 0.05, "bc": 0.05}))
+    result = run_search(tester, list("abc"), algorithm="iod")
+    assert [format_edges(graph) for graph in result.consistent_graphs] == [{"a o-o b", "b o-o c"}]
+    assert [(test.x, test.y, test.given) for test in result.conflicts[0].tests] == [("a", "c", ())]
+
+
+def test_iod_gives_up_a_separation_if_no_graph_has_them_all():
     oracle, names = create_oracle("a>S b>S b>T c>T c>U d>U d>V a>V")
     selected = SeparationOracle(oracle.dag, oracle.site_variables, (4, 5, 6, 7))
     result = run_search(selected, names, algorithm="iod")
-    assert result.consistent_graphs == ()
-    assert "No ancestral graph agrees" in result.conflicts[0].description
+    assert {len(graph) for graph in result.consistent_graphs} == {5}
+    assert [len(conflict.tests) for conflict in result.conflicts] == [1]
 
 
 def test_iod_refuses_too_many_variables():

@@ -1,18 +1,15 @@
-"""m-separation in a graph with directed and bidirected edges."""
+"""d-separation in a directed acyclic graph."""
 
+import numba
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.protocol.kernels import compile_cached
 
-# Bits of `edge_kinds[a, b]`.
-DIRECTED = 1  # a -> b
-BIDIRECTED = 2  # a <-> b, also set in edge_kinds[b, a]
 
-
-@compile_cached()
-def is_separated(
-    edge_kinds: NDArray[np.uint8],
+@numba.njit(nogil=True)
+def _is_separated(
+    dag: NDArray[np.bool_],
     neighbors: NDArray[np.int16],
     x: int,
     y: int,
@@ -21,7 +18,7 @@ def is_separated(
 ) -> bool:
     """Return whether no walk from x to y has all its colliders, and no other node, in the given set.
 
-    Row v of `neighbors` holds at least the neighbours of v, then negative padding.
+    Row v of `neighbors` holds the neighbours of v, then negative padding.
     `scratch` has shape (2, 2 * node_count).
     """
     # A state is 2 * node + 1 if the walk arrives at an arrowhead, and 2 * node at a tail.
@@ -32,21 +29,14 @@ def is_separated(
     while size:
         size -= 1
         node, at_arrowhead = stack[size] >> 1, stack[size] & 1 == 1
-        may_leave_by_tail = not is_given[node]
-        may_leave_by_arrowhead = is_given[node] == at_arrowhead
         for other in neighbors[node]:
             if other < 0:
                 break
-            kind = edge_kinds[node, other]
-            if (kind & DIRECTED and may_leave_by_tail) or (kind & BIDIRECTED and may_leave_by_arrowhead):
-                state = 2 * other + 1
-            elif edge_kinds[other, node] & DIRECTED and may_leave_by_arrowhead:
-                state = 2 * other
-            else:
-                continue
-            if other == y:
-                return False
-            if not is_visited[state]:
+            is_collider = at_arrowhead and dag[other, node]
+            state = 2 * other + dag[node, other]
+            if is_collider == is_given[node] and not is_visited[state]:
+                if other == y:
+                    return False
                 is_visited[state] = 1
                 stack[size] = state
                 size += 1
@@ -55,7 +45,7 @@ def is_separated(
 
 @compile_cached()
 def _find_separations(
-    edge_kinds: NDArray[np.uint8],
+    dag: NDArray[np.bool_],
     neighbors: NDArray[np.int16],
     is_selected: NDArray[np.bool_],
     x: NDArray[np.int16],
@@ -63,7 +53,7 @@ def _find_separations(
     z: NDArray[np.int16],
 ) -> NDArray[np.bool_]:
     separated = np.empty(len(x), np.bool_)
-    scratch = np.empty((2, 2 * len(edge_kinds)), np.int32)
+    scratch = np.empty((2, 2 * len(dag)), np.int32)
     is_given = np.empty_like(is_selected)
     for row in range(len(x)):
         for node in range(len(is_given)):
@@ -71,7 +61,7 @@ def _find_separations(
         for variable in z[row]:
             if variable >= 0:
                 is_given[variable] = True
-        separated[row] = is_separated(edge_kinds, neighbors, int(x[row]), int(y[row]), is_given, scratch)
+        separated[row] = _is_separated(dag, neighbors, int(x[row]), int(y[row]), is_given, scratch)
     return separated
 
 
@@ -87,4 +77,4 @@ def find_separations(
     width = max(1, int(is_neighbor.sum(axis=1).max()))
     order = np.argsort(~is_neighbor, axis=1, kind="stable")[:, :width]
     neighbors = np.where(np.take_along_axis(is_neighbor, order, axis=1), order, -1).astype(np.int16)
-    return _find_separations(dag.astype(np.uint8), neighbors, is_selected, x, y, np.ascontiguousarray(z))
+    return _find_separations(np.ascontiguousarray(dag), neighbors, is_selected, x, y, np.ascontiguousarray(z))

@@ -55,8 +55,8 @@ def search_graph(
         refine_skeleton(search.skeleton)
     result = search.create_result(*search.resolve_edges())
     if settings.algorithm == "iod":
-        classes = iod.find_consistent_graphs(search.skeleton, search.variables, search.knowledge)
-        return iod.add_consistent_graphs(result, classes)
+        graphs = iod.find_consistent_graphs(search.skeleton, search.variables, search.knowledge)
+        return iod.add_consistent_graphs(result, graphs, variable_names)
     return result
 
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import structs
@@ -18,6 +19,7 @@ from fedcausal.protocol.graph_document import Conflict, Edge, MarkName, MarkReas
 from fedcausal.protocol.tester import Method, Verdict
 from fedcausal.search.facts import IndexKey
 from fedcausal.search.knowledge import IndexedKnowledge
+from fedcausal.search.report import name_key
 from fedcausal.search.result import SearchResult
 from fedcausal.search.runner import create_moment_batch
 from fedcausal.search.skeleton import Skeleton
@@ -59,19 +61,52 @@ def _get_verdicts(skeleton: Skeleton, keys: Sequence[IndexKey]) -> NDArray[np.ui
     return verdicts
 
 
+class ConsistentGraphs(NamedTuple):
+    # None if there are more than MAX_GRAPH_COUNT. Node i is variable i of the search.
+    classes: EquivalenceClasses | None
+    # The independent tests that some graph does not explain.
+    ignored_tests: list[IndexKey]
+
+
 def find_consistent_graphs(
     skeleton: Skeleton, variables: NDArray[np.intp], knowledge: IndexedKnowledge
-) -> EquivalenceClasses | None:
-    """Return None if there are more than MAX_GRAPH_COUNT. Node i is `variables[i]`."""
-    verdicts = _get_verdicts(skeleton, _list_keys(variables)).reshape(len(list_pairs(len(variables))), -1)
+) -> ConsistentGraphs:
+    """An effect below the threshold reads as independence, which often leaves no graph at all.
+
+    Then only each pair's separating test counts, and these are ignored in turn, the largest effect first.
+    A complete graph explains every dependence, so this ends with a graph. See journal/search-overlap.md.
+    """
+    keys = _list_keys(variables)
+    verdicts = _get_verdicts(skeleton, keys)
     selection = np.ix_(variables, variables)
-    constraints = GraphConstraints(
-        is_independent=verdicts == Verdict.INDEPENDENT,
-        is_dependent=verdicts == Verdict.DEPENDENT,
-        is_required_edge=knowledge.is_required[selection],
-        is_forbidden_ancestor=(knowledge.is_forbidden | ~knowledge.may_precede)[selection],
+    independent_rows = np.flatnonzero(verdicts == Verdict.INDEPENDENT).tolist()
+    separating_rows = sorted(
+        (
+            row
+            for row in independent_rows
+            if skeleton.weakest.get_key(*keys[row][:2]).given == keys[row].given
+        ),
+        key=lambda row: -skeleton.weakest.effect[keys[row][:2]],
     )
-    return enumerate_classes(constraints, MAX_GRAPH_COUNT)
+    for rows in (independent_rows, *(separating_rows[start:] for start in range(len(separating_rows) + 1))):
+        shape = (len(list_pairs(len(variables))), -1)
+        constraints = GraphConstraints(
+            is_independent=np.isin(np.arange(len(keys)), rows).reshape(shape),
+            is_dependent=(verdicts == Verdict.DEPENDENT).reshape(shape),
+            is_required_edge=knowledge.is_required[selection],
+            is_forbidden_ancestor=(knowledge.is_forbidden | ~knowledge.may_precede)[selection],
+        )
+        classes = enumerate_classes(constraints, MAX_GRAPH_COUNT)
+        if classes is None:
+            return ConsistentGraphs(None, [])
+        if len(classes.is_adjacent):
+            break
+    assert classes is not None
+    is_explained = classes.is_separated.all(axis=0).reshape(-1)
+    ignored = (keys[row] for row in independent_rows if not is_explained[row])
+    return ConsistentGraphs(
+        classes, [key._replace(method=Method(skeleton.weakest.method[key[:2]])) for key in ignored]
+    )
 
 
 def _get_mark(classes: EquivalenceClasses, selection: int | slice, other: int, node: int) -> MarkName:
@@ -97,7 +132,7 @@ def _complete_edge(edge: Edge, classes: EquivalenceClasses, names: Sequence[str]
     def explain_mark(
         mark: MarkName, previous_mark: MarkName, previous_reason: MarkReason | None
     ) -> MarkReason | None:
-        if mark == previous_mark:
+        if mark == previous_mark and previous_reason is not None and not previous_reason.premises:
             return previous_reason
         return None if mark == "circle" else MarkReason("iod", tuple(names))
 
@@ -114,23 +149,26 @@ def _complete_edge(edge: Edge, classes: EquivalenceClasses, names: Sequence[str]
     )
 
 
-def add_consistent_graphs(result: SearchResult, classes: EquivalenceClasses | None) -> SearchResult:
-    """List `classes` in `result`, and give its edges the marks and statuses that they have in common."""
+def add_consistent_graphs(
+    result: SearchResult, graphs: ConsistentGraphs, names: Sequence[str]
+) -> SearchResult:
+    """List `graphs` in `result`, and give its edges the marks and statuses that they have in common."""
+    classes = graphs.classes
     if classes is None:
         note = (
             f"More than {MAX_GRAPH_COUNT} graphs agree with the tests, so none is listed and the edges are "
             "those of FCI. Select fewer variables, or variables that more sites hold together."
         )
         return replace(result, notes=(*result.notes, note))
-    graph_count = len(classes.is_adjacent)
-    if graph_count == 0:
+    if graphs.ignored_tests:
         conflict = Conflict(
-            "No ancestral graph agrees with every test of these variables, so none is listed "
-            "and the edges are those of FCI. An effect below min_effect, or a selection of the "
-            "records, can cause this.",
+            "No ancestral graph agrees with every test. The listed graphs agree with all tests but these, "
+            "which found independence and may have missed a weak effect.",
             result.variables,
+            tuple(name_key(key, names) for key in graphs.ignored_tests),
         )
-        return replace(result, conflicts=(*result.conflicts, conflict))
+        result = replace(result, conflicts=(*result.conflicts, conflict))
+    graph_count = len(classes.is_adjacent)
     listed = np.argsort(classes.is_adjacent.sum(axis=(1, 2)), kind="stable")[:MAX_LISTED_COUNT].tolist()
     note = f"Consistent graphs: {graph_count}. Listed, those with the fewest edges first: {len(listed)}."
     return replace(

@@ -36,6 +36,15 @@ _OBSTACLE_TEMPLATES = {
 }
 
 
+def name_key(key: IndexKey, names: Sequence[str]) -> TestKey:
+    given, restriction = (
+        tuple(names[variable] for variable in part) for part in (key.given, key.restriction)
+    )
+    return TestKey(
+        names[min(key.x, key.y)], names[max(key.x, key.y)], given, restriction, _METHOD_NAMES[key.method]
+    )
+
+
 @dataclass(frozen=True)
 class Reporter:
     names: Sequence[str]
@@ -45,15 +54,9 @@ class Reporter:
     def get_names(self, variables: Iterable[int]) -> tuple[str, ...]:
         return tuple(self.names[variable] for variable in variables)
 
-    def name_key(self, key: IndexKey) -> TestKey:
-        x, y = self.get_names(sorted((key.x, key.y)))
-        return TestKey(
-            x, y, self.get_names(key.given), self.get_names(key.restriction), _METHOD_NAMES[key.method]
-        )
-
     def _list_tests(self, facts: Iterable[Fact]) -> tuple[TestKey, ...]:
         keys = (key for fact in facts for key in list_fact_tests(self.skeleton, fact))
-        return tuple(dict.fromkeys(map(self.name_key, keys)))
+        return tuple(dict.fromkeys(name_key(key, self.names) for key in keys))
 
     def _explain_mark(self, end: End) -> MarkReason | None:
         inference = self.orientation.reasons.get(end)
@@ -93,7 +96,11 @@ class Reporter:
         )
 
     def get_weakest_test(self, x: int, y: int) -> TestKey | None:
-        return self.name_key(self.skeleton.weakest.get_key(x, y)) if self.skeleton.is_observed[x, y] else None
+        return (
+            name_key(self.skeleton.weakest.get_key(x, y), self.names)
+            if self.skeleton.is_observed[x, y]
+            else None
+        )
 
     def list_separations(self) -> tuple[Separation, ...]:
         names, weakest = self.names, self.skeleton.weakest
@@ -126,7 +133,7 @@ class Reporter:
                 f"Knowledge requires an edge between {self.names[x]} and {self.names[y]}, but a test finds "
                 "them independent. The edge is kept.",
                 self.get_names((x, y)),
-                (self.name_key(key),),
+                (name_key(key, self.names),),
             )
             for (x, y), key in sorted(self.skeleton.overruled.items())
             if is_required[x, y]

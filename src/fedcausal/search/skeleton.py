@@ -87,7 +87,8 @@ class Skeleton:
         """Return the outcomes without changing the skeleton."""
         if self._report_progress is not None and len(batch):
             edge_count = int(self.is_adjacent.sum()) // 2
-            self._report_progress(Progress(phase, batch.z.shape[1], self.runner.test_count, edge_count))
+            depth = sum(bool(column.max() != NO_VARIABLE) for column in batch.z.T)
+            self._report_progress(Progress(phase, depth, self.runner.test_count, edge_count))
         return self.runner.run_tests(batch)
 
     def add_pairs(self, batch: TestBatch, outcomes: TestOutcomes) -> None:
