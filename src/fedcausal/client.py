@@ -21,10 +21,10 @@ from fedcausal.graph.formats.tables import EDGE_COLUMNS, list_edge_rows
 from fedcausal.protocol import api
 from fedcausal.protocol.connection import Connection, Credential, read_credential
 from fedcausal.protocol.errors import FedcausalError, InputError, UnavailableError
-from fedcausal.protocol.files import write_atomically
+from fedcausal.protocol.files import write_output
 from fedcausal.protocol.graph_document import GraphDocument, MethodName, TestKey, encode_graph
 from fedcausal.protocol.roster import Roster
-from fedcausal.protocol.settings import SearchSettings, Thresholds
+from fedcausal.protocol.settings import SearchSettings, Thresholds, override_settings
 from fedcausal.web import endpoints
 
 if TYPE_CHECKING:
@@ -253,17 +253,6 @@ class Client:
         return endpoint.call(self._connection, request, _COMPUTE_TIMEOUT, **path)
 
 
-def override_settings(settings: SearchSettings, **overrides: object) -> SearchSettings:
-    """Return validated settings. A keyword names a field of `SearchSettings` or of `Thresholds`."""
-    try:
-        fields = msgspec.to_builtins(settings)
-        for name, value in msgspec.to_builtins(overrides).items():
-            (fields["thresholds"] if name in Thresholds.__struct_fields__ else fields)[name] = value
-        return msgspec.convert(fields, SearchSettings)
-    except (msgspec.ValidationError, TypeError) as error:
-        raise InputError(f"invalid search settings: {error}") from error
-
-
 def build_test_key(x: str, y: str, given: Iterable[str] = (), method: MethodName = "moment") -> TestKey:
     """Return the canonical key for names in any order."""
     return TestKey(min(x, y), max(x, y), tuple(sorted(set(given))), method=method)
@@ -274,11 +263,3 @@ def build_test_frame(tests: Iterable[api.DecidedTest]) -> "pandas.DataFrame":
 
     rows = [msgspec.structs.asdict(test.summary) for test in tests]
     return pandas.DataFrame([msgspec.structs.asdict(row.pop("key")) | row for row in rows])
-
-
-def write_output(path: Path, content: bytes) -> None:
-    try:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        write_atomically(path, content)
-    except OSError as error:
-        raise InputError(f"cannot write {path}: {error}") from error

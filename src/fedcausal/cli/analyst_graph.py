@@ -98,8 +98,8 @@ def export_graph_command(
 ) -> None:
     """Write a graph in another tool's format."""
     from fedcausal.cli.analyst_source import open_source
-    from fedcausal.client import write_output
     from fedcausal.graph.formats.export import export_graph
+    from fedcausal.protocol.files import write_output
 
     export_format = export_format or _SUFFIX_FORMATS.get(output.suffix.lower() if output else ".csv")
     if export_format is None:

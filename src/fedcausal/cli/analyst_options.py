@@ -53,8 +53,7 @@ def build_settings(
 ) -> "SearchSettings":
     import msgspec
 
-    from fedcausal.client import override_settings
-    from fedcausal.protocol.settings import SearchSettings
+    from fedcausal.protocol.settings import SearchSettings, override_settings
 
     try:
         base = SearchSettings()

@@ -32,7 +32,7 @@ class ProgressDisplay:
         self._console = create_console(stderr=True)
         self._spinner = self._console.status("")
         self._start_time = time.monotonic()
-        self._step: object = None
+        self._shown_steps: set[object] = set()
         self._excluded_sites: set[str] = set()
 
     def __enter__(self) -> "ProgressDisplay":
@@ -43,6 +43,7 @@ class ProgressDisplay:
         self._spinner.stop()
 
     def show_progress(self, progress: "SearchProgress") -> None:
+        self._shown_steps -= {step for step in self._shown_steps if isinstance(step, str)}
         self._show_step((progress.phase, progress.depth), describe_progress(progress))
 
     def show_status(self, status: "SearchStatus") -> None:
@@ -54,6 +55,8 @@ class ProgressDisplay:
             self.show_progress(status.progress)
         else:
             text = f"paused: {status.pause_reason}" if status.state == "paused" else status.state
+            # What follows a pause is shown again.
+            self._shown_steps &= {text}
             self._show_step(text, text)
 
     def _show_step(self, step: object, text: str) -> None:
@@ -61,6 +64,6 @@ class ProgressDisplay:
 
         text = escape_controls(text)
         self._spinner.update(Text(text))
-        if step != self._step:
-            self._step = step
+        if step not in self._shown_steps:
+            self._shown_steps.add(step)
             self._console.print(f"{time.monotonic() - self._start_time:7.1f} s  {text}", style="dim")

@@ -77,16 +77,16 @@ def reference_command(
     roster_from: Annotated[
         Path | None, typer.Option(metavar="GRAPH", help="Use only the sites of this graph.json.")
     ] = None,
+    report: Annotated[bool, typer.Option(help="Write report.html beside graph.json.")] = True,
     threads: ThreadsOption = None,
 ) -> None:
     """Search a study's pooled rows in one process, with the site as a stratum."""
-    from fedcausal.client import write_output
     from fedcausal.protocol.api import SearchProgress
+    from fedcausal.protocol.files import write_output
     from fedcausal.protocol.graph_document import encode_graph
     from fedcausal.search.validation import check_settings
     from fedcausal.simulation.local_study import open_study
     from fedcausal.simulation.reference import PooledSites, open_tables, run_reference
-    from fedcausal.web.report import render_report
 
     study = open_study(study_directory)
     check_settings(settings, study.dictionary.names)
@@ -104,10 +104,14 @@ def reference_command(
         result = run_reference(sites, settings, base.excluded_sites if base else (), report_progress)
     if base and seed is not None and base.roster_version != result.graph.roster_version:
         print_warning(f"{roster_from} has another roster version, so its data or its seed was different")
-    report = render_report(result.graph, result.inspector.roster, result.inspector)
-    # A bundle of an earlier `run` would not belong to this graph.
-    (output_directory / "evidence.zip").unlink(missing_ok=True)
-    write_output(output_directory / "report.html", report.encode())
+    # Files of an earlier search would not belong to this graph.
+    for name in ("report.html", "evidence.zip"):
+        (output_directory / name).unlink(missing_ok=True)
+    if report:
+        from fedcausal.web.report import render_report
+
+        page = render_report(result.graph, result.inspector.roster, result.inspector)
+        write_output(output_directory / "report.html", page.encode())
     write_output(output_directory / "graph.json", encode_graph(result.graph))
     _print_summary(result.graph, study_directory, output_directory)
 
@@ -226,7 +230,9 @@ def _print_summary(graph: "GraphDocument", study_directory: Path, output_directo
             _print_accuracy(graph, truth_path)
         except FedcausalError as error:
             print_warning(f"no accuracy is reported: {error}")
-    print_line(f"Results are in {output_directory}; open {output_directory / 'report.html'} in a browser.")
+    report_path = output_directory / "report.html"
+    advice = f"; open {report_path} in a browser" if report_path.exists() else ""
+    print_line(f"Results are in {output_directory}{advice}.")
 
 
 def _print_accuracy(graph: "GraphDocument", truth_path: Path) -> None:

@@ -1,7 +1,7 @@
 """The HTTP API for analysts and administrators. The server, its OpenAPI document and clients share it.
 
 Bodies are JSON. A GET request's struct is its query string. Times are Unix seconds. Every request is
-idempotent. Any replica serves reads; a follower answers a write with 503 and the leader's URL.
+idempotent. Any replica serves reads, and a follower forwards writes to the leader.
 """
 
 from dataclasses import dataclass
@@ -11,7 +11,6 @@ from urllib.parse import quote
 import msgspec
 from msgspec import Meta
 
-from fedcausal.protocol.connection import Connection
 from fedcausal.protocol.credentials import Role
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
@@ -215,7 +214,7 @@ class Endpoint(Generic[RequestT, ResponseT]):
     role: Role | None = "analyst"
 
     def call(
-        self, connection: Connection, request: RequestT | None = None, timeout: float = 30.0, **path: str
+        self, connection: "Connection", request: RequestT | None = None, timeout: float = 30.0, **path: str
     ) -> ResponseT:
         """Send the request, with the path parameters in `path`, and decode the response."""
         segments = {key: quote(check_name(value), safe="") for key, value in path.items()}

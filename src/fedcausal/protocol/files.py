@@ -4,6 +4,8 @@ import os
 import tempfile
 from pathlib import Path
 
+from fedcausal.protocol.errors import InputError
+
 
 def sync_directory(directory: Path) -> None:
     descriptor = os.open(directory, os.O_RDONLY)
@@ -26,3 +28,11 @@ def write_atomically(path: Path, content: bytes, mode: int = 0o644) -> None:
     finally:
         Path(temporary_name).unlink(missing_ok=True)
     sync_directory(path.parent)
+
+
+def write_output(path: Path, content: bytes) -> None:
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        write_atomically(path, content)
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error}") from error

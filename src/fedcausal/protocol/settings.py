@@ -5,6 +5,8 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
+from fedcausal.protocol.errors import InputError
+
 Fraction = Annotated[float, Meta(gt=0, le=1)]
 
 
@@ -51,3 +53,14 @@ class SearchSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     quorum: Quorum = Quorum()
     # Seconds without progress from a site that owes answers, before it is excluded or the run pauses.
     site_timeout: Annotated[float, Meta(gt=0)] = 300.0
+
+
+def override_settings(settings: SearchSettings, **overrides: object) -> SearchSettings:
+    """Return validated settings. A keyword names a field of `SearchSettings` or of `Thresholds`."""
+    try:
+        fields = msgspec.to_builtins(settings)
+        for name, value in msgspec.to_builtins(overrides).items():
+            (fields["thresholds"] if name in Thresholds.__struct_fields__ else fields)[name] = value
+        return msgspec.convert(fields, SearchSettings)
+    except (msgspec.ValidationError, TypeError) as error:
+        raise InputError(f"invalid search settings: {error}") from error
