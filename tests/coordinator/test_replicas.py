@@ -140,6 +140,21 @@ def test_graph_is_readable_without_a_quorum_and_after_a_restore(cluster, site, t
     assert cluster.wait_for_graph(cluster.submit_search()) == graph
 
 
+def test_every_replica_accepts_writes_from_a_client_that_follows_no_header(cluster):
+    cluster.invite("site")
+    headers = {"Authorization": f"Bearer {cluster.analyst.credential.token}"}
+    for replica_id, url in cluster.layout.replica_urls.items():
+        wait_until(lambda: api.GET_HEALTH.call(cluster.connect_to(replica_id)).has_quorum)  # noqa: B023
+        response = cluster.http.put(f"{url}/v1/searches/via%20{replica_id}", json={}, headers=headers)
+        assert response.json()["search_id"] == f"via {replica_id}"
+        assert (
+            cluster.http.put(f"{url}/v1/searches/other", json={"max_depth": -1}, headers=headers).status_code
+            == 400
+        )
+        assert cluster.http.delete(f"{url}/v1/schedules/absent", headers=headers).status_code == 204
+        assert cluster.http.delete(f"{url}/v1/identities/site/token", headers=headers).status_code == 403
+
+
 def test_forced_removal_restores_a_quorum(cluster):
     cluster.stop_replica("replica-2")
     cluster.stop_replica("replica-3")

@@ -4,10 +4,13 @@ import logging
 import shutil
 from pathlib import Path
 
+import httpx
+
 from fedcausal.coordinator.leader import Leader
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.setup import read_replica_settings
 from fedcausal.coordinator.store import Store
+from fedcausal.protocol.credentials import create_client_context
 from fedcausal.replication.interface import Leadership, NotLeaderError
 from fedcausal.replication.replica import Replica
 
@@ -22,6 +25,12 @@ class Node:
         self.services = Services(self.store, thread_count)
         # Holds evidence bundles while they are written.
         self.export_directory = directory / "exports"
+        # Forwards writes to the leader.
+        self.peer_client = httpx.AsyncClient(
+            verify=create_client_context(self.log_config.authority_path.read_text()),
+            timeout=httpx.Timeout(30.0, connect=2.0),
+            trust_env=False,
+        )
         self._leader: Leader | None = None
 
     async def start(self) -> None:
@@ -32,7 +41,17 @@ class Node:
     async def stop(self) -> None:
         self._handle_leadership(Leadership(leader_id=None, term=None))
         self.services.stop()
+        await self.peer_client.aclose()
         await self.store.log.stop()
+
+    def get_leader_url(self) -> str | None:
+        """Return None unless another replica is known to lead."""
+        leader_id = self.store.log.get_leadership().leader_id
+        return (
+            None
+            if leader_id in (None, self.settings.replica_id)
+            else self.store.state.replica_urls.get(leader_id or "")
+        )
 
     def get_leader(self) -> Leader:
         if self._leader is None:

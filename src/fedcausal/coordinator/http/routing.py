@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from enum import Enum
 from typing import Any, TypeVar
 
+import httpx
 import msgspec
 from starlette.requests import ClientDisconnect, Request
 from starlette.responses import Response
@@ -27,6 +28,7 @@ from fedcausal.protocol.errors import (
 
 DEFAULT_MAX_BODY_BYTES = 512 << 10
 _BODY_IDLE_TIMEOUT = 30.0
+_FORWARDED_HEADER = "Fedcausal-Forwarded"
 # Short, so that a client moves on quickly from a replica that is cut off.
 _QUORUM_TIMEOUT = 1.5
 
@@ -113,7 +115,9 @@ class Router:
 async def handle_request(node: Node, operation: Operation, request: Request) -> Response:
     endpoint = operation.endpoint
     try:
-        context = await _build_context(node, operation, request)
+        if _should_forward(node, operation, request):
+            return await _forward_request(node, operation, request)
+        context = await _build_context(node, endpoint.role, operation.consistency, request)
         arguments = [] if endpoint.request_type is None else [await _decode_request(operation, request)]
         try:
             result = await operation.handler(context, *arguments)
@@ -145,8 +149,27 @@ async def has_quorum(node: Node) -> bool:
     return True
 
 
-async def _build_context(node: Node, operation: Operation, request: Request) -> Context:
-    role, consistency = operation.endpoint.role, operation.consistency
+def _should_forward(node: Node, operation: Operation, request: Request) -> bool:
+    """Browsers and scripts cannot follow the leader header. Sites can, and their uploads are large."""
+    is_write = operation.consistency is Consistency.LEADER and operation.endpoint.role != "site"
+    return is_write and node.get_leader_url() is not None and _FORWARDED_HEADER not in request.headers
+
+
+async def _forward_request(node: Node, operation: Operation, request: Request) -> Response:
+    await _build_context(node, operation.endpoint.role, Consistency.LOCAL, request)
+    body = await _read_body(request, operation.max_body_bytes)
+    url = f"{node.get_leader_url()}{request.scope['raw_path'].decode()}"
+    headers = {"Authorization": request.headers["Authorization"], _FORWARDED_HEADER: "1"}
+    try:
+        response = await node.peer_client.request(request.method, url, content=body, headers=headers)
+    except httpx.TransportError as error:
+        raise UnavailableError(f"cannot reach the leader: {type(error).__name__}: {error}") from error
+    return build_json_response(response.content, response.status_code)
+
+
+async def _build_context(
+    node: Node, role: Role | None, consistency: Consistency, request: Request
+) -> Context:
     if role is None:
         return Context(node, "", "", {}, has_quorum=False)
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
@@ -217,9 +240,7 @@ async def _read_body(request: Request, max_bytes: int) -> bytes:
 def _build_error_response(node: Node, error: FedcausalError) -> Response:
     status_code = next((code for kind, code in _STATUS_CODES.items() if isinstance(error, kind)), 500)
     response = build_json_response({"detail": str(error)}, status_code)
-    leader_id = node.store.log.get_leadership().leader_id
-    leader_url = node.store.state.replica_urls.get(leader_id or "")
-    if status_code == 503 and leader_url and leader_id != node.settings.replica_id:
+    if status_code == 503 and (leader_url := node.get_leader_url()):
         response.headers[LEADER_HEADER] = leader_url
     if status_code == 401:
         response.headers["WWW-Authenticate"] = "Bearer"

@@ -11,6 +11,8 @@ from contextlib import suppress
 
 from fedcausal.protocol.json_logging import configure_json_logging
 
+logger = logging.getLogger("fedcausal.worker")
+
 
 def exit_with_parent() -> None:
     os.read(sys.stdin.fileno(), 1)
@@ -27,15 +29,16 @@ def serve_tasks(descriptor: int, thread_count: int) -> None:
         WorkerCrashedError,
     )
     from fedcausal.coordinator.workers.tasks import TaskRunner
-    from fedcausal.protocol.dictionary import Dictionary
+    from fedcausal.coordinator.workers.warm_up import run_warm_up_search
     from fedcausal.protocol.errors import FedcausalError
-    from fedcausal.protocol.key_index import hash_keys
-    from fedcausal.protocol.test_keys import build_batch
 
-    # The first kernel call pays for numba's initialization.
-    hash_keys(build_batch([], Dictionary(())))
     gc.freeze()
     gc.enable()
+    try:
+        run_warm_up_search()
+    except Exception:
+        logger.exception("warm-up failed, so the first task will load the kernels")
+    gc.freeze()
     channel = Channel(socket.socket(fileno=descriptor))
     runner = TaskRunner(channel, thread_count)
     while True:
@@ -49,9 +52,7 @@ def serve_tasks(descriptor: int, thread_count: int) -> None:
         except (EOFError, ConnectionError):
             raise
         except Exception as error:
-            logging.getLogger("fedcausal.worker").exception(
-                "task failed", extra={"task": type(task).__name__}
-            )
+            logger.exception("task failed", extra={"task": type(task).__name__})
             description = f"internal error: {type(error).__name__}: {error}"
             channel.send_message(Failure(WorkerCrashedError.__name__, description))
         else:

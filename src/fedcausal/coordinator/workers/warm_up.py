@@ -1,0 +1,63 @@
+"""A search of a few dozen tests, which loads the kernels, or compiles them on a new machine."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedcausal.analysis.decided_tests import DecidedTests
+from fedcausal.analysis.pipeline import run_analysis
+from fedcausal.citest.answer_checks import check_answer
+from fedcausal.citest.marginals import QUANTILE_PROBABILITIES
+from fedcausal.citest.rowlevel.answers import create_empty_answer
+from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.dictionary import Dictionary, Variable
+from fedcausal.protocol.encoding import Arrays, decode_arrays, encode_arrays
+from fedcausal.protocol.graph_document import GraphDocument
+from fedcausal.protocol.queries import MarginalQuery, Query
+from fedcausal.protocol.roster import NoisePlan, Roster, RosterCohort, RosterSite
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.protocol.settings import SearchSettings
+
+_RECORD_COUNT = 1_000_000
+_DICTIONARY = Dictionary(tuple(Variable(name, "binary", ("0", "1")) for name in "abcd"))
+_COHORT = RosterCohort("cohort", _DICTIONARY.names, NoisePlan(), _RECORD_COUNT)
+# The covariances of the model a -> c <- b, c -> d.
+_COVARIANCES = np.array([[1, 0, 0.4, 0.2], [0, 1, 0.4, 0.2], [0.4, 0.4, 1, 0.5], [0.2, 0.2, 0.5, 1]])
+
+
+class _ModelAnswers:
+    def get_answers(self, keys: Sequence[AnswerKey]) -> list[Arrays]:
+        # Decoded arrays are read-only, and numba compiles a kernel for each kind of array.
+        answers: list[Arrays] = [decode_arrays(encode_arrays(_build_answer(key.query))) for key in keys]
+        for key, answer in zip(keys, answers, strict=True):
+            check_answer(_COHORT, _DICTIONARY, key.query, answer)
+        return answers
+
+
+def run_warm_up_search() -> GraphDocument:
+    roster = Roster(_DICTIONARY, (RosterSite("site", (_COHORT,)),))
+    return run_analysis(roster, (), SearchSettings(), _ModelAnswers(), DecidedTests(), thread_count=1)
+
+
+def _build_answer(query: Query) -> Arrays:
+    count = len(_COVARIANCES)
+    if isinstance(query, RowLevelQuery):
+        return create_empty_answer(_DICTIONARY, query)
+    if isinstance(query, MarginalQuery):
+        return {
+            "noise_factor": np.ones(1),
+            "observed_counts": np.full(count, _RECORD_COUNT),
+            "missing_counts": np.zeros(count, np.int64),
+            "level_counts": np.full(2 * count, _RECORD_COUNT // 2),
+            "zero_counts": np.zeros(0, np.int64),
+            "quantiles": np.zeros((0, len(QUANTILE_PROBABILITIES))),
+        }
+    moments = np.eye(1 + count)
+    moments[1:, 1:] = _COVARIANCES
+    return {
+        "gram": (_RECORD_COUNT * moments[np.tril_indices(1 + count)]).astype(np.float32),
+        "noise_deviation": np.ones(1),
+        "feature_counts": np.ones(count, np.uint8),
+        "slots": np.zeros(count, np.uint8),
+        "mask_kinds": np.zeros(count, np.uint8),
+    }
