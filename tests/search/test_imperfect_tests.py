@@ -202,6 +202,17 @@ def test_no_phase_passes_the_depth_at_a_hub(max_depth):
     assert f"more than {max_depth} variables (max_depth)" in " ".join(result.notes)
 
 
+@pytest.mark.parametrize("is_cause", [True, False])
+def test_hub_of_degree_100_is_searched_exactly_with_few_tests(is_cause):
+    """The other variables form 50 pairs of cause and effect."""
+    weights = np.zeros((101, 101))
+    weights[np.arange(1, 101, 2), np.arange(2, 101, 2)] = 0.5
+    weights[(0, slice(1, None)) if is_cause else (slice(1, None), 0)] = 0.4
+    result = run_search(create_gaussian_tester(weights, margin=0.001))
+    assert get_marks(result.edges).keys() == set(map(tuple, np.argwhere(weights + weights.T).tolist()))
+    assert result.test_count < 300_000
+
+
 def test_provenance_cites_tests_that_were_run_once_and_marks_that_are_published():
     tester = EditedTester(create_random_tester(0, margin=0.01), create_names(40))
     result = run_search(tester)

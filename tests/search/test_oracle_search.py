@@ -25,6 +25,10 @@ def test_output_is_the_true_pag():
     assert all(totals[f"R{number}"] for number in range(11))
 
 
+def test_output_is_the_true_pag_with_13_possible_parents():
+    assert compare_with_true_pag(106_408)["wrong_graphs"] == 0
+
+
 def test_output_agrees_with_causal_learn_where_it_is_right():
     totals = sum(map(compare_with_causal_learn, range(8)), Counter())
     assert totals["peer_right"] > 0

@@ -69,4 +69,4 @@ def _search_depth(
     width = min(int(degrees.max()), get_max_candidate_count(depth, EXHAUSTIVE_SUBSET_COUNT))
     lists = ranker.rank_candidates(x, y, skeleton.is_adjacent, x[:, np.newaxis], width)
     is_guided = (lists.counts > EXHAUSTIVE_CANDIDATE_COUNT) & (degrees[x] > degrees[y])
-    return search_subsets(skeleton, lists, is_guided, depth, "skeleton")
+    return search_subsets(skeleton, lists, is_guided, depth, "skeleton", EXHAUSTIVE_SUBSET_COUNT)

@@ -171,10 +171,17 @@ def get_pass_test_count(skeleton: Skeleton) -> int:
 
 
 def search_subsets(
-    skeleton: Skeleton, lists: CandidateLists, is_guided: NDArray[np.bool_], depth: int, phase: str
+    skeleton: Skeleton,
+    lists: CandidateLists,
+    is_guided: NDArray[np.bool_],
+    depth: int,
+    phase: str,
+    subset_count: int,
 ) -> NDArray[np.bool_]:
-    """Test the subsets of size `depth` of each list's best candidates. Return which lists were cut off."""
-    subset_count = EXHAUSTIVE_SUBSET_COUNT
+    """Test up to `subset_count` subsets of size `depth` of each list's best candidates.
+
+    Return which lists were cut off.
+    """
     while True:
         limits = np.where(
             is_guided,

@@ -7,7 +7,6 @@ from numpy.typing import NDArray
 
 from fedcausal.graph.marks import Mark, MarkedGraph
 from fedcausal.protocol.tester import Verdict
-from fedcausal.search.candidates import EXHAUSTIVE_CANDIDATE_COUNT
 from fedcausal.search.facts import IndexKey
 from fedcausal.search.runner import create_moment_batch, unpad_set
 from fedcausal.search.skeleton import Skeleton
@@ -83,8 +82,7 @@ def describe_bounds(skeleton: Skeleton, is_guided: NDArray[np.bool_]) -> Iterato
     if is_guided[x, y].any():
         yield (
             f"For {int(is_guided[x, y].sum())} edges, flagged guided, only subsets of the most promising "
-            "candidate separators were tested, "
-            f"as happens with more than {EXHAUSTIVE_CANDIDATE_COUNT} candidates."
+            "candidate separators were tested."
         )
 
 

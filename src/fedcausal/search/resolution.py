@@ -23,6 +23,10 @@ from fedcausal.search.runner import unpad_set, unpad_sets
 from fedcausal.search.separators import PoolFinder
 from fedcausal.search.skeleton import Pair, list_pairs
 
+# Few pairs have large pools, and a pool holds no known effect of the pair, so its bound is higher.
+EXHAUSTIVE_POOL_SIZE = 15
+EXHAUSTIVE_POOL_SUBSET_COUNT = 8192
+
 
 class Obstacle(NamedTuple):
     """A set that could separate a pair, and why its test has no verdict."""
@@ -63,7 +67,7 @@ class EdgeResolver:
                     pool = min(testable, key=int.bit_count) & self.finder.find_connectors(
                         x, y, pools.ancestors
                     )
-                    rows.append((x, y, pool, pool.bit_count() > EXHAUSTIVE_CANDIDATE_COUNT))
+                    rows.append((x, y, pool, pool.bit_count() > EXHAUSTIVE_POOL_SIZE))
             if is_blocked:
                 rows.append(
                     (x, y, pools.ancestors & self.finder.find_connectors(x, y, pools.ancestors), True)
@@ -76,7 +80,9 @@ class EdgeResolver:
         for depth in range(1, skeleton.max_depth + 1):
             is_open = skeleton.is_adjacent[lists.x, lists.y]
             lists, is_guided = lists.select_rows(is_open), is_guided[is_open]
-            is_partial = search_subsets(skeleton, lists, is_guided, depth, "possible_d_sep")
+            is_partial = search_subsets(
+                skeleton, lists, is_guided, depth, "possible_d_sep", EXHAUSTIVE_POOL_SUBSET_COUNT
+            )
             is_incomplete[lists.x[is_partial], lists.y[is_partial]] = True
         return is_incomplete
 
