@@ -5,7 +5,7 @@ idempotent. Any replica serves reads, and a follower forwards writes to the lead
 """
 
 from dataclasses import dataclass
-from typing import Annotated, Any, Generic, Literal, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, Generic, Literal, TypeVar
 from urllib.parse import quote
 
 import msgspec
@@ -18,6 +18,9 @@ from fedcausal.protocol.graph_document import GraphDocument, TestKey, TestSummar
 from fedcausal.protocol.roster import Cohort, ExcludedSite, Roster
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.protocol.site_messages import LedgerPage
+
+if TYPE_CHECKING:
+    from fedcausal.protocol.connection import Connection
 
 # The name of an identity, replica, search or schedule. It is used in paths and as a file name.
 Name = Annotated[str, Meta(pattern=r"^(?![.\s])(?![\s\S]*[\x00-\x1f\x7f/\\]).+$", max_length=100)]

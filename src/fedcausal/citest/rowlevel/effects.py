@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from typing import Literal
 
 import numpy as np
-from scipy.optimize import brentq
+import scipy  # Loads scipy.optimize on first use; only a description needs it.
 from scipy.special import ndtr
 
 from fedcausal.citest.description import INTERVAL_Z, AdjustedEffect
@@ -126,7 +126,7 @@ def _estimate_regression_odds_ratio(
         limit = _MAX_LOG_ODDS_RATIO
         if compute_excess(-limit) >= 0 or compute_excess(limit) <= 0:
             return math.exp(math.copysign(limit, target))
-        return math.exp(brentq(compute_excess, -limit, limit))
+        return math.exp(scipy.optimize.brentq(compute_excess, -limit, limit))
 
     margin = INTERVAL_Z * math.sqrt(information)
     ratios = (solve_odds_ratio(score + offset) for offset in (0, -margin, margin))
