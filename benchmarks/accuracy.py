@@ -1,6 +1,6 @@
 """Measures the adjacency F1 of the default search in each simulated scenario, beside two common baselines.
 
-python -m benchmarks.accuracy [--scenarios NAME...] [--seeds 101 102] [--baselines]
+python -m benchmarks.accuracy [--scenarios NAME...] [--seeds 201 202] [--baselines]
 
 "Moments only" is the same search without row-level tests. The baselines see exact data, with no noise:
 - "Pooled" is causal-learn's adjacency search (Fisher's z, alpha 0.01, depth 3) on the stacked rows of the
@@ -137,7 +137,7 @@ def main():
     parser.add_argument(
         "--scenarios", nargs="+", choices=SCENARIOS, default=DEFAULT_SCENARIOS, metavar="NAME"
     )
-    parser.add_argument("--seeds", type=int, nargs="+", default=[101, 102])
+    parser.add_argument("--seeds", type=int, nargs="+", default=[201, 202])
     parser.add_argument("--baselines", action="store_true")
     parser.add_argument("--processes", type=int, default=3, help="each needs about 3 GB of memory")
     parser.add_argument("--threads", type=int, default=2)

@@ -29,11 +29,11 @@ search's 132 s and removed one edge. I logged the score of every test that remov
 
 | Variables of the test | Scores of removing tests | Cutoff |
 |---|---|---|
-| Complete, not all discrete | 7 of 10 under 0.006, 9 under 0.012 | 0.02 |
-| Some often missing | 77 of 79 under 0.09 | 0.12 |
+| Complete, not all discrete | 10 of 11 under 0.012 | 0.02 |
+| Some often missing | all but 2 of about 80 under 0.09 | 0.12, later 0.06 |
 | All discrete | up to 0.245 | 0.25 |
 
-The simulator has no interactions between continuous causes, so two common neighbors get the cutoff for missing values by
+The simulator has no interactions between continuous causes, so two common neighbors get a cutoff of 0.12 by
 argument, and `tests/rowlevel/test_refinement.py` has one such case.
 
 With the cutoffs, `homogeneous` went from 78 queries and 80 s of CPU to 4 and 8 s, and `demo` from 32 queries to 6. F1 on
@@ -44,9 +44,23 @@ With the cutoffs, `homogeneous` went from 78 queries and 80 s of CPU to 4 and 8 
 Leaving out one of 8 sites of a discrete network changed 0 to 2 of the 52 first-round removal tests, and 72% to 89% of all
 queries were reused. The rest follow from pairs that are restored for one round: their separating set is the noisy minimum of
 several. The second round first ranked each edge's untested sets afresh, and so added tests of true edges; counting the
-earlier tests cut that round from 20 queries to 13. On `combined` with 40 variables, reuse was 28% to 91%, lowest without the
+earlier tests cut that round from 20 queries to 13. On `combined` with 40 variables, reuse was 28% to 88%, lowest without the
 first site, because the moment skeleton itself then differs. Reusing the previous roster's choice would fix this, but
 would make the graph depend on history.
+
+What a site pays is the union of the queries over all rosters. Here are 91 nightly searches on `combined`, each site absent
+with probability 5% (`experiments/nightly_budget.py`), beside the mean F1 on `missing_panels`:
+
+| Rule for tests with missing values | rho at the most charged site | F1 |
+|---|---|---|
+| Three parent estimates, cutoff 0.12 | 0.251 | 0.985 (seeds 1 to 4) |
+| One estimate, cutoff 0.12 | 0.190 | 0.975 (seeds 1 to 6) |
+| One estimate, cutoff 0.06 | 0.158 | 0.974 (seeds 1 to 6) |
+| **Three estimates, cutoff 0.06** | 0.162 | 0.982 (seeds 1 to 6) |
+
+The chosen rule also has one estimate for regressions on complete variables. Dropping weakly related members from the sets, or
+a steeper penalty on an edge's further tests, changed the union by 10% or less. Restoration by regression changed F1
+by -0.016 to +0.020 on four data sets, and stays because three of them gained.
 
 ## Not done
 

@@ -109,7 +109,7 @@ def test_required_edge_is_kept():
 
 
 class BiasedOracle:
-    """Moments give pair (x, y) an effect of 0.05 at least. Row-level tests have the given effect and margin."""
+    """Moments give `pair` an effect of at least 0.05. Its row-level tests have `effect` and `margin`."""
 
     def __init__(self, oracle, pair, effect, margin):
         self.oracle, self.site_variables = oracle, oracle.site_variables

@@ -20,9 +20,9 @@ MAX_PARENT_COUNT = 4
 # The largest moment effect of a false edge that was measured is 0.13.
 MAX_SUSPECT_EFFECT = 0.25
 # A test's score is its edge's weakest effect times the square root of the ratio of its moment effect to
-# the dependence through its conditioners. Nearly all tests that removed an edge scored less than these:
-# for a table; with missing values or two common neighbors, which may interact; and otherwise.
-MAX_TABLE_SCORE, MAX_BIASED_SCORE, MAX_ADDITIVE_SCORE = 0.25, 0.12, 0.02
+# the dependence through its conditioners. Most tests that removed an edge scored less than these:
+# for a table; with two common neighbors, which may interact; with missing values; and otherwise.
+MAX_TABLE_SCORE, MAX_INTERACTION_SCORE, MAX_INCOMPLETE_SCORE, MAX_ADDITIVE_SCORE = 0.25, 0.12, 0.06, 0.02
 # A regression may restore a pair only if its separating test had at least this effect.
 _MIN_EXCUSED_EFFECT = 0.012
 # A marginal effect below this says little about how much dependence a variable carries.
@@ -100,8 +100,9 @@ class TestProposer:
         if self._is_table(key):
             return MAX_TABLE_SCORE
         given, is_adjacent = list(key.given), self._skeleton.is_adjacent
-        can_interact = np.count_nonzero(is_adjacent[key.x, given] & is_adjacent[key.y, given]) > 1
-        return MAX_BIASED_SCORE if can_interact or self._has_missing_values(key) else MAX_ADDITIVE_SCORE
+        if np.count_nonzero(is_adjacent[key.x, given] & is_adjacent[key.y, given]) > 1:
+            return MAX_INTERACTION_SCORE
+        return MAX_INCOMPLETE_SCORE if self._has_missing_values(key) else MAX_ADDITIVE_SCORE
 
     def propose_restorations(self) -> list[IndexKey]:
         """Return separating tests that may be wrong, the most promising first.
@@ -146,8 +147,11 @@ class TestProposer:
     def _list_sets(self, x: int, y: int) -> Iterator[tuple[int, ...]]:
         for end, other in ((x, y), (y, x)):
             yield self._select_parents(end, other, None)
-            yield self._select_parents(end, other, 0.5)
-            yield self._select_parents(end, other, 0.0)
+            # Looser estimates help where false edges are many and mislead the votes.
+            for vote_ratio in (0.5, 0.0):
+                key = IndexKey(x, y, self._select_parents(end, other, vote_ratio))
+                if self._is_table(key) or self._has_missing_values(key):
+                    yield key.given
 
     def _select_parents(self, end: int, other: int, vote_ratio: float | None) -> tuple[int, ...]:
         """Return the likely parents of `end` that matter most for its dependence on `other`.
