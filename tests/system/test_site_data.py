@@ -34,11 +34,11 @@ def test_site_with_too_few_records_is_named_and_releases_nothing(study, tmp_path
     )
     result = run_study(study, "--cluster-directory", tmp_path / "cluster")
     graph, expected = read_graph(tmp_path / "output"), read_graph(tmp_path / "expected")
-    assert [(site.name, site.reason) for site in graph.excluded_sites] == [("St_Anne_s", "too_few_records")]
-    assert "St_Anne_s" in result.stdout
+    assert [(site.name, site.reason) for site in graph.excluded_sites] == [("St Anne's", "too_few_records")]
+    assert "St Anne's" in result.stdout
     assert (graph.roster_version, graph.edges) == (expected.roster_version, expected.edges)
     # The only charge is for the noisy threshold that refused the site.
-    assert len(list_charges(tmp_path / "cluster" / "sites" / "St_Anne_s")) <= 1
+    assert len(list_charges(tmp_path / "cluster" / "sites" / "St Anne's")) <= 1
 
 
 def test_study_with_only_small_sites_is_refused(study):

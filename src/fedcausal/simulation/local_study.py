@@ -1,14 +1,12 @@
 """A study directory whose files are all on this machine."""
 
 import hashlib
-import re
 from dataclasses import dataclass
 from pathlib import Path
 
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.encoding import encode_canonical
-from fedcausal.protocol.errors import InputError
 from fedcausal.site.data.study import list_sites
 
 
@@ -21,15 +19,9 @@ class LocalStudy:
 
 
 def open_study(directory: Path) -> LocalStudy:
-    """A site's name is its file's, with "_" for each run of characters that a name cannot hold."""
-    site_paths: dict[str, Path] = {}
-    for file_name, path in list_sites(directory.resolve()).items():
-        name = re.sub(r"^\W+|[^\w.-]+", "_", file_name)
-        if name in site_paths:
-            raise InputError(f"{site_paths[name]} and {path} both have the site name {name!r}; rename one")
-        site_paths[name] = path
+    site_paths = list_sites(directory.resolve())
     dictionary_path = directory.resolve() / "variables.csv"
-    return LocalStudy(dictionary_path, read_dictionary(dictionary_path), dict(sorted(site_paths.items())))
+    return LocalStudy(dictionary_path, read_dictionary(dictionary_path), site_paths)
 
 
 def derive_site_secret(seed: int, site_name: str) -> bytes:
