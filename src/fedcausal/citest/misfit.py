@@ -27,7 +27,7 @@ _MAIN_TAIL_WEIGHT, _NONLINEAR_TAIL_WEIGHT = 0.005, 0.02
 _MAIN_INTERACTION_WEIGHT, _NONLINEAR_INTERACTION_WEIGHT = 0.5, 0.75
 _MIXED_INTERACTION_WEIGHT = 0.5
 # Covariances over different records disagree when missingness depends on the test's variables.
-_SELECTION_WEIGHT = 0.5
+_SELECTION_WEIGHT = 1.0
 
 
 @compile_subroutine
