@@ -41,7 +41,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("check", choices=CHECKS)
     parser.add_argument("--cases", type=int)
-    parser.add_argument("--first-seed", type=int, default=200_000)
+    parser.add_argument("--first-seed", type=int, default=300_000)
     parser.add_argument("--processes", type=int, default=4)
     arguments = parser.parse_args()
     check, case_count, error_names = CHECKS[arguments.check]

@@ -13,7 +13,10 @@ about 120), PC-stable would run 5.3 million tests at depth 1 alone. One edge of 
 2. **Subsets.** The end with fewer neighbours, and any end with at most 12, gets up to 1,024 subsets a depth, which is all of
    them for 12. The other end gets 128, among its best candidates.
 3. **Pools.** Where a bound applied, the marks then reduce the candidates to possible parents and Possible-D-Sep, and
-   their subsets are tested. A root hub has no possible parents, so its edges end up searched in full.
+   their subsets are tested. A root hub has no possible parents, so its edges end up searched in full. Pools first had the
+   same limit of 12. One of 10,000 oracle cases (seed 106408, depth 12) then kept false edges at nodes with 13 possible parents. A
+   limit of 15 added 0.2% more tests on data and changed no graph, but one of the next 10,000 (seed 209580) had pools of 16. The limit now
+   also grows with the depth, to 18 at depth 12, and a third 10,000 were exact. Any bound loses some dense graph.
 
 `python -m experiments.search_hubs` changes one thing at a time (569 true edges, moment tests only):
 

@@ -29,7 +29,8 @@ This is why a mark on an unresolved pair is unconditional. It also lets separate
 The first version lacked marks in a case such as X -> W -> M <- Y, with sites {X, W, M} and {X, M, Y}. The second site sees the
 collider X -> M <- Y, but the merged skeleton has no edge X - M, and W and Y are never observed together. The search now adds
 such a triple when no site holds the separator of X and M together with it, at most 3 for each end of an edge. The rule
-`descendant` then carries the arrowhead to W - M. Together they reached 98% on 1,500 cases of 4 and 5 variables. On data
+`descendant` then carries the arrowhead to W - M. Together they reached 98% on 1,500 cases of 4 and 5 variables, and 96% to 97% on
+fresh cases of 4 to 6. On data
 they change little (51 wrong marks and 1,867 circles either way, over 18 studies).
 
 What is still missing needs reasoning about paths through pairs that are never observed, such as "if Z caused both, another

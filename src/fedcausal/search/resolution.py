@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import combinations
+from math import comb
 from typing import NamedTuple
 
 import numpy as np
@@ -23,9 +24,10 @@ from fedcausal.search.runner import unpad_set, unpad_sets
 from fedcausal.search.separators import PoolFinder
 from fedcausal.search.skeleton import Pair, list_pairs
 
-# Few pairs have large pools, and a pool holds no known effect of the pair, so its bound is higher.
-EXHAUSTIVE_POOL_SIZE = 15
-EXHAUSTIVE_POOL_SUBSET_COUNT = 8192
+# Few pairs have large pools, and a pool holds no known effect of the pair, so its bound is higher than
+# that of a neighbourhood. It grows with `max_depth`, by which an analyst asks for a longer search.
+MIN_EXHAUSTIVE_POOL_SIZE = 15
+POOL_SIZE_ABOVE_DEPTH = 6
 
 
 class Obstacle(NamedTuple):
@@ -52,6 +54,8 @@ class EdgeResolver:
         Return [x, y]: a bound left subsets of a pool untested.
         """
         skeleton = self.ranker.skeleton
+        max_pool_size = max(MIN_EXHAUSTIVE_POOL_SIZE, skeleton.max_depth + POOL_SIZE_ABOVE_DEPTH)
+        subset_count = comb(max_pool_size, max_pool_size // 2)
         neighbors = pack_rows(skeleton.is_adjacent)
         rows: list[tuple[int, int, int, bool]] = []
         for x, y in self._list_open_pairs():
@@ -67,7 +71,7 @@ class EdgeResolver:
                     pool = min(testable, key=int.bit_count) & self.finder.find_connectors(
                         x, y, pools.ancestors
                     )
-                    rows.append((x, y, pool, pool.bit_count() > EXHAUSTIVE_POOL_SIZE))
+                    rows.append((x, y, pool, pool.bit_count() > max_pool_size))
             if is_blocked:
                 rows.append(
                     (x, y, pools.ancestors & self.finder.find_connectors(x, y, pools.ancestors), True)
@@ -80,9 +84,7 @@ class EdgeResolver:
         for depth in range(1, skeleton.max_depth + 1):
             is_open = skeleton.is_adjacent[lists.x, lists.y]
             lists, is_guided = lists.select_rows(is_open), is_guided[is_open]
-            is_partial = search_subsets(
-                skeleton, lists, is_guided, depth, "possible_d_sep", EXHAUSTIVE_POOL_SUBSET_COUNT
-            )
+            is_partial = search_subsets(skeleton, lists, is_guided, depth, "possible_d_sep", subset_count)
             is_incomplete[lists.x[is_partial], lists.y[is_partial]] = True
         return is_incomplete
 
