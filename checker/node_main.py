@@ -60,7 +60,10 @@ def _serve_site(directory: RunDirectory, plan: RunPlan, name: str, recorder: Rec
         return handle_request(transport, request)
 
     def record_request(self: httpx.HTTPTransport, request: httpx.Request) -> httpx.Response:
-        return recorder.record_exchange(name, request, lambda request: send_request(self, request))
+        response = recorder.record_exchange(name, request, lambda request: send_request(self, request))
+        # The recorder has consumed the stream, so the site gets a new one.
+        stream = httpx.ByteStream(response.content)
+        return httpx.Response(response.status_code, headers=response.headers, stream=stream)
 
     # Below the product's retry loop, so that every attempt is recorded.
     httpx.HTTPTransport.handle_request = record_request  # type: ignore[method-assign]

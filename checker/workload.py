@@ -18,7 +18,7 @@ FIRST_SEARCH_ID = "official-0"
 AUDITOR_NAME = "auditor"
 # After the last fault, every search must finish within this many seconds.
 RECOVERY_TIMEOUT = 120.0
-_START_TIMEOUT = 300.0
+_START_TIMEOUT = 90.0
 _AUDIT_TIMEOUT = 60.0
 _MEAN_READ_INTERVAL = 0.4
 _AUDIT_PAGE_SIZE = 5000
