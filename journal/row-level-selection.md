@@ -33,8 +33,9 @@ search's 132 s and removed one edge. I logged the score of every test that remov
 | Some often missing | all but 2 of about 80 under 0.09 | 0.12, later 0.06 |
 | All discrete | up to 0.245 | 0.25 |
 
-The simulator has no interactions between continuous causes, so two common neighbors get a cutoff of 0.12 by
-argument, and `tests/rowlevel/test_refinement.py` has one such case.
+The simulator has no interactions between continuous causes, so two common neighbors get a cutoff of 0.22 by
+argument: it covers an interaction as strong as the main effects, as `tests/rowlevel/test_refinement.py` checks. It adds 2 queries
+to the 46 of a 300-variable search with a cutoff of 0.12.
 
 With the cutoffs, `homogeneous` went from 78 queries and 80 s of CPU to 4 and 8 s, and `demo` from 32 queries to 6. F1 on
 `missing_panels` and `combined`, seeds 2 to 4, moved by at most 0.005.

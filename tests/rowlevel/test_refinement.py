@@ -87,14 +87,15 @@ def search_columns(columns, types, settings=SearchSettings()):  # noqa: B008 (fr
     return result, {edge.source + edge.target for edge in result.graph.edges}
 
 
-def generate_interacting_causes():
+def generate_interacting_causes(interaction=0.3):
     a, b, x, y = np.random.default_rng(1).normal(size=(4, 400_000))
-    predictor = 0.5 * a + 0.5 * b + 0.3 * a * b
+    predictor = 0.5 * a + 0.5 * b + interaction * a * b
     return {"a": a, "b": b, "x": predictor + x, "y": predictor + y}
 
 
-def test_edge_from_interacting_causes_is_removed():
-    result, pairs = search_columns(generate_interacting_causes(), ["continuous"] * 4)
+@pytest.mark.parametrize("interaction", [0.3, 0.5])
+def test_edge_from_interacting_causes_is_removed(interaction):
+    result, pairs = search_columns(generate_interacting_causes(interaction), ["continuous"] * 4)
     assert pairs == {"ax", "ay", "bx", "by"}
     (separation,) = (item for item in result.graph.separated if item.x + item.y == "xy")
     assert (separation.given, separation.method) == (("a", "b"), "row_level")

@@ -22,7 +22,7 @@ MAX_SUSPECT_EFFECT = 0.25
 # A test's score is its edge's weakest effect times the square root of the ratio of its moment effect to
 # the dependence through its conditioners. Most tests that removed an edge scored less than these:
 # for a table; with two common neighbors, which may interact; with missing values; and otherwise.
-MAX_TABLE_SCORE, MAX_INTERACTION_SCORE, MAX_INCOMPLETE_SCORE, MAX_ADDITIVE_SCORE = 0.25, 0.12, 0.06, 0.02
+MAX_TABLE_SCORE, MAX_INTERACTION_SCORE, MAX_INCOMPLETE_SCORE, MAX_ADDITIVE_SCORE = 0.25, 0.22, 0.06, 0.02
 # A regression may restore a pair only if its separating test had at least this effect.
 _MIN_EXCUSED_EFFECT = 0.012
 # A marginal effect below this says little about how much dependence a variable carries.
