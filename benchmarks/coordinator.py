@@ -59,7 +59,7 @@ def submit_under_new_roster(admin):
 
 
 def keep_leader_computing(admin, stop_event):
-    """Cancel each search before it waits for sites, so that the leader never idles."""
+    """Cancel each search when it starts to wait for sites, so that the leader never idles."""
     while not stop_event.is_set():
         search_id = submit_under_new_roster(admin)
         wait_for_status(
@@ -192,6 +192,13 @@ def main():
             run_search(connection, "repeat search")
         # Replicas load a new official graph into their readers a few seconds after its publication.
         time.sleep(20)
+        print("reads while the leader computes tests; the sites are paused")
+        for site in cluster.sites.values():
+            site.pause()
+        measure_reads(connection, options)
+        for site in cluster.sites.values():
+            site.resume()
+        print("reads while, in addition, all sites deliver row-level answers at once every few seconds")
         measure_reads(connection, options)
         for _ in range(options.repeats):
             measure_failover(cluster, connection, test_count=250_000)

@@ -24,6 +24,8 @@ CREDENTIAL_FORMAT_VERSION = 1
 LEADER_HEADER = "Fedcausal-Leader"
 
 _CONNECT_TIMEOUT = 3.0
+# Below the replicas' 30 s. A TLS handshake takes 3 ms of the leader's event loop.
+_KEEP_ALIVE_TIMEOUT = 25.0
 _MAX_BACKOFF = 0.5
 
 
@@ -67,6 +69,7 @@ class Connection:
         self._retry_timeout = retry_timeout
         self._url = credential.urls[0]
         self._client = httpx.Client(
+            limits=httpx.Limits(keepalive_expiry=_KEEP_ALIVE_TIMEOUT),
             verify=create_client_context(credential.authority_pem),
             headers={"Authorization": f"Bearer {credential.token}", "Accept-Encoding": "identity"},
         )
