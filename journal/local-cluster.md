@@ -23,5 +23,7 @@ as a lock for as long as the cluster exists.
 
 ## Faults that let a run finish
 
-A fixed fault rate can starve a site whose pass is longer than its mean time between kills. `--fault-seed` starts with a
-fault every 0.7 s, so that a 5 s search meets several, and lengthens each gap by 8%.
+A fixed fault rate can starve a site whose pass is longer than its mean time between kills. `--fault-seed` therefore
+lengthens each gap. It first started at 0.7 s and grew by 8%; once a small search took 0.4 s, runs finished before their
+first fault, and the test that asserts a fault said so. Now the first fault comes with the submission, and gaps start at
+0.1 s and grow by 15%.

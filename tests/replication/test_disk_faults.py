@@ -133,7 +133,9 @@ async def test_leader_with_a_full_disk_hands_over_serves_reads_and_recovers(tmp_
             results = [full.append(b"refused", [b"segment"], term=term), full.append(b"after", term=term)]
             outcomes = await asyncio.gather(*results, return_exceptions=True)
             assert [type(outcome) for outcome in outcomes] == [NotLeaderError, NotLeaderError]
-            assert "No space left" in full.get_status().detail
+            # The segment's write and a pending write of the log race to fail first.
+            detail = full.get_status().detail
+            assert "No space left on device" in detail or "database or disk is full" in detail
             assert await cluster.append(b"next") == 2
             assert await full.read_segment(digest) == b"published graph"
         await cluster.wait_until_healthy()

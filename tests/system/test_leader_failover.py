@@ -13,27 +13,34 @@ def list_site_charges(cluster):
     return {name: list_charges(node.directory) for name, node in cluster.sites.items()}
 
 
-def wait_for_decided_tests(client, search_id):
+def wait_for_row_level_phase(client, search_id):
     while True:
         status = client.get_search(search_id)
         assert status.state in ("queued", "running")
-        if status.roster_version and (page := client.list_tests(status.roster_version)).tests:
-            return status.roster_version, page.tests
-        time.sleep(0.005)
+        if status.progress.phase == "site_answers":
+            return status.roster_version
+        time.sleep(0.02)
 
 
 def test_search_survives_the_loss_of_its_leader(tmp_path):
-    study = open_study(create_study(tmp_path / "study", site_count=4, variable_count=60, row_count=1_000_000))
+    study = open_study(create_study(tmp_path / "study", "combined", 0, 4, 60, 1_000_000))
     with (
         create_local_cluster(study, seed=3, thread_count=2) as cluster,
         cluster,
         Client(cluster.read_credential(), OUTAGE_TIMEOUT) as client,
     ):
+        # With the summaries stored and a site paused, the search must stop at its row-level phase.
+        client.run_search(variables=study.dictionary.names[:2], kind="exploratory")
+        paused_site = next(iter(cluster.sites.values()))
+        paused_site.pause()
         search_id = client.submit_search().search_id
-        roster_version, tests_before = wait_for_decided_tests(client, search_id)
+        roster_version = wait_for_row_level_phase(client, search_id)
+        tests_before = client.list_tests(roster_version, limit=10_000).tests
+        assert len(tests_before) > 2000
         leader = cluster.find_leader()
         leader.kill()
         killed_at = time.time()
+        paused_site.resume()
         status = client.wait_for_search(search_id)
         graph = client.get_graph(search_id).document
         assert status.finished_at > killed_at

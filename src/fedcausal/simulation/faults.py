@@ -4,7 +4,7 @@ import random
 import shutil
 import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Literal
 
@@ -16,9 +16,9 @@ Target = Literal["leader", "replica", "site"]
 
 _KINDS: tuple[FaultKind, ...] = ("kill", "kill", "kill", "pause", "pause", "empty_disk", "old_disk")
 _TARGETS: tuple[Target, ...] = ("leader", "replica", "site", "site")
-_FIRST_MEAN_GAP = 0.7
+_FIRST_MEAN_GAP = 0.1
 # Each gap is longer than the last by this factor, so that a pass of any length finishes eventually.
-_GAP_GROWTH = 1.08
+_GAP_GROWTH = 1.15
 _MAX_DOWNTIME = 4.0
 
 
@@ -41,8 +41,11 @@ class FaultInjector:
         self._report_fault = report_fault
         self._stop_event = threading.Event()
         self._executor = ThreadPoolExecutor(len(cluster.nodes) + 1)
+        self._recoveries: dict[Node, Future[None]] = {}
 
     def __enter__(self) -> "FaultInjector":
+        """The first fault is injected before this returns, so that no search is too short to meet one."""
+        self._inject_next_fault()
         self._schedule = self._executor.submit(self._run_schedule)
         return self
 
@@ -53,28 +56,32 @@ class FaultInjector:
         self._executor.shutdown()
 
     def _run_schedule(self) -> None:
-        recoveries = {node: self._executor.submit(lambda: None) for node in self._cluster.nodes}
         mean_gap = _FIRST_MEAN_GAP
         while not self._stop_event.wait(self._random.uniform(0.2, 1.8) * mean_gap):
             mean_gap *= _GAP_GROWTH
-            kind, target = self._random.choice(_KINDS), self._random.choice(_TARGETS)
-            downtime = self._random.uniform(0, _MAX_DOWNTIME)
-            nodes = self._cluster.sites if target == "site" else self._cluster.replicas
-            node = self._random.choice(list(nodes.values()))
-            node = (target == "leader" and self._cluster.find_leader()) or node
-            if not recoveries[node].done():
-                continue
-            recoveries[node].result()
-            if target != "site" and kind in ("empty_disk", "old_disk") and not self._is_cluster_healthy():
-                # The replicated log survives one bad disk at a time.
-                kind = "kill"
-            fault = Fault(kind, node.name, downtime)
-            self.faults.append(fault)
-            self._report_fault(fault)
-            self._inject_fault(node, kind, "state" if target == "site" else "data")
-            recoveries[node] = self._executor.submit(self._recover_node, node, downtime)
-        for recovery in recoveries.values():
+            self._inject_next_fault()
+        for recovery in self._recoveries.values():
             recovery.result()
+
+    def _inject_next_fault(self) -> None:
+        """Do nothing if the drawn node has not recovered from its last fault."""
+        kind, target = self._random.choice(_KINDS), self._random.choice(_TARGETS)
+        downtime = self._random.uniform(0, _MAX_DOWNTIME)
+        nodes = self._cluster.sites if target == "site" else self._cluster.replicas
+        node = self._random.choice(list(nodes.values()))
+        node = (target == "leader" and self._cluster.find_leader()) or node
+        if recovery := self._recoveries.get(node):
+            if not recovery.done():
+                return
+            recovery.result()
+        if target != "site" and kind in ("empty_disk", "old_disk") and not self._is_cluster_healthy():
+            # The replicated log survives one bad disk at a time.
+            kind = "kill"
+        fault = Fault(kind, node.name, downtime)
+        self.faults.append(fault)
+        self._report_fault(fault)
+        self._inject_fault(node, kind, "state" if target == "site" else "data")
+        self._recoveries[node] = self._executor.submit(self._recover_node, node, downtime)
 
     def _is_cluster_healthy(self) -> bool:
         reports = self._cluster.get_health().values()
