@@ -1,7 +1,7 @@
 """A structural causal model of a consortium, and tables that sample its sites block by block."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -149,7 +149,8 @@ class SimulatedTable:
     """
 
     def __init__(self, model: Model, site_index: int) -> None:
-        self._model = model
+        # A table is sent to a worker process with each part, so it keeps no other site's parameters.
+        self._model = replace(model, sites=[])
         self._site_index = site_index
         self._site = site = model.sites[site_index]
         self._nodes = {model.node_names[node]: node for node in site.nodes}
