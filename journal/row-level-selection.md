@@ -63,6 +63,9 @@ The chosen rule also has one estimate for regressions on complete variables. Dro
 a steeper penalty on an edge's further tests, changed the union by 10% or less. Restoration by regression changed F1
 by -0.016 to +0.020 on four data sets, and stays because three of them gained.
 
+The same run gave 0.206 once the cutoff for two common neighbors was 0.22. The moment tests also changed between the two runs, so
+the cutoff may not be the whole cause. Four such quarters still fit the default budget.
+
 ## Not done
 
 No row-level test is asked for a mark. After the skeleton is repaired, 98% to 100% of the arrowheads in the discrete networks are
