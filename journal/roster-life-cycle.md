@@ -1,0 +1,53 @@
+# Deciding when a site has failed
+
+## Problem
+
+A search must end with one roster, name every site that it leaves out, pause instead of publishing from too few, and
+resume by itself. It must do so under a new leader that knows only the log.
+
+## Failure is computed, not recorded
+
+The first sketch had one task for each site that ended in "answered" or "failed", and a retry round while paused. It
+has a race: when an outage ends near the end of a round, 32 sites get in and 8 miss it by a moment, and the search
+publishes from 80% of the sites although all are back.
+
+Instead, one function maps what a site owes, its last progress and its offer to ready, pending or excluded, and the run
+calls it in a loop. Requests stay queued, so a late answer turns an exclusion back into readiness, and resuming needs no
+event. Only a committed roster makes an exclusion final. A paused search that regains its quorum waits 10 s more for
+sites that timed out. The loop first woke on every change of state; it now sleeps ten times as long as the check took,
+so that sites with hundreds of cohorts cannot saturate the event loop.
+
+Queues and timers are not replicated. A new leader derives the same batch ids by replay, so sites keep their passes.
+
+## Choices
+
+| Question | Choice | Why not the alternative |
+|---|---|---|
+| When is the roster committed? | After counts, marginals and moments | Committing after the counts makes every failure during the long pass a new roster version, and holds a worker for minutes |
+| One batch for all three? | The count has its own | A site that dies in its pass would have no size for the record quorum |
+| Does a site that never connected, or has not approved, count? | Yes | 3 of 40 invited sites could publish the official graph |
+| When does the timeout start? | When the work is issued | Counting from the last contact would skip the wait for a dead site, but would exclude sites that start a moment after the search |
+| Is a withdrawn site's stored answer used? | No; publication itself checks | The steward would see a graph appear from their data after withdrawing |
+| A site in a crash loop reports progress forever | After 3 restarts without an answer it no longer counts | Requiring a new maximum of progress would time out a site that restarts a long pass once |
+| Readmit returned sites at each new roster? | Only when the search would otherwise pause | Each roster can cost new row-level answers, and a flapping site would never let it end |
+
+## Dispatch
+
+`python -m benchmarks.coordinator_dispatch`: 8 scripted sites in one process, 40 ms round trips, three alternating runs,
+load average 35-65.
+
+| Case | Seconds |
+|---|---|
+| The other sites deliver their moments, with no slow site | 1.54, 1.94, 1.71 |
+| The same, with one site 100 times slower (it takes 21 s) | 1.53, 1.45, 1.82 |
+| 100 row-level tests in one batch | 1.73, 1.69, 2.29 |
+| The same, one request for each test | 51.4, 48.1, 45.5 |
+
+A single request needs three round trips and two commits for each site. The sites share one interpreter here, so both
+figures are mostly their CPU time; the network alone would cost 0.12 s against 12 s.
+
+## Found by testing
+
+After a restore from a backup, a running site polled happily and never resent its offer, so the search waited for the
+site's periodic resend (35 s for the test). The leader now refuses a poll from a site without an offer, and the test
+takes 8 s.
