@@ -21,6 +21,9 @@ can take it while the replica is down. Random ports below that range avoid this,
 draw 96 of 12,000 ports, which collide about one time in three. So the supervisor holds the *UDP* port of the same number
 as a lock for as long as the cluster exists.
 
+The first range was 20000 to 31999, below Linux's default ephemeral range. Some hosts start theirs at 16384, and there 4 of
+275 clusters failed to start with "address already in use". The range is now 10000 to 15999.
+
 ## Faults that let a run finish
 
 A fixed fault rate can starve a site whose pass is longer than its mean time between kills. `--fault-seed` therefore

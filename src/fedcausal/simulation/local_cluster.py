@@ -22,8 +22,8 @@ from fedcausal.simulation.node import Node
 from fedcausal.site.enrolment import enrol_site
 
 _HOST = "127.0.0.1"
-# Below the ephemeral range, so that no outgoing connection takes the port of a stopped replica.
-_PORTS = range(20000, 32000)
+# Below every usual ephemeral range, so that no outgoing connection takes the port of a stopped replica.
+_PORTS = range(10000, 16000)
 
 
 class LocalCluster:
