@@ -2,12 +2,15 @@
 
 import random
 from collections.abc import Sequence
+from itertools import chain
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from numpy.typing import NDArray
 
 from checker.plan import RunDirectory, RunPlan
 from fedcausal.coordinator.setup import ReplicaAddress, init_cluster
@@ -24,6 +27,12 @@ PLANTED_VARIABLES = (
     Variable("planted_prevalence", "binary", ("0", "1")),
     Variable("planted_sparse", "continuous"),
     Variable("planted_rare", "categorical", ("a", "b", "rare")),
+)
+# Each group is a complete graph of weak effects, and independent of all else. A search checks such edges
+# with row-level queries: tables for the first group, and regressions for the second.
+LINKED_GROUPS = (
+    tuple(Variable(f"linked_level_{index}", "ordinal", ("0", "1", "2")) for index in range(3)),
+    tuple(Variable(f"linked_value_{index}", "continuous") for index in range(3)),
 )
 # Exact in float32, and far from any statistic. They are the extremes of planted_offset, and every value
 # of planted_sparse.
@@ -52,7 +61,7 @@ def prepare_run(
     sites = SiteSpec(size.site_count, size.row_count, size_ratio=4.0)
     model = generate_model(Scenario(graph=graph, sites=sites, shifts=_STRONG_SHIFTS), seed)
     write_study(directory.study_directory, model)
-    dictionary = build_dictionary([*model.dictionary.variables, *PLANTED_VARIABLES])
+    dictionary = build_dictionary([*model.dictionary.variables, *PLANTED_VARIABLES, *chain(*LINKED_GROUPS)])
     write_dictionary(directory.dictionary_path, dictionary)
     generator = np.random.default_rng(seed)
     for index, name in enumerate(model.site_names):
@@ -101,6 +110,25 @@ def _plant_columns(path: Path, shift: float, generator: np.random.Generator) -> 
         "planted_rare": rare,
         "record_number": [f"{CANARY_IDENTIFIER_PREFIX}{index}" for index in range(row_count)],
     }
+    for group in LINKED_GROUPS:
+        columns |= _draw_linked_columns(group, row_count, generator)
     for name, values in columns.items():
         table = table.append_column(name, pa.array(values, from_pandas=True))
     pq.write_table(table, path)
+
+
+def _draw_linked_columns(
+    group: Sequence[Variable], row_count: int, generator: np.random.Generator
+) -> dict[str, NDArray[Any]]:
+    """The first variable causes both others strongly, and the second causes the third weakly."""
+    columns: dict[str, NDArray[Any]] = {}
+    for variable in group:
+        values = generator.normal(size=row_count)
+        for weight, cause in zip((0.5, 0.05), columns.values(), strict=False):
+            values += weight * (cause - cause.mean())
+        columns[variable.name] = (
+            np.digitize(values, [-0.5, 0.5]) if variable.levels else values.astype(np.float32)
+        )
+    if not group[0].levels:
+        columns[group[0].name][generator.random(row_count) < 0.1] = np.nan
+    return columns

@@ -10,6 +10,7 @@ from checker.history import History
 from checker.observations import Observations
 from checker.plan import RunDirectory
 from checker.promises import accuracy, availability, budget, decided_tests, disclosure, graphs
+from checker.wire import decode_arrays
 from checker.workload import FIRST_SEARCH_ID
 
 _MAX_LISTED_VIOLATION_COUNT = 10
@@ -86,7 +87,10 @@ def _count_events(observations: Observations) -> dict[str, int]:
     counts["latest_read/labelled"] = sum(read[2]["possibly_not_latest"] for read in observations.graph_reads)
     counts["exchanges"] = len(observations.history.exchanges)
     counts["test_reads"] = len(decided_tests.list_test_reads(observations))
-    counts["answers/distinct"] = len(observations.distinct_releases)
+    for release in observations.distinct_releases:
+        counts[
+            "answers/table" if "counts" in decode_arrays(release.body) else f"answers/{release.query['type']}"
+        ] += 1
     counts["answers/repeated"] = len(observations.releases) - len(observations.distinct_releases)
     counts["edges/all"] = sum(len(graph["edges"]) for graph in observations.graphs.values())
     counts["edges/false"] = len(list(accuracy.list_false_edges(observations)))

@@ -22,6 +22,7 @@ _START_TIMEOUT = 90.0
 _AUDIT_TIMEOUT = 60.0
 _MEAN_READ_INTERVAL = 0.4
 _AUDIT_PAGE_SIZE = 5000
+_AUDIT_THREAD_COUNT = 4
 
 
 class Workload:
@@ -189,10 +190,19 @@ class Workload:
             self._test_keys.setdefault(published["graph"]["roster_version"], []).extend(keys)
 
     def _audit(self, analyst: Analyst, url: str) -> None:
-        """Stop at the first resource that the replica does not serve, which the checks then report."""
+        has_failed = threading.Event()
 
         def get_resource(path: str) -> Any:
-            return analyst.retry_request("GET", path, deadline=time.time() + _AUDIT_TIMEOUT, urls=[url])
+            """After one resource that the replica does not serve, the rest are skipped."""
+            deadline = 0 if has_failed.is_set() else time.time() + _AUDIT_TIMEOUT
+            if (content := analyst.retry_request("GET", path, deadline=deadline, urls=[url])) is None:
+                has_failed.set()
+            return content
+
+        def list_tests(version: str, offset: int = 0) -> bool:
+            page = get_resource(f"/v1/rosters/{version}/tests?offset={offset}&limit={_AUDIT_PAGE_SIZE}")
+            offset += _AUDIT_PAGE_SIZE
+            return page is not None and (offset >= page["total_count"] or list_tests(version, offset))
 
         if (statuses := get_resource("/v1/searches?limit=1000")) is None:
             return
@@ -200,13 +210,8 @@ class Workload:
         versions = sorted({version for status in statuses for version in status["roster_versions"]})
         paths += [f"/v1/rosters/{version}" for version in versions]
         paths += [f"/v1/sites/{site}/ledger" for site in self._plan.lifetime_rhos]
-        if not all(map(get_resource, paths)):
-            return
-        for version in versions:
-            for offset in itertools.count(0, _AUDIT_PAGE_SIZE):
-                page = get_resource(f"/v1/rosters/{version}/tests?offset={offset}&limit={_AUDIT_PAGE_SIZE}")
-                if page is None:
-                    return
-                if offset + _AUDIT_PAGE_SIZE >= page["total_count"]:
-                    break
-        get_resource("/v1/identity")
+        with ThreadPoolExecutor(_AUDIT_THREAD_COUNT) as executor:
+            results = [executor.map(get_resource, paths), executor.map(list_tests, versions)]
+            if all(itertools.chain(*results)):
+                # Marks the audit as complete.
+                get_resource("/v1/identity")

@@ -1,12 +1,13 @@
 """P6 and P7: each graph equals the pooled reference, and has no edge from differences between sites."""
 
 from collections.abc import Iterator
+from itertools import combinations
 
 import msgspec
 
 from checker.exports import Exports
 from checker.observations import Observations
-from checker.study import PLANTED_VARIABLES
+from checker.study import LINKED_GROUPS, PLANTED_VARIABLES
 from checker.wire import Json
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.simulation.reference import PooledSites, run_reference
@@ -47,6 +48,8 @@ def check_site_differences(observations: Observations) -> Iterator[str]:
 def list_false_edges(observations: Observations) -> Iterator[tuple[str, Json]]:
     truth = msgspec.json.decode((observations.directory.study_directory / "truth.json").read_bytes())
     true_pairs = {frozenset((edge["source"], edge["target"])) for edge in truth["edges"]}
+    for group in LINKED_GROUPS:
+        true_pairs |= {frozenset((x.name, y.name)) for x, y in combinations(group, 2)}
     planted_names = {variable.name for variable in PLANTED_VARIABLES}
     for search_id, graph in observations.graphs.items():
         # Leaving out a variable adds true edges, and so can PC's assumption that none is latent.
