@@ -4,9 +4,11 @@ import datetime
 import html
 import os
 import secrets
+import threading
 import time
 import warnings
 from collections.abc import Callable, Iterable, Sequence
+from concurrent import futures
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -36,6 +38,8 @@ _POLL_SECONDS = 0.25
 _RESPONSE_TIMEOUT = 10.0
 # For a response that a replica computes from a roster's answers and tests.
 _COMPUTE_TIMEOUT = 300.0
+_PROBE_INTERVAL = 2.0
+_PROBE_TIMEOUT = 5.0
 
 RequestT = TypeVar("RequestT")
 ResponseT = TypeVar("ResponseT")
@@ -170,7 +174,7 @@ class Client:
     def set_schedule(self, name: str, utc_time: str, settings: SearchSettings | None = None) -> None:
         """Submit a search every day at `utc_time`, such as "02:00"."""
         try:
-            schedule = msgspec.convert({"utc_time": utc_time}, api.Schedule)
+            schedule = msgspec.convert({"utc_time": utc_time.zfill(len("HH:MM"))}, api.Schedule)
         except msgspec.ValidationError:
             raise InputError(f"utc_time {utc_time!r} is not a time of day in the form HH:MM") from None
         schedule = msgspec.structs.replace(schedule, settings=settings or SearchSettings())
@@ -248,9 +252,32 @@ class Client:
     def _call_slow(
         self, endpoint: api.Endpoint[RequestT, ResponseT], request: RequestT | None, **path: str
     ) -> ResponseT:
-        """Find a responsive replica first, so that a frozen one does not hold the request for minutes."""
-        self._call(api.GET_HEALTH)
-        return endpoint.call(self._connection, request, _COMPUTE_TIMEOUT, **path)
+        """Probe the replica while it computes. If the probe fails over, repeat the request there."""
+        url = None
+        while True:
+            if url != self._connection.url:
+                url = self._connection.url
+                response = _run_in_background(
+                    lambda: endpoint.call(self._connection, request, _COMPUTE_TIMEOUT, **path)
+                )
+            if not futures.wait([response], _PROBE_INTERVAL).done:
+                api.GET_HEALTH.call(self._connection, None, _PROBE_TIMEOUT)
+            if response.done():
+                return response.result()
+
+
+def _run_in_background(function: Callable[[], ResponseT]) -> futures.Future[ResponseT]:
+    """Unlike an executor's thread, this one does not delay the process's exit if it is abandoned."""
+    future: futures.Future[ResponseT] = futures.Future()
+
+    def resolve_future() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=resolve_future, daemon=True).start()
+    return future
 
 
 def build_test_key(x: str, y: str, given: Iterable[str] = (), method: MethodName = "moment") -> TestKey:

@@ -16,6 +16,7 @@ from tests.graph.formats.documents import (
     build_hostile_document,
     build_undetermined_document,
 )
+from tests.system.studies import create_study, run_fedcausal
 
 
 @pytest.fixture(scope="module")
@@ -138,3 +139,22 @@ def test_options_override_the_settings_file(tmp_path):
 def test_invalid_setting_is_named(options):
     with pytest.raises(InputError, match=next(iter(options))):
         build_settings(**options)
+
+
+def test_mistyped_path_is_named(monkeypatch):
+    monkeypatch.delenv("FEDCAUSAL_CREDENTIAL", raising=False)
+    assert "path reslts does not exist" in run_command("graph", "show", "reslts").stderr
+
+
+def test_names_outside_the_terminal_encoding_are_escaped(tmp_path, monkeypatch):
+    write_graph(tmp_path / "graph.json", build_document([build_edge("分期", "-->", "age")]))
+    monkeypatch.setenv("PYTHONIOENCODING", "ascii")
+    assert "\\u5206\\u671f --> age" in run_fedcausal("graph", "show", tmp_path).stdout
+
+
+@pytest.mark.parametrize("command", ["run", "reference"])
+def test_results_are_not_written_among_the_sites(tmp_path, command):
+    study = create_study(tmp_path, row_count=3000)
+    result = run_command(command, study, "--output", study / "sites" / "results")
+    assert result.exit_code == 2 and "read as a site's data" in result.stderr
+    assert not (study / "sites" / "results").exists()

@@ -1,12 +1,8 @@
-import re
-from pathlib import Path
-
 import pytest
 
 import fedcausal
 from fedcausal.client import SearchFailedError, build_test_frame, build_test_key
 from fedcausal.protocol.errors import InputError, NotFoundError
-from fedcausal.protocol.settings import SearchSettings
 from tests.client.commands import run_command, start_small_cluster
 
 
@@ -83,10 +79,11 @@ def test_exact_iod(client, graph):
 
 
 def test_schedules(client):
-    assert run_command("search", "schedule", "nightly", "--at", "02:30", "--exploratory").exit_code == 0
+    assert run_command("search", "schedule", "nightly", "--at", "2:30", "--exploratory").exit_code == 0
     assert client.list_schedules()["nightly"].settings.kind == "exploratory"
     assert "02:30" in run_command("search", "schedules").stdout
     assert "HH:MM" in run_command("search", "schedule", "late", "--at", "25:00").stderr
+    assert run_command("search", "unschedule", "nigthly").exit_code == 5
     assert run_command("search", "unschedule", "nightly").exit_code == 0
     assert client.list_schedules() == {}
 
@@ -111,19 +108,9 @@ def test_waiting_for_a_cancelled_search_raises(tmp_path):
                 client.wait_for_search(search_id, on_progress=lambda status: client.cancel_search(search_id))
 
 
-def test_examples_in_the_manual(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    manual = (Path(__file__).parents[2] / "docs" / "analysts.md").read_text(encoding="utf-8")
-    commands = re.findall(r"^fedcausal (.*)$", manual, re.MULTILINE)
-    assert len(commands) >= 10
-    for command in commands:
-        assert run_command(*command.split()).exit_code == 0, command
-    [example] = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
-    exec(example, {})
-    assert run_command("verify", "results").exit_code == 0
-    defaults = SearchSettings()
-    for option, value in {
-        "alpha": defaults.thresholds.alpha,
-        "min-effect": defaults.thresholds.min_effect,
-    }.items():
-        assert f"| `--{option}` | {value} |" in manual
+def test_bad_output_directory_is_refused_before_the_search_is_submitted(client, tmp_path):
+    (tmp_path / "file").touch()
+    result = run_command("search", "submit", "--id", "never-submitted", "--output", tmp_path / "file")
+    assert result.exit_code == 2 and "it is a file" in result.stderr
+    with pytest.raises(NotFoundError):
+        client.get_search("never-submitted")

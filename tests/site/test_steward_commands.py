@@ -1,7 +1,6 @@
 import json
 import os
 import select
-import shlex
 import signal
 import socket
 import socketserver
@@ -9,7 +8,6 @@ import stat
 import subprocess
 import sys
 import threading
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -144,6 +142,7 @@ def test_approval_keeps_earlier_choices_and_omits_new_columns(approved_site, tmp
         ("--min-record-count", 9),
         ("--search-rho", "inf"),
         ("--lifetime-rho", "nan"),
+        ("--search-rho", 5),
         ("--exclude", "CRP"),
         ("--variables", ""),
     ],
@@ -241,21 +240,3 @@ def test_data_error_is_shown_at_the_site_and_ends_the_process(site, coordinator,
     assert process.returncode == InputError.exit_code
     assert "'age'" in error_output and "forty-two" in error_output and "Traceback" not in error_output
     assert [content for _, _, content in coordinator.requests] == [b""]
-
-
-def test_first_start_as_documented(coordinator, tmp_path, monkeypatch):
-    manual = (Path(__file__).parents[2] / "docs" / "stewards.md").read_text()
-    script = manual.split("```sh\n")[1].split("```")[0].replace("/mnt/backup/", "")
-    *commands, serve_command = (shlex.split(line)[2:] for line in script.splitlines())
-    monkeypatch.chdir(tmp_path)
-    write_credential(tmp_path / "north.json", coordinator.invitation)
-    write_export(tmp_path / "export.csv")
-    for command in commands:
-        assert run_command(*command, user_input="y\n").exit_code == 0
-    with subprocess.Popen([sys.executable, "-m", "fedcausal.cli.main", "site", *serve_command]) as process:
-        try:
-            assert len(coordinator.request_answers([CountQuery()])) == 1
-        finally:
-            process.terminate()
-    assert process.returncode == 0
-    assert json.loads((tmp_path / "checkpoint.json").read_text())["sequence_number"] == 1

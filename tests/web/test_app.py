@@ -1,6 +1,10 @@
+from typing import get_args
+
 from playwright.sync_api import expect
 
 from fedcausal.client import Client
+from fedcausal.graph.formats.export import export_graph
+from fedcausal.graph.formats.names import ExportFormat
 from tests.client.commands import start_small_cluster
 from tests.web.browser import count_drawn, open_page, pick_variables
 
@@ -23,8 +27,8 @@ def test_from_sign_in_to_a_lost_quorum(browser, tmp_path):
         for site in cluster.sites.values():
             site.pause()
         client.submit_search(search_id="first")
-        leader = cluster.find_leader()
-        url = cluster.read_credential().urls[list(cluster.replicas).index(leader.name)]
+        follower = next(node for node in cluster.replicas.values() if node is not cluster.find_leader())
+        url = cluster.read_credential().urls[list(cluster.replicas).index(follower.name)]
         with open_page(browser, url) as page:
             sign_in(page, cluster)
             expect(page.locator(".banner")).to_contain_text("It has no graph yet")
@@ -41,6 +45,11 @@ def test_from_sign_in_to_a_lost_quorum(browser, tmp_path):
             with page.expect_download() as download:
                 page.get_by_role("button", name="Evidence").click()
             assert download.value.path().read_bytes().startswith(b"PK")
+            for export_format in get_args(ExportFormat):
+                with page.expect_download() as download:
+                    page.get_by_label("Export").select_option(export_format)
+                expected, _ = export_graph(client.get_graph().document, export_format)
+                assert download.value.path().read_bytes() == expected.encode()
 
             page.get_by_role("link", name="sites").click()
             expect(page.locator("main")).to_contain_text("2 of 2 are online")
@@ -56,7 +65,7 @@ def test_from_sign_in_to_a_lost_quorum(browser, tmp_path):
             expect(page.locator("main")).to_contain_text("The setting min_effect changed")
 
             for replica in cluster.replicas.values():
-                if replica is not leader:
+                if replica is not follower:
                     replica.kill()
             expect(label).to_have_text("possibly not the latest")
             page.reload()

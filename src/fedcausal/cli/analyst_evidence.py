@@ -91,7 +91,8 @@ def verify_command(
 
 
 def _print_explanation(explanation: "Explanation") -> None:
-    print_line(f"{explanation.headline} ({explanation.status.replace('_', ' ')})", style="bold")
+    has_edge = explanation.status in ("adjacent", "unresolved")
+    print_line(explanation.headline + (f" ({explanation.status})" if has_edge else ""), style="bold")
     for paragraph in explanation.paragraphs:
         print_line(paragraph)
     for test in explanation.tests:

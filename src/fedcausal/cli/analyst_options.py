@@ -2,6 +2,7 @@
 
 import functools
 import inspect
+import tempfile
 from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
@@ -88,6 +89,16 @@ def with_search_settings(command: Callable[..., None]) -> Callable[..., None]:
     run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
     run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
     return run_command
+
+
+def create_output_directory(directory: Path) -> None:
+    """Call before the search, so that a bad --output does not fail only after it."""
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+        tempfile.TemporaryFile(dir=directory).close()
+    except OSError as error:
+        cause = "it is a file" if directory.is_file() else error.strerror
+        raise InputError(f"cannot create output directory {directory}: {cause}") from error
 
 
 def split_names(text: str) -> list[str]:

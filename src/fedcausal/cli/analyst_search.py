@@ -5,7 +5,12 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from fedcausal.cli.analyst_options import CredentialOption, JsonOption, with_search_settings
+from fedcausal.cli.analyst_options import (
+    CredentialOption,
+    JsonOption,
+    create_output_directory,
+    with_search_settings,
+)
 from fedcausal.cli.analyst_output import format_time, print_json, print_line, print_table
 from fedcausal.cli.analyst_progress import ProgressDisplay, describe_progress
 from fedcausal.protocol.errors import InputError, NotFoundError
@@ -37,6 +42,8 @@ def submit_search(
     if output_directory and not wait:
         raise InputError("--output needs the published graph, so it cannot be combined with --no-wait")
     client = _connect(credential)
+    if output_directory:
+        create_output_directory(output_directory)
     status = client.submit_search(settings, search_id)
     if wait:
         print_line(f"Submitted search {status.search_id}", stderr=True)
@@ -112,7 +119,10 @@ def list_schedules(credential: CredentialOption = None, as_json: JsonOption = Fa
 @search_app.command("unschedule")
 def delete_schedule(name: str, credential: CredentialOption = None) -> None:
     """Delete a daily search."""
-    _connect(credential).delete_schedule(name)
+    client = _connect(credential)
+    if name not in (names := client.list_schedules()):
+        raise NotFoundError(f"schedule {name!r} does not exist; the schedules are {sorted(names)}")
+    client.delete_schedule(name)
     print_line(f"Deleted schedule {name}")
 
 

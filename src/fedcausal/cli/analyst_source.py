@@ -4,11 +4,12 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from fedcausal.cli.analyst_output import format_time, print_warning
-from fedcausal.client import Client
+from fedcausal.client import CREDENTIAL_VARIABLE, Client
 from fedcausal.evidence.explanation import Explanation, PairExplainer
 from fedcausal.evidence.local_graph import LocalGraph
 from fedcausal.evidence.stability import EdgeStability, assess_edges
 from fedcausal.protocol.api import LATEST
+from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import TestKey, TestSummary
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import Thresholds
@@ -70,4 +71,9 @@ def open_source(name: str, credential: Path | None) -> ClusterSource | FileSourc
     path = Path(name)
     if name != LATEST and (path.exists() or path.name != name or path.suffix in (".json", ".zip")):
         return FileSource(path)
+    if name != LATEST and credential is None:
+        raise InputError(
+            f"path {name} does not exist; "
+            f"to read it as a search id, pass --credential or set {CREDENTIAL_VARIABLE}"
+        )
     return ClusterSource(Client(credential), name)

@@ -69,7 +69,9 @@ def draft_command(
     files: Annotated[
         list[Path], typer.Argument(help="Parquet or delimited text files, or directories of them.")
     ],
-    output: Annotated[Path | None, typer.Option(help="File to create. Default: standard output.")] = None,
+    output: Annotated[
+        Path | None, typer.Option("--output", "-o", help="File to create. Default: standard output.")
+    ] = None,
 ) -> None:
     """Draft variables.csv from the columns of exports. Notes for the review go to standard error."""
     from fedcausal.protocol.dictionary_file import format_dictionary, write_dictionary

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from fedcausal.cli.analyst_options import with_search_settings
+from fedcausal.cli.analyst_options import create_output_directory, with_search_settings
 from fedcausal.cli.analyst_output import print_line, print_table, print_warning
 from fedcausal.cli.analyst_progress import ProgressDisplay
 from fedcausal.protocol.errors import FedcausalError, InputError
@@ -41,7 +41,7 @@ def demo_command(
     print_line(
         f"Simulating {len(model.site_names)} hospitals and {variable_count} variables in {study_directory}"
     )
-    _create_output_directory(output_directory)
+    create_output_directory(output_directory)
     write_study(study_directory, model)
     _run_study(study_directory, output_directory, SearchSettings(), seed)
 
@@ -91,7 +91,8 @@ def reference_command(
     study = open_study(study_directory)
     check_settings(settings, study.dictionary.names)
     base = _read_graph(roster_from) if roster_from else None
-    _create_output_directory(output_directory)
+    _check_outside_sites(study_directory, output_directory)
+    create_output_directory(output_directory)
     with ProgressDisplay() as display:
 
         def report_progress(step: "Progress") -> None:
@@ -133,9 +134,11 @@ def cluster_up_command(
     from fedcausal.simulation.local_study import open_study
 
     study = open_study(study_directory) if study_directory else None
+    if study_directory:
+        _check_outside_sites(study_directory, directory)
     with (
         create_local_cluster(study, seed, directory, thread_count=threads)
-        if study and not directory.exists()
+        if study and not any(directory.glob("*"))
         else contextlib.nullcontext(LocalCluster(directory.resolve(), study, seed, threads)) as cluster,
         cluster,
     ):
@@ -166,6 +169,7 @@ def _run_study(
     cluster_directory: Path | None = None,
     thread_count: int | None = None,
 ) -> None:
+    from fedcausal.evidence.wording import format_count
     from fedcausal.search.validation import check_settings
     from fedcausal.simulation.faults import FaultInjector
     from fedcausal.simulation.local_cluster import create_local_cluster
@@ -174,8 +178,10 @@ def _run_study(
 
     study = open_study(study_directory)
     check_settings(settings, study.dictionary.names)
-    _create_output_directory(output_directory)
-    print_line(f"Starting 3 coordinator replicas and {len(study.site_paths)} sites", stderr=True)
+    _check_outside_sites(study_directory, output_directory, cluster_directory)
+    create_output_directory(output_directory)
+    site_count_text = format_count(len(study.site_paths), "site")
+    print_line(f"Starting 3 coordinator replicas and {site_count_text}", stderr=True)
     with (
         create_local_cluster(study, seed, cluster_directory, thread_count=thread_count) as cluster,
         cluster,
@@ -207,14 +213,19 @@ def _read_graph(path: Path) -> "GraphDocument":
     return decode_graph((path / "graph.json" if path.is_dir() else path).read_bytes())
 
 
-def _create_output_directory(directory: Path) -> None:
-    try:
-        directory.mkdir(parents=True, exist_ok=True)
-    except OSError as error:
-        raise InputError(f"cannot create output directory {directory}: {error.strerror}") from error
+def _check_outside_sites(study_directory: Path, *directories: Path | None) -> None:
+    sites_directory = (study_directory / "sites").resolve()
+    for directory in directories:
+        if directory and directory.resolve().is_relative_to(sites_directory):
+            raise InputError(
+                f"{directory} is in {sites_directory}, where every entry is read as a site's data; "
+                "choose another directory"
+            )
 
 
 def _print_summary(graph: "GraphDocument", study_directory: Path, output_directory: Path) -> None:
+    from fedcausal.evidence.wording import format_count
+
     for site in graph.excluded_sites:
         print_line(f"Excluded site {site.name}: {site.reason}. {site.detail}")
     for note in graph.notes:
@@ -222,7 +233,7 @@ def _print_summary(graph: "GraphDocument", study_directory: Path, output_directo
     unresolved_count = sum(edge.status == "unresolved" for edge in graph.edges)
     print_line(
         f"{len(graph.edges)} edges ({unresolved_count} unresolved) among {len(graph.variables)} variables, "
-        f"from {graph.test_count:,} tests on {len(graph.sites)} sites.",
+        f"from {graph.test_count:,} tests on {format_count(len(graph.sites), 'site')}.",
         "bold",
     )
     if (truth_path := study_directory / "truth.json").exists():

@@ -1,5 +1,6 @@
 """The fedcausal command. Command modules import their heavy dependencies only when a command runs."""
 
+import io
 import signal
 import sys
 from typing import Annotated
@@ -53,6 +54,9 @@ app.add_typer(operator.coordinator_app, name="coordinator", rich_help_panel=_DEP
 def main() -> None:
     # SIGTERM unwinds like Ctrl-C, so that child processes and temporary files are removed.
     signal.signal(signal.SIGTERM, lambda number, frame: sys.exit(128 + number))
+    # A name that the terminal's encoding lacks is escaped, as on standard error.
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         app(prog_name="fedcausal")
     except (FedcausalError, OSError) as error:

@@ -161,6 +161,12 @@ def approve_study(
         ),
         allows_evidence_bundles=evidence,
     )
+    if approval.noise_plan.search_rho > approval.budget.lifetime_rho:
+        raise InputError(
+            f"--search-rho {approval.noise_plan.search_rho:g} exceeds --lifetime-rho "
+            f"{approval.budget.lifetime_rho:g}, so a search could spend the budget and never finish; "
+            "lower --search-rho"
+        )
     site_output.print_approval(approval)
     site_output.print_outlook(build_outlook(site_directory, approval))
     if not yes:

@@ -65,7 +65,9 @@ class Services:
         async with self._export_slots:
             return await self.compute_pool.run_task(task, self.handle_read_call)
 
-    async def present_graph(self, task: messages.PresentGraph | messages.CompareGraphs) -> bytes:
+    async def present_graph(
+        self, task: messages.PresentGraph | messages.ExportGraph | messages.CompareGraphs
+    ) -> bytes:
         """Published graphs never change, so each result is computed once."""
         return await self._presentations.get_value(task, lambda: self.run_export_task(task))
 

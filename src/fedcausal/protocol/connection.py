@@ -74,6 +74,11 @@ class Connection:
             headers={"Authorization": f"Bearer {credential.token}", "Accept-Encoding": "identity"},
         )
 
+    @property
+    def url(self) -> str:
+        """The replica that the next request goes to. It changes only after a failed attempt."""
+        return self._url
+
     def close(self) -> None:
         self._client.close()
 

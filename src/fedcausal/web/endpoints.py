@@ -5,6 +5,7 @@ import msgspec
 from fedcausal.evidence.explanation import Explanation
 from fedcausal.evidence.graph_diff import GraphDiff
 from fedcausal.evidence.stability import EdgeStability
+from fedcausal.graph.formats.names import ExportFormat, UndeterminedAs
 from fedcausal.protocol.api import Endpoint, Name, PairRequest
 from fedcausal.web.graph_view import GraphView
 
@@ -12,6 +13,17 @@ from fedcausal.web.graph_view import GraphView
 class DiffRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The search id of the older graph.
     base: Name
+
+
+class ExportRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    format: ExportFormat
+    undetermined_as: UndeterminedAs = "edge"
+
+
+class ExportResponse(msgspec.Struct, frozen=True):
+    text: str
+    # What the format could not hold. A client must show these.
+    caveats: tuple[str, ...]
 
 
 GET_GRAPH_VIEW: Endpoint[None, GraphView] = Endpoint(
@@ -25,6 +37,9 @@ GET_STABILITY: Endpoint[None, list[EdgeStability]] = Endpoint(
 )
 COMPARE_GRAPHS: Endpoint[DiffRequest, GraphDiff] = Endpoint(
     "GET", "/v1/graphs/{search_id}/diff", "List what changed since another graph", DiffRequest, GraphDiff
+)
+EXPORT_GRAPH: Endpoint[ExportRequest, ExportResponse] = Endpoint(
+    "GET", "/v1/graphs/{search_id}/export", "Export a graph for another tool", ExportRequest, ExportResponse
 )
 GET_REPORT: Endpoint[None, bytes] = Endpoint(
     "GET", "/v1/graphs/{search_id}/report.html", "Download the offline report", None, bytes

@@ -4,12 +4,15 @@ import base64
 import gzip
 import hashlib
 import re
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from fedcausal.analysis.inspection import Inspector
 from fedcausal.evidence.explanation import Explanation, PairExplainer
+from fedcausal.evidence.wording import format_count
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.roster import Roster
 from fedcausal.web.graph_view import GraphView, Publication, build_graph_view
@@ -52,11 +55,13 @@ def render_report(
     roster: Roster,
     inspector: Inspector | None = None,
     publication: Publication | None = None,
+    withheld_sites: Collection[str] = (),
 ) -> str:
+    """The file is passed on like a bundle, so it omits the effects by site of `withheld_sites`."""
     indices = {name: index for index, name in enumerate(graph.variables)}
     data = _ReportData(
         view=build_graph_view(graph, roster, publication),
-        explanations=_explain_pairs(graph, inspector),
+        explanations=[_omit_sites(entry, withheld_sites) for entry in _explain_pairs(graph, inspector)],
         separations=[
             (indices[s.x], indices[s.y], [indices[name] for name in s.given], round(s.effect_upper, 4))
             for s in graph.separated
@@ -82,6 +87,17 @@ def _explain_pairs(graph: GraphDocument, inspector: Inspector | None) -> list[Ex
     return PairExplainer(graph, inspector).explain_findings(
         [*graph.edges, *separations[:_MAX_EXPLAINED_SEPARATION_COUNT]]
     )
+
+
+def _omit_sites(explanation: Explanation, site_names: Collection[str]) -> Explanation:
+    tests = []
+    for test in explanation.tests:
+        rows = tuple(row for row in test.site_effects if row.site not in site_names)
+        if omitted_count := len(test.site_effects) - len(rows):
+            note = f"This file omits the effects at {format_count(omitted_count, 'site')}."
+            test = replace(test, site_effects=rows, sentence=f"{test.sentence} {note}")
+        tests.append(test)
+    return replace(explanation, tests=tuple(tests))
 
 
 def _bundle_modules(name: str, included: set[str]) -> str:

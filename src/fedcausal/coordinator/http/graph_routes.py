@@ -56,9 +56,23 @@ async def get_stability(context: Context) -> bytes:
 
 @router.serve(endpoints.GET_REPORT, Consistency.PREFER_QUORUM)
 async def get_report(context: Context) -> Response:
-    task = messages.PresentGraph(await _resolve_graph(context), "report")
+    graph = await _resolve_graph(context)
+    roster = await context.node.store.read_roster(graph.roster_version)
+    # A stale state could miss a steward's withdrawal of consent, so without a quorum no site has consented.
+    withheld_sites = [
+        site.name
+        for site in roster.sites
+        if not (context.has_quorum and await _allows_bundles(context, site.name))
+    ]
+    task = messages.PresentGraph(graph, "report", tuple(withheld_sites))
     content = await context.node.services.present_graph(task)
     return Response(content, headers=_build_download_headers("report.html"), media_type="text/html")
+
+
+@router.serve(endpoints.EXPORT_GRAPH, Consistency.PREFER_QUORUM)
+async def export_graph(context: Context, request: endpoints.ExportRequest) -> bytes:
+    task = messages.ExportGraph(await _resolve_graph(context), request)
+    return await context.node.services.present_graph(task)
 
 
 @router.serve(endpoints.COMPARE_GRAPHS, Consistency.PREFER_QUORUM)

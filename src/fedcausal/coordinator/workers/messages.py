@@ -14,6 +14,7 @@ from fedcausal.protocol.api import PairRequest, TestPageRequest, TestRequest
 from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.roster import ExcludedSite
 from fedcausal.protocol.settings import SearchSettings
+from fedcausal.web.endpoints import ExportRequest
 
 # The sizes of the message and of the attachment.
 HEADER = struct.Struct("<QQ")
@@ -88,6 +89,13 @@ class ListEdges(Message, frozen=True):
 class PresentGraph(Message, frozen=True):
     graph: GraphReference
     presentation: Literal["view", "stability", "report"]
+    # The report omits these sites' own effects.
+    withheld_sites: tuple[str, ...] = ()
+
+
+class ExportGraph(Message, frozen=True):
+    graph: GraphReference
+    request: ExportRequest
 
 
 class CompareGraphs(Message, frozen=True):
@@ -111,6 +119,7 @@ Task = (
     | ExplainPair
     | ListEdges
     | PresentGraph
+    | ExportGraph
     | CompareGraphs
     | WriteBundle
 )

@@ -17,6 +17,7 @@ from fedcausal.evidence.bundle import BundleContent, record_search_inputs, write
 from fedcausal.evidence.explanation import PairExplainer
 from fedcausal.evidence.graph_diff import compare_graphs
 from fedcausal.evidence.stability import assess_edges
+from fedcausal.graph.formats.export import export_graph
 from fedcausal.protocol import api
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument, TestKey, decode_graph, encode_graph
@@ -24,6 +25,7 @@ from fedcausal.protocol.roster import TEST_CODE_VERSION, Roster
 from fedcausal.protocol.settings import Thresholds
 from fedcausal.protocol.test_keys import build_batches
 from fedcausal.search.result import Progress
+from fedcausal.web.endpoints import ExportResponse
 from fedcausal.web.graph_view import Publication, build_graph_view
 from fedcausal.web.report import render_report
 
@@ -66,6 +68,9 @@ class TaskRunner:
                 return msgspec.json.encode([(edge.source, edge.target) for edge in edges])
             case messages.PresentGraph():
                 return self._present_graph(task)
+            case messages.ExportGraph(graph, options):
+                export = export_graph(self._read_graph(graph.digest), options.format, options.undetermined_as)
+                return msgspec.json.encode(ExportResponse(*export))
             case messages.CompareGraphs(base, graph):
                 graphs = self._read_graph(base.digest), self._read_graph(graph.digest)
                 rosters = self._read_roster(base.roster), self._read_roster(graph.roster)
@@ -119,7 +124,7 @@ class TaskRunner:
         inspector = self._get_inspector(reference.roster)
         if task.presentation == "stability":
             return msgspec.json.encode(assess_edges(graph, inspector))
-        return render_report(graph, inspector.roster, inspector, publication).encode()
+        return render_report(graph, inspector.roster, inspector, publication, task.withheld_sites).encode()
 
     def _write_bundle(self, task: messages.WriteBundle) -> None:
         inspector = self._get_inspector(msgspec.structs.replace(task.graph.roster, test_segments=()))

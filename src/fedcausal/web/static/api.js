@@ -33,12 +33,8 @@ export async function sendRequest(method, path, body, timeoutMs = REQUEST_TIMEOU
     throw new ApiError("This replica does not respond.", 0);
   });
   if (response.ok) return response;
-  const leader = response.headers.get("Fedcausal-Leader");
   const { detail } = await response.json().catch(() => ({ detail: `HTTP status ${response.status}` }));
-  throw new ApiError(
-    leader ? `Only the leader takes this request. Open ${leader} instead.` : detail,
-    response.status,
-  );
+  throw new ApiError(detail, response.status);
 }
 
 export async function getJson(path, parameters = {}, timeoutMs = REQUEST_TIMEOUT_MS) {
@@ -48,7 +44,11 @@ export async function getJson(path, parameters = {}, timeoutMs = REQUEST_TIMEOUT
 }
 
 export async function downloadFile(path, name) {
-  const url = URL.createObjectURL(await (await sendRequest("GET", path)).blob());
+  saveBlob(await (await sendRequest("GET", path)).blob(), name);
+}
+
+export function saveBlob(blob, name) {
+  const url = URL.createObjectURL(blob);
   Object.assign(document.createElement("a"), { href: url, download: name }).click();
   URL.revokeObjectURL(url);
 }

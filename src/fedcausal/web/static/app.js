@@ -6,11 +6,13 @@ import {
   createButton,
   createCard,
   createElement,
+  createList,
   createParagraph,
   createSelect,
   formatTime,
   setChildren,
 } from "./dom.js";
+import { createExportMenu } from "./export_menu.js";
 import { describeProgress, isActive, SearchesPage } from "./searches_page.js";
 import { Shell } from "./shell.js";
 import { signIn } from "./sign_in.js";
@@ -35,6 +37,7 @@ class App {
       searches: [],
       pollError: null,
       actionError: null,
+      actionWarnings: [],
       view: null,
       rendered: new Map(),
     });
@@ -120,10 +123,11 @@ class App {
     if (this.shell.getPageName() === "searches") this.shell.navigate("graph");
   }
 
+  /** `action` is a promise, which may resolve to a list of warnings. */
   async runAction(action) {
-    this.actionError = await action.then(
-      () => null,
-      (error) => error,
+    [this.actionError, this.actionWarnings] = await action.then(
+      (warnings) => [null, warnings ?? []],
+      (error) => [error, []],
     );
     this.renderStatus();
   }
@@ -169,6 +173,7 @@ class App {
       createSelect(this.listGraphOptions(), searchId, { onchange, "aria-label": "Published graph" }),
       createDownload("Report", "report.html"),
       createDownload("Evidence", "evidence.zip"),
+      createExportMenu(searchId, (action) => this.runAction(action)),
     ];
   }
 
@@ -190,10 +195,16 @@ class App {
       active &&
         `Search ${active.search_id} is ${active.state}: ${describeProgress(active)}. It has no graph yet.`,
     ];
-    this.renderIfChanged("banners", [texts, newerId], () =>
+    this.renderIfChanged("banners", [texts, newerId, this.actionWarnings], () =>
       setChildren(
         this.shell.banners,
         texts.map((text, index) => text && createBanner(["paused", "failed", active?.state][index], text)),
+        this.actionWarnings.length > 0 &&
+          createBanner(
+            "paused",
+            createList("Warnings about the export", this.actionWarnings),
+            createButton("Dismiss", () => this.runAction(Promise.resolve()), "link"),
+          ),
         newerId &&
           createBanner(
             "published",

@@ -1,0 +1,26 @@
+import threading
+
+from fedcausal.client import Client
+from tests.client.commands import start_small_cluster
+
+
+def test_slow_request_fails_over_when_its_replica_freezes(tmp_path, monkeypatch):
+    # Longer than the test's own timeout, so only the probe can end the first attempt.
+    monkeypatch.setattr("fedcausal.client._COMPUTE_TIMEOUT", 3600.0)
+    with (
+        start_small_cluster(tmp_path, replica_count=3) as cluster,
+        Client(cluster.read_credential()) as client,
+    ):
+        graph = client.run_search()
+        connection, has_frozen = client._connection, threading.Event()
+        replica = list(cluster.replicas.values())[cluster.read_credential().urls.index(connection.url)]
+
+        def freeze_replica(request):
+            if request.url.path.endswith("/stability") and not has_frozen.is_set():
+                has_frozen.set()
+                replica.pause()
+
+        connection._client.event_hooks["request"].append(freeze_replica)
+        adjacent_count = sum(edge.status == "adjacent" for edge in graph.document.edges)
+        assert len(client.get_stability()) == adjacent_count
+        assert has_frozen.is_set()
