@@ -1,0 +1,143 @@
+"""Every command in the manual that can run on one machine."""
+
+import json
+import shutil
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from fedcausal.protocol.dictionary_file import read_dictionary
+from fedcausal.protocol.settings import SearchSettings
+from fedcausal.simulation.local_cluster import reserve_port
+from fedcausal.site.data.mapping import read_mapping
+from tests.docs.manual import PAGES, Terminal, list_blocks, list_commands, read_page, wait_until
+
+TESTED_PAGES = {
+    "README.md",
+    "docs/analysts.md",
+    "docs/api.md",
+    "docs/evidence.md",
+    "docs/local-runs.md",
+    "docs/operators.md",
+    "docs/search.md",
+    "docs/simulation.md",
+    "docs/stewards.md",
+}
+DICTIONARY = """name,type,levels,lower,upper
+age,continuous,,0,120
+sex,binary,,,
+bmi,continuous,,,
+ldl,continuous,,,
+diabetes,binary,,,
+stroke,binary,,,
+"""
+
+
+def write_export(path, seed, row_count=30_000):
+    generator = np.random.default_rng(seed)
+    age, sex = generator.uniform(20, 90, row_count), generator.random(row_count) < 0.5
+    bmi, ldl = generator.normal(20 + age / 10 + 2 * sex, 3), generator.normal(2 + age / 50, 0.5)
+    diabetes, stroke = generator.logistic(bmi / 3) > 10, generator.logistic(ldl) > 4
+    columns = {"age": age, "sex": sex, "bmi": bmi, "ldl": ldl, "diabetes": diabetes, "stroke": stroke}
+    pd.DataFrame(columns).round(1).to_csv(path, index=False)
+
+
+def test_every_page_with_commands_is_tested():
+    pages = {page for page in PAGES if any(line.startswith("fedcausal ") for line in list_commands(page))}
+    assert pages <= TESTED_PAGES
+
+
+def test_readme_and_simulation(tmp_path):
+    with Terminal(tmp_path) as terminal:
+        assert "VERIFIED" in terminal.run_page("README.md")
+        terminal.run_page("docs/simulation.md")
+
+
+def test_local_runs(tmp_path):
+    with Terminal(tmp_path) as terminal:
+        # An empty directory counts as a new one.
+        (tmp_path / "cluster").mkdir()
+        assert "0 pairs changed" in terminal.run_page("docs/local-runs.md")
+        terminal.run_command("export FEDCAUSAL_CREDENTIAL=cluster/credentials/analyst.json")
+        wait_until(lambda: terminal.try_command("fedcausal search sites").stdout.count("online") == 6)
+
+
+def test_dictionary_and_mapping_examples(tmp_path):
+    [dictionary_text], [mapping_text] = (list_blocks("docs/data.md", kind) for kind in ("csv", "toml"))
+    (tmp_path / "variables.csv").write_text(dictionary_text)
+    (tmp_path / "mapping.toml").write_text(mapping_text)
+    dictionary = read_dictionary(tmp_path / "variables.csv")
+    assert read_mapping(tmp_path / "mapping.toml", dictionary).patient_id == "MRN"
+
+
+def test_documented_defaults():
+    defaults = SearchSettings()
+    for option, value in {
+        "alpha": defaults.thresholds.alpha,
+        "min-effect": defaults.thresholds.min_effect,
+        "max-depth": defaults.max_depth,
+        "site-timeout": defaults.site_timeout,
+    }.items():
+        assert f"| `--{option}` | {value:g} |" in read_page("docs/analysts.md")
+
+
+@pytest.mark.skipif(not (shutil.which("curl") and shutil.which("jq")), reason="docs/api.md uses curl and jq")
+def test_deployment_from_operator_to_regulator(tmp_path):
+    (tmp_path / "variables.csv").write_text(DICTIONARY)
+    with Terminal(tmp_path) as machines:
+        addresses = {
+            f"{host}.example.org": f"127.0.0.1:{reserve_port(machines)}:{reserve_port(machines)}"
+            for host in "abcd"
+        }
+        operator = machines.enter_context(Terminal(tmp_path, addresses | {"/mnt/": "mnt/"}))
+        (tmp_path / "mnt" / "backup").mkdir(parents=True)
+
+        def start_replicas(*numbers):
+            for number in numbers:
+                operator.run_command(
+                    f"fedcausal coordinator serve cluster/replicas/replica-{number} --threads 2"
+                )
+
+        def start_cluster():
+            start_replicas(1, 2, 3)
+            status_command = "fedcausal cluster status --credential cluster/credentials/admin.json"
+            wait_until(lambda: operator.try_command(status_command).returncode == 0)
+
+        def use_cluster():
+            fingerprints = [start_site(machines, tmp_path, name) for name in ("north", "south")]
+            run_analyst_pages(tmp_path)
+            (tmp_path / "analyst" / "results" / "keys.txt").write_text("".join(fingerprints))
+            assert "VERIFIED" in Terminal(tmp_path / "analyst" / "results").run_page("docs/evidence.md")
+
+        actions = {
+            "sudo systemctl enable": start_cluster,
+            "fedcausal cluster status": use_cluster,
+            "# Copy cluster/replicas/replica-4": lambda: start_replicas(4),
+        }
+        operator.run_page("docs/operators.md", actions)
+    assert len(list((tmp_path / "restored" / "replicas").iterdir())) == 3
+
+
+def start_site(machines, root, name):
+    """Follow the stewards' page, and return the line for the regulator's trusted keys."""
+    directory = root / name
+    directory.mkdir()
+    shutil.copy(root / "cluster" / "credentials" / f"{name}.json", directory / "north.json")
+    write_export(directory / "export.csv", seed=list(name.encode()))
+    steward = machines.enter_context(Terminal(directory, {"/mnt/backup/": ""}))
+    steward.run_page("docs/stewards.md")
+    return steward.run_command("fedcausal site ledger site --fingerprint")
+
+
+def run_analyst_pages(root):
+    directory = root / "analyst"
+    directory.mkdir()
+    for name in ("analyst.json", "alice.json"):
+        shutil.copy(root / "cluster" / "credentials" / "alice.json", directory / name)
+    analyst = Terminal(directory, {"/searches/first": "/searches/second"})
+    assert "Consistent graph 1:" in analyst.run_page("docs/analysts.md")
+    assert "published" in analyst.run_page("docs/search.md")
+    responses = analyst.run_page("docs/api.md")
+    assert '"search_id":"second"' in responses and '"edges":' in responses and '{"detail"' not in responses
+    assert json.loads((root / "north" / "checkpoint.json").read_text())["sequence_number"] > 0
