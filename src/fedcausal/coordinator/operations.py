@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fedcausal.coordinator import setup
 from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection, Credential, write_credential
+from fedcausal.protocol.connection import Connection, Credential, read_credential, write_credential
 from fedcausal.protocol.credentials import Role, create_token, hash_token
 from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.files import sync_directory, write_atomically
@@ -50,13 +50,25 @@ def rotate_token(connection: Connection, name: str, output_path: Path) -> None:
     roles = {identity.name: identity.role for identity in api.LIST_IDENTITIES.call(connection)}
     if name not in roles:
         raise NotFoundError(f"identity {name!r} does not exist")
+    if output_path.exists() and not _is_credential_of(output_path, name, connection.credential.cluster_id):
+        raise InputError(f"{output_path} exists and is not a credential of {name!r}; it was not changed")
     _issue_credential(connection, name, roles[name], output_path, register_token)
+
+
+def _is_credential_of(path: Path, name: str, cluster_id: str) -> bool:
+    try:
+        credential = read_credential(path)
+    except InputError:
+        return False
+    return (credential.name, credential.cluster_id) == (name, cluster_id)
 
 
 def _issue_credential(
     connection: Connection, name: str, role: Role, output_path: Path, register_token: Callable[[str], None]
 ) -> None:
     """The token is on disk before the cluster accepts it, so no failure can lose a valid token."""
+    if not output_path.parent.is_dir():
+        raise InputError(f"the directory of {output_path} does not exist")
     urls = tuple(member.url for member in api.GET_CLUSTER.call(connection).members if member.url)
     credential = replace(
         connection.credential,
@@ -116,9 +128,13 @@ def archive_searches(connection: Connection, finished_before: float, output_dire
     for search_id in search_ids:
         directory = output_directory / api.check_name(search_id)
         directory.mkdir(parents=True, exist_ok=True)
-        graph = api.GET_GRAPH.call(connection, search_id=search_id).graph
+        graph_path = directory / "graph.json"
+        graph_content = encode_graph(api.GET_GRAPH.call(connection, search_id=search_id).graph)
+        # An archived search's id can be used again, and the archive is the earlier search's only copy.
+        if graph_path.exists() and graph_path.read_bytes() != graph_content:
+            raise InputError(f"{graph_path} holds another graph; archive {search_id!r} to another directory")
         bundle = api.GET_EVIDENCE_BUNDLE.call(connection, timeout=_EXPORT_TIMEOUT, search_id=search_id)
-        write_atomically(directory / "graph.json", encode_graph(graph))
+        write_atomically(graph_path, graph_content)
         write_atomically(directory / "evidence.zip", bundle)
         sync_directory(output_directory)
         api.DELETE_SEARCH.call(connection, search_id=search_id)
