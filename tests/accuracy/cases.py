@@ -312,8 +312,26 @@ def generate_clinic(rng, row_count, site_index):
     }
 
 
+def generate_triangle(effect, rng, row_count, site_index):
+    z = rng.normal(size=row_count)
+    x = add_noise(rng, 0.6 * z)
+    return {"z": z, "x": x, "y": add_noise(rng, 0.6 * z + effect(x, site_index))}
+
+
+for case_name, function in {
+    "u_shaped": lambda x, site_index: 0.2 * x * x,
+    "cubic": lambda x, site_index: 0.1 * (x**3 - 4 * x),
+    "weak": lambda x, site_index: 0.07 * x,
+    "sign_reversal": lambda x, site_index: (-1) ** site_index * 0.2 * x,
+}.items():
+    CASES[f"triangle_{case_name}"] = Case(partial(generate_triangle, function), FORK + " x>y")
+
+
 def create_random_network(kind, variable_count, seed):
-    """Return a case with 1.5 edges a variable: "linear", "mixed" (logistic binaries) or "tables"."""
+    """Return a case with 1.5 edges a variable: "linear", "mixed" (logistic binaries) or "tables".
+
+    "latent" is linear, without columns for the first fifth of the variables.
+    """
     rng = np.random.default_rng([seed, variable_count])
     names = [f"v{index:02}" for index in rng.permutation(variable_count)]
     parents = [rng.permutation(index)[: rng.integers(0, 4)] for index in range(variable_count)]
@@ -335,8 +353,11 @@ def create_random_network(kind, variable_count, seed):
             values[index] = draw_binary(rng, 1.5 * mean - 1) if is_binary else add_noise(rng, mean)
             values[index] *= 2 if is_binary else 1
         return {
-            name: values[index] > 0 if kind != "linear" and level_counts[index] == 2 else values[index]
+            name: values[index] > 0
+            if kind in ("mixed", "tables") and level_counts[index] == 2
+            else values[index]
             for index, name in enumerate(names)
+            if kind != "latent" or index >= variable_count // 5
         }
 
     edges = " ".join(
@@ -346,6 +367,6 @@ def create_random_network(kind, variable_count, seed):
     return Case(generate_network, edges, types if kind == "tables" else {})
 
 
-for kind in ("linear", "mixed", "tables"):
+for kind in ("linear", "latent", "mixed", "tables"):
     for count, network_seed in ((8, 1), (8, 2), (15, 3), (15, 4), (30, 5)):
         CASES[f"random_{kind}_{count}_{network_seed}"] = create_random_network(kind, count, network_seed)

@@ -130,7 +130,7 @@ class BiasedOracle:
 
 
 @pytest.mark.parametrize(
-    ("effect", "margin", "is_removed"), [(0, 0.01, True), (0, 0.09, False), (0.04, 0.002, False)]
+    ("effect", "margin", "is_removed"), [(0, 0.01, True), (0, 0.11, False), (0.04, 0.002, False)]
 )
 def test_only_a_test_with_power_removes_an_edge(effect, margin, is_removed):
     oracle, names = create_oracle("a>x a>y b>x b>y")

@@ -63,6 +63,7 @@ def _check_marginals(variables: Sequence[Variable], arrays: Arrays) -> None:
         "noise_factor": (np.float64, (1,)),
         "observed_counts": (np.int64, (len(variables),)),
         "missing_counts": (np.int64, (len(variables),)),
+        "needs_masks": (np.uint8, (len(variables),)),
         "level_counts": (np.int64, (sum(len(variable.levels) for variable in variables),)),
         "zero_counts": (np.int64, (continuous_count,)),
     }

@@ -10,12 +10,13 @@ from numpy.typing import NDArray
 from fedcausal.citest.arithmetic import compute_logarithm
 from fedcausal.citest.marginals import (
     LOWER_INDEX,
+    MAX_SKEW_RATIO,
     MEDIAN_INDEX,
     QUANTILE_PROBABILITIES,
     UPPER_INDEX,
     Grid,
     Marginal,
-    fit_grid,
+    fit_feature_grid,
 )
 from fedcausal.protocol.kernels import compile_cached
 
@@ -39,7 +40,6 @@ _POLYNOMIAL_WIDTH = 2.5
 _FEATURE_WEIGHTS = np.array([1.0, 0.6, 0.5, 0.45, 0.4, 0.4, 0.4, 0.4])
 _MAX_SECONDARY_VALUE = 3.0
 _MAX_CATEGORICAL_SQUARED_NORM = 8.0
-_MIN_MISSING_SHARE = 5e-4
 
 # Whether a variable has an extra feature, and whether that is 1 on observed or on missing values.
 NO_MASK, MISSING_MASK, OBSERVED_MASK = 0, 1, 2
@@ -100,7 +100,7 @@ def _choose_basis_size(marginal: Marginal, product_noise: float) -> int:
 def _build_continuous_map(marginal: Marginal, basis_size: int, skew_ratio: float) -> FeatureMap:
     if not marginal.observed_count:
         return FeatureMap(None, np.zeros((0, _CELL_COUNT + 2), np.int16), np.empty(0, np.int64))
-    grid = fit_grid(marginal.quantiles, _CELL_COUNT, marginal.zero_count > 0)
+    grid = fit_feature_grid(marginal.quantiles, _CELL_COUNT, marginal.zero_count > 0)
     # Two more entries follow the cells: a missing value, whose weight is 0, and an exact 0.
     values = np.append(grid.decode_positions(np.arange(_CELL_COUNT) + 0.5), [0.0, 0.0])
     standardized = (values - grid.center) / (grid.scale / 2)
@@ -141,9 +141,9 @@ def _estimate_skew_ratio(marginal: Marginal, count_noise: float) -> float:
     """Return exp(sigma) of the shifted log-normal distribution with the same three quantiles, or 1."""
     lower, median, upper = marginal.quantiles[[LOWER_INDEX, MEDIAN_INDEX, UPPER_INDEX]]
     shorter, longer = sorted([median - lower, upper - median])
-    # The ratio must be clear of the noise in the quantiles. A ratio above 12 comes from tied values.
+    # The ratio must be clear of the noise in the quantiles.
     min_ratio = 1.2 + 100 * count_noise / max(marginal.observed_count - marginal.zero_count, 1)
-    if not min_ratio * shorter < longer < 12 * shorter:
+    if not min_ratio * shorter < longer < MAX_SKEW_RATIO * shorter:
         return 1.0
     return float((upper - median) / (median - lower))
 
@@ -196,11 +196,14 @@ def _build_discrete_map(marginal: Marginal, basis_size: int, max_jump: float) ->
 
 
 def _add_mask(feature_map: FeatureMap, marginal: Marginal) -> FeatureMap:
-    """The mask is 1 on the rarer of the two cases, which adds less to a record's norm."""
-    if not len(feature_map.slots) or marginal.missing_count <= _MIN_MISSING_SHARE * marginal.observed_count:
+    """The mask is 1 on the rarer of the two cases, which adds less to a record's norm.
+
+    Missing values that fail the count gate get no sum of their own: the mask is then 1 on observed values.
+    """
+    if not len(feature_map.slots) or not marginal.needs_mask:
         return feature_map
     is_missing = np.arange(feature_map.table.shape[1]) == (_CELL_COUNT if feature_map.grid else 255)
-    mask_kind = MISSING_MASK if marginal.missing_count < marginal.observed_count else OBSERVED_MASK
+    mask_kind = MISSING_MASK if 0 < marginal.missing_count < marginal.observed_count else OBSERVED_MASK
     mask = (is_missing == (mask_kind == MISSING_MASK)).astype(np.int16) * np.int16(FEATURE_UNIT)
     table = np.vstack([feature_map.table, mask])
     return FeatureMap(feature_map.grid, table, feature_map.slots, mask_kind, feature_map.count_unit)

@@ -1,7 +1,7 @@
 """The content of a marginal answer, and the grid on which continuous values are binned."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +12,9 @@ from fedcausal.protocol.encoding import Arrays
 QUANTILE_PROBABILITIES = np.array([0.001, 0.01, 0.05, 0.16, 0.3, 0.5, 0.7, 0.84, 0.95, 0.99, 0.999])
 # Indices of the median and of the points one standard deviation from it in a normal distribution.
 LOWER_INDEX, MEDIAN_INDEX, UPPER_INDEX = 3, 5, 7
+# A larger ratio of the distances from the median to those two points comes from tied values.
+MAX_SKEW_RATIO = 12
+_TIED_SCALE_SHARE = 0.8
 
 
 @dataclass(frozen=True)
@@ -21,13 +24,15 @@ class Marginal:
     variable: Variable
     # 0 if the variable is suppressed.
     observed_count: int
-    # 0 if the count is within the noise.
+    # 0 if the count fails the count gate.
     missing_count: int
     # Discrete variables: one count for each level, 0 if the level is suppressed.
     level_counts: NDArray[np.int64]
     # Continuous variables: if most values are exactly 0, their count, and `quantiles` excludes them.
     zero_count: int
     quantiles: NDArray[np.float64]
+    # Whether the noisy counts show enough missing values to bias a covariance.
+    needs_mask: bool = False
 
     def get_quantiles(self, probabilities: NDArray[np.float64]) -> NDArray[np.float64]:
         """Return quantiles of all observed values of a continuous variable, zeros included."""
@@ -51,6 +56,7 @@ def encode_marginals(marginals: Sequence[Marginal], noise_factor: float) -> Arra
         "noise_factor": np.array([noise_factor]),
         "observed_counts": np.array([marginal.observed_count for marginal in marginals], np.int64),
         "missing_counts": np.array([marginal.missing_count for marginal in marginals], np.int64),
+        "needs_masks": np.array([marginal.needs_mask for marginal in marginals], np.uint8),
         "level_counts": np.concatenate([np.empty(0, np.int64), *(item.level_counts for item in marginals)]),
         "zero_counts": np.array([marginal.zero_count for marginal in continuous], np.int64),
         "quantiles": np.array([item.quantiles for item in continuous]).reshape(
@@ -74,6 +80,7 @@ def decode_marginals(variables: Sequence[Variable], arrays: Arrays) -> list[Marg
                 level_counts=level_counts[level_start:level_stop],
                 zero_count=0 if variable.is_discrete else int(arrays["zero_counts"][continuous_index]),
                 quantiles=np.empty(0) if variable.is_discrete else quantiles[continuous_index],
+                needs_mask=bool(arrays["needs_masks"][index]),
             )
         )
         level_start = level_stop
@@ -104,3 +111,14 @@ def fit_grid(quantiles: NDArray[np.float64], cell_count: int, separates_zero: bo
     center = float(np.float32(min(max(quantiles[MEDIAN_INDEX], -3e38), 3e38)))
     scale = max(quantiles[UPPER_INDEX] - quantiles[LOWER_INDEX], abs(center) * 2.0**-22, 1e-36)
     return Grid(center, float(min(scale, 1e37)), cell_count, separates_zero)
+
+
+def fit_feature_grid(quantiles: NDArray[np.float64], cell_count: int, separates_zero: bool) -> Grid:
+    """Like `fit_grid`, but where the median is a tied value, the scale comes from the outer quantiles."""
+    grid, median = fit_grid(quantiles, cell_count, separates_zero), quantiles[MEDIAN_INDEX]
+    shorter, longer = sorted([median - quantiles[LOWER_INDEX], quantiles[UPPER_INDEX] - median])
+    if MAX_SKEW_RATIO * shorter > longer:
+        return grid
+    ranges = (quantiles[-1 - index] - quantiles[index] for index in reversed(range(LOWER_INDEX)))
+    scale = next((float(width) for width in ranges if width > 0), 0.0)
+    return replace(grid, scale=min(max(grid.scale, _TIED_SCALE_SHARE * scale), 1e37))

@@ -94,7 +94,14 @@ class ThresholdTester:
         verdict[is_dependent] = Verdict.DEPENDENT
         verdict[is_untestable] = Verdict.UNTESTABLE
         site_specific = (verdict == Verdict.INDEPENDENT) & self._find_single_site_effects(records)
-        return TestOutcomes(verdict, effect, lower, upper, site_specific)
+        return TestOutcomes(
+            verdict,
+            effect,
+            lower,
+            upper,
+            site_specific,
+            records["component"] >= COMPONENT_NAMES.index("common_nonlinear"),
+        )
 
     def _find_single_site_effects(self, records: Records) -> NDArray[np.bool_]:
         """Return which tests are dependent with the site that was left out, and show little without it."""

@@ -58,6 +58,8 @@ class TestOutcomes:
     effect_upper: NDArray[np.float32]
     # INDEPENDENT in the shared graph, but dependent at a single site.
     site_specific: NDArray[np.bool_]
+    # Whether the effect is that of a nonlinear feature. A tester without such features may omit it.
+    is_nonlinear: NDArray[np.bool_] | np.bool_ = np.False_
 
 
 class Tester(Protocol):

@@ -8,7 +8,7 @@ import numpy as np
 from fedcausal.graph.bitsets import pack_rows
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.tester import Tester
-from fedcausal.search import iod, notes
+from fedcausal.search import iod, notes, ordering
 from fedcausal.search.adjacency import find_adjacencies
 from fedcausal.search.cancellation import restore_cancelled_pairs
 from fedcausal.search.candidates import CandidateRanker
@@ -52,6 +52,8 @@ def search_graph(
     if settings.algorithm == "iod":
         iod.search_all_subsets(search.skeleton, search.variables)
     if refine_skeleton is not None:
+        if settings.algorithm != "iod":
+            search.order_variables()
         refine_skeleton(search.skeleton)
     result = search.create_result(*search.resolve_edges())
     if settings.algorithm == "iod":
@@ -80,6 +82,12 @@ class _Search:
         self.skeleton.is_protected |= self._is_required
         self.skeleton.is_adjacent |= self._is_required
         self._is_cut_off = find_adjacencies(self._ranker, self.variables)
+
+    def order_variables(self) -> None:
+        if len(self.variables) <= ordering.MAX_VARIABLE_COUNT:
+            self.skeleton.ordered_parents = ordering.find_sparsest_parents(
+                self.skeleton, self.variables.tolist(), self.knowledge.may_precede
+            )
 
     def resolve_edges(self) -> tuple[Orientation, dict[Pair, Obstacle]]:
         """Orient the edges, and test the separators that the marks leave possible."""

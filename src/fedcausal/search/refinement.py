@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
+from itertools import compress
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,7 +18,8 @@ from fedcausal.protocol.rowlevel_queries import (
 )
 from fedcausal.protocol.tester import Method, TestBatch, Verdict
 from fedcausal.search.facts import IndexKey
-from fedcausal.search.refinement_candidates import PHASE, TestProposer
+from fedcausal.search.ordering import restore_ordered_pairs
+from fedcausal.search.refinement_candidates import MAX_SUSPECT_EFFECT, PHASE, TestProposer
 from fedcausal.search.runner import create_moment_batch
 from fedcausal.search.skeleton import Skeleton
 
@@ -24,9 +27,14 @@ from fedcausal.search.skeleton import Skeleton
 # its removals. The second round starts from a skeleton with fewer false edges, and may use the rest.
 RESTORATION_SHARE = 0.2
 FIRST_ROUND_SHARE = 0.65
+# The share of the least allowance that the first round may use for the parents under a causal order.
+ORDERED_SHARE = 0.5
 # To remove an edge, this share of the margin of a test's interval must exclude the effect of the moments.
-_POWER_MARGIN_SHARE = 0.7
+_POWER_MARGIN_SHARE = 0.5
 # A row-level bound below this overrules any larger moment effect of the same key.
+_MAX_SAME_KEY_EFFECT = 0.06
+# A test removes no edge with a larger bound, or with a significant effect above the second value.
+_MAX_REMOVAL_BOUND, _MAX_EXCUSED_EFFECT = 0.15, 0.04
 _NEGLIGIBLE_EFFECT = 0.02
 
 
@@ -47,24 +55,33 @@ class SkeletonRefiner:
 
     def refine_skeleton(self, skeleton: Skeleton) -> None:
         """Remove and restore edges, in two round trips."""
-        was_adjacent, was_protected = skeleton.is_adjacent.copy(), skeleton.is_protected.copy()
+        was_protected = skeleton.is_protected.copy()
+        if skeleton.ordered_parents:
+            restore_ordered_pairs(skeleton, self._is_incomplete)
+        was_adjacent = skeleton.is_adjacent.copy()
         proposer = self._create_proposer(skeleton)
-        restorations = self._reserve_tests(proposer.propose_restorations(), RESTORATION_SHARE)
-        removals = self._reserve_tests(proposer.propose_removals(), FIRST_ROUND_SHARE)
+        restorations = self._reserve_tests(
+            proposer.propose_restorations(), RESTORATION_SHARE * self._allowances
+        )
+        removals = self._reserve_spare_tests(proposer.propose_ordered_tests(), ORDERED_SHARE)
+        removals += self._reserve_tests(proposer.propose_removals(), FIRST_ROUND_SHARE * self._allowances)
+        removals += self._reserve_spare_tests(proposer.propose_spare_tests(), FIRST_ROUND_SHARE)
         skeleton.run_tests(_create_row_level_batch([*restorations, *removals]), PHASE)
-        _remove_edges(skeleton, removals)
+        _remove_edges(skeleton, removals, self._is_incomplete)
         _restore_edges(skeleton, restorations)
 
         # A restored pair has only lost one separator, so the second round first looks for another.
         skeleton.is_protected[:] = was_protected
-        proposals = [
-            key for key in self._create_proposer(skeleton).propose_removals() if key not in self._tested
-        ]
+        proposer = self._create_proposer(skeleton)
+        proposals = [key for key in proposer.propose_removals() if key not in self._tested]
         proposals.sort(key=lambda key: bool(was_adjacent[key.x, key.y]))
-        removals = self._reserve_tests(proposals, 1.0)
-        _remove_edges(skeleton, removals)
+        removals = self._reserve_tests(proposals, self._allowances)
+        spare_keys = [*proposer.propose_ordered_tests(), *proposer.propose_spare_tests()]
+        _remove_edges(skeleton, [*removals, *self._reserve_spare_tests(spare_keys, 1.0)], self._is_incomplete)
         is_restored = skeleton.is_adjacent & ~was_adjacent
         skeleton.is_protected |= is_restored
+        for x, y in skeleton.cancelled:
+            skeleton.is_protected[[x, y], [y, x]] = skeleton.is_adjacent[x, y]
 
         removed_count = np.triu(was_adjacent & ~skeleton.is_adjacent).sum()
         self.notes = (
@@ -84,14 +101,18 @@ class SkeletonRefiner:
         names = self._dictionary.names
         return RowLevelQuery(names[key.x], names[key.y], tuple(names[index] for index in key.given))
 
-    def _reserve_tests(self, keys: Sequence[IndexKey], allowance_share: float) -> list[IndexKey]:
-        """Return, in order, each key for which all sites that would answer have allowance left."""
+    def _reserve_spare_tests(self, keys: Sequence[IndexKey], allowance_share: float) -> list[IndexKey]:
+        """Fill a share of the least allowance, which is all that a small study has, with unscored tests."""
+        return self._reserve_tests(keys, np.full(len(self._costs), allowance_share * get_allowance(0)))
+
+    def _reserve_tests(self, keys: Sequence[IndexKey], max_costs: NDArray[Any]) -> list[IndexKey]:
+        """Return, in order, each key that keeps all sites that would answer within their `max_costs`."""
         reserved = []
-        for key in keys:
+        for key in (key for key in dict.fromkeys(keys) if key not in self._tested):
             query = self._create_query(key)
             sites = self._site_variables[:, [key.x, key.y, *key.given]].all(axis=1)
             costs = self._costs[sites] + get_query_cost(self._dictionary, query)
-            is_affordable = (costs <= allowance_share * self._allowances[sites]).all()
+            is_affordable = (costs <= max_costs[sites]).all()
             if is_affordable and is_within_limits(self._dictionary, query):
                 self._costs[sites] = costs
                 reserved.append(key)
@@ -103,19 +124,38 @@ def _create_row_level_batch(keys: Sequence[IndexKey]) -> TestBatch:
     return replace(create_moment_batch(keys), method=Method.ROW_LEVEL)
 
 
-def _remove_edges(skeleton: Skeleton, keys: Sequence[IndexKey]) -> None:
+def _remove_edges(skeleton: Skeleton, keys: Sequence[IndexKey], is_incomplete: NDArray[np.bool_]) -> None:
     """An independent test removes its edge only if it had the power to see the effect that moments found."""
     batch = _create_row_level_batch(keys)
     outcomes = skeleton.run_tests(batch, PHASE)
-    same_key_effects = skeleton.run_tests(create_moment_batch(keys), PHASE).effect
+    moments = skeleton.run_tests(create_moment_batch(keys), PHASE)
     moment_effects = np.maximum(
-        skeleton.weakest.effect[batch.x, batch.y], np.minimum(same_key_effects, _NEGLIGIBLE_EFFECT)
+        skeleton.weakest.effect[batch.x, batch.y], np.minimum(moments.effect, _MAX_SAME_KEY_EFFECT)
     )
-    bounds = outcomes.effect + np.float32(_POWER_MARGIN_SHARE) * (outcomes.effect_upper - outcomes.effect)
-    removes_edge = (outcomes.verdict == Verdict.INDEPENDENT) & (bounds < moment_effects)
+    margins = np.float32(_POWER_MARGIN_SHARE) * (outcomes.effect_upper - outcomes.effect)
+    # The test has little power against a U-shaped effect, which the nonlinear cells of the moments show.
+    # Selection by missing values puts false effects in those cells, so there the test is trusted.
+    is_complete = np.array([not is_incomplete[[key.x, key.y, *key.given]].any() for key in keys], np.bool_)
+    is_independent = outcomes.verdict == Verdict.INDEPENDENT
+    is_independent &= ~(is_complete & moments.is_nonlinear & (moments.effect > _MAX_SAME_KEY_EFFECT))
+    removes_edge = is_independent & (
+        outcomes.effect + margins < np.minimum(moment_effects, _MAX_REMOVAL_BOUND)
+    )
     # An effect that the test's misfit merely excuses is no evidence against the edge.
     removes_edge &= 2 * outcomes.effect < moment_effects
-    decisive = batch.select_rows(removes_edge | (outcomes.verdict == Verdict.DEPENDENT))
+    removes_edge &= outcomes.effect < np.maximum(margins, _MAX_EXCUSED_EFFECT)
+    is_dependent = outcomes.verdict == Verdict.DEPENDENT
+    # Where the conditioners nearly fix an end, its residual is partly the error of the splines.
+    is_decided = is_dependent & (
+        (moments.verdict != Verdict.UNTESTABLE) | (outcomes.effect > MAX_SUSPECT_EFFECT)
+    )
+    skeleton.dependent_at_row_level.update(compress(keys, is_decided))
+    # The moments are wrong about this key, but the test cannot exclude an edge: the pair is unresolved.
+    is_doubted = is_independent & ~removes_edge
+    is_doubted &= outcomes.effect + margins < moments.effect
+    verdicts = np.full(np.count_nonzero(is_doubted), Verdict.INCONCLUSIVE, np.uint8)
+    skeleton.undecided.append((batch.select_rows(is_doubted), verdicts))
+    decisive = batch.select_rows(removes_edge | is_dependent)
     skeleton.record_outcomes(decisive, skeleton.run_tests(decisive, PHASE))
 
 

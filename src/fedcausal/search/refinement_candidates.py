@@ -6,14 +6,17 @@ sets are estimates of those parents. See journal/row-level-selection.md.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.graph.bitsets import list_members
+from fedcausal.protocol.tester import Verdict
 from fedcausal.search.facts import IndexKey
-from fedcausal.search.runner import create_moment_batch
-from fedcausal.search.skeleton import Skeleton
+from fedcausal.search.runner import create_moment_batch, unpad_sets
+from fedcausal.search.skeleton import Skeleton, list_pairs
 
 PHASE = "refinement"
 MAX_PARENT_COUNT = 4
@@ -72,7 +75,7 @@ class TestProposer:
             IndexKey(x, y, given)
             for x, y in np.argwhere(np.triu(is_suspect)).tolist()
             for given in dict.fromkeys(self._list_sets(x, y))
-            if given
+            if given and (x, y) not in skeleton.cancelled
         ]
         outcomes = skeleton.run_tests(create_moment_batch(keys), PHASE)
         weights = {
@@ -94,6 +97,83 @@ class TestProposer:
                 scores[key] = score
                 weights[key.x, key.y] *= _RANK_PENALTY
         return sorted(scores, key=scores.__getitem__)
+
+    def propose_ordered_tests(self) -> list[IndexKey]:
+        """Return tests of weak or undecided edges in triangles, given an end's parents under the order."""
+        skeleton, sets = self._skeleton, []
+        for x, y, common in self._list_triangle_edges():
+            ends = sorted(
+                ((x, y), (y, x)), key=lambda pair: not skeleton.ordered_parents[pair[0]] >> pair[1] & 1
+            )
+            for rank, (end, other) in enumerate(ends[: 1 if (x, y) in skeleton.cancelled else 2]):
+                parents = [
+                    p
+                    for p in list_members(skeleton.ordered_parents[end])
+                    if p != other and skeleton.is_adjacent[end, p]
+                ]
+                parents.sort(key=lambda parent: -skeleton.weakest.effect[end, parent])
+                if set(parents) & set(common):
+                    sets.append((IndexKey(x, y, tuple(sorted(parents[:MAX_PARENT_COUNT]))), rank))
+        scores = self._score_tests(sets)
+        return [key for key in scores if scores[key] < MAX_SUSPECT_EFFECT]
+
+    def propose_spare_tests(self) -> list[IndexKey]:
+        """Return undecided tests, and tests given common neighbors, whatever their moment effect.
+
+        A strong interaction, an irregular shape or selection by missing values can leave any moment effect.
+        """
+        sets = self._list_undecided_tests()
+        for x, y, common in self._list_triangle_edges():
+            if (x, y) not in self._skeleton.cancelled:
+                members = common[: min(MAX_PARENT_COUNT, self._skeleton.max_depth)]
+                candidates = (members[:1], sorted(members), *([member] for member in members[1:]))
+                sets += [
+                    (IndexKey(x, y, given), rank)
+                    for rank, given in enumerate(dict.fromkeys(map(tuple, candidates)))
+                ]
+        return list(self._score_tests(sets))
+
+    def _list_undecided_tests(self) -> list[tuple[IndexKey, int]]:
+        """Return each open edge's smallest sets without a verdict, in a small search, with their ranks."""
+        skeleton, sets = self._skeleton, defaultdict(set)
+        is_open = skeleton.is_adjacent & ~skeleton.is_protected
+        for batch, verdicts in skeleton.undecided if skeleton.ordered_parents else ():
+            rows = is_open[batch.x, batch.y] & (verdicts == Verdict.INCONCLUSIVE)
+            for x, y, given in zip(
+                batch.x[rows].tolist(), batch.y[rows].tolist(), unpad_sets(batch.z[rows]), strict=True
+            ):
+                if 0 < len(given) <= 2 and (x, y) not in skeleton.cancelled:
+                    sets[x, y].add(given)
+        return [
+            (IndexKey(*pair, given), len(given))
+            for pair in sorted(sets)
+            for given in sorted(sets[pair], key=lambda given: (len(given), given))[:2]
+        ]
+
+    def _list_triangle_edges(self) -> Iterator[tuple[int, int, list[int]]]:
+        """Yield each open edge of a small search with its common neighbors, the strongest path first."""
+        skeleton = self._skeleton
+        if not skeleton.ordered_parents:
+            return
+        is_open = skeleton.is_adjacent & ~skeleton.is_protected
+        for x, y in list_pairs(is_open & (skeleton.is_adjacent @ skeleton.is_adjacent)):
+            common = np.flatnonzero(skeleton.is_adjacent[x] & skeleton.is_adjacent[y])
+            paths = skeleton.marginal_effect[x, common] * skeleton.marginal_effect[y, common]
+            yield x, y, common[np.argsort(-paths, kind="stable")].tolist()
+
+    def _score_tests(self, ranked_keys: list[tuple[IndexKey, int]]) -> dict[IndexKey, float]:
+        """Score the keys that a site can answer by their moment effect, and return the lowest first."""
+        skeleton = self._skeleton
+        get_sites = skeleton.runner.coverage.get_sites
+        ranks = {
+            key: rank for key, rank in ranked_keys if key.given and get_sites((key.x, key.y, *key.given))
+        }
+        outcomes = skeleton.run_tests(create_moment_batch(list(ranks)), PHASE)
+        scores = {
+            key: (1 + rank) * effect
+            for (key, rank), effect in zip(ranks.items(), outcomes.effect.tolist(), strict=True)
+        }
+        return dict(sorted(scores.items(), key=lambda item: item[1]))
 
     def _get_max_score(self, key: IndexKey) -> float:
         """Return the largest score that an error of the moments can explain for these variables."""

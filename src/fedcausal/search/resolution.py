@@ -20,6 +20,7 @@ from fedcausal.search.candidates import (
     get_max_candidate_count,
     search_subsets,
 )
+from fedcausal.search.facts import IndexKey
 from fedcausal.search.runner import unpad_set, unpad_sets
 from fedcausal.search.separators import PoolFinder
 from fedcausal.search.skeleton import Pair, list_pairs
@@ -119,10 +120,13 @@ class EdgeResolver:
         """Return the unresolved pairs: those with a case in which every pool has a set without a verdict."""
         undecided = self._group_undecided_tests()
         cancelled = self.ranker.skeleton.cancelled
-        obstacles = {}
+        obstacles = {
+            pair: Obstacle(Verdict.INDEPENDENT, key.given)
+            for pair, key in cancelled.items()
+            if self.ranker.skeleton.is_adjacent[pair]
+        }
         for x, y in self._list_open_pairs():
             if (x, y) in cancelled:
-                obstacles[x, y] = Obstacle(Verdict.INDEPENDENT, cancelled[x, y].given)
                 continue
             pools = self.finder.find_pools(x, y)
             for case in pools.cases:
@@ -151,5 +155,6 @@ class EdgeResolver:
             is_kept &= skeleton.runner.coverage.find_common_sites(batch).any(axis=1)
             columns = (column[is_kept].tolist() for column in (batch.x, batch.y, verdicts))
             for given, x, y, verdict in zip(unpad_sets(batch.z[is_kept]), *columns, strict=True):
-                groups[x, y].append((create_bitset(given), Obstacle(Verdict(verdict), given)))
+                if IndexKey(x, y, given) not in skeleton.dependent_at_row_level:
+                    groups[x, y].append((create_bitset(given), Obstacle(Verdict(verdict), given)))
         return groups

@@ -22,7 +22,7 @@ from fedcausal.search.facts import IndexKey
 MAX_BATCH_TEST_COUNT = 500_000
 
 # The columns of the outcome cache, in the order of the fields of `TestOutcomes`.
-_OUTCOME_TYPES = (np.uint8, np.float32, np.float32, np.float32, np.bool_)
+_OUTCOME_TYPES = (np.uint8, np.float32, np.float32, np.float32, np.bool_, np.bool_)
 
 
 def create_moment_batch(keys: Sequence[IndexKey]) -> TestBatch:

@@ -67,9 +67,13 @@ class Skeleton:
         self.weakest = PairTests(variable_count, max_depth)
         # The tests that were INCONCLUSIVE, UNTESTABLE, or INDEPENDENT but not confirmed, with their verdicts.
         self.undecided: list[tuple[TestBatch, NDArray[np.uint8]]] = []
+        # For each variable, the bitset of its parents under the sparsest order. Empty in a large search.
+        self.ordered_parents: list[int] = []
+        # The moment keys whose row-level test is dependent, which replaces their lack of a verdict.
+        self.dependent_at_row_level: set[IndexKey] = set()
         # The independent test of each protected pair that has one, by (x, y) with x < y.
         self.overruled: dict[Pair, IndexKey] = {}
-        # The former separating test of each pair that `cancellation` restored.
+        # The former separating test of each pair that `cancellation` or `ordering` restored.
         self.cancelled: dict[Pair, IndexKey] = {}
 
     def list_edges(self) -> tuple[NDArray[np.intp], NDArray[np.intp]]:

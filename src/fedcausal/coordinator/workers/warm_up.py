@@ -48,6 +48,7 @@ def _build_answer(query: Query) -> Arrays:
             "noise_factor": np.ones(1),
             "observed_counts": np.full(count, _RECORD_COUNT),
             "missing_counts": np.zeros(count, np.int64),
+            "needs_masks": np.zeros(count, np.uint8),
             "level_counts": np.full(2 * count, _RECORD_COUNT // 2),
             "zero_counts": np.zeros(0, np.int64),
             "quantiles": np.zeros((0, len(QUANTILE_PROBABILITIES))),

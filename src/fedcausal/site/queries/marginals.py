@@ -11,7 +11,14 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.citest.marginals import QUANTILE_PROBABILITIES, Grid, Marginal, encode_marginals, fit_grid
+from fedcausal.citest.marginals import (
+    MEDIAN_INDEX,
+    QUANTILE_PROBABILITIES,
+    Grid,
+    Marginal,
+    encode_marginals,
+    fit_grid,
+)
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.encoding import Arrays
@@ -23,11 +30,15 @@ from fedcausal.site.table import MISSING_CODE, CohortTable
 # Shares of a continuous variable's rho: the logarithmic histogram, then each refinement.
 _LOGARITHMIC_SHARE = 0.3
 _REFINEMENT_SHARES = (0.2, 0.15, 0.1, 0.1, 0.15)
+_MIN_MISSING_SHARE = 5e-4
 _BIN_COUNT = LOGARITHMIC_BIN_COUNT + 2
 
 
 class _Estimator:
-    """One variable's marginal before the count gate, which applies to its levels or its observed values."""
+    """One variable's marginal before the count gate.
+
+    The gate applies to its levels, or to its zeros and its observed values, and last to its missing values.
+    """
 
     marginal: Marginal
     exact_counts: NDArray[np.int64]
@@ -46,7 +57,7 @@ class _Estimator:
     def add_levels(self, counts: NDArray[np.int64]) -> None:
         exact = np.append(counts[: len(self.variable.levels)], counts[MISSING_CODE])
         noisy, self.deviation = self._add_noise("levels", exact, 1.0)
-        self.exact_counts, self.noisy_counts = exact[:-1], noisy[:-1]
+        self.exact_counts, self.noisy_counts = exact, noisy
         missing_count = _denoise_count(noisy[-1], self.deviation)
         self.marginal = Marginal(self.variable, 0, missing_count, noisy[:-1], 0, np.empty(0))
 
@@ -56,7 +67,8 @@ class _Estimator:
             int(count_answer["record_count"][0]),
             count_answer["noise_deviation"][0],
         )
-        self.exact_counts, self.noisy_counts = exact.sum() - exact[-2:-1], record_count - noisy[-2:-1]
+        self.exact_counts = np.array([exact[-1], exact.sum() - exact[-2], exact[-2]])
+        self.noisy_counts = np.array([noisy[-1], record_count - noisy[-2], noisy[-2]])
         self.deviation = math.sqrt(deviation * deviation + count_deviation * count_deviation)
         missing_count, zero_count = _denoise_count(noisy[-2], deviation), _denoise_count(noisy[-1], deviation)
         counts = np.where(noisy[:-2] > 4 * deviation, noisy[:-2], 0)
@@ -84,19 +96,35 @@ class _Estimator:
         share = math.fsum(_REFINEMENT_SHARES[self._stage :]) if is_last else _REFINEMENT_SHARES[self._stage]
         noisy, deviation = self._add_noise(f"cells {self._stage}", exact[: grid.cell_count], share)
         count = self.marginal.observed_count - self.marginal.zero_count
-        quantiles = grid.decode_positions(_locate_quantiles(noisy, count, deviation))
-        self.marginal = replace(self.marginal, quantiles=quantiles)
+        positions = _locate_quantiles(noisy, count, deviation)
+        quantiles = grid.decode_positions(positions)
         fitted = fit_grid(quantiles, grid.cell_count, grid.separates_zero)
         self._is_converged = 5 * grid.scale / grid.cell_count < fitted.scale < 4 * grid.scale
+        # The grids narrow towards a tied value, and their outermost cells then locate no quantile.
+        earlier = self.marginal.quantiles
+        is_below, is_above = positions < 1, positions > grid.cell_count - 1
+        if self._stage and (not self._is_converged or _is_narrowest(grid)):
+            quantiles = np.where(is_below, np.minimum(earlier, quantiles), quantiles)
+            quantiles = np.where(is_above, np.maximum(earlier, quantiles), quantiles)
+            if is_last:
+                is_tied = np.abs(positions - positions[MEDIAN_INDEX]) < 1
+                quantiles[is_tied] = quantiles[MEDIAN_INDEX]
+        self.marginal = replace(self.marginal, quantiles=quantiles)
         self._stage += 1
         self.grid = None if is_last else fitted
 
     def apply_gate(self, is_released: NDArray[np.bool_]) -> Marginal:
-        counts, marginal = self.noisy_counts * is_released, self.marginal
+        counts, marginal = (self.noisy_counts * is_released)[:-1], self.marginal
         if self.variable.is_discrete:
             marginal = replace(marginal, observed_count=int(counts.sum()), level_counts=counts)
-        if marginal.observed_count and counts.any():
-            return marginal
+        elif not counts[1] or (marginal.zero_count and not counts[0]):
+            marginal = replace(marginal, observed_count=0)
+        if marginal.observed_count:
+            return replace(
+                marginal,
+                missing_count=marginal.missing_count * bool(is_released[-1]),
+                needs_mask=marginal.missing_count > _MIN_MISSING_SHARE * marginal.observed_count,
+            )
         return Marginal(
             self.variable, 0, 0, np.zeros_like(marginal.level_counts), 0, np.zeros_like(marginal.quantiles)
         )
@@ -156,6 +184,11 @@ def _count_values(
         return counts
 
     return sum_over_blocks(table, count_blocks, thread_count, encoder.working_bytes)
+
+
+def _is_narrowest(grid: Grid) -> bool:
+    """Return whether the grid's scale is at the resolution of float32."""
+    return grid.scale < abs(grid.center) * 2.0**-20
 
 
 def _denoise_count(noisy_count: np.int64, deviation: float) -> int:

@@ -22,6 +22,9 @@ _SENSITIVITY_PER_SQUARED_NORM = 7.0711
 # Scaling records down to the bound may remove this many times the noise on a count from their total weight.
 _CLIPPING_TOLERANCE = 1.0
 _MAX_CLIPPED_WEIGHT = 0.02
+# With few variables, the records beyond the bound are extreme in the same pair, and scaling them correlates
+# it. So the bound is raised by this many feature variances over the variable count, up to the maximum.
+_NORM_MARGIN, _MAX_NORM_MARGIN = 64, 12
 
 
 def compute_moment_answer(
@@ -44,7 +47,8 @@ def compute_moment_answer(
         if count_answer["noise_deviation"][0]:
             counts = reader.count_squared_norms(thread_count)
             noisy = mechanism.add_noise("squared norms", counts, l2_sensitivity=1, rho_share=_NORM_SHARE)
-            bound = choose_squared_norm_bound(*noisy, bound)
+            margin = min(_NORM_MARGIN // len(variables), _MAX_NORM_MARGIN) * FEATURE_UNIT**2
+            bound = min(choose_squared_norm_bound(*noisy, bound) + margin, bound)
         gram, deviation = _release_gram(reader, bound, count_unit, mechanism, thread_count)
     return {
         "gram": gram,
