@@ -52,6 +52,17 @@ def test_dependence_at_one_site_is_site_specific(cohort_count):
     assert "site_specific" in summary.flags
 
 
+def test_dependence_at_two_sites_is_shared_though_the_largest_has_none():
+    rng = np.random.default_rng(6)
+    sizes_and_effects = [(30_000, 0.3), (400_000, 0.0), (10_000, 0.07)]
+    study = Study([sample_fork(rng, row_count, effect=effect) for row_count, effect in sizes_and_effects])
+
+    summary = study.summarize_test("x", "y", "z")
+
+    assert summary.verdict == "dependent"
+    assert "site_specific" not in summary.flags
+
+
 def test_sites_without_power_do_not_contradict_a_large_site():
     rng = np.random.default_rng(5)
     study = Study([sample_fork(rng, row_count, effect=0.02) for row_count in (300_000, 2000, 2000, 2000)])

@@ -26,6 +26,8 @@ _MIN_NOTABLE_Z = 3.0
 _VARIANCE_TOLERANCE = 0.25
 # A site is left out if the effect elsewhere is credibly under this share of its own.
 _OUTLIER_RATIO = 0.5
+# No site is left out if a second one credibly shows this share of its effect.
+_SECOND_SITE_RATIO = 0.1
 
 
 class Estimates(NamedTuple):
@@ -262,8 +264,29 @@ def _exclude_outlying_site(estimates: Estimates, shape: Shape, overall: Statisti
         return overall
     if not _is_contradicted(estimates, shape, group, outlier):
         return overall
+    if _has_second_site(estimates, shape, group, outlier, _SECOND_SITE_RATIO * math.sqrt(squared_effect)):
+        return overall
     others = select_statistic(estimates, shape, outlier)
     return others if others.effect - others.misfit < _OUTLIER_RATIO * math.sqrt(squared_effect) else overall
+
+
+@compile_subroutine
+def _has_second_site(estimates: Estimates, shape: Shape, group: int, site: int, min_effect: float) -> bool:
+    """Whether a stratum of another site shows, by itself, an effect of `min_effect` beyond its misfit.
+
+    The pooled statistic of the other sites can hide that, if the most precise of them has a weak effect.
+    """
+    # The bar rises with the number of strata that could pass it by chance.
+    min_z_score = _MIN_NOTABLE_Z + 0.25 * math.sqrt(max(shape.row_count - 3, 0))
+    for row in range(shape.row_count):
+        chi_square, count = estimates.sums[row, group, 0], estimates.sums[row, group, 1]
+        if estimates.sites[row] != site and chi_square > count > 0:
+            effect = math.sqrt((chi_square - count) / estimates.sums[row, group, 2])
+            net_effect = effect - estimates.misfits[row, group]
+            z_score = convert_chi_square_to_z(chi_square - _VARIANCE_TOLERANCE * (count - 1), count)
+            if net_effect > min_effect and z_score * net_effect > min_z_score * effect:
+                return True
+    return False
 
 
 @compile_subroutine
