@@ -88,3 +88,7 @@ def test_written_dictionary_reads_back_and_holds_no_formula(tmp_path):
     assert read_dictionary(tmp_path / "variables.csv") == dictionary
     rows = csv.reader((tmp_path / "variables.csv").read_text().splitlines())
     assert not any(cell.startswith(tuple("=+-@")) for row in rows for cell in row[:3])
+
+
+def test_decomposed_characters_are_composed(tmp_path):
+    assert "\u00c2ge" in read_text(tmp_path, CLEAN + "A\u0302ge,continuous,,,\n").names

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal
 import typer
 
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.files import read_input
 
 if TYPE_CHECKING:
     from fedcausal.protocol.settings import SearchSettings
@@ -127,6 +128,6 @@ def _read_knowledge(path: Path) -> object:
 
 def _read_text(path: Path) -> str:
     try:
-        return path.read_text(encoding="utf-8-sig")
+        return read_input(path).decode("utf-8-sig")
     except (OSError, UnicodeDecodeError) as error:
         raise InputError(f"cannot read {path}: {error}") from error

@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from fedcausal.protocol.settings import SearchSettings
     from fedcausal.search.result import Progress
     from fedcausal.simulation.faults import Fault
+    from fedcausal.simulation.local_study import LocalStudy
 
 StudyArgument = Annotated[
     Path, typer.Argument(metavar="STUDY", help="A directory with variables.csv and sites/.")
@@ -81,6 +82,7 @@ def reference_command(
     threads: ThreadsOption = None,
 ) -> None:
     """Search a study's pooled rows in one process, with the site as a stratum."""
+    from fedcausal.evidence.local_graph import LocalGraph
     from fedcausal.protocol.api import SearchProgress
     from fedcausal.protocol.files import write_output
     from fedcausal.protocol.graph_document import encode_graph
@@ -90,7 +92,7 @@ def reference_command(
 
     study = open_study(study_directory)
     check_settings(settings, study.dictionary.names)
-    base = _read_graph(roster_from) if roster_from else None
+    base = LocalGraph(roster_from).document if roster_from else None
     _check_outside_sites(study_directory, output_directory)
     create_output_directory(output_directory)
     with ProgressDisplay() as display:
@@ -99,6 +101,7 @@ def reference_command(
             display.show_progress(SearchProgress(step.phase, step.depth, step.test_count, step.edge_count))
 
         display.show_progress(SearchProgress("reading"))
+        _warn_about_columns(study)
         tables = open_tables(study, base.sites if base else None)
         sites = PooledSites(study.dictionary, tables, seed, thread_count=threads)
         display.show_progress(SearchProgress("answers"))
@@ -142,6 +145,13 @@ def cluster_up_command(
         else contextlib.nullcontext(LocalCluster(directory.resolve(), study, seed, threads)) as cluster,
         cluster,
     ):
+        if study:
+            _warn_about_columns(study)
+        for name in cluster.list_outdated_sites():
+            print_warning(
+                f"the files of site {name} are newer than its snapshot, which searches still read; "
+                f"to replace it, run `fedcausal site snapshot` on {cluster.sites[name].directory}"
+            )
         while cluster.find_leader() is None:
             cluster.check_nodes()
             time.sleep(0.2)
@@ -185,6 +195,7 @@ def _run_study(
     with (
         create_local_cluster(study, seed, cluster_directory, thread_count=thread_count) as cluster,
         cluster,
+        cluster.compile_kernels(),
         ProgressDisplay() as display,
         LocalSearch(cluster) as search,
     ):
@@ -193,6 +204,7 @@ def _run_study(
             if fault_seed is None
             else FaultInjector(cluster, fault_seed, _print_fault)
         )
+        _warn_about_columns(study)
         search.submit(settings)
         with faults:
             status = search.wait_for_graph(display.show_status)
@@ -203,14 +215,19 @@ def _run_study(
     _print_summary(graph, study_directory, output_directory)
 
 
+def _warn_about_columns(study: "LocalStudy") -> None:
+    from fedcausal.site.data.similar_columns import describe_similar_columns
+    from fedcausal.site.data.source import open_source
+
+    for name, path in study.site_paths.items():
+        # The site reports an invalid export itself.
+        with contextlib.suppress(InputError):
+            for warning in describe_similar_columns(open_source(path, study.dictionary), study.dictionary):
+                print_warning(f"site {name}: {warning}")
+
+
 def _print_fault(fault: "Fault") -> None:
     print_line(f"Fault: {fault.kind} on {fault.node_name} for {fault.downtime:.1f} s", "dim", stderr=True)
-
-
-def _read_graph(path: Path) -> "GraphDocument":
-    from fedcausal.protocol.graph_document import decode_graph
-
-    return decode_graph((path / "graph.json" if path.is_dir() else path).read_bytes())
 
 
 def _check_outside_sites(study_directory: Path, *directories: Path | None) -> None:

@@ -249,9 +249,13 @@ def _load_dictionary(site_directory: Path, path: Path | None) -> "Dictionary":
 
 def _open_source(data: Path, dictionary: "Dictionary", mapping_path: Path | None) -> "Source":
     from fedcausal.site.data.mapping import read_mapping
+    from fedcausal.site.data.similar_columns import describe_similar_columns
     from fedcausal.site.data.source import open_source
 
-    return open_source(data, dictionary, read_mapping(mapping_path, dictionary) if mapping_path else None)
+    source = open_source(data, dictionary, read_mapping(mapping_path, dictionary) if mapping_path else None)
+    for warning in describe_similar_columns(source, dictionary):
+        print_warning(warning)
+    return source
 
 
 def _select_variables(

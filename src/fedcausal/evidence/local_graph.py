@@ -5,11 +5,22 @@ from typing import TYPE_CHECKING
 
 from fedcausal.evidence.bundle import BundleReader
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.graph_document import decode_graph
+from fedcausal.protocol.files import read_input
+from fedcausal.protocol.graph_document import GraphDocument, decode_graph
 from fedcausal.protocol.roster import Roster
 
 if TYPE_CHECKING:
     from fedcausal.analysis.inspection import Inspector
+
+
+_MAX_GRAPH_BYTES = 2 << 30
+
+
+def read_graph_file(path: Path) -> GraphDocument:
+    try:
+        return decode_graph(read_input(path, _MAX_GRAPH_BYTES))
+    except (OSError, InputError) as error:
+        raise InputError(f"cannot read graph {path}: {error}") from error
 
 
 class LocalGraph:
@@ -20,10 +31,7 @@ class LocalGraph:
         self.roster: Roster | None = None
         is_bundle = self.path.suffix == ".zip"
         if not is_bundle:
-            try:
-                self.document = decode_graph(self.path.read_bytes())
-            except (OSError, InputError) as error:
-                raise InputError(f"cannot read graph {self.path}: {error}") from error
+            self.document = read_graph_file(self.path)
         bundle_path = self.path if is_bundle else self.path.with_name("evidence.zip")
         if is_bundle or bundle_path.exists():
             with BundleReader(bundle_path) as bundle:

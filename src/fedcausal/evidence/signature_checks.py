@@ -13,6 +13,7 @@ from fedcausal.protocol.answers import ANSWER_FORMAT_VERSION, AnswerKey, SignedA
 from fedcausal.protocol.credentials import verify_signature
 from fedcausal.protocol.encoding import check_format_version, compute_digest, decode_arrays
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.files import read_input
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.queries import CountQuery
 from fedcausal.protocol.roster import Roster, RosterCohort
@@ -23,7 +24,7 @@ TrustedKeys = frozenset[tuple[str, str]]
 
 def read_trusted_keys(path: Path) -> TrustedKeys:
     try:
-        lines = path.read_text(encoding="utf-8-sig").splitlines()
+        lines = read_input(path).decode("utf-8-sig").splitlines()
     except (OSError, UnicodeDecodeError) as error:
         raise InputError(f"cannot read trusted keys {path}: {error}") from error
     keys = set()

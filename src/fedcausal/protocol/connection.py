@@ -16,7 +16,7 @@ from fedcausal.protocol.errors import (
     NotFoundError,
     UnavailableError,
 )
-from fedcausal.protocol.files import write_atomically
+from fedcausal.protocol.files import read_input, write_atomically
 
 CREDENTIAL_FORMAT_VERSION = 1
 
@@ -44,7 +44,7 @@ class Credential(msgspec.Struct, frozen=True):
 
 def read_credential(path: Path) -> Credential:
     try:
-        credential = msgspec.json.decode(path.read_bytes(), type=Credential)
+        credential = msgspec.json.decode(read_input(path), type=Credential)
     except (OSError, msgspec.DecodeError) as error:
         raise InputError(f"cannot read credential file {path}: {error}") from error
     check_format_version(str(path), credential.format_version, CREDENTIAL_FORMAT_VERSION)

@@ -4,6 +4,7 @@ import csv
 import io
 import math
 import re
+import unicodedata
 from pathlib import Path
 from typing import get_args
 
@@ -82,7 +83,8 @@ def _read_text(path: Path) -> str:
     try:
         if path.stat().st_size > _MAX_FILE_SIZE:
             raise InputError(f"{path} is larger than {_MAX_FILE_SIZE >> 20} MiB, too large for a dictionary")
-        return path.read_text(encoding="utf-8-sig")
+        # A keyboard types composed characters, so a decomposed name could not be named in a command.
+        return unicodedata.normalize("NFC", path.read_text(encoding="utf-8-sig"))
     except OSError as error:
         raise InputError(f"cannot read the dictionary {path}: {error.strerror}") from error
     except UnicodeDecodeError as error:

@@ -1,5 +1,6 @@
 """Durable, atomic file writes."""
 
+import errno
 import os
 import tempfile
 from pathlib import Path
@@ -28,6 +29,13 @@ def write_atomically(path: Path, content: bytes, mode: int = 0o644) -> None:
     finally:
         Path(temporary_name).unlink(missing_ok=True)
     sync_directory(path.parent)
+
+
+def read_input(path: Path, max_bytes: int = 16 << 20) -> bytes:
+    """Read a file that a user names. An export that is passed by mistake must not fill the memory."""
+    if path.stat().st_size > max_bytes:
+        raise OSError(errno.EFBIG, f"the file is larger than the limit of {max_bytes >> 20} MiB")
+    return path.read_bytes()
 
 
 def write_output(path: Path, content: bytes) -> None:

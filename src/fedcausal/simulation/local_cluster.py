@@ -1,6 +1,7 @@
 """Coordinator replicas and sites as processes on this machine, over TLS sockets on the loopback interface."""
 
 import contextlib
+import fcntl
 import math
 import os
 import secrets
@@ -19,6 +20,7 @@ from fedcausal.protocol.credentials import create_client_context
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.simulation.local_study import LocalStudy, derive_site_secret
 from fedcausal.simulation.node import Node
+from fedcausal.site.directory import SiteDirectory
 from fedcausal.site.enrolment import enrol_site
 
 _HOST = "127.0.0.1"
@@ -45,8 +47,15 @@ class LocalCluster:
         (directory / "logs").mkdir(exist_ok=True)
         self.replicas = {path.name: self._create_replica(path) for path in replica_directories}
         self.sites = self._create_sites(study, seed) if study else {}
+        self._site_paths = study.site_paths if study else {}
 
     def __enter__(self) -> "LocalCluster":
+        self._lock_file = open(self.directory / ".up.lock", "w")
+        try:
+            fcntl.flock(self._lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            self._lock_file.close()
+            raise InputError(f"the cluster in {self.directory} is already running") from None
         try:
             for node in self.nodes:
                 node.start()
@@ -58,16 +67,38 @@ class LocalCluster:
     def __exit__(self, *exception: object) -> None:
         for node in self.nodes:
             node.kill()
+        self._lock_file.close()
 
     @property
     def nodes(self) -> list[Node]:
         return [*self.replicas.values(), *self.sites.values()]
+
+    @contextlib.contextmanager
+    def compile_kernels(self) -> Iterator[None]:
+        """Compile the row-level kernels in one more process, ahead of the sites' first use of them."""
+        arguments = ["fedcausal.simulation.warm_up"]
+        node = Node("warm-up", self.directory, arguments, self.directory / "logs" / "warm-up.log")
+        try:
+            node.start()
+            yield
+        finally:
+            node.kill()
 
     def get_credential_path(self, name: str = "analyst") -> Path:
         return self.directory / "credentials" / f"{name}.json"
 
     def read_credential(self, name: str = "analyst") -> Credential:
         return read_credential(self.get_credential_path(name))
+
+    def list_outdated_sites(self) -> list[str]:
+        """Return the sites whose files were modified after their last snapshot."""
+        names = []
+        for name, data_path in self._site_paths.items():
+            directory = SiteDirectory(self.sites[name].directory)
+            modified_at = max((file.stat().st_mtime for file in _list_files(data_path)), default=0)
+            if directory.read_config().snapshot and modified_at > directory.cohorts_directory.stat().st_mtime:
+                names.append(name)
+        return names
 
     def check_nodes(self) -> None:
         """Raise if a node has exited by itself, with the error that it printed."""
@@ -103,7 +134,12 @@ class LocalCluster:
         sizes = {name: _measure_size(path) for name, path in study.site_paths.items()}
         nodes = {}
         for name, data_path in study.site_paths.items():
-            path = self.directory / "sites" / name
+            path, invitation_path = self.directory / "sites" / name, self.get_credential_path(name)
+            if not invitation_path.exists():
+                raise InputError(
+                    f"site {name!r} of the study has no invitation; start the cluster without --study, and "
+                    f"write {invitation_path} with `fedcausal cluster invite`"
+                )
             enrol_site(
                 path, self.read_credential(name), None if seed is None else derive_site_secret(seed, name)
             )
@@ -149,4 +185,8 @@ def reserve_port(stack: contextlib.ExitStack) -> int:
 
 
 def _measure_size(path: Path) -> int:
-    return sum(file.stat().st_size for file in (path.rglob("*") if path.is_dir() else [path]))
+    return sum(file.stat().st_size for file in _list_files(path))
+
+
+def _list_files(path: Path) -> list[Path]:
+    return list(path.rglob("*")) if path.is_dir() else [path]

@@ -16,7 +16,7 @@ from fedcausal.protocol.connection import Credential, read_credential
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.files import write_atomically
+from fedcausal.protocol.files import read_input, write_atomically
 from fedcausal.protocol.roster import NoisePlan
 
 SITE_FORMAT_VERSION = 1
@@ -163,7 +163,7 @@ class SiteDirectory:
 
 def read_secret(path: Path) -> bytes:
     try:
-        secret = bytes.fromhex(path.read_text())
+        secret = bytes.fromhex(read_input(path).decode())
     except OSError as error:
         raise InputError(f"cannot read site secret {path}: {error.strerror}") from error
     except ValueError:

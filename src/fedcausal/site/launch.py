@@ -16,6 +16,17 @@ from fedcausal.site.enrolment import approve_study
 from fedcausal.site.service import serve_until_signal
 
 
+class _PandasBlocker:
+    """pyarrow imports pandas if it can, which a site never uses: see journal/end-to-end-speed.md.
+
+    None in `sys.modules` would not do, because pyarrow's compiled code takes it for the module.
+    """
+
+    def find_spec(self, name: str, path: object = None, target: object = None) -> None:
+        if name == "pandas":
+            raise ModuleNotFoundError("a site does not import pandas", name=name)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("site_directory", type=Path)
@@ -25,6 +36,7 @@ def main() -> None:
     parser.add_argument("--lifetime-rho", type=float, default=Budget().lifetime_rho)
     parser.add_argument("--search-rho", type=float, default=NoisePlan().search_rho)
     arguments = parser.parse_args()
+    sys.meta_path.insert(0, _PandasBlocker())
     try:
         _prepare_site(arguments)
         serve_until_signal(arguments.site_directory, arguments.threads)

@@ -9,7 +9,7 @@ import msgspec
 from fedcausal.privacy.ledger import Ledger, LedgerError
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.errors import UnavailableError
-from fedcausal.protocol.files import write_atomically
+from fedcausal.protocol.files import read_input, write_atomically
 from fedcausal.protocol.site_messages import Charge, SearchKind
 from fedcausal.site.coordinator_link import CoordinatorLink
 
@@ -28,7 +28,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
 
 def read_checkpoint(path: Path) -> Checkpoint:
     try:
-        checkpoint = msgspec.json.decode(path.read_bytes(), type=Checkpoint)
+        checkpoint = msgspec.json.decode(read_input(path), type=Checkpoint)
     except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
         raise LedgerError(f"cannot read ledger checkpoint {path}: {error}") from error
     check_format_version(str(path), checkpoint.format_version, CHECKPOINT_FORMAT_VERSION)

@@ -1,4 +1,6 @@
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from fedcausal.protocol.errors import InputError
@@ -105,6 +107,23 @@ def test_overlap_is_found_across_spellings_of_an_identifier(tmp_path):
     assert count_shared_identifiers(first, first[:0]) == 0
     with_other_key = hash_text_identifiers(tmp_path, "mrn,age\n007,61\n", b"k" * 32)
     assert count_shared_identifiers(first, with_other_key) == 0
+
+
+@pytest.mark.parametrize(
+    "identifiers",
+    [
+        pa.array([7, 0, 120]),
+        pa.array([7.0, 0.0, 120.0]),
+        pa.array(["007", "000", ' "120.00"']).dictionary_encode(),
+        pa.array([b"7", b"0", b"0120"]),
+    ],
+)
+def test_identifier_hashes_do_not_depend_on_the_column_type(tmp_path, identifiers):
+    expected = hash_text_identifiers(tmp_path, "mrn,age\n7,61\n0,47\n120,50\n")
+    pq.write_table(pa.table({"mrn": identifiers, "age": [61, 47, 50]}), tmp_path / "typed.parquet")
+    (tmp_path / "typed.mapping.toml").write_text("patient_id = 'mrn'")
+    source = open_source(tmp_path / "typed.parquet", DICTIONARY)
+    np.testing.assert_array_equal(hash_identifiers(source, KEY), expected)
 
 
 @pytest.mark.parametrize(

@@ -5,19 +5,21 @@ patients are mistaken for one with probability 7e-5, which refuses the cohort an
 """
 
 import hashlib
-import re
 import struct
 import zlib
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.files import write_atomically
 from fedcausal.protocol.text_values import MISSING_SPELLINGS
-from fedcausal.site.data.conversion import format_value, list_values
+from fedcausal.site.data.conversion import format_value, is_text_type, list_values
 from fedcausal.site.data.errors import CorruptCohortError, DataError
 from fedcausal.site.data.source import MatchedPart, Source
 
@@ -27,8 +29,6 @@ Hashes = NDArray[np.uint64]
 
 # The format version and the checksum of the hashes.
 _HEADER = struct.Struct("<QQ")
-# A spreadsheet or a numeric column drops leading zeros and may add ".0".
-_INTEGER_TEXT = re.compile(r"0*([0-9]+)(\.0+)?")
 _SEARCH_BATCH_SIZE = 1 << 20
 
 
@@ -63,25 +63,45 @@ def _iterate_hashes(source: Source, key: bytes) -> Iterator[tuple[MatchedPart, N
     """Yield the row indices and identifier hashes of the records in each range of rows."""
     keyed_hash = hashlib.blake2b(key=key, digest_size=8)
 
-    def hash_text(text: str) -> bytes:
+    def hash_text(text: bytes) -> bytes:
         state = keyed_hash.copy()
-        match = _INTEGER_TEXT.fullmatch(text)
-        state.update((match[1] if match else text).encode())
+        state.update(text)
         return state.digest()
 
     for matched in source.parts:
         column = _get_identifier_column(matched)
         for rows in matched.iterate_row_ranges([column, *matched.variable_columns.values()]):
             row_indices = np.flatnonzero(~source.find_empty_rows([(matched, rows)]))
-            values = list_values(matched.read_arrays(rows, [column])[0].take(row_indices))
-            texts = ["" if value is None else format_value(value).casefold() for value in values]
-            if not MISSING_SPELLINGS.isdisjoint(texts):
-                index = next(index for index, text in enumerate(texts) if text in MISSING_SPELLINGS)
+            texts = _normalize_identifiers(matched.read_arrays(rows, [column])[0].take(row_indices))
+            is_missing = pc.is_in(texts, pa.array(MISSING_SPELLINGS))
+            if (index := pc.index(is_missing, True).as_py()) >= 0:
                 location = matched.describe_cell(rows.start + int(row_indices[index]), column)
                 raise DataError(
                     f"{location}: the patient identifier is missing", "a record has no patient_id"
                 )
-            yield matched, rows.start + row_indices, np.frombuffer(b"".join(map(hash_text, texts)), "<u8")
+            digests = b"".join(map(hash_text, texts.cast(pa.binary()).to_numpy(zero_copy_only=False)))
+            yield matched, rows.start + row_indices, np.frombuffer(digests, "<u8")
+
+
+def _normalize_identifiers(values: pa.Array) -> pa.Array:
+    """Return the same text for an identifier however an export spells or stores it; null becomes ""."""
+    texts = pc.utf8_lower(pc.utf8_trim(pc.utf8_trim_whitespace(_convert_to_text(values)), '" \t'))
+    # A spreadsheet or a numeric column drops leading zeros and may add ".0".
+    if pc.any(pc.match_substring(texts, ".0")).as_py():
+        texts = pc.replace_substring_regex(texts, r"^([0-9]+)\.0+$", r"\1")
+    return pc.if_else(pc.ascii_is_decimal(texts), pc.ascii_lpad(pc.ascii_ltrim(texts, "0"), 1, "0"), texts)
+
+
+def _convert_to_text(values: pa.Array) -> pa.Array:
+    if pa.types.is_integer(values.type):
+        return values.cast(pa.string()).fill_null("")
+    if is_text_type(values.type):
+        # The cast from binary fails unless the text is UTF-8.
+        with suppress(pa.ArrowInvalid):
+            return values.cast(pa.large_binary()).cast(pa.string()).fill_null("")
+    return pa.array(
+        ("" if value is None else format_value(value) for value in list_values(values)), pa.string()
+    )
 
 
 def count_shared_identifiers(first: Hashes, second: Hashes) -> int:

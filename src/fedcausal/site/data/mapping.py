@@ -9,6 +9,7 @@ import msgspec
 
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.files import read_input
 from fedcausal.protocol.text_values import DecimalMark, fold_text
 
 MAPPING_SUFFIX = ".mapping.toml"
@@ -52,7 +53,7 @@ class SiteMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def read_mapping(path: Path, dictionary: Dictionary) -> SiteMapping:
     try:
-        content = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        content = tomllib.loads(read_input(path).decode("utf-8-sig"))
         entries = content.pop("variables", {})
         mapping = msgspec.convert(content, SiteMapping)
         "".encode(mapping.encoding)
