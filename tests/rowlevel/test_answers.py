@@ -22,7 +22,7 @@ from fedcausal.site.queries.rowlevel.products import (
     MAX_MAGNITUDE,
     TILE_ROW_COUNT,
     add_banded_gram,
-    add_gram,
+    add_cross_products,
 )
 from tests.rowlevel.harness import answer_queries, create_table, create_variable, draw_response
 
@@ -88,7 +88,7 @@ def test_answer_does_not_depend_on_the_instruction_set(tmp_path):
 
 @numba.njit
 def sum_grams(columns, band_stops, dense, banded):
-    add_gram(columns, dense)
+    add_cross_products(columns, columns, dense)
     add_banded_gram(columns, band_stops, banded)
 
 
@@ -99,7 +99,7 @@ def test_gram_is_exact_at_the_largest_magnitudes():
     dense, banded = np.zeros((2, 11, 11), np.int64)
     sum_grams(columns, np.array([1, *[9] * 8, 10, 11]), dense, banded)
     expected = np.triu(columns.astype(np.int64) @ columns.astype(np.int64).T)
-    assert (dense == expected).all() and (banded == expected).all()
+    assert (np.triu(dense) == expected).all() and (np.triu(banded) == expected).all()
 
 
 class ScriptedMechanism:

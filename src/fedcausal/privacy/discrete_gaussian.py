@@ -19,13 +19,14 @@ _MIN_WORD_COUNT = 1 << 8
 # The buffer fits the L2 cache.
 _MAX_WORD_COUNT = 1 << 15
 _EXPECTED_WORDS_PER_SAMPLE = 24
+_COUNTER_MODE = modes.CTR(bytes(16))
 
 
 def sample_discrete_gaussian(key: bytes, scale: int, sample_count: int) -> NDArray[np.int64]:
     """Return integers with probability proportional to exp(-x**2 / (2 * scale**2))."""
     if not 1 <= scale <= MAX_SCALE:
         raise ValueError(f"scale must be between 1 and {MAX_SCALE}, not {scale}")
-    key_stream = Cipher(algorithms.AES(key), modes.CTR(bytes(16))).encryptor()
+    key_stream = Cipher(algorithms.AES(key), _COUNTER_MODE).encryptor()
     expected_word_count = 1 << (sample_count * _EXPECTED_WORDS_PER_SAMPLE).bit_length()
     word_count = min(max(expected_word_count, _MIN_WORD_COUNT), _MAX_WORD_COUNT)
     samples = np.empty(sample_count, np.int64)

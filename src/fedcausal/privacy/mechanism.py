@@ -3,7 +3,6 @@
 import hashlib
 import hmac
 import math
-from fractions import Fraction
 
 import numpy as np
 from numpy.typing import NDArray
@@ -80,7 +79,9 @@ def compute_noise_scale(l2_sensitivity: float, rho: float) -> int:
     """Return the smallest integer scale whose cost is at most `rho`, in exact arithmetic."""
     if not 0 < l2_sensitivity < math.inf:
         raise ValueError(f"l2_sensitivity must be positive and finite, not {l2_sensitivity}")
-    min_variance = math.ceil(Fraction(l2_sensitivity) ** 2 / (2 * Fraction(rho)))
+    numerator, denominator = l2_sensitivity.as_integer_ratio()
+    rho_numerator, rho_denominator = rho.as_integer_ratio()
+    min_variance = -(-(numerator**2 * rho_denominator) // (2 * denominator**2 * rho_numerator))
     return math.isqrt(min_variance - 1) + 1
 
 

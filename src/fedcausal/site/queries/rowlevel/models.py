@@ -8,11 +8,12 @@ from numpy.typing import NDArray
 
 from fedcausal.citest.arithmetic import compute_logarithm
 from fedcausal.citest.rowlevel.responses import RESIDUAL_CLIP, get_ordinal_splits
-from fedcausal.site.queries.rowlevel.design import INTERCEPT_VALUE, Response
+from fedcausal.site.queries.rowlevel.design import Response
 from fedcausal.site.queries.rowlevel.encoding import MAX_SCORE
 from fedcausal.site.queries.rowlevel.linear_algebra import Matrix, RidgeSolver, multiply_rows
 from fedcausal.site.queries.rowlevel.noisy_sums import NoisySums
 from fedcausal.site.queries.rowlevel.residuals import GAUSSIAN, LOGIT, SOFTMAX
+from fedcausal.site.queries.rowlevel.tiles import INTERCEPT_VALUE
 
 # The largest change in one step, as the root mean square of the log odds.
 # Without this bound Newton's method diverges for a rare outcome with strong risk factors.
@@ -33,18 +34,20 @@ class ResponseModel:
         self.residual_range = 1.0
         # For a logistic model, the overall odds of each feature.
         self.odds = np.empty(0)
+        # Whether the latest step exceeded `_MAX_PREDICTOR_STEP`.
+        self.is_step_limited = False
 
     def start_continuous_fit(self, products: NoisySums, square_sum: float, record_count: float) -> None:
-        means = products.values[:, 0] / (INTERCEPT_VALUE * record_count)
-        centered = products.values - means[:, None] * self._column_sums
+        mean = float(products.values[0, 0]) / (INTERCEPT_VALUE * record_count)
+        centered = products.values - mean * self._column_sums
         self.coefficients = self._solver.solve(centered)
-        explained = multiply_rows(self.coefficients, centered)[0, 0] + record_count * means[0] * means[0]
+        explained = multiply_rows(self.coefficients, centered)[0, 0] + record_count * mean * mean
         # The noise in `explained` must not make the clipping range too narrow.
         noise = 2 * products.deviation * math.sqrt(multiply_rows(self.coefficients, self.coefficients)[0, 0])
         deviation = MAX_SCORE * math.sqrt(max(square_sum - explained, noise) / record_count)
         deviation = min(max(deviation, _MIN_RESIDUAL_DEVIATION), _MAX_RESIDUAL_DEVIATION)
         self.residual_range = RESIDUAL_CLIP * deviation / MAX_SCORE
-        self.coefficients[:, 0] += means / INTERCEPT_VALUE
+        self.coefficients[0, 0] += mean / INTERCEPT_VALUE
 
     def start_discrete_fit(self, products: NoisySums, level_counts: NoisySums) -> None:
         """Fit least squares, which for a logistic model is the first Newton step from the intercept alone."""
@@ -81,18 +84,17 @@ class ResponseModel:
         record_count = max(self._column_sums[0] / INTERCEPT_VALUE, 1.0)
         mean_squares = np.diag(multiply_rows(multiply_rows(steps, self._gram), steps)) / record_count
         limit = _MAX_PREDICTOR_STEP * _MAX_PREDICTOR_STEP
+        self.is_step_limited = bool((mean_squares > limit).any())
         return steps * np.sqrt(limit / np.maximum(mean_squares, limit))[:, None]
 
 
-def measure_details(model: ResponseModel, details: Sequence[tuple[int, Matrix]], variances: Matrix) -> Matrix:
+def measure_details(model: ResponseModel, detail_weights: Matrix, variances: Matrix) -> Matrix:
     """Return the finest detail of the fitted splines: one row for each residual feature, in its units.
 
     `variances` are those of the residual features. The magnitude of a residual has no spline.
     """
-    values = np.zeros((len(variances), len(details)))
-    for index, (column, weights) in enumerate(details):
-        neighborhood = np.ascontiguousarray(model.coefficients[:, column - 1 : column + 2])
-        values[: len(neighborhood), index] = multiply_rows(neighborhood, weights[None])[:, 0]
+    values = np.zeros((len(variances), len(detail_weights)))
+    values[: len(model.coefficients)] = multiply_rows(model.coefficients, detail_weights)
     # The mean slope of the inverse logit is the residual's variance.
     return values * (
         variances.clip(0, 0.25)[:, None] if model.response.is_logistic else 1 / model.residual_range

@@ -21,19 +21,21 @@ from fedcausal.citest.rowlevel.answers import create_empty_regression_answer, is
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.site.queries.rowlevel import kernels
-from fedcausal.site.queries.rowlevel.design import build_layout, compute_signal_ratio, list_spline_details
+from fedcausal.site.queries.rowlevel.design import build_design, compute_signal_ratio
 from fedcausal.site.queries.rowlevel.encoding import MAX_SCORE
 from fedcausal.site.queries.rowlevel.linear_algebra import Matrix, RidgeSolver, multiply_rows
 from fedcausal.site.queries.rowlevel.models import ResponseModel, gate_features, measure_details
 from fedcausal.site.queries.rowlevel.noisy_sums import NoisySums, StageNoise
 from fedcausal.site.queries.rowlevel.passes import Procedure, Stage
-from fedcausal.site.queries.rowlevel.products import Sums
+from fedcausal.site.queries.rowlevel.products import Sums, pack_coefficients
 from fedcausal.site.queries.rowlevel.residuals import GAUSSIAN, RESPONSE_UNIT, Fit
 from fedcausal.site.queries.rowlevel.tiles import DESIGN_UNIT
 
 # Passes between the least-squares fit and the residual products. See journal/row-level-statistic.md.
 LOGISTIC_STEP_COUNT = 2
-# Linear models take one such step, and only below this signal ratio, where the first fit is noisy.
+# If the first fit's step had to be shortened, as for a rare outcome with strong risk factors.
+_SLOW_LOGISTIC_STEP_COUNT = 3
+# Linear models take one step, and only below this signal ratio, where the first fit is noisy.
 _LINEAR_STEP_SIGNAL_RATIO = 30000.0
 
 # Measured on a step function with its step at a knot, where the ratio is largest.
@@ -76,16 +78,19 @@ class _Regression:
         self._code_rows = code_rows
         self._pair = marginals[0].variable, marginals[1].variable
         signal_ratio = compute_signal_ratio(marginals, mechanism.rho)
-        self._layout, self._responses = build_layout(marginals, code_rows, signal_ratio)
-        feature_counts = [response.feature_count for response in self._responses]
-        self._offsets = np.cumsum([0, *feature_counts], dtype=np.int64)
+        self._design = build_design(marginals, code_rows, signal_ratio)
+        self._layout, self._responses = self._design.layout, self._design.responses
+        x_count, y_count = (response.feature_count for response in self._responses)
+        self._offsets = np.array([0, x_count, x_count + y_count], np.int64)
         is_logistic = [response.is_logistic for response in self._responses]
-        self._logistic_features = np.flatnonzero(np.repeat(is_logistic, feature_counts))
+        features = [feature for feature in range(x_count + y_count) if is_logistic[feature >= x_count]]
+        self._logistic_features = np.array(features, np.int64)
         linear_step_count = int(signal_ratio < _LINEAR_STEP_SIGNAL_RATIO)
         self.step_count = LOGISTIC_STEP_COUNT if any(is_logistic) else linear_step_count
-        rho_weights = _RHO_WEIGHTS | {f"scores {step}": _SCORE_RHO_WEIGHT for step in range(self.step_count)}
+        # The steps share these weights equally, so that their number does not change the query's cost.
+        rho_weights = _RHO_WEIGHTS | {"scores": _SCORE_RHO_WEIGHT * self.step_count}
         if any(is_logistic):
-            rho_weights |= {f"information {step}": _INFORMATION_RHO_WEIGHT for step in range(self.step_count)}
+            rho_weights["information"] = _INFORMATION_RHO_WEIGHT * self.step_count
         if is_binary_pair(*self._pair):
             rho_weights["probabilities"] = _PROBABILITY_RHO_WEIGHT
         self._noise = StageNoise(mechanism, rho_weights)
@@ -112,12 +117,14 @@ class _Regression:
         return np.array([model.odds[0] for model in models], np.float32)
 
     def _build_fit(self) -> Fit:
+        coefficients, units = pack_coefficients(
+            np.concatenate([model.coefficients for model in self._models])
+        )
         return Fit(
             families=np.array([response.family for response in self._responses], np.int64),
             offsets=self._offsets,
-            coefficients=(
-                np.concatenate([model.coefficients for model in self._models]) / DESIGN_UNIT
-            ).astype(np.float32),
+            coefficients=coefficients,
+            coefficient_units=units / np.float32(DESIGN_UNIT),
             residual_scales=np.array([1 / model.residual_range for model in self._models], np.float32),
         )
 
@@ -161,6 +168,9 @@ class _Regression:
                 model.start_discrete_fit(
                     own_products, NoisySums(noisy_counts[levels[index]], count_deviation)
                 )
+        if any(model.is_step_limited for model in self._models):
+            self.step_count = _SLOW_LOGISTIC_STEP_COUNT
+        self._noise = self._noise.split_stages(("scores", "information"), self.step_count)
         return True
 
     def take_step(self, step: int, scores: Sums, information: Sums) -> None:
@@ -174,7 +184,8 @@ class _Regression:
                 f"information {step}", information, len(information) * norm**4, DESIGN_UNIT**2
             )
             solvers = [RidgeSolver(matrix, deviation) for matrix in matrices]
-        for model, own_scores in zip(self._models, np.split(noisy_scores, self._offsets[1:2]), strict=True):
+        for index, model in enumerate(self._models):
+            own_scores = noisy_scores[self._offsets[index] : self._offsets[index + 1]]
             if model.response.is_logistic:
                 model.take_logistic_step(own_scores, solvers[: len(own_scores)])
                 del solvers[: len(own_scores)]
@@ -184,14 +195,10 @@ class _Regression:
     def _estimate_spline_misfits(self, variances: Matrix) -> Matrix:
         """Return the sum of products that effects too sharp for the splines may leave, such as a threshold
         that x and y share. It is in proportion to the finest detail that both splines did fit."""
-        details = list_spline_details(self._layout)
-        x_details, y_details = (
-            measure_details(model, details, own_variances)
-            for model, own_variances in zip(
-                self._models, np.split(variances, [len(self._is_released[0])]), strict=True
-            )
-        )
-        squares = np.array([max(self._gram.values[column, column], 0.0) for column, _ in details])
+        x_count, weights = len(self._is_released[0]), self._design.detail_weights
+        x_details = measure_details(self._models[0], weights, variances[:x_count])
+        y_details = measure_details(self._models[1], weights, variances[x_count:])
+        squares = np.maximum(self._gram.values.diagonal()[self._design.detail_columns], 0.0)
         return _SPLINE_MISFIT_RATIO * multiply_rows(x_details * squares, y_details)
 
     def build_answer(self, gram: Sums, scores: Sums, fourth_moment: Sums, probability_counts: Sums) -> Arrays:
@@ -215,15 +222,14 @@ class _Regression:
         shrunken, correction = self._solver.solve_in_parts(noisy_scores.values)
         slopes = shrunken + correction
         sums -= multiply_rows(slopes, noisy_scores.values)
-        norms = np.diag(multiply_rows(slopes, slopes))
-        product_variance, score_variance, gram_variance = np.square(
-            [products.deviation, noisy_scores.deviation, self._gram.deviation]
-        )
-        variances = product_variance + score_variance * np.add.outer(norms[x], norms[y])
-        variances += gram_variance * np.outer(norms[x], norms[y])
+        norms = multiply_rows(slopes, slopes).diagonal()
+        x_norms, y_norms = norms[x, None], norms[y]
+        variances = products.deviation * products.deviation
+        variances += noisy_scores.deviation * noisy_scores.deviation * (x_norms + y_norms)
+        variances += self._gram.deviation * self._gram.deviation * (x_norms * y_norms)
 
         is_released = np.concatenate(self._is_released)
-        scale = np.outer(is_released, is_released) / self._record_count
+        scale = (is_released[:, None] & is_released) / self._record_count
         answer = create_empty_regression_answer(*self._pair)
         answer["record_count"][0] = self._record_count
         answer["covariance"][:] = sums * scale
@@ -232,7 +238,7 @@ class _Regression:
         # converges more slowly as the ridge grows relative to the Gram matrix.
         misfits = multiply_rows(correction[x], noisy_scores.values[y])
         misfits *= max(self._solver.ridge / (_TYPICAL_EIGENVALUE * self._record_count), 1.0)
-        misfits += self._estimate_spline_misfits(np.diag(sums) / self._record_count)
+        misfits += self._estimate_spline_misfits(sums.diagonal() / self._record_count)
         answer["product_misfits"][:] = misfits * scale[x, y]
         answer["variance_deviations"][:] = np.divide(
             [x_squares.deviation, y_squares.deviation], self._record_count

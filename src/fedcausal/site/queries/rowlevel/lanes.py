@@ -1,0 +1,220 @@
+"""SIMD types for kernels: `LANE_COUNT` values of float32 or of uint16 that stay in registers.
+
+Every operation is one IEEE or integer operation for each lane, in portable LLVM IR, so results have the
+same bits on any processor. A scalar operand is converted and broadcast. Nothing checks array bounds.
+"""
+
+import operator
+from collections.abc import Callable
+from typing import Any
+
+from llvmlite import ir
+from numba.core import cgutils, types
+from numba.core.typing.templates import AbstractTemplate, infer_global
+from numba.extending import intrinsic, lower_builtin, models, register_model
+
+LANE_COUNT = 64
+
+# The annotation of a value of either type.
+Lanes = Any
+
+
+class _LanesType(types.Type):
+    def __init__(self, element_type: Any) -> None:
+        super().__init__(f"{element_type}x{LANE_COUNT}")
+        self.element_type = element_type
+
+
+@register_model(_LanesType)
+class _LanesModel(models.PrimitiveModel):
+    def __init__(self, manager: Any, lanes_type: _LanesType) -> None:
+        element_type = manager.lookup(lanes_type.element_type).get_value_type()
+        super().__init__(manager, lanes_type, ir.VectorType(element_type, LANE_COUNT))
+
+
+FLOAT_LANES, _SHORT_LANES = _LanesType(types.float32), _LanesType(types.uint16)
+_FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
+_SHORTS, _INTEGERS = (ir.VectorType(ir.IntType(width), LANE_COUNT) for width in (16, 32))
+
+
+def broadcast_value(builder: Any, scalar: Any, lane_count: int = LANE_COUNT) -> Any:
+    vector = ir.Constant(ir.VectorType(scalar.type, lane_count), None)
+    vector = builder.insert_element(vector, scalar, ir.IntType(32)(0))
+    return builder.shuffle_vector(
+        vector, vector, ir.Constant(ir.VectorType(ir.IntType(32), lane_count), None)
+    )
+
+
+def _create_generator(generate: Callable[..., Any], lanes_type: _LanesType) -> Callable[..., Any]:
+    """Return a code generator that calls `generate` with an IR builder and operands of `lanes_type`."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        operands = [
+            value
+            if value_type == lanes_type
+            else broadcast_value(builder, context.cast(builder, value, value_type, lanes_type.element_type))
+            for value_type, value in zip(signature.args, arguments, strict=True)
+        ]
+        return generate(builder, *operands)
+
+    return generate_code
+
+
+def _define_operator(function: Callable[..., Any], generate: Callable[..., Any]) -> None:
+    """Overload the binary operator `function` for float32 lanes."""
+
+    class Template(AbstractTemplate):
+        def generic(self, arguments: Any, keywords: Any) -> Any:
+            return FLOAT_LANES(*arguments) if FLOAT_LANES in arguments else None
+
+    infer_global(function)(Template)
+    for operands in ((_LanesType, _LanesType), (_LanesType, types.Number), (types.Number, _LanesType)):
+        lower_builtin(function, *operands)(_create_generator(generate, FLOAT_LANES))
+
+
+def _create_unary(generate: Callable[..., Any], operand_type: _LanesType, result_type: Any) -> Any:
+    generate_code = _create_generator(generate, operand_type)
+    return intrinsic(lambda typing_context, values: (result_type(values), generate_code))
+
+
+def _create_binary(generate: Callable[..., Any], lanes_type: _LanesType) -> Any:
+    generate_code = _create_generator(generate, lanes_type)
+    return intrinsic(lambda typing_context, first, second: (lanes_type(first, second), generate_code))
+
+
+def _call_llvm(name: str, return_type: Any) -> Callable[..., Any]:
+    def generate(builder: Any, *operands: Any) -> Any:
+        function_type = ir.FunctionType(return_type, [operand.type for operand in operands])
+        suffix = f"v{LANE_COUNT}{operands[0].type.element.intrinsic_name}"
+        function = cgutils.get_or_insert_function(builder.module, function_type, f"llvm.{name}.{suffix}")
+        return builder.call(function, operands)
+
+    return generate
+
+
+def _select_first(comparison: str) -> Callable[..., Any]:
+    return lambda builder, a, b: builder.select(builder.fcmp_ordered(comparison, a, b), a, b)
+
+
+def _compare_lanes(comparison: str) -> Callable[..., Any]:
+    return lambda builder, a, b: builder.uitofp(builder.fcmp_ordered(comparison, a, b), _FLOATS)
+
+
+def _truncate_floats(builder: Any, values: Any) -> Any:
+    return builder.trunc(builder.fptosi(values, _INTEGERS), _SHORTS)
+
+
+def _add_lanes(builder: Any, values: Any) -> Any:
+    return _call_llvm("vector.reduce.add", ir.IntType(32))(builder, builder.fptosi(values, _INTEGERS))
+
+
+def _multiply_high(extend: Callable[..., Any]) -> Callable[..., Any]:
+    def generate(builder: Any, first: Any, second: Any) -> Any:
+        products = builder.mul(extend(builder, first, _INTEGERS), extend(builder, second, _INTEGERS))
+        return builder.trunc(builder.lshr(products, ir.Constant(_INTEGERS, [16] * LANE_COUNT)), _SHORTS)
+
+    return generate
+
+
+def _negate_negatives(builder: Any, values: Any) -> Any:
+    zeros = ir.Constant(_SHORTS, None)
+    return builder.select(builder.icmp_signed("<", values, zeros), builder.sub(zeros, values), values)
+
+
+_define_operator(operator.add, ir.IRBuilder.fadd)
+_define_operator(operator.iadd, ir.IRBuilder.fadd)
+_define_operator(operator.sub, ir.IRBuilder.fsub)
+_define_operator(operator.mul, ir.IRBuilder.fmul)
+_define_operator(operator.truediv, ir.IRBuilder.fdiv)
+# A comparison gives 1.0 or 0.0 in each lane.
+_define_operator(operator.le, _compare_lanes("<="))
+_define_operator(operator.eq, _compare_lanes("=="))
+
+broadcast_float = _create_unary(lambda builder, values: values, FLOAT_LANES, FLOAT_LANES)
+round_lanes = _create_unary(_call_llvm("rint", _FLOATS), FLOAT_LANES, FLOAT_LANES)
+compute_magnitudes = _create_unary(_call_llvm("fabs", _FLOATS), FLOAT_LANES, FLOAT_LANES)
+compute_square_roots = _create_unary(_call_llvm("sqrt", _FLOATS), FLOAT_LANES, FLOAT_LANES)
+# Both return the second operand if either is NaN.
+select_smaller = _create_binary(_select_first("<"), FLOAT_LANES)
+select_larger = _create_binary(_select_first(">"), FLOAT_LANES)
+# The lanes must be integers whose sum fits int32.
+sum_lanes = _create_unary(_add_lanes, FLOAT_LANES, types.int32)
+
+broadcast_short = _create_unary(lambda builder, values: values, _SHORT_LANES, _SHORT_LANES)
+convert_to_floats = _create_unary(
+    lambda builder, values: builder.uitofp(values, _FLOATS), _SHORT_LANES, FLOAT_LANES
+)
+add_saturated = _create_binary(_call_llvm("uadd.sat", _SHORTS), _SHORT_LANES)
+subtract_saturated = _create_binary(_call_llvm("usub.sat", _SHORTS), _SHORT_LANES)
+select_smaller_short = _create_binary(_call_llvm("umin", _SHORTS), _SHORT_LANES)
+# The lower and the upper 16 bits of a product.
+multiply_low = _create_binary(ir.IRBuilder.mul, _SHORT_LANES)
+multiply_high = _create_binary(_multiply_high(ir.IRBuilder.zext), _SHORT_LANES)
+# These three also serve lanes that hold int16 in two's complement.
+add_wrapped = _create_binary(ir.IRBuilder.add, _SHORT_LANES)
+multiply_high_signed = _create_binary(_multiply_high(ir.IRBuilder.sext), _SHORT_LANES)
+compute_short_magnitudes = _create_unary(_negate_negatives, _SHORT_LANES, _SHORT_LANES)
+
+
+def _get_pointer(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+    """Return a vector pointer to arguments[0][arguments[1]]. The index is an integer or a tuple."""
+    array_type, index_type = signature.args[:2]
+    if not isinstance(index_type, types.Integer):
+        indices = cgutils.unpack_tuple(builder, arguments[1])
+    else:
+        indices = [arguments[1]]
+    array = context.make_array(array_type)(context, builder, arguments[0])
+    pointer = cgutils.get_item_pointer(context, builder, array_type, array, indices)
+    vector_type = ir.VectorType(context.get_data_type(array_type.dtype), LANE_COUNT)
+    return builder.bitcast(pointer, vector_type.as_pointer())
+
+
+def _is_supported(array: Any) -> bool:
+    return array.layout == "C" and array.dtype in (types.float32, types.int16)
+
+
+@intrinsic
+def load_lanes(typing_context: Any, array: Any, index: Any) -> Any:
+    """Return the `LANE_COUNT` elements from `index` on, of a contiguous float32 or int16 array."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        values = builder.load(_get_pointer(context, builder, signature, arguments), align=1)
+        return values if array.dtype == types.float32 else builder.sitofp(values, _FLOATS)
+
+    return (FLOAT_LANES(array, index), generate_code) if _is_supported(array) else None
+
+
+@intrinsic
+def load_shorts(typing_context: Any, array: Any, index: Any) -> Any:
+    """Like `load_lanes` for an int16 array, without the conversion to float32."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.load(_get_pointer(context, builder, signature, arguments), align=1)
+
+    return (_SHORT_LANES(array, index), generate_code) if _is_supported(array) else None
+
+
+@intrinsic
+def store_lanes(typing_context: Any, array: Any, index: Any, values: Any) -> Any:
+    """For an int16 array, `values` must be within its range, and are truncated."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        stored = arguments[2]
+        if array.dtype == types.int16 and values == FLOAT_LANES:
+            stored = _truncate_floats(builder, stored)
+        builder.store(stored, _get_pointer(context, builder, signature, arguments), align=1)
+
+    return (types.void(array, index, values), generate_code) if _is_supported(array) else None
+
+
+@intrinsic
+def mask_lanes(typing_context: Any, array: Any, index: Any, weights: Any) -> Any:
+    """Zero each of the `LANE_COUNT` elements from `index` on whose weight is 0."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        pointer = _get_pointer(context, builder, signature, arguments)
+        values = builder.load(pointer, align=1)
+        is_zero = builder.fcmp_ordered("==", arguments[2], ir.Constant(_FLOATS, None))
+        builder.store(builder.select(is_zero, ir.Constant(values.type, None), values), pointer, align=1)
+
+    return (types.void(array, index, FLOAT_LANES), generate_code) if _is_supported(array) else None
