@@ -1,7 +1,7 @@
 """Ranks the variables that may separate a pair, and tests their subsets within a bound."""
 
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, cached_property
 from itertools import combinations
 from math import comb
 
@@ -45,6 +45,10 @@ class CandidateRanker:
     # may_precede[a, b] is false if knowledge puts a in a later tier than b.
     may_precede: NDArray[np.bool_]
 
+    @cached_property
+    def _may_follow(self) -> NDArray[np.bool_]:
+        return np.ascontiguousarray(self.may_precede.T)
+
     def rank_candidates(
         self,
         x: NDArray[np.intp],
@@ -66,7 +70,7 @@ class CandidateRanker:
             np.column_stack((x, y, excluded)).astype(np.intp),
             pools,
             np.ascontiguousarray(pool_rows),
-            np.ascontiguousarray(self.may_precede.T),
+            self._may_follow,
             skeleton.runner.coverage.site_words,
             skeleton.marginal_effect,
             skeleton.weakest.effect,

@@ -1,7 +1,5 @@
 """Tests the remaining candidate separators of each edge, and finds the edges that stay unresolved."""
 
-from collections import defaultdict
-from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import combinations
 from math import comb
@@ -10,8 +8,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.graph.bitsets import create_bitset, list_members, pack_rows, unpack_rows
-from fedcausal.protocol.tester import Verdict
+from fedcausal.graph.bitsets import list_members, pack_rows, unpack_rows
+from fedcausal.protocol.tester import NO_VARIABLE, Verdict
 from fedcausal.search.candidates import (
     EXHAUSTIVE_CANDIDATE_COUNT,
     EXHAUSTIVE_SUBSET_COUNT,
@@ -21,9 +19,9 @@ from fedcausal.search.candidates import (
     search_subsets,
 )
 from fedcausal.search.facts import IndexKey
-from fedcausal.search.runner import unpad_set, unpad_sets
+from fedcausal.search.runner import unpad_set
 from fedcausal.search.separators import PoolFinder
-from fedcausal.search.skeleton import Pair, list_pairs
+from fedcausal.search.skeleton import Pair, Skeleton, list_pairs
 
 # Few pairs have large pools, and a pool holds no known effect of the pair, so its bound is higher than
 # that of a neighbourhood. It grows with `max_depth`, by which an analyst asks for a longer search.
@@ -118,7 +116,7 @@ class EdgeResolver:
 
     def find_obstacles(self) -> dict[Pair, Obstacle]:
         """Return the unresolved pairs: those with a case in which every pool has a set without a verdict."""
-        undecided = self._group_undecided_tests()
+        undecided = _UndecidedTests(self.ranker.skeleton)
         cancelled = self.ranker.skeleton.cancelled
         obstacles = {
             pair: Obstacle(Verdict.INDEPENDENT, key.given)
@@ -130,31 +128,48 @@ class EdgeResolver:
                 continue
             pools = self.finder.find_pools(x, y)
             for case in pools.cases:
-                found = [self._find_obstacle(x, y, pool, pools.ancestors, undecided[x, y]) for pool in case]
+                found = [self._find_obstacle(x, y, pool, pools.ancestors, undecided) for pool in case]
                 if None not in found and found[0] is not None:
                     obstacles[x, y] = found[0]
                     break
         return obstacles
 
     def _find_obstacle(
-        self, x: int, y: int, pool: int, ancestors: int, undecided: Iterable[tuple[int, Obstacle]]
+        self, x: int, y: int, pool: int, ancestors: int, undecided: "_UndecidedTests"
     ) -> Obstacle | None:
         unobserved = self._find_unobserved_set(x, y, pool, ancestors)
         if unobserved is not None:
             return Obstacle(None, unobserved)
-        in_pool = [(given, obstacle) for given, obstacle in undecided if not given & ~pool]
-        connectors = self.finder.find_connectors(x, y, ancestors) if in_pool else 0
-        return next((obstacle for given, obstacle in in_pool if not given & ~connectors), None)
+        return undecided.find_first_test(x, y, pool & self.finder.find_connectors(x, y, ancestors))
 
-    def _group_undecided_tests(self) -> dict[Pair, list[tuple[int, Obstacle]]]:
-        """Return each edge's tests that a site could run but that have no verdict, with their bitsets."""
-        skeleton = self.ranker.skeleton
-        groups = defaultdict(list)
+
+class _UndecidedTests:
+    """Each edge's tests that a site could run but that have no verdict. Noise can make them millions."""
+
+    def __init__(self, skeleton: Skeleton) -> None:
+        self._variable_count = skeleton.variable_count
+        self._dependent_at_row_level = skeleton.dependent_at_row_level
+        width = max((batch.z.shape[1] for batch, _ in skeleton.undecided), default=0)
+        parts = [(np.empty(0, np.intp), np.empty((0, width), np.int16), np.empty(0, np.uint8))]
         for batch, verdicts in skeleton.undecided:
             is_kept = skeleton.is_adjacent[batch.x, batch.y]
             is_kept &= skeleton.runner.coverage.find_common_sites(batch).any(axis=1)
-            columns = (column[is_kept].tolist() for column in (batch.x, batch.y, verdicts))
-            for given, x, y, verdict in zip(unpad_sets(batch.z[is_kept]), *columns, strict=True):
-                if IndexKey(x, y, given) not in skeleton.dependent_at_row_level:
-                    groups[x, y].append((create_bitset(given), Obstacle(Verdict(verdict), given)))
-        return groups
+            sets = np.pad(batch.z, ((0, 0), (0, width - batch.z.shape[1])), constant_values=NO_VARIABLE)
+            codes = batch.x.astype(np.intp) * self._variable_count + batch.y
+            parts.append((codes[is_kept], sets[is_kept], verdicts[is_kept]))
+        codes, sets, verdicts = map(np.concatenate, zip(*parts, strict=True))
+        order = np.argsort(codes, kind="stable")
+        self._codes, self._sets, self._verdicts = codes[order], sets[order], verdicts[order]
+
+    def find_first_test(self, x: int, y: int, pool: int) -> Obstacle | None:
+        """Return the pair's first test whose conditioning set is within the bitset `pool`."""
+        code = x * self._variable_count + y
+        start, stop = self._codes.searchsorted((code, code + 1))
+        if start == stop:
+            return None
+        is_member = np.append(unpack_rows([pool], self._variable_count)[0], True)
+        for row in start + np.flatnonzero(is_member[self._sets[start:stop]].all(axis=1)):
+            given = unpad_set(self._sets[row])
+            if IndexKey(x, y, given) not in self._dependent_at_row_level:
+                return Obstacle(Verdict(int(self._verdicts[row])), given)
+        return None

@@ -15,8 +15,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.graph.bitsets import create_bitset, find_reachable, list_members, pack_rows, unpack_rows
+from fedcausal.graph.bitsets import pack_rows, unpack_rows
 from fedcausal.graph.marks import Mark
+from fedcausal.search.closures import ColliderPaths, Digraph
 from fedcausal.search.orientation import Orientation
 from fedcausal.search.skeleton import Skeleton
 
@@ -48,20 +49,13 @@ class PoolFinder:
         nonancestors = orientation.graph.find_nonancestors(descendants)
         may_be_tail = is_possible & may_precede.T & ~unpack_rows(nonancestors, len(descendants))
         may_be_arrow = is_possible & ~unpack_rows(descendants, len(descendants)).T
-        self._neighbors = pack_rows(is_possible)
         self.possible_parents = pack_rows(may_be_tail)
-        self._incoming = pack_rows(may_be_arrow.T)
-        self._spouses = pack_rows(may_be_arrow & may_be_arrow.T)
-        self._continuations = [
-            {previous: create_bitset(following) for previous, following in noncolliders.items()}
-            for noncolliders in orientation.facts.noncolliders
-        ]
+        self._parent_graph, self._neighbor_graph = Digraph(may_be_tail), Digraph(is_possible)
+        self._collider_paths = ColliderPaths(may_be_arrow, orientation.facts.noncolliders)
 
     def find_pools(self, x: int, y: int) -> SeparatorPools:
-        others = ~(1 << x | 1 << y)
-        ancestors_of = {
-            node: find_reachable(self.possible_parents, 1 << node, others) & others for node in (x, y)
-        }
+        others = (1 << len(self._marks)) - 1 & ~(1 << x | 1 << y)
+        ancestors_of = {node: self._parent_graph.find_reachable(node, others) & others for node in (x, y)}
         ancestors = ancestors_of[x] | ancestors_of[y]
         cases: list[tuple[int, ...]] = [
             (self.possible_parents[b] & others,)
@@ -79,29 +73,12 @@ class PoolFinder:
 
     def find_connectors(self, x: int, y: int, ancestors: int) -> int:
         """Return the `ancestors` with a path of `ancestors` to each end. A minimal set has no other."""
-        return find_reachable(self._neighbors, 1 << x, ancestors) & find_reachable(
-            self._neighbors, 1 << y, ancestors
-        )
+        from_x, from_y = (self._neighbor_graph.find_reachable(end, ancestors) for end in (x, y))
+        return from_x & from_y
 
     def _find_possible_d_sep(self, node: int, other_ancestors: int, ancestors: int) -> int:
         pool = self.possible_parents[node]
         if not self._allow_confounding:
             return pool
         # A spouse is no ancestor of `node`, so it must be one of the other end.
-        pending = [(node, self._spouses[node] & other_ancestors)]
-        # The nodes from which every step has been taken, and the steps taken from the others.
-        complete, taken = 0, [0] * len(self._marks)
-        while pending and ancestors & ~pool:
-            previous, colliders = pending.pop()
-            pool |= colliders
-            for collider in list_members(colliders & ~complete):
-                blocked = self._continuations[collider].get(previous, 0)
-                if blocked:
-                    blocked |= 1 << previous
-                else:
-                    complete |= 1 << collider
-                following = self._incoming[collider] & ancestors & ~blocked & ~taken[collider]
-                taken[collider] |= following
-                pool |= following
-                pending.append((collider, following & self._spouses[collider]))
-        return pool
+        return self._collider_paths.extend_pool(pool, node, other_ancestors, ancestors)
