@@ -72,15 +72,19 @@ class DecidedTests:
         hashes = hash_keys(batch)
         positions = self._find_positions(hashes)
         absent_rows = np.flatnonzero(positions == ABSENT)
-        absent_hashes = hashes[absent_rows]
+        absent_hashes = hashes.take(absent_rows, axis=0)
         new_rows = absent_rows[find_first_occurrences(absent_hashes)]
         # Splitting a row-level batch would add a round trip to the sites for each part.
         step = MAX_SEGMENT_TEST_COUNT if batch.method == Method.MOMENT else max(1, len(new_rows))
+        first_segment_index = len(self._segment_records)
         for start in range(0, len(new_rows), step):
             part = batch.select_rows(new_rows[start : start + step])
             segment = encode_segment(part, compute_records(part))
             self._commit_segment(segment)
             self.add_segment(segment)
+        if len(new_rows) == len(batch) > 0:
+            # In a first search every test is new, so the new segments hold the records in order.
+            return np.concatenate(self._segment_records[first_segment_index:]).reshape(-1).view(RECORD_DTYPE)
         positions[absent_rows] = self._find_positions(absent_hashes)
         return self._get_records(positions)
 

@@ -8,6 +8,7 @@ from fedcausal.analysis.decided_tests import DecidedTests
 from fedcausal.analysis.inspection import Inspector
 from fedcausal.citest.verdicts import ThresholdTester
 from fedcausal.protocol.answers import AnswerSource
+from fedcausal.protocol.garbage_collection import reduce_collection_frequency
 from fedcausal.protocol.graph_document import Edge, GraphDocument, TestSummary
 from fedcausal.protocol.roster import ExcludedSite, Roster
 from fedcausal.protocol.settings import SearchSettings
@@ -30,6 +31,7 @@ def run_analysis(
     return build_graph(inspector, excluded_sites, settings, report_progress)
 
 
+@reduce_collection_frequency()
 def build_graph(
     inspector: Inspector,
     excluded_sites: Sequence[ExcludedSite],

@@ -44,7 +44,14 @@ class TestBatch:
         return len(self.x)
 
     def select_rows(self, rows: NDArray[np.integer] | NDArray[np.bool_] | slice) -> "TestBatch":
-        return TestBatch(self.x[rows], self.y[rows], self.z[rows], self.restriction[rows], self.method)
+        if isinstance(rows, slice):
+            return TestBatch(self.x[rows], self.y[rows], self.z[rows], self.restriction[rows], self.method)
+        # `take` gathers narrow rows several times faster than indexing does.
+        indices = np.flatnonzero(rows) if rows.dtype == np.bool_ else rows
+        x, y, z, restriction = (
+            part.take(indices, axis=0) for part in (self.x, self.y, self.z, self.restriction)
+        )
+        return TestBatch(x, y, z, restriction, self.method)
 
 
 @dataclass(frozen=True)

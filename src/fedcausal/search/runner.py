@@ -99,13 +99,13 @@ class TestRunner:
         positions = self._index.find_positions(hashes)
         is_observed = self.coverage.find_common_sites(batch).any(axis=1)
         absent_rows = np.flatnonzero((positions == ABSENT) & is_observed)
-        absent_hashes = hashes[absent_rows]
+        absent_hashes = hashes.take(absent_rows, axis=0)
         new_rows = absent_rows[find_first_occurrences(absent_hashes)]
         for start in range(0, len(new_rows), MAX_BATCH_TEST_COUNT):
             rows = new_rows[start : start + MAX_BATCH_TEST_COUNT]
             part = batch.select_rows(rows)
             self._store_outcomes(self._tester.run_tests(part))
-            self._index.append_hashes(hashes[rows])
+            self._index.append_hashes(hashes.take(rows, axis=0))
             self._count_tests(part)
         positions[absent_rows] = self._index.find_positions(absent_hashes)
         return TestOutcomes(*(column[positions + 1] for column in self._columns))

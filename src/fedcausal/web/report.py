@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from fedcausal.analysis.inspection import Inspector
 from fedcausal.evidence.explanation import Explanation, PairExplainer
 from fedcausal.evidence.wording import format_count
+from fedcausal.protocol.garbage_collection import reduce_collection_frequency
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.roster import Roster
 from fedcausal.web.graph_view import GraphView, Publication, build_graph_view
@@ -50,6 +51,7 @@ class _ReportData(msgspec.Struct):
     separations: list[tuple[int, int, list[int], float]]
 
 
+@reduce_collection_frequency()
 def render_report(
     graph: GraphDocument,
     roster: Roster,
