@@ -18,6 +18,8 @@ from collections import defaultdict
 from pathlib import Path
 
 SAMPLE_INTERVAL = 0.5
+# The phases in which tests are chosen, computed and replicated, without waiting for a site.
+TEST_PHASES = ("skeleton", "refinement", "colliders", "orientation", "possible_d_sep", "publication")
 EXECUTABLE = Path(sys.executable).with_name("fedcausal")
 
 
@@ -68,12 +70,15 @@ def time_run(executable, study, run_options):
             sys.exit(f"{executable} exited with code {process.returncode}:\n{text[-4000:]}")
         digest = hashlib.sha256(Path(output_directory, "graph.json").read_bytes()).hexdigest()
     phases = {name: float(value) for name, value in re.findall(r"^\s*([a-z_]+)\s+(\d+\.\d)\s*$", text, re.M)}
-    phases["outside_search"] = seconds - sum(phases.values())
+    published_at = float(re.search(r"([\d.]+) s +published", text)[1])
+    phases = {"start": published_at - sum(phases.values()), **phases, "results": seconds - published_at}
+    test_seconds = sum(phases.get(name, 0.0) for name in TEST_PHASES)
     test_count, site_count = re.search(r"from\s+([\d,]+)\s+tests\s+on\s+(\d+)", text).groups()
     f1 = re.search(r"adjacency F1 (\S+)", text)[1]
     print(
         f"{seconds:.1f} s, {cpu_seconds:.0f} CPU s, {total_peak:.1f} GB (one process {process_peak:.1f}),",
-        f"{test_count} tests, {site_count} sites, F1 {f1}, graph {digest[:8]}\n ",
+        f"{test_count} tests at {int(test_count.replace(',', '')) / test_seconds / 1000:.0f}k/s,",
+        f"{site_count} sites, F1 {f1}, graph {digest[:8]}\n ",
         ", ".join(f"{name} {value:.1f}" for name, value in phases.items() if value >= 0.1),
         flush=True,
     )
