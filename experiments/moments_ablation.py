@@ -24,6 +24,8 @@ INTERACTION_WEIGHTS = (
     "_MAIN_INTERACTION_WEIGHT",
     "_NONLINEAR_INTERACTION_WEIGHT",
     "_MIXED_INTERACTION_WEIGHT",
+    "_MAIN_MEDIATED_WEIGHT",
+    "_NONLINEAR_MEDIATED_WEIGHT",
 )
 # Name: scenario, module of `fedcausal.citest`, replaced attributes.
 VARIANTS = {

@@ -130,6 +130,26 @@ def test_interaction_from_the_logistic_link_is_not_dependence():
     assert study.summarize_test("x", "y", "a", "b").verdict != "dependent"
 
 
+def test_interaction_through_a_binary_mediator_is_not_dependence():
+    rng = np.random.default_rng(13)
+    a, b = rng.normal(size=(2, 2_000_000))
+    mediator, y = a + b + rng.logistic(size=(2, len(a))) > 3
+    study = Study([{"a": a, "b": b, "x": mediator + rng.normal(size=len(a)), "y": y}])
+
+    assert study.compute_record("x", "y", "a", "b")["z_score"] > 8
+    assert study.summarize_test("x", "y", "a", "b").verdict != "dependent"
+
+
+def test_missingness_caused_by_a_skewed_variable_is_not_dependence():
+    """The variance of x is far greater among the records that have y."""
+    rng = np.random.default_rng(14)
+    z = rng.normal(size=200_000)
+    x, y = z + rng.logistic(size=len(z)) > 2, z + rng.normal(size=len(z))
+    y[3 * x - z + rng.logistic(size=len(z)) < 1.5] = np.nan
+
+    assert Study([{"x": x, "y": y, "z": z}]).summarize_test("x", "y", "z").verdict == "inconclusive"
+
+
 def test_values_missing_at_random_leave_conditioning_complete():
     rng = np.random.default_rng(10)
     sites = [sample_fork(rng, 60_000) for _ in range(3)]

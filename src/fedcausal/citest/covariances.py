@@ -33,7 +33,8 @@ class Strata(NamedTuple):
     slots: NDArray[np.uint8]
     noise_gains: NDArray[np.float32]
     # Two values for variables a >= b, at twice the sum of a's `pair_offset` and b's `position`: their record
-    # count, and how far either's mean moves, in standard deviations, where the other is observed.
+    # count, and how far either's mean moves, in standard deviations, where the other is observed. The shift
+    # is multiplied by 1 + curvature, because a variance moves with its mean by the skewness.
     pair_values: NDArray[np.float32]
     # For each stratum.
     sites: NDArray[np.int64]
@@ -105,8 +106,8 @@ def convert_gram(
             pair = 2 * (first.pair_offset + second.position)
             strata.pair_values[pair] = count
             strata.pair_values[pair + 1] = max(
-                _measure_shift(gram, first_columns, second_columns, count),
-                _measure_shift(gram, second_columns, first_columns, count),
+                _measure_shift(gram, first_columns, second_columns, count) * (1 + first.curvature),
+                _measure_shift(gram, second_columns, first_columns, count) * (1 + second.curvature),
             )
             _read_covariances(gram, first_columns, second_columns, count, block)
             output = strata.covariances[first.block_offset + first.count * second.start :]

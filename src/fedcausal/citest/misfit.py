@@ -2,11 +2,11 @@
 
 Both residuals must keep a common function of Z for a false dependence to appear. So every term is a
 product of X's and Y's coefficients on the same conditioners, and is 0 when either ignores them.
-The weights are fitted in journal/misfit-allowance.md.
+The weights are fitted in journal/misfit-allowance.md and journal/null-rates-and-weak-effects.md.
 """
 
 from fedcausal.citest.compilation import compile_subroutine
-from fedcausal.citest.lanes import Lanes, broadcast, load, select, square_root, store
+from fedcausal.citest.lanes import Lanes, broadcast, load, minimum, select, square_root, store
 from fedcausal.citest.workspace import (
     BEYOND_BASIS,
     COUNT,
@@ -26,6 +26,10 @@ _MAIN_TAIL_WEIGHT, _NONLINEAR_TAIL_WEIGHT = 0.005, 0.02
 # Two conditioners interact in a feature by the product of their coefficients and the feature's curvature.
 _MAIN_INTERACTION_WEIGHT, _NONLINEAR_INTERACTION_WEIGHT = 0.5, 0.75
 _MIXED_INTERACTION_WEIGHT = 0.5
+# An interaction that a mediator passes on is of lower order in the coefficients: it dominates at small ones.
+_MAIN_MEDIATED_WEIGHT, _NONLINEAR_MEDIATED_WEIGHT = 0.1, 0.05
+# A rare condition's own curvature is covered by the interaction term.
+_MAX_MEDIATED_CURVATURE = 1.0
 # Covariances over different records disagree when missingness depends on the test's variables.
 _SELECTION_WEIGHT = 1.0
 
@@ -41,21 +45,28 @@ def estimate_misfits(work: Workspace, given_count: int) -> None:
     )
     main_misfit, nonlinear_misfit = broadcast(0), broadcast(0)
     main_sum, nonlinear_sum = broadcast(0), broadcast(0)
+    pair_sum, root_sum = broadcast(0), broadcast(0)
     for position in range(given_count):
         main, nonlinear = _multiply_energies(work, given_count, position, TOTAL)
         main_rest, nonlinear_rest = _multiply_energies(work, given_count, position, BEYOND_BASIS)
         is_continuous = load(work.fields, (position, IS_CONTINUOUS)) > 0
         main_misfit += select(is_continuous, _MAIN_TAIL_WEIGHT * main + main_rest, 0)
         nonlinear_misfit += select(is_continuous, _NONLINEAR_TAIL_WEIGHT * nonlinear + nonlinear_rest, 0)
-        main_misfit += _MAIN_INTERACTION_WEIGHT * x_curvature * y_curvature * main * main_sum
-        nonlinear_misfit += _NONLINEAR_INTERACTION_WEIGHT * curvature * main * main_sum
+        pair_sum += main * main_sum
         nonlinear_misfit += _MIXED_INTERACTION_WEIGHT * (nonlinear * main_sum + main * nonlinear_sum)
+        root = square_root(main + nonlinear)
+        nonlinear_misfit += _NONLINEAR_MEDIATED_WEIGHT * root * root_sum
+        root_sum += root
         main_sum += main
         nonlinear_sum += nonlinear
         # Noise in Z's covariances biases the coefficients, as errors in variables do.
         main_noise, nonlinear_noise = _multiply_energies(work, given_count, position, NOISE_WEIGHTED)
         main_misfit += load(work.scalars, NOISE_TRACE) * main_noise
         nonlinear_misfit += load(work.scalars, NOISE_TRACE) * nonlinear_noise
+    main_misfit += _MAIN_INTERACTION_WEIGHT * x_curvature * y_curvature * pair_sum
+    nonlinear_misfit += _NONLINEAR_INTERACTION_WEIGHT * curvature * pair_sum
+    mediated_curvature = minimum(x_curvature * y_curvature, _MAX_MEDIATED_CURVATURE)
+    main_misfit += _MAIN_MEDIATED_WEIGHT * mediated_curvature * square_root(pair_sum)
     selection = _SELECTION_WEIGHT * load(work.scalars, SHIFT)
     store(work.scalars, MAIN_MISFIT, main_misfit + selection * main_sum)
     store(work.scalars, NONLINEAR_MISFIT, nonlinear_misfit + selection * (main_sum + nonlinear_sum))
