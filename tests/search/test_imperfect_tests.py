@@ -96,6 +96,21 @@ def test_edge_that_a_common_effect_cancels_is_restored():
     assert edges["a", "c"].target_mark == edges["b", "c"].target_mark == "arrow"
 
 
+def test_weak_edge_that_persists_given_the_parents_is_restored():
+    """The effect of a on b is under twice the margin, and vanishes given their common effect c."""
+    effects = {"ab": 0.01, "ac": 0.1, "bc": 0.1, "dc": 0.3, "ec": 0.3, "fa": 0.2, "gb": 0.2}
+    result = search_linear_model("abcdefg", effects, margin=0.006)
+    edges = {"".join(sorted(edge.source + edge.target)): edge for edge in result.edges}
+    assert set(edges) == {"".join(sorted(pair)) for pair in effects}
+    assert edges["ab"].status == "unresolved"
+
+
+def test_weak_path_through_a_parent_without_an_arrowhead_is_not_restored():
+    """No mark shows that c causes a and b, so their parents leave an effect of 0.01."""
+    result = search_linear_model("abc", {"ca": 0.1, "cb": 0.1}, margin=0.006)
+    assert format_edges(result.edges) == {"a o-o c", "b o-o c"}
+
+
 def test_proxies_of_a_hub_remove_none_of_its_edges():
     """Given five children, the hub's partial correlation with a sixth falls below the margin."""
     weights = np.zeros((13, 13))

@@ -1,4 +1,4 @@
-"""Restores the edges that only conditioning on their own effects removed.
+"""Restores the edges that a conditioning set cancelled.
 
 Conditioning on a common effect adds a dependence that can cancel an edge. A true separating set still
 separates without its members that are no ancestors of the pair. See journal/search-cancellation.md.
@@ -17,6 +17,10 @@ from fedcausal.search.skeleton import Skeleton
 
 # The pair's smallest effect given ancestors must exceed the separating test's upper bound by this factor.
 MIN_EFFECT_FACTOR = 2.0
+# Above this effect a chance cancellation is rarer than a wrong set of parents.
+MAX_WEAK_EFFECT = 0.012
+# Every variation of the parents must leave this share of a weak effect.
+_MIN_STABLE_SHARE = 0.6
 _CANDIDATE_COUNT = 8
 _PHASE = "possible_d_sep"
 
@@ -45,22 +49,78 @@ def restore_cancelled_pairs(ranker: CandidateRanker, possible_parents: Sequence[
     is_cancelled = _find_unexplained_effects(ranker, x, y, pools) > 0
     x, y = x[is_cancelled], y[is_cancelled]
 
-    for a, b in zip(x.tolist(), y.tolist(), strict=True):
-        skeleton.cancelled[a, b] = skeleton.weakest.get_key(a, b)
     batch = _create_ancestral_batch(
         ranker, x, y, [pool for pool, keep in zip(pools, is_cancelled, strict=True) if keep]
     )
+    _restore_pairs(skeleton, batch)
+
+
+def restore_weak_pairs(skeleton: Skeleton, possible_parents: Sequence[int]) -> int:
+    """Restore the pairs that keep a weak effect given their parents, and return their number.
+
+    The parents of both ends separate a pair that has no edge and no hidden cause, whereas many other sets
+    can cancel a weak effect. See journal/null-rates-and-weak-effects.md.
+    """
+    is_possible_parent = unpack_rows(possible_parents, skeleton.variable_count)
+    is_parent = is_possible_parent & ~is_possible_parent.T
+    parents = sort_sets(np.where(is_parent, np.arange(skeleton.variable_count), NO_VARIABLE))
+    parents = parents[:, : skeleton.max_depth + 1]
+    x, y = _list_restorable_pairs(skeleton)
+    batch = _create_union_batch(skeleton, x, y, parents[x], parents[y])
+    outcomes = skeleton.run_tests(batch, _PHASE)
+    is_weak = (outcomes.verdict == Verdict.DEPENDENT) & (outcomes.effect < MAX_WEAK_EFFECT)
+    batch, effects = batch.select_rows(is_weak), outcomes.effect[is_weak]
+
+    # A mark can be wrong or a circle, so each possible parent in turn is removed from the set or added to it.
+    rows, members = np.nonzero(is_possible_parent[batch.x] | is_possible_parent[batch.y])
+    is_removed = batch.z[rows] == members[:, np.newaxis]
+    kept = np.where(is_removed, NO_VARIABLE, batch.z[rows])
+    added = np.where(is_removed.any(axis=1), NO_VARIABLE, members)[:, np.newaxis]
+    smallest = np.ones_like(skeleton.marginal_effect)
+    for variation in (
+        _create_union_batch(skeleton, batch.x, batch.y, parents[batch.x]),
+        _create_union_batch(skeleton, batch.x, batch.y, parents[batch.y]),
+        _create_union_batch(skeleton, batch.x[rows], batch.y[rows], kept, added),
+    ):
+        outcomes = skeleton.run_tests(variation, _PHASE)
+        remaining = np.where(outcomes.verdict == Verdict.INDEPENDENT, 0, outcomes.effect)
+        remaining[outcomes.verdict == Verdict.UNTESTABLE] = 1
+        np.minimum.at(smallest, (variation.x, variation.y), remaining)
+    batch = batch.select_rows(smallest[batch.x, batch.y] > _MIN_STABLE_SHARE * effects)
+    _restore_pairs(skeleton, batch)
+    return len(batch)
+
+
+def _list_restorable_pairs(skeleton: Skeleton) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return the pairs that a moment test separates and that have not been restored before."""
+    is_restorable = skeleton.find_separated() & (skeleton.weakest.method == Method.MOMENT)
+    for pair in skeleton.cancelled:
+        is_restorable[pair] = False
+    x, y = np.nonzero(np.triu(is_restorable))
+    return x, y
+
+
+def _restore_pairs(skeleton: Skeleton, batch: TestBatch) -> None:
+    for pair in zip(batch.x.tolist(), batch.y.tolist(), strict=True):
+        skeleton.cancelled[pair] = skeleton.weakest.get_key(*pair)
     skeleton.restore_pairs(batch, skeleton.run_tests(batch, _PHASE), protect=False)
+
+
+def _create_union_batch(
+    skeleton: Skeleton, x: NDArray[np.integer], y: NDArray[np.integer], *sets: NDArray[np.integer]
+) -> TestBatch:
+    """Test pair i given the union of row i of all `sets`, unless that exceeds `max_depth`."""
+    given = sort_sets(np.hstack(sets))
+    given[:, 1:][given[:, 1:] == given[:, :-1]] = NO_VARIABLE
+    is_allowed = (given != NO_VARIABLE).sum(axis=1) <= skeleton.max_depth
+    return create_batch(x[is_allowed], y[is_allowed], sort_sets(given[is_allowed]))
 
 
 def _find_suspects(
     skeleton: Skeleton, is_ancestor: NDArray[np.bool_]
 ) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
     """Return the separated pairs that are clearly dependent given the possible ancestors in their set."""
-    is_eligible = skeleton.find_separated() & (skeleton.weakest.method == Method.MOMENT)
-    for pair in skeleton.cancelled:
-        is_eligible[pair] = False
-    x, y = np.nonzero(np.triu(is_eligible))
+    x, y = _list_restorable_pairs(skeleton)
     given = skeleton.weakest.given[x, y]
     is_dropped = (given != NO_VARIABLE) & ~(
         is_ancestor[x[:, np.newaxis], given] | is_ancestor[y[:, np.newaxis], given]

@@ -10,7 +10,7 @@ from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.tester import Tester
 from fedcausal.search import iod, notes, ordering
 from fedcausal.search.adjacency import find_adjacencies
-from fedcausal.search.cancellation import restore_cancelled_pairs
+from fedcausal.search.cancellation import restore_cancelled_pairs, restore_weak_pairs
 from fedcausal.search.candidates import CandidateRanker
 from fedcausal.search.facts import Fact, FactKind
 from fedcausal.search.knowledge import IndexedKnowledge
@@ -101,6 +101,8 @@ class _Search:
                 self._is_cut_off |= self.skeleton.is_adjacent & ~was_adjacent
             if np.array_equal(self.skeleton.is_adjacent, was_adjacent):
                 break
+            orientation, resolver = self._orient_edges()
+        if restore_weak_pairs(self.skeleton, resolver.finder.possible_parents):
             orientation, resolver = self._orient_edges()
         obstacles = resolver.find_obstacles()
         if not self._allow_confounding:
