@@ -3,7 +3,8 @@
 python -m benchmarks.moment_null [--scenarios NAME...] [--rows 10000 ...] [--processes 4]
 
 Each study has 4 sites of equal size and 20 variables. A null is a non-adjacent pair given a minimal
-d-separating set that is not empty. An alternative is a direct effect given the child's other parents.
+d-separating set that is not empty, unless measurement errors connect its recorded values at two or more
+sites. An alternative is a direct effect given the child's other parents.
 A cell is "default/single/power" in percent: null rejections at the default thresholds, null rejections
 at alpha 0.01 with no correction for the number of pairs, and detected alternatives at the defaults.
 """
@@ -44,6 +45,21 @@ def list_null_keys(truth):
     return keys
 
 
+def count_dependent_sites(model, truth, key):
+    """Return the number of sites whose measurement errors d-connect the recorded variables of a null key."""
+    count = 0
+    for site in model.sites:
+        graph, recorded = nx.DiGraph(truth.dag_edges), {name: name for name in truth.variables}
+        graph.add_nodes_from(truth.variables)
+        for index, error in enumerate(site.measurement_errors):
+            for name in (model.node_names[node] for node in error.nodes):
+                recorded[name] = ("recorded", name)
+                graph.add_edges_from([(name, recorded[name]), (("error", index), recorded[name])])
+        given = {recorded[name] for name in key.given}
+        count += not nx.is_d_separator(graph, {recorded[key.x]}, {recorded[key.y]}, given)
+    return count
+
+
 def list_alternative_keys(truth):
     edges = [edge for edge in truth.dag_edges if edge[0] in truth.variables]
     return [
@@ -81,7 +97,7 @@ def count_rejections(name, row_count, seed):
         ThresholdTester(engine.site_variables, engine.compute_records, Thresholds()) for _ in range(2)
     )
     single.critical_z = -NormalDist().inv_cdf(Thresholds().alpha / len(COMPONENT_NAMES))
-    nulls = list_null_keys(truth)
+    nulls = [key for key in list_null_keys(truth) if count_dependent_sites(model, truth, key) < 2]
     counts = []
     for tester, keys in ((default, nulls), (single, nulls), (default, list_alternative_keys(truth))):
         verdicts = tester.run_tests(build_batch(keys, model.dictionary)).verdict
