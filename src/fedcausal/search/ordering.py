@@ -20,7 +20,7 @@ from fedcausal.search.runner import create_moment_batch, sort_sets
 from fedcausal.search.skeleton import Skeleton, list_pairs
 
 # The number of tests grows with the square of the variable count, and that of batches in proportion to it.
-MAX_VARIABLE_COUNT = 64
+MAX_VARIABLE_COUNT = 40
 # Paths rarely cancel to within a smaller upper bound than this, so such a separation is never doubted.
 MIN_DOUBTED_BOUND = 0.012
 # An independent test is clear if its effect is under this share of its interval's margin, or negligible.
@@ -116,15 +116,21 @@ def _list_prefixes(order: Sequence[int]) -> list[int]:
     return prefixes
 
 
+def _list_requests(order: list[int], moved: int) -> list[tuple[int, int]]:
+    """List the others before `moved`, the others after it, and `moved` at each index, with predecessors."""
+    others = [variable for variable in order if variable != moved]
+    prefixes = _list_prefixes(others)
+    before = list(zip(others, prefixes, strict=False))
+    after = [(variable, prefix | 1 << moved) for variable, prefix in before]
+    return [*before, *after, *((moved, prefix) for prefix in prefixes)]
+
+
 def _move_variable(
     selector: _ParentSelector, order: list[int], moved: int, later: Sequence[int]
 ) -> list[int]:
     """Return `order` with `moved` at its cheapest index. `later` holds each variable's later tiers."""
     others = [variable for variable in order if variable != moved]
-    prefixes, count = _list_prefixes(others), len(others)
-    requests = list(zip(others, prefixes, strict=False))
-    requests += [(variable, prefix | 1 << moved) for variable, prefix in requests]
-    requests += [(moved, prefix) for prefix in prefixes]
+    requests, count = _list_requests(order, moved), len(others)
     costs = np.array([cost for cost, _ in selector.select_parents(requests)])
     costs += [_TIER_COST * (later[variable] & prefix).bit_count() for variable, prefix in requests]
     totals = costs[2 * count :] + np.append(0, np.cumsum(costs[:count] - costs[count : 2 * count]))
@@ -137,10 +143,27 @@ def _move_variable(
 def _improve_order(selector: _ParentSelector, order: list[int], later: Sequence[int]) -> list[int]:
     for _ in range(_MAX_SWEEP_COUNT):
         previous = order
+        # Each batch is an entry of the replicated log, so test what the sweep is likely to need at once.
+        selector.select_parents([request for moved in order for request in _list_requests(order, moved)])
         for variable in previous:
             order = _move_variable(selector, order, variable, later)
         if order == previous:
             break
+    return order
+
+
+def _order_by_cardinality(
+    is_adjacent: NDArray[np.bool_], ranked: list[int], later: Sequence[int]
+) -> list[int]:
+    """Take next the variable of the earliest tier with most neighbours taken. A tree then has no collider."""
+    neighbors, remaining, order, taken = pack_rows(is_adjacent), list(ranked), [], 0
+    while remaining:
+        chosen = max(
+            remaining, key=lambda item: (later[item].bit_count(), (neighbors[item] & taken).bit_count())
+        )
+        remaining.remove(chosen)
+        order.append(chosen)
+        taken |= 1 << chosen
     return order
 
 
@@ -154,7 +177,7 @@ def find_sparsest_parents(
     # The starts depend on effects, so that renaming a variable changes nothing.
     ranked = sorted(variables, key=lambda variable: math.fsum(skeleton.marginal_effect[variable].tolist()))
     results = []
-    for start in (ranked, ranked[::-1]):
+    for start in (ranked, ranked[::-1], _order_by_cardinality(is_adjacent, ranked, later)):
         order = _improve_order(selector, start, later)
         selections = selector.select_parents(list(zip(order, _list_prefixes(order), strict=False)))
         parents = [0] * skeleton.variable_count

@@ -133,11 +133,13 @@ def _remove_edges(skeleton: Skeleton, keys: Sequence[IndexKey], is_incomplete: N
         skeleton.weakest.effect[batch.x, batch.y], np.minimum(moments.effect, _MAX_SAME_KEY_EFFECT)
     )
     margins = np.float32(_POWER_MARGIN_SHARE) * (outcomes.effect_upper - outcomes.effect)
-    # The test has little power against a U-shaped effect, which the nonlinear cells of the moments show.
+    # The test has little power against a U-shaped effect, which the nonlinear cells of the moments show,
+    # and none at noisy sites, whose answers lose the residuals' magnitudes.
     # Selection by missing values puts false effects in those cells, so there the test is trusted.
     is_complete = np.array([not is_incomplete[[key.x, key.y, *key.given]].any() for key in keys], np.bool_)
     is_independent = outcomes.verdict == Verdict.INDEPENDENT
-    is_independent &= ~(is_complete & moments.is_nonlinear & (moments.effect > _MAX_SAME_KEY_EFFECT))
+    limits = np.where(2 * margins > _NEGLIGIBLE_EFFECT, 1, 2) * _MAX_SAME_KEY_EFFECT
+    is_independent &= ~(is_complete & moments.is_nonlinear & (moments.effect > limits))
     removes_edge = is_independent & (
         outcomes.effect + margins < np.minimum(moment_effects, _MAX_REMOVAL_BOUND)
     )

@@ -25,6 +25,8 @@ _MAX_CLIPPED_WEIGHT = 0.02
 # With few variables, the records beyond the bound are extreme in the same pair, and scaling them correlates
 # it. So the bound is raised by this many feature variances over the variable count, up to the maximum.
 _NORM_MARGIN, _MAX_NORM_MARGIN = 64, 12
+# A larger cohort has a smaller share of its records beyond the bound, so its margin shrinks in proportion.
+_FULL_MARGIN_RECORD_COUNT = 10_000
 
 
 def compute_moment_answer(
@@ -48,6 +50,8 @@ def compute_moment_answer(
             counts = reader.count_squared_norms(thread_count)
             noisy = mechanism.add_noise("squared norms", counts, l2_sensitivity=1, rho_share=_NORM_SHARE)
             margin = min(_NORM_MARGIN // len(variables), _MAX_NORM_MARGIN) * FEATURE_UNIT**2
+            record_count = max(int(count_answer["record_count"][0]), _FULL_MARGIN_RECORD_COUNT)
+            margin = margin * _FULL_MARGIN_RECORD_COUNT // record_count
             bound = min(choose_squared_norm_bound(*noisy, bound) + margin, bound)
         gram, deviation = _release_gram(reader, bound, count_unit, mechanism, thread_count)
     return {

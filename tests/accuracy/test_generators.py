@@ -1,0 +1,129 @@
+"""A default search, with privacy noise, on data that the project's simulator did not generate."""
+
+import numpy as np
+import pytest
+
+from fedcausal.protocol.settings import Knowledge, SearchSettings
+from fedcausal.simulation.reference import PooledSites, run_reference
+from fedcausal.site.table import MemoryTable
+from tests.accuracy.cases import CASES, create_random_network, draw_linear
+from tests.accuracy.harness import Case, build_study, find_errors, search_case
+
+SMALL = (5_000, 8_000, 12_000)
+MEDIUM = (100_000, 20_000, 50_000)
+
+
+def list_marks(graph):
+    return {(edge.source, edge.source_mark, edge.target_mark, edge.target) for edge in graph.edges}
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "chain",
+        "diamond",
+        "inducing_path",
+        "hub",
+        "independent",
+        "site_shifts",
+        "sign_reversal",
+        "single_site_artefact",
+        "fork_cauchy",
+        "fork_costs",
+        "fork_micro_scale",
+        "fork_giga_scale",
+        "sentinel_in_effect",
+        "derived_flag",
+    ],
+)
+def test_small_study_has_no_error(name):
+    assert find_errors(CASES[name], search_case(CASES[name], SMALL).graph) == {}
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "shared_interaction",
+        "ordinal_30_levels",
+        "fork_threshold",
+        "missing_by_cause",
+        "missing_by_own_value",
+        "strong_chain_0.99",
+    ],
+)
+def test_spare_row_level_tests_settle_what_moments_cannot(name):
+    assert find_errors(CASES[name], search_case(CASES[name], MEDIUM).graph) == {}
+
+
+@pytest.mark.parametrize("name", ["triangle_u_shaped", "collider_squares"])
+def test_row_level_test_keeps_a_u_shaped_effect_at_small_sites(name):
+    assert "missed" not in find_errors(CASES[name], search_case(CASES[name], (5_000,) * 12).graph)
+
+
+@pytest.mark.parametrize("name", ["fork_ceiling", "fork_glasgow_score", "fork_sparse_counts"])
+def test_tied_value_does_not_collapse_the_scale(name):
+    result = search_case(CASES[name], MEDIUM)
+    z_quantiles = result.inspector.load_engine().marginal_answers[0]["quantiles"][2]
+
+    assert z_quantiles[-1] - z_quantiles[0] > 0.5
+    assert find_errors(CASES[name], result.graph) == {}
+
+
+def test_norm_bound_does_not_correlate_independent_causes():
+    for seed in range(6):
+        graph = search_case(CASES["collider_exact_sum"], (5_000,) * 12, seed).graph
+        assert ("x", "y", ()) in {(test.x, test.y, test.given) for test in graph.separated}
+
+
+def test_causal_order_restores_an_edge_that_a_common_effect_cancels():
+    case = create_random_network("linear", 8, 16)
+    graph = search_case(case, MEDIUM).graph
+    reasons = [edge.status_reason for edge in graph.edges if edge.status == "unresolved"]
+
+    assert reasons and all("other tests contradict it" in reason for reason in reasons)
+    assert find_errors(case, graph).keys() == {"unresolved"}
+
+
+def test_causal_order_adds_no_edge_for_a_hidden_confounder():
+    assert list_marks(search_case(CASES["latent_confounder"], SMALL).graph) == {
+        ("a", "circle", "arrow", "b"),
+        ("b", "arrow", "arrow", "c"),
+        ("c", "arrow", "circle", "d"),
+    }
+
+
+def test_order_of_rows_columns_and_sites_changes_nothing():
+    dictionary, tables = build_study(CASES["clinic"], SMALL, 1)
+    reordered = {
+        site: MemoryTable({name: column[::-1] for name, column in reversed(table.columns.items())})
+        for site, table in reversed(tables.items())
+    }
+    first, second = (
+        run_reference(PooledSites(dictionary, item, thread_count=1)).graph for item in (tables, reordered)
+    )
+
+    assert (first.edges, first.separated) == (second.edges, second.separated)
+
+
+def test_tiers_orient_a_chain():
+    settings = SearchSettings(knowledge=Knowledge(tiers=(("a",), ("b", "c", "d", "e", "f"))))
+    graph = search_case(CASES["chain"], SMALL, settings=settings).graph
+
+    assert list_marks(graph) == {("a", "circle", "arrow", "b")} | {
+        (cause, "tail", "arrow", effect) for cause, effect in ("bc", "cd", "de", "ef")
+    }
+
+
+@pytest.mark.parametrize(("missing_count", "is_released"), [(9, False), (2_000, True)])
+@pytest.mark.parametrize("has_noise", [False, True])
+def test_missing_count_passes_the_count_gate(missing_count, is_released, has_noise):
+    def generate_columns(rng, row_count, site_index):
+        columns = draw_linear("a>b b>c", rng, row_count, site_index)
+        columns["b"][:missing_count] = np.nan
+        return columns
+
+    case = Case(generate_columns, "a>b b>c")
+    result = search_case(case, (10_000,), has_noise=has_noise)
+
+    assert bool(result.inspector.load_engine().marginal_answers[0]["missing_counts"][1]) == is_released
+    assert find_errors(case, result.graph) == {}
