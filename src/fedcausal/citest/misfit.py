@@ -27,7 +27,7 @@ _MAIN_TAIL_WEIGHT, _NONLINEAR_TAIL_WEIGHT = 0.005, 0.02
 _MAIN_INTERACTION_WEIGHT, _NONLINEAR_INTERACTION_WEIGHT = 0.5, 0.75
 _MIXED_INTERACTION_WEIGHT = 0.5
 # An interaction that a mediator passes on is of lower order in the coefficients: it dominates at small ones.
-_MAIN_MEDIATED_WEIGHT, _NONLINEAR_MEDIATED_WEIGHT = 0.1, 0.05
+_MAIN_MEDIATED_WEIGHT, _NONLINEAR_MEDIATED_WEIGHT = 0.15, 0.08
 # A rare condition's own curvature is covered by the interaction term.
 _MAX_MEDIATED_CURVATURE = 1.0
 # Covariances over different records disagree when missingness depends on the test's variables.
