@@ -15,7 +15,7 @@ Nanoseconds for each row, at 20 and 48 columns:
 | BLAS `syrk`, float32 | 17 | 49 | Too narrow for BLAS. |
 | numba loop, int16 | 7.5 | 46 | The first version. |
 | numba, float32, blocks of 2 x 4 | 5.0 | 29 | Exact only for 8-bit values, too coarse for a rare outcome's residual. |
-| **Vector IR for paired multiply-add, 1 x 4** | 4.3 | 22 | Chosen. It is portable LLVM IR, with no x86 intrinsic. |
+| **Vector IR for paired multiply-add, 1 x 4** | 4.3 | 22 | Chosen, and later made 2 x 4. It is portable LLVM IR, with no x86 intrinsic. |
 | The same, 1 x 8 | 5.2 | 26 | I had guessed that latency was the limit. |
 
 The chosen loop is one `vpdpwssd` with a memory operand for every 32 products, and nothing else.
@@ -36,8 +36,90 @@ The chosen loop is one `vpdpwssd` with a memory operand for every 32 products, a
 A subsample for the fitting passes must not depend on row order, so it has to hash a row's values. Identical rows then share
 their fate, and health records with few measured variables have many identical rows.
 
+## From 50 to 100 times less CPU than python-fedci
+
+At this point one test on 40 sites of 100,000 rows took 0.35 to 0.48 s, and I believed that 100 times would need the
+peer's model: linear terms, one pass. That was wrong. The model, the three passes and the ten noisy sums are unchanged.
+
+The profile of one site was 1.5 ms of encoding (three times, once for each pass), 4 ms in the three kernels and about 3 ms of
+Python. The design has 25 columns.
+
+### Roofline
+
+The machine exposes no cycle counters. With other jobs running, a loop of nothing but `vpdpwssd` and its loads issues 3.5 to 4
+a nanosecond, and the float32 loops about 9 operations of 512 bits. My first estimate assumed twice that, and so
+predicted that explicit float32 vectors alone would be enough. They were already at the limit, so only fewer operations helped.
+
+| Work for one row | Operations of 512 bits | Limit, ns | Measured, ns |
+|---|---|---|---|
+| Normal scores of 4 columns, once | 15 | 1.7 | 2.7, with the read from memory |
+| Design and features, in each of 3 passes | about 9 (28 in float32) | 1.0 | 1.5 |
+| Finding and copying complete rows, in each pass | not counted | | 0.4 |
+| Gram matrix | about 10 multiply-adds | 2.4 | 2.4 |
+| Two linear predictors, in 2 passes | 3 multiply-adds | 0.8 | 0.7 |
+| 4 residual features with the design | 3.5 multiply-adds | 0.8 | 0.8 |
+
+The limits for multiply-adds come from the same loop, so they show only that the reductions around it cost little.
+
+### What each change gained
+
+Times are for one site unless a unit is given. The load changed between runs by up to 1.7 times, so each row compares
+runs of the same minute, or is scaled by the Gram kernel's time.
+
+| Change | Before | After |
+|---|---|---|
+| Explicit float32 vectors of 64 lanes (`lanes.py`) in place of LLVM's loop vectorizer, and Gram blocks of 2 x 4 with one reduction tree: the three kernels | 4.0 ms | 2.6 ms |
+| The same vectors for normal scores, with the sum of 12 ramps in registers | 1.5 ms | 0.94 ms |
+| Keeping up to 256 MB of codes between passes | 0.94 ms | 0.3 ms |
+| Hats in uint16 with saturating arithmetic; their norm from the sums of even and of odd hats | 3.7 ns a row | 2.6 ns |
+| Factors, products and norms in int16; zeroing excluded rows only in the first pass | 2.6 ns | 1.9 ns |
+| Linear predictors by paired multiply-add with 16-bit coefficients | 1.1 ns | 0.9 ns |
+| One design for all queries with the same variable types, level shares and tier | 0.6 ms (profiled) | 0.06 ms |
+| Score ramps in plain Python, not 20 NumPy calls on 12 values | 0.5 ms (profiled) | 0.13 ms |
+| Spline details as one matrix product | 0.4 ms (profiled) | 0.05 ms |
+| Noise scale from integer ratios, not `Fraction` (same bytes) | 0.47 ms (profiled) | below 0.05 ms |
+
+The benchmark's 40 sites share a process, so they share the design. A real site pays about 0.4 ms for the first query of each
+shape, and for most queries with a discrete conditioner. Without sharing the test would take about 10% longer.
+
+| Whole commands, old and new | Before | After |
+|---|---|---|
+| One continuous test | 0.28 to 0.43 s | 0.13 to 0.19 s |
+| Ratio to python-fedci, six runs | 39 to 53 | 97, 103, 107, 114, 117, 148 |
+| The same test compiled for AVX2 | 0.34 s | 0.19 s |
+| Batch on 10 million rows, CPU for a row and query | 142 to 144 ns | 77 to 92 ns |
+| Cold compilation | 13 to 18 s | 11 to 14 s |
+
+F1 on `missing_panels`, `combined` and `discrete_network` is the same to three digits, and no estimate that is compared with
+statsmodels moved by more than 0.1%. Over 200 data sets of 10 sites with 10,000 rows, the mean z at a slope of 0.1 went from
+7.35 to 7.34, and under an interacting null from 2.49 to 2.39.
+
+### What failed
+
+- **Padding the column stride** by one cache line, against 4K aliasing: no gain (fill 2.6 to 2.8 ns).
+- **Tiles of 256 rows**, to fit the first-level cache: no gain in the design, and the Gram kernel lost more than the load explains.
+- **128 lanes**: no gain.
+- Not built: **fused multiply-add** has the same bits everywhere, but is emulated in software on a virtual machine that hides it.
+  **Keeping the design between passes** would write and read 62 bytes a row, about as slow as computing it.
+  **One noise call for each pass** would save about 8%, but the stages' sensitivities could no longer be tested one by one.
+
+### A fault that the rewrite exposed
+
+Rounding differences moved the z of two independent rare outcomes from 2.90 to 3.05, past a test's limit of 3. Other seeds
+gave up to 4.3 with the old code: two Newton steps had not converged, because each is limited to 1.2 in log odds. A fit whose first
+step was limited now takes three steps, which share the same rho. Mean z under the null, for outcomes of 1% to 2%:
+
+| Rows | Noise | Two steps | Three steps |
+|---|---|---|---|
+| 600,000 (30 seeds) | None | 2.86 | 0.53 |
+| 2 million (10 seeds) | None | 5.00 | 0.08 |
+| 600,000 | Default | 0.97 | 0.85 |
+| 2 million | Default | 0.12 | 0.33 |
+
+With noise the difference is within the sampling error at these sizes. The gain is for `reference` and for larger sites.
+
 ## What is left
 
-One test at a site of 100,000 rows takes 6.9 ms at best: about half in the three kernels, and the rest in encoding, ten noise
-calls and building the design. Reaching 100 times less CPU than python-fedci would need about 3.2 ms, which means the peer's
-model: linear terms, one pass.
+Of one continuous test, the kernels take half, encoding a tenth, noise a seventh, and the rest is Python with no line above 1%.
+Large sites gained less, probably because their wider designs spend more of their time in Gram matrices, which were near the limit already.
+A logistic model needs one for each feature and step.

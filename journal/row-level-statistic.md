@@ -50,7 +50,8 @@ regressions, cut its noise further. Those two were changed together with the sel
 - **Clipping each Newton coefficient to keep a rare outcome stable.** The basis is overcomplete, so clipping breaks
   cancellations between columns. Two independent rare outcomes got a correlation of 0.129, and an odds ratio of 2.73 came
   out as 2.85. A bound on the step's root mean square in log odds gives 0.001 and 2.729. Only the comparison with
-  statsmodels showed the second fault. Three or four Newton steps gained nothing over two.
+  statsmodels showed the second fault. Three or four Newton steps seemed to gain nothing over two. That was wrong for
+  rare outcomes with strong risk factors ([speed](row-level-speed.md#a-fault-that-the-rewrite-exposed)).
 - **Fixed bins for the fitted probabilities** behind the odds ratio: 13% too low for 1% outcomes. With bins relative to the
   prevalence, four seeds were within 3.1%.
 - **Splines would be fine enough.** A threshold that x and y share leaves a bias of about 0.01 at any record count. An answer
