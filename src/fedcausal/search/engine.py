@@ -114,6 +114,7 @@ class _Search:
         skeleton = self.skeleton
         triples = np.concatenate((list_unshielded_triples(skeleton), list_margin_triples(skeleton)))
         facts = decide_triples(self._ranker, triples)
+        facts = [fact for fact in facts if not ordering.is_contradicted_by_order(skeleton, fact)]
         # A margin triple adds a separated pair, which carries marks but is not published as an edge.
         is_linked = skeleton.is_adjacent.copy()
         x, middle = np.array([fact.variables[:2] for fact in facts], np.intp).reshape(-1, 2).T

@@ -1,4 +1,4 @@
-"""Restores the edges that the sparsest causal order needs, although a test with little power removed them.
+"""Checks imprecise separations, and the triples that rest on them, against the sparsest causal order.
 
 Among the many sets that a dense neighbourhood offers, one often cancels an edge to within a wide interval.
 A causal order uses one set for each pair, the other parents, and a wrong order needs more edges than the
@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from fedcausal.graph.bitsets import create_bitset, find_reachable, list_members, pack_rows, unpack_rows
 from fedcausal.protocol.tester import NO_VARIABLE, Verdict, create_batch
-from fedcausal.search.facts import IndexKey
+from fedcausal.search.facts import Fact, FactKind, IndexKey
 from fedcausal.search.runner import create_moment_batch, sort_sets
 from fedcausal.search.skeleton import Skeleton, list_pairs
 
@@ -25,6 +25,8 @@ MAX_VARIABLE_COUNT = 40
 MIN_DOUBTED_BOUND = 0.012
 # An independent test is clear if its effect is under this share of its interval's margin, or negligible.
 _CLEAR_MARGIN_SHARE, _NEGLIGIBLE_EFFECT = 0.7, 0.02
+# The same share for a triple. It is lower, because a doubt there only leaves circles.
+_CLEAR_TRIPLE_SHARE = 0.6
 # A parent costs 1. These are the most that an omitted parent costs, and the cost of an order against tiers.
 _MAX_OMISSION_COST, _TIER_COST = 0.6, 10.0
 _MAX_SWEEP_COUNT = 4
@@ -226,3 +228,22 @@ def restore_ordered_pairs(skeleton: Skeleton, is_incomplete: NDArray[np.bool_]) 
         [key for pair in pairs for key in _list_ancestral_tests(skeleton, parents, *pair)]
     )
     skeleton.record_outcomes(batch, skeleton.run_tests(batch, _PHASE))
+
+
+def is_contradicted_by_order(skeleton: Skeleton, fact: Fact) -> bool:
+    """Return whether the order contradicts a collider or non-collider whose separating test is imprecise.
+
+    If the order joins the two ends, their edge may have cancelled. Without conditioners, though, that is
+    also how a hidden confounder looks, so a collider with a clearly absent effect stands.
+    """
+    (x, middle, y), parents = fact.variables, skeleton.ordered_parents
+    effect, upper = skeleton.weakest.effect[x, y], skeleton.weakest.effect_upper[x, y]
+    if not parents or upper <= MIN_DOUBTED_BOUND:
+        return False
+    is_shielded, *is_joined = (
+        (parents[a] >> b | parents[b] >> a) & 1 for a, b in ((x, y), (x, middle), (y, middle))
+    )
+    if is_shielded:
+        return bool(skeleton.weakest.get_key(x, y).given or effect > _CLEAR_TRIPLE_SHARE * (upper - effect))
+    is_collider = bool(parents[middle] >> x & parents[middle] >> y & 1)
+    return all(is_joined) and is_collider != (fact.kind is FactKind.COLLIDER)

@@ -177,20 +177,26 @@ def _estimate_slopes(
             continue
         inverse, products = whitener.T @ whitener, covariance[np.ix_(features, outcome_features)]
         slopes, scale = inverse @ products, units[outcome] / units[exposure]
+        # Undoing the clipping uses the noisy variances, so their noise enters the slopes once more.
+        exposure_deviation, outcome_error = answer["variance_deviations"][exposure], 0.0
         if not pair[outcome].is_discrete:
-            scale /= _undo_clipping(outcome_variances[0])[1]
+            share, shifted_share = (
+                _undo_clipping(outcome_variances[0] + shift)[1]
+                for shift in (0, answer["variance_deviations"][outcome])
+            )
+            scale, outcome_error = scale / share, shifted_share / share - 1
         if not pair[exposure].is_discrete:
-            variance, unclipped_share = _undo_clipping(1 / inverse[0, 0])
-            scale /= inverse[0, 0] * variance * unclipped_share
+            denominator, shifted_denominator = (
+                math.prod(_undo_clipping(1 / inverse[0, 0] + shift)) for shift in (0, exposure_deviation)
+            )
+            scale /= inverse[0, 0] * denominator
+            exposure_deviation = (shifted_denominator / denominator - 1) / inverse[0, 0]
         residual_variances = np.maximum(
             outcome_variances - (slopes * products).sum(axis=0), 0.01 * outcome_variances
         )
-        noise = (
-            answer["product_deviations"].max() ** 2 + (answer["variance_deviations"][exposure] * slopes) ** 2
-        )
-        variances = (
-            np.outer(np.diag(inverse), residual_variances) / answer["record_count"][0] + inverse**2 @ noise
-        )
+        noise = answer["product_deviations"].max() ** 2 + (exposure_deviation * slopes) ** 2
+        variances = np.outer(np.diag(inverse), residual_variances) / answer["record_count"][0]
+        variances += inverse**2 @ noise + (outcome_error * slopes) ** 2
         weighted_sums += slopes / (scale * variances)
         precisions += 1 / (scale * scale * variances)
     if has_level_features(pair[exposure]):
