@@ -41,7 +41,7 @@ def test_from_sign_in_to_a_lost_quorum(browser, tmp_path):
             edges = client.get_graph().document.edges
             assert count_drawn(page, "edge") == len(edges)
             pick_variables(page, edges[0].source, edges[0].target)
-            expect(page.locator(".forest-plot")).to_be_visible()
+            expect(page.locator(".forest-plot").first).to_be_visible()
             with page.expect_download() as download:
                 page.get_by_role("button", name="Evidence").click()
             assert download.value.path().read_bytes().startswith(b"PK")

@@ -33,7 +33,9 @@ def test_click_on_an_edge_shows_its_evidence(browser, tmp_path):
         page.select_option(".toolbar select", "1")
         pick_variables(page, edge.source)
         click_edge(page, edge.source, edge.target)
-        expect(page.locator(".plot-row")).to_have_count(edge.weakest_test.site_count + 1)
+        expect(page.locator(".forest-plot").first.locator(".plot-row")).to_have_count(
+            edge.weakest_test.site_count + 1
+        )
         expect(page.locator(".mark")).to_have_count(2)
         page.go_back()
         expect(page.locator(".panel h2")).to_have_text(edge.source)
