@@ -84,7 +84,7 @@ shape, and for most queries with a discrete conditioner. Without sharing the tes
 
 | Whole commands, old and new | Before | After |
 |---|---|---|
-| One continuous test | 0.28 to 0.43 s | 0.13 to 0.19 s |
+| One continuous test | 0.24 to 0.43 s | 0.12 to 0.19 s |
 | Ratio to python-fedci, six runs | 39 to 53 | 97, 103, 107, 114, 117, 148 |
 | The same test compiled for AVX2 | 0.34 s | 0.19 s |
 | Batch on 10 million rows, CPU for a row and query | 142 to 144 ns | 77 to 92 ns |
