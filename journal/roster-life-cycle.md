@@ -51,3 +51,13 @@ figures are mostly their CPU time; the network alone would cost 0.12 s against 1
 After a restore from a backup, a running site polled happily and never resent its offer, so the search waited for the
 site's periodic resend (35 s for the test). The leader now refuses a poll from a site without an offer, and the test
 takes 8 s.
+
+## A site that stays down
+
+In the first run with 40 machines and 500 million rows, one site was stopped for good. The first search waited its 300 s
+and published. Each repeat search then waited 300 s for the same site again, although everything else was stored: the
+timeout started at each search's request.
+
+Counting from the site's last contact would exclude, at once, a site that was down for maintenance all day and is just
+starting. So the wait carries over only after it has timed out once, ends with the site's next poll, and still leaves 5 s
+for each search. The state is the leader's alone, so a failover costs one more full timeout.

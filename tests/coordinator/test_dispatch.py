@@ -64,3 +64,17 @@ def test_large_request_is_split_into_batches_with_distinct_ids():
     queries = dict.fromkeys(map(str, range(MAX_BATCH_QUERY_COUNT + 1)), QUERY)
     batches = dict(split_queries("official", "cohort", queries))
     assert [len(query_ids) for query_ids in batches.values()] == [MAX_BATCH_QUERY_COUNT, 1]
+
+
+def test_site_that_stays_silent_gets_no_second_full_timeout():
+    queue = SiteQueue()
+    assert not queue.check_overdue(waiting_since=1000, timeout=300, now=1299)
+    assert queue.check_overdue(waiting_since=1000, timeout=300, now=1300)
+
+    assert not queue.check_overdue(waiting_since=1400, timeout=300, now=1404)
+    assert queue.check_overdue(waiting_since=1400, timeout=300, now=1405)
+    assert not queue.check_overdue(waiting_since=1400, timeout=600, now=1599)
+
+    queue.record_poll(WorkPoll((), 0), now=1700)
+    assert not queue.check_overdue(waiting_since=2100, timeout=300, now=2399)
+    assert queue.check_overdue(waiting_since=2100, timeout=300, now=2400)

@@ -86,7 +86,7 @@ class AnswerCollector:
 
     def check_timeout(self, site: str, waiting_since: float, description: str) -> Readiness | ExcludedSite:
         timeout = self._settings.site_timeout
-        if time.monotonic() < max(waiting_since, self._service.queues[site].last_progress_at) + timeout:
+        if not self._service.queues[site].check_overdue(waiting_since, timeout, time.monotonic()):
             return Readiness.PENDING
         return ExcludedSite(site, "timeout", f"the site {description} for {timeout:g} s")
 

@@ -58,6 +58,17 @@ class SiteQueue:
         self._batches: dict[str, Batch] = {}
         self._progress_count = 0
         self._restart_count = 0
+        # The start of a wait that timed out, if the site has not been in contact since.
+        self._overdue_since = float("inf")
+
+    def check_overdue(self, waiting_since: float, timeout: float, now: float) -> bool:
+        """Return whether a wait has timed out. A site that is still silent gets no second full timeout."""
+        start = max(min(waiting_since, self._overdue_since), self.last_progress_at)
+        if now < max(start + timeout, waiting_since + min(timeout, OFFLINE_TIMEOUT)):
+            return False
+        if not self.is_online(now):
+            self._overdue_since = start
+        return True
 
     def is_online(self, now: float) -> bool:
         return now - self.last_poll_at < OFFLINE_TIMEOUT
@@ -85,6 +96,7 @@ class SiteQueue:
         if is_progress and self._restart_count <= MAX_RESTART_COUNT:
             self.last_progress_at = now
         self._progress_count, self.last_poll_at = poll.progress_count, now
+        self._overdue_since = float("inf")
 
     def record_answers(self, cohort_id: str, query_ids: Collection[str], now: float) -> None:
         for batch in list(self._batches.values()):
