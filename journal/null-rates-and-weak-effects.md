@@ -1,0 +1,98 @@
+# Null rejections above alpha, and weak edges
+
+Figures are from seeds 1 to 9 and moment tests alone, except under "Fresh seeds". Each study's answers were computed once,
+so all variants saw the same noise. The figures in a table row are totals over its studies.
+
+## Problem
+
+`benchmarks.moment_null` rejected more than 1% of the nulls in `equipment_artefact` (3.1% at a million rows a site),
+`missing_panels` (2.9%, and 10.7% at 10 million) and `small_sites` (4.9% at 10 million). `weak_effects` had an F1 of 0.960.
+
+## `equipment_artefact`: the label was wrong
+
+All 5 rejected keys had measurement errors on their variables at two of the four sites. An error on a conditioner leaves its path
+open, so the recorded variables are dependent at half of the sites. The benchmark now adds each site's errors to the graph, and
+leaves out a key that is d-connected at two or more sites. A key that is dependent at one site still counts as a null.
+The test did not change for this.
+
+## `missing_panels`: a variance moves with its mean
+
+Most rejected keys hold a binary variable, often a cause of a panel's missingness. Where the panel is observed, that variable's mean moves by d
+standard deviations, and its variance by its skewness times d. The pairwise covariances use the new variance in one entry and the
+old one in the others. The selection term used d alone.
+
+| Selection term | Rejected of 874: 1 million, 10 million rows | Direct effects lost of 297 | `combined`: F1, missed (6 studies) |
+|---|---|---|---|
+| d (before) | 14, 27 | 1 | 0.975, 13 |
+| 2 d | 3, 4 | 3 | 0.970, 19 |
+| **d (1 + curvature)** | 2, 4 | 2 | 0.974, 17 |
+| The same with curvature capped at 2 | 2, 4 | 2 | 0.973, 17 |
+| The same, plus 0.5 x one end's shift x the other's coefficients on shifted conditioners | 1, 2 | 12 | not run |
+
+The chosen term raises the F1 of `missing_panels` from 0.949 to 0.959. With row-level tests and all changes of this entry, on seeds
+1 to 4, `missing_panels` goes from 0.978 to 0.981 and `combined` from 0.979 to 0.980.
+
+It costs power at 10,000 rows a site: with the next section's terms, 230 of 297 direct effects are detected in `missing_panels`
+instead of 239, and 191 instead of 197 in `combined`. We guessed that noise in d caused this. Subtracting its variance regained
+0 and 3, and was not kept.
+
+**What remains.** On 45 more graphs of 18 to 23 variables, at a million rows a site, 42 of 4,679 nulls are rejected (0.9%). Of
+13 further weightings, none got under 23, and the cheapest that reached 25 lost 51 of 1,539 direct effects instead of 20. In many
+of the remaining keys the causes of missingness are outside the test. Selection then opens a path between X and Y, and none of the
+test's variables shows a large shift. No allowance that reads only those variables can cover that.
+
+## `small_sites`: interactions through a mediator
+
+The site sizes are not the cause. The same rejections occur in `homogeneous`, and many are given `age` and `sex`. If a binary M
+has the interaction k b_i b_j and X = c M + noise, then X's coefficients are c b_i and c b_j, and its interaction is c k b_i b_j.
+That is of first order in c. The interaction term multiplies X's coefficients, so it is of second order, and too small by a factor c.
+The new terms take the square root of the same products.
+
+| Term: weight for main cells, for nonlinear cells | Rejected of 34,853 nulls | Direct effects lost of 972 in `weak_effects` |
+|---|---|---|
+| None | 46 | 11 |
+| 0, 0.05 | 29 | 11 |
+| 0.1, 0.05 | 18 | 16 |
+| **0.15, 0.08** | 10 | 17 |
+| 0.2, 0.1 | 6 | 20 |
+
+The chosen weights are the largest tried that lost no more edges in `rare_conditions` and `small_sites`. False edges of the search
+fell from 8 to 2 over 12 studies of `homogeneous`, `many_levels`, `threshold` and `u_shaped`. Raising all existing weights by half,
+or adding a term in each conditioner alone, removed fewer rejections for the same loss of weak effects. Without its cap at 1, the
+product of the curvatures lost 2 more edges in 3 studies of `rare_conditions`.
+
+The term is a bound for typical mediators, not a prediction. For a mediator with a prevalence of about a tenth and c = 2 it covers under two thirds of the bias.
+
+## `weak_effects`: some set cancels a weak edge
+
+Of 31 missed edges in four studies, 23 were separated by a set with a non-ancestor, and 30 were dependent given the true parents
+of their effect. `restore_cancelled_pairs` did not bring them back: it needs twice the separating test's upper bound, and it accepts
+any separating subset of the possible ancestors, which include a hub's children while their marks are circles.
+
+| Option | Studies | F1 | Missed | Cost elsewhere |
+|---|---|---|---|---|
+| Before | 7 | 0.968 | 45 | |
+| Restore from once the upper bound | 7 | 0.975 | 35 | 3 more false edges in 3 studies of `missing_panels` |
+| That, and a test is inconclusive if it leaves a fifth of the unconditional effect at z > 3 | 7 | 0.980 | 29 | 2 more in `u_shaped`, 2 in `combined`, 3 in `small_sites` |
+| The larger misfit alone | 9 | 0.965 | 66 (before: 61) | |
+| **That, and the test given both ends' parents** | 9 | 0.982 | 34 | 2 more in 6 studies of `missing_panels`; 2% more tests |
+| The same with both earlier options | 9 | 0.983 | 31 | 1 to 2 more in each of five scenarios |
+
+The parents of both ends separate any non-adjacent pair of a DAG. Our first rule restored every separated pair that is dependent
+given its estimated parents. Over all scenarios that is 42 true edges and 2,538 false ones, because a parent with a circle at the
+pair's end is not in the set. The counts below add one condition at a time:
+
+| Condition | True | False |
+|---|---|---|
+| Dependent given the parents of both ends | 42 | 2,538 |
+| At least 0.6 of the effect remains given either end's parents, and with any one possible parent added | 28 | 63 |
+| And with any one parent removed | 27 | 54 |
+| And the effect is under 0.02 | 22 | 13 |
+| And the effect is under 0.012 | 20 | 5 |
+
+Most false ones with larger effects come from missing values. The limit of 0.012 was chosen with these counts in view, and the
+scenario plants effects of 0.008, so weak effects between 0.012 and about 0.02 gain nothing from this rule. A restored edge is
+`unresolved`. The rule runs after the last Possible-D-Sep round, because that round would find a cancelling set again.
+
+About 14 of the edges that are still missed are independent given their true parents too: 0.008 less the margin and the misfit is under
+`min_effect`.
