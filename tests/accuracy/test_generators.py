@@ -48,7 +48,6 @@ def test_small_study_has_no_error(name):
         "fork_threshold",
         "missing_by_cause",
         "missing_by_own_value",
-        "strong_chain_0.99",
     ],
 )
 def test_spare_row_level_tests_settle_what_moments_cannot(name):
@@ -67,6 +66,14 @@ def test_tied_value_does_not_collapse_the_scale(name):
 
     assert z_quantiles[-1] - z_quantiles[0] > 0.5
     assert find_errors(CASES[name], result.graph) == {}
+
+
+@pytest.mark.parametrize("name", ["duplicate_column", "derived_logarithm", "strong_chain_0.999"])
+@pytest.mark.parametrize("has_noise", [False, True])
+def test_copy_of_a_variable_removes_no_edge(name, has_noise):
+    for seed in (101, 102):
+        graph = search_case(CASES[name], MEDIUM, seed, has_noise).graph
+        assert find_errors(CASES[name], graph).keys() == {"unresolved"}
 
 
 def test_norm_bound_does_not_correlate_independent_causes():

@@ -117,6 +117,9 @@ def fit_feature_grid(quantiles: NDArray[np.float64], cell_count: int, separates_
     """Like `fit_grid`, but where the median is a tied value, the scale comes from the outer quantiles."""
     grid, median = fit_grid(quantiles, cell_count, separates_zero), quantiles[MEDIAN_INDEX]
     shorter, longer = sorted([median - quantiles[LOWER_INDEX], quantiles[UPPER_INDEX] - median])
+    # A column of zeros and one other value, such as a sparse count, has only their distance as a scale.
+    if separates_zero and quantiles[-2] - quantiles[1] < abs(grid.center) / 1000:
+        return replace(grid, scale=min(abs(grid.center), 1e37))
     if MAX_SKEW_RATIO * shorter > longer:
         return grid
     ranges = (quantiles[-1 - index] - quantiles[index] for index in reversed(range(LOWER_INDEX)))

@@ -36,6 +36,8 @@ _MAX_SAME_KEY_EFFECT = 0.06
 # A test removes no edge with a larger bound, or with a significant effect above the second value.
 _MAX_REMOVAL_BOUND, _MAX_EXCUSED_EFFECT = 0.15, 0.04
 _NEGLIGIBLE_EFFECT = 0.02
+# Under noise and clipping, the unconditional effect between a variable and its copy is at least this.
+_MIN_COPY_EFFECT = 0.97
 
 
 class SkeletonRefiner:
@@ -133,11 +135,16 @@ def _remove_edges(skeleton: Skeleton, keys: Sequence[IndexKey], is_incomplete: N
         skeleton.weakest.effect[batch.x, batch.y], np.minimum(moments.effect, _MAX_SAME_KEY_EFFECT)
     )
     margins = np.float32(_POWER_MARGIN_SHARE) * (outcomes.effect_upper - outcomes.effect)
+    # Given its own copy, a variable's residual is the error of the splines, which is independent of anything.
+    closest_effects = [
+        skeleton.marginal_effect[np.ix_((key.x, key.y), key.given)].max(initial=0) for key in keys
+    ]
+    is_independent = (outcomes.verdict == Verdict.INDEPENDENT) & (moments.verdict != Verdict.UNTESTABLE)
+    is_independent &= np.array(closest_effects) < _MIN_COPY_EFFECT
     # The test has little power against a U-shaped effect, which the nonlinear cells of the moments show,
     # and none at noisy sites, whose answers lose the residuals' magnitudes.
     # Selection by missing values puts false effects in those cells, so there the test is trusted.
     is_complete = np.array([not is_incomplete[[key.x, key.y, *key.given]].any() for key in keys], np.bool_)
-    is_independent = outcomes.verdict == Verdict.INDEPENDENT
     limits = np.where(2 * margins > _NEGLIGIBLE_EFFECT, 1, 2) * _MAX_SAME_KEY_EFFECT
     is_independent &= ~(is_complete & moments.is_nonlinear & (moments.effect > limits))
     removes_edge = is_independent & (
