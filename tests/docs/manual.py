@@ -71,7 +71,7 @@ class Terminal(contextlib.ExitStack):
             self._definitions.append(line)
             return ""
         if _SERVICE.match(line):
-            self._start_service(line)
+            self.start_service(line)
             return ""
         result = self.try_command(line)
         assert result.returncode == 0, f"{line}\n{result.stdout}{result.stderr}"
@@ -88,10 +88,11 @@ class Terminal(contextlib.ExitStack):
             encoding="utf-8",
         )
 
-    def _start_service(self, line):
+    def start_service(self, line):
         arguments = self._build_arguments(line, "exec")
         process = self.enter_context(subprocess.Popen(arguments, cwd=self.directory, env=self._environment))
         self.callback(process.terminate)
+        return process
 
     def _build_arguments(self, line, prefix=""):
         command = f'fedcausal() {{ {prefix} {shlex.quote(sys.executable)} -m fedcausal.cli.main "$@"; }}'

@@ -93,9 +93,15 @@ def test_deployment_from_operator_to_regulator(tmp_path):
         operator = machines.enter_context(Terminal(tmp_path, addresses | {"/mnt/": "mnt/"}))
         (tmp_path / "mnt" / "backup").mkdir(parents=True)
 
+        replicas = {}
+
+        def stop_replica(number):
+            replicas[number].terminate()
+            replicas[number].wait()
+
         def start_replicas(*numbers):
             for number in numbers:
-                operator.run_command(
+                replicas[number] = operator.start_service(
                     f"fedcausal coordinator serve cluster/replicas/replica-{number} --threads 2"
                 )
 
@@ -114,6 +120,7 @@ def test_deployment_from_operator_to_regulator(tmp_path):
             "sudo systemctl enable": start_cluster,
             "fedcausal cluster status": use_cluster,
             "# Copy cluster/replicas/replica-4": lambda: start_replicas(4),
+            "# Stop replica-2": lambda: stop_replica(2),
         }
         operator.run_page("docs/operators.md", actions)
     assert len(list((tmp_path / "restored" / "replicas").iterdir())) == 3
