@@ -169,7 +169,8 @@ def test_graph_is_presented_and_its_evidence_verifies(cluster, published, tmp_pa
         cluster.analyst, api.PairRequest(edge.source, edge.target), search_id=search_id
     )
     assert all(site.encode() in msgspec.json.encode(explanation) for site in graph.sites)
-    assert len(endpoints.GET_STABILITY.call(cluster.analyst, search_id=search_id)) == len(graph.edges)
+    adjacent_count = sum(edge.status == "adjacent" for edge in graph.edges)
+    assert len(endpoints.GET_STABILITY.call(cluster.analyst, search_id=search_id)) == adjacent_count
     assert b"<!doctype html>" in endpoints.GET_REPORT.call(cluster.analyst, search_id=search_id)
     (tmp_path / "evidence.zip").write_bytes(
         api.GET_EVIDENCE_BUNDLE.call(cluster.analyst, search_id=search_id)

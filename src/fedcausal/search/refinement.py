@@ -69,7 +69,7 @@ class SkeletonRefiner:
         removals += self._reserve_tests(proposer.propose_removals(), FIRST_ROUND_SHARE * self._allowances)
         removals += self._reserve_spare_tests(proposer.propose_spare_tests(), FIRST_ROUND_SHARE)
         skeleton.run_tests(_create_row_level_batch([*restorations, *removals]), PHASE)
-        _remove_edges(skeleton, removals, self._is_incomplete)
+        self._apply_removals(skeleton, removals)
         _restore_edges(skeleton, restorations)
 
         # A restored pair has only lost one separator, so the second round first looks for another.
@@ -79,7 +79,7 @@ class SkeletonRefiner:
         proposals.sort(key=lambda key: bool(was_adjacent[key.x, key.y]))
         removals = self._reserve_tests(proposals, self._allowances)
         spare_keys = [*proposer.propose_ordered_tests(), *proposer.propose_spare_tests()]
-        _remove_edges(skeleton, [*removals, *self._reserve_spare_tests(spare_keys, 1.0)], self._is_incomplete)
+        self._apply_removals(skeleton, [*removals, *self._reserve_spare_tests(spare_keys, 1.0)])
         is_restored = skeleton.is_adjacent & ~was_adjacent
         skeleton.is_protected |= is_restored
         for x, y in skeleton.cancelled:
@@ -91,6 +91,11 @@ class SkeletonRefiner:
             f"{np.triu(is_restored).sum()}. {len(proposals) - len(removals)} less promising tests were not "
             "run, because they exceed a site's privacy allowance for one search or the limits of a query.",
         )
+
+    def _apply_removals(self, skeleton: Skeleton, keys: Sequence[IndexKey]) -> None:
+        is_table = [is_table_query(self._dictionary, self._create_query(key)) for key in keys]
+        is_complete = [not self._is_incomplete[[key.x, key.y, *key.given]].any() for key in keys]
+        _remove_edges(skeleton, keys, np.array(is_table, np.bool_), np.array(is_complete, np.bool_))
 
     def _create_proposer(self, skeleton: Skeleton) -> TestProposer:
         return TestProposer(
@@ -126,7 +131,9 @@ def _create_row_level_batch(keys: Sequence[IndexKey]) -> TestBatch:
     return replace(create_moment_batch(keys), method=Method.ROW_LEVEL)
 
 
-def _remove_edges(skeleton: Skeleton, keys: Sequence[IndexKey], is_incomplete: NDArray[np.bool_]) -> None:
+def _remove_edges(
+    skeleton: Skeleton, keys: Sequence[IndexKey], is_table: NDArray[np.bool_], is_complete: NDArray[np.bool_]
+) -> None:
     """An independent test removes its edge only if it had the power to see the effect that moments found."""
     batch = _create_row_level_batch(keys)
     outcomes = skeleton.run_tests(batch, PHASE)
@@ -139,14 +146,13 @@ def _remove_edges(skeleton: Skeleton, keys: Sequence[IndexKey], is_incomplete: N
     closest_effects = [
         skeleton.marginal_effect[np.ix_((key.x, key.y), key.given)].max(initial=0) for key in keys
     ]
-    is_independent = (outcomes.verdict == Verdict.INDEPENDENT) & (moments.verdict != Verdict.UNTESTABLE)
-    is_independent &= np.array(closest_effects) < _MIN_COPY_EFFECT
-    # The test has little power against a U-shaped effect, which the nonlinear cells of the moments show,
+    is_fixed = (moments.verdict == Verdict.UNTESTABLE) | (np.array(closest_effects) >= _MIN_COPY_EFFECT)
+    is_independent = (outcomes.verdict == Verdict.INDEPENDENT) & (is_table | ~is_fixed)
+    # A regression has little power against a U-shaped effect, which the nonlinear cells of moments show,
     # and none at noisy sites, whose answers lose the residuals' magnitudes.
     # Selection by missing values puts false effects in those cells, so there the test is trusted.
-    is_complete = np.array([not is_incomplete[[key.x, key.y, *key.given]].any() for key in keys], np.bool_)
     limits = np.where(2 * margins > _NEGLIGIBLE_EFFECT, 1, 2) * _MAX_SAME_KEY_EFFECT
-    is_independent &= ~(is_complete & moments.is_nonlinear & (moments.effect > limits))
+    is_independent &= ~(~is_table & is_complete & moments.is_nonlinear & (moments.effect > limits))
     removes_edge = is_independent & (
         outcomes.effect + margins < np.minimum(moment_effects, _MAX_REMOVAL_BOUND)
     )
