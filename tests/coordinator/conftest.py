@@ -3,6 +3,7 @@ import logging
 import pytest
 
 from fedcausal.protocol import api
+from fedcausal.simulation.reference import PooledSites, run_reference
 from tests.coordinator.harness import Cluster
 from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
 
@@ -12,6 +13,13 @@ def check_no_error_is_logged(caplog):
     """The event loop and the leader's duties log an unexpected exception and carry on."""
     yield
     assert not [record for record in caplog.get_records("call") if record.levelno >= logging.ERROR]
+
+
+@pytest.fixture(scope="session", autouse=True)
+def compile_site_kernels():
+    """A scripted site reports no progress while it compiles, so a first compilation would time it out."""
+    tables = {f"site_{index}": create_table(index) for index in range(5)}
+    run_reference(PooledSites(DICTIONARY, tables, seed=0, thread_count=1))
 
 
 @pytest.fixture(scope="module")
