@@ -3,13 +3,14 @@
 import os
 import re
 import signal
+import socket
 import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
-from tests.system.studies import COMMAND, create_study, run_fedcausal
+from tests.system.studies import COMMAND, create_study, read_graph, run_fedcausal
 
 REPOSITORY = Path(__file__).parents[2]
 
@@ -29,6 +30,15 @@ def test_demo_recovers_the_true_adjacencies(tmp_path):
     assert float(re.search(r"adjacency F1 ([0-9.]+)", result.stdout)[1]) >= 0.95
     assert "cytoscape" in (tmp_path / "report.html").read_text()
     run_fedcausal("verify", tmp_path / "evidence.zip")
+
+
+def test_run_does_not_send_loopback_requests_to_the_outbound_proxy(tmp_path, monkeypatch):
+    with socket.socket() as closed_proxy:
+        closed_proxy.bind(("127.0.0.1", 0))
+        monkeypatch.setenv("https_proxy", f"http://127.0.0.1:{closed_proxy.getsockname()[1]}")
+        monkeypatch.setenv("no_proxy", "intranet.example")
+        run_fedcausal("run", create_study(tmp_path / "study"), "--output", tmp_path / "output")
+    assert read_graph(tmp_path / "output").edges
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])

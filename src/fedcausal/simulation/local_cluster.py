@@ -7,6 +7,7 @@ import os
 import secrets
 import socket
 import tempfile
+import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -56,6 +57,7 @@ class LocalCluster:
         except BlockingIOError:
             self._lock_file.close()
             raise InputError(f"the cluster in {self.directory} is already running") from None
+        _bypass_proxy()
         try:
             for node in self.nodes:
                 node.start()
@@ -182,6 +184,13 @@ def reserve_port(stack: contextlib.ExitStack) -> int:
             stack.push(attempt.pop_all())
             return port
     raise FedcausalError(f"no port from {_PORTS.start} to {_PORTS.stop - 1} is free on {_HOST}")
+
+
+def _bypass_proxy() -> None:
+    """An outbound proxy cannot reach this machine's loopback interface. The nodes inherit the setting."""
+    hosts = urllib.request.getproxies().get("no", "")
+    if hosts != "*" and _HOST not in hosts.split(","):
+        os.environ["no_proxy"] = f"{hosts},{_HOST}".lstrip(",")
 
 
 def _measure_size(path: Path) -> int:
