@@ -96,3 +96,34 @@ scenario plants effects of 0.008, so weak effects between 0.012 and about 0.02 g
 
 About 14 of the edges that are still missed are independent given their true parents too: 0.008 less the margin and the misfit is under
 `min_effect`.
+
+## Fresh seeds
+
+No weight was changed after these runs.
+
+| Percentage of nulls rejected | Before | After |
+|---|---|---|
+| `equipment_artefact`, 1 million rows a site | 3.1 | 0.0, with the corrected label |
+| `missing_panels`, 1 million and 10 million | 2.9, 10.7 | 1.6, 6.8 |
+| `small_sites`, 10 million | 4.9 | 2.4 |
+| `rare_levels`, 10 million | 1.7 | 1.7 |
+| Number of other cells above 1% | 8 | 0; the label also changes `mismeasured_confounder` and `combined` |
+
+The table below is `benchmarks.accuracy` on seeds 201 and 202, at commit 594f25e, with this entry's parts switched off.
+
+| Scenario | Neither | Larger misfit | And the test given the parents |
+|---|---|---|---|
+| `weak_effects` | 0.963 | 0.961 | 0.970 |
+| `homogeneous` | 1.000 | 1.000 | 0.998 |
+| `saturating` | 1.000 | 0.998 | 0.996 |
+| `equipment_artefact` | 1.000 | 0.998 | 0.996 |
+| `heavy_tails` | 1.000 | 0.993 | 0.991 |
+| `discrete_network` | 0.996 | 0.996 | 0.973 |
+| `missing_panels` | 0.978 | not run | 0.971 |
+| `combined` | 0.980 | not run | 0.978 |
+
+On seeds 203 to 206, `weak_effects` has 0.978 and `discrete_network` 0.976.
+
+**Our mistake: `discrete_network` was not among the tuning studies.** The test given the parents restores 3 false edges in each
+of its studies. The likely cause is that arbitrary probability tables have strong interactions, so that an additive test given the true
+parents leaves a weak effect. Confirming each such restoration with a row-level table should remove them, and was not built.
