@@ -21,14 +21,6 @@ from tests.coordinator.scripted_site import DICTIONARY, compute_reference, creat
 SITE_TIMEOUT = 3.0
 
 
-@pytest.fixture(scope="module", autouse=True)
-def compile_kernels():
-    """A scripted site reports no progress while numba compiles."""
-    from fedcausal.simulation.reference import PooledSites, run_reference
-
-    run_reference(PooledSites(DICTIONARY, {"site": create_table(0)}, seed=1, thread_count=1))
-
-
 def start_sites(sites):
     for site in sites:
         site.start()
