@@ -23,7 +23,7 @@ stream, and a history without a used site's answers is itself a violation.
 A health probe would excuse a replica that hangs. The injector's log does not exist when faults come from outside. So each
 replica's process writes a heartbeat every 0.1 s. A failed read counts when it lies inside unbroken heartbeats of a process
 that has already responded once, and that replica has served a graph (or one is sealed) since it last lost its disk.
-Excused reads are counted beside the served ones: of 250,000 in the `mixed` runs, 45,000 met a stopped replica and 92,000
+Excused reads are counted beside the served ones: of 250,000 in the first pass's `mixed` runs, 45,000 met a stopped replica and 92,000
 one without a graph yet, which includes every read before the first publication.
 
 ## Wrong guesses about coverage
@@ -36,7 +36,7 @@ one without a graph yet, which includes every read before the first publication.
   wiped site is not asked. A site now crashes between recording a submission and sending it, and may return wiped.
 - **Any study asks row-level queries.** Seed 0 went from about 100 to 0 when the search became thriftier, and the checks of
   tables passed on nothing. Two planted triangles with a weak edge brought back 19 tables, and the test asserts
-  that there are some. The triangle of continuous variables caused no regression in that run. The campaign below
+  that there are some. The triangle of continuous variables caused no regression in that run. The first pass
   predates the triangles, and had about 16 row-level answers a run.
 - **A fixture is recorded once.** Each pytest-xdist worker records its own, so the run and the planted violations are one test.
 
@@ -52,7 +52,7 @@ Besides 32 edits of a real history, six bugs were planted in two copies of the p
 ## P7 needs a threshold
 
 Some false edges occur by chance, so "no false edge" cannot be the rule. The limit, an effect credibly above 0.02, was
-fixed before any run. It flagged 4 of 197 runs, and was not moved. The planted variables, which pooling would link,
+fixed before any run. It flagged 4 of 197 runs in the first pass, and was not moved. The planted variables, which pooling would link,
 never gained such an edge. In each of the three flagged studies that the reference reproduced, a true edge next to the false one is missing:
 
 | Seed | False edge | Missed edge | Of 18 settings, with shifts | Without shifts |
@@ -72,3 +72,55 @@ The settings are three values each of `alpha` and `min_effect`, with and without
 - Failover was first timed until the analyst saw the result, which added the analyst's own 2.5 s timeout on a paused leader
   (worst 3.8 s). It is now timed by the publication's own timestamp. After a pause the times cluster at 1.2, 2.2 and 3.2 s.
   The likely cause of the last is the sites' 2 s response timeout, when the search needs a new answer; that was not confirmed.
+
+## First pass: commit 0e0131e
+
+P1 to P6 and P8 held in every run, and P7 failed in `mixed` seeds 55, 62, 63 and 154, with effects of 0.02 to 0.07. The
+study had 17 or more variables and no planted triangles. Four runs did not start, because a port was taken.
+
+| Profile | Runs | Concurrent runs on 8 cores | Faults | Graphs | Median time to publish | Worst |
+|---|---|---|---|---|---|---|
+| `none` | 25 | 1 | 0 | 552 | 1.0 s | 3.2 s |
+| `none` | 24 | 4 | 0 | 414 | 12.2 s | 31.9 s |
+| `site_failures` | 25 | 4 | 183 | 375 | 6.8 s | 24.8 s |
+| `mixed` | 197 | 4 | 5,837 | 2,554 | 16.5 s | 85.0 s |
+
+- In the `mixed` runs, 182 searches changed their roster and 139 paused. The checker compared 5.4 million reads of tests and
+  3,660 repeated answers; 113,396 reads of the latest graph were served, and 31 of 44,441 edges were false.
+- With one run on 8 cores, an interrupted search was published a median of 0.3 s after a leader kill (worst 1.4 s) and 1.2 s
+  after a pause (worst 3.3 s; 8 of 50 over 3 s).
+- The run on separate machines had 25 variables and lasted 7 minutes. Besides the faults of the second pass, it killed the
+  leader 3 times within a second, and really replaced two machines. It had no violation in 159 graphs (15 searches changed
+  their roster, 1 paused), 474,296 reads of tests and 6,735 reads of the latest graph (173 labelled). Its first search, before
+  any fault, took 24.5 s.
+
+## Second pass: commit 594f25e
+
+The check was repeated after the last changes to the search, with the same limits and the study that has the planted triangles.
+Its figures are in [guarantees.md](../docs/guarantees.md). All 200 `mixed` runs started.
+Commit 99a00ca, which keeps a local cluster's traffic away from a proxy, came later and was not part of it.
+
+Seeds 0 to 199 were used again, to revisit the failures. Those four seeds guided a fix ([second-site.md](second-site.md)), so
+they are no independent evidence for it. They now pass, and the reference on the first pass's exact four studies has their false
+edge in 0 of 18 settings each (seed 62 had 0 before, too). Two other seeds failed P7, and 2 of 200
+against 4 of 197 is too few to show a lower rate.
+
+Both new failures reproduce in the reference with the run's roster, so faults only chose the roster. A true edge is cancelled
+in the records themselves. These are its partial correlations at each site that holds it, without privacy noise:
+
+| Seed | Missed edge | Given | With shifts | Without shifts |
+|---|---|---|---|---|
+| 161 | `lab_06` - `lab_10` | `age` (which removed it) | -0.008 | -0.179 |
+| | | The other parents of `lab_06` | -0.114 | -0.277 |
+| 198 | `lab_02` - `lab_04` | `condition_07`, `sex`, `stage_03` (which removed it) | 0.026, 0.002, -0.008 | -0.059, -0.050, -0.058 |
+| | | The other parents of `lab_04` | -0.067, -0.177, -0.139 | -0.274, -0.263, -0.270 |
+
+Of 9 settings of `alpha` and `min_effect`, 8 (seed 161) and 6 (seed 198) have the false edge with shifts, and none without.
+In seed 198 at default thresholds, the removal is marked `site_specific`, so the leave-one-site-out rule still had a part.
+The shifts redraw each effect at each site, and so undo the simulator's minimum partial correlation. The edge stays clear
+given the other parents, so a test given the parents could restore it. `restore_weak_pairs` makes such a test, but restores only
+effects below 0.012. Raising that limit was not tried.
+
+Searches were slower than in the first pass: a median of 2.8 s against 1.0 s without faults, and 0.7 s against 0.3 s after a
+leader kill. The study has 6 more variables, and a `mixed` run now has about 150 row-level answers instead of 16. The two
+changes, to the study and to the product, were not measured apart.
