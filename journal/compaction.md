@@ -37,3 +37,11 @@ snapshot, and a follower that needs another one asks. The leader remembers nothi
 
 With 200,000 segment files and 50,000 entries since the last snapshot, a replica has its local state after 0.7-1.0 s and votes after 1.2-1.6 s
 (`python -m benchmarks.replication_processes boot`, two runs on a shared machine). A boot lists the segment directory. It hashes only the snapshot and the segments of unchosen entries; the scrub hashes the rest.
+
+## A damaged file that nothing refers to
+
+The scrub test failed once in continuous integration. It had damaged three files where it expected two: a snapshot had
+just replaced an earlier one. The first guess was that only the test was racy, and it was: nothing can repair a superseded
+snapshot. But the file should then have been deleted, and it stayed. A damaged segment leaves the index, and garbage
+collection read only the index, so such a file was never deleted before the next boot. The store now keeps a second set for
+damaged files, and collection reads both. The test now waits for the snapshot of the final state before it damages it.

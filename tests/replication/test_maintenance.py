@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import sqlite3
 
+from fedcausal.protocol.encoding import compute_digest
 from fedcausal.replication.database import DATABASE_NAME
 from fedcausal.replication.maintenance import MaintenanceSchedule
 from tests.replication.cluster import run_async, run_cluster, wait_until
@@ -75,11 +76,28 @@ async def test_scrub_repairs_segments_and_snapshots_that_nobody_reads(tmp_path):
     async with run_cluster(tmp_path, schedule=SCHEDULE) as cluster:
         digest = await cluster.append_segment(b"archived", "archive")
         await cluster.append(bytes(3000))
-        await wait_until(lambda: len(list_segment_files(cluster, "b")) == 2)
+        await cluster.read_payloads("b")
+        # An earlier snapshot is garbage, so only the snapshot of the final state can be repaired.
+        snapshot_digest = compute_digest(cluster.state_machines["b"].create_snapshot())
+        await wait_until(lambda: list_segment_files(cluster, "b") == {digest, snapshot_digest})
         await asyncio.sleep(0.2)
-        contents = {cluster.get_segment_path("b", name): None for name in list_segment_files(cluster, "b")}
+        contents = {cluster.get_segment_path("b", name): None for name in (digest, snapshot_digest)}
         for path in contents:
             contents[path] = path.read_bytes()
             path.write_bytes(b"damaged")
-        assert cluster.get_segment_path("b", digest) in contents
         await wait_until(lambda: all(path.read_bytes() == content for path, content in contents.items()))
+
+
+@run_async
+async def test_damaged_segment_is_collected_once_it_is_unreferenced(tmp_path):
+    async with run_cluster(tmp_path, schedule=SCHEDULE) as cluster:
+        digest = await cluster.append_segment(b"archived", "archive")
+        await cluster.replicas["a"].ensure_on_all_replicas([digest])
+        for replica_id in "abc":
+            cluster.get_segment_path(replica_id, digest).write_bytes(b"damaged")
+        replicas = cluster.replicas.values()
+        await wait_until(lambda: all(replica.get_status().missing_segment_count for replica in replicas))
+        await cluster.append(f"drop {digest}".encode())
+        await wait_until(
+            lambda: not any(digest in list_segment_files(cluster, replica_id) for replica_id in "abc")
+        )

@@ -101,7 +101,7 @@ class Maintenance:
     def _list_garbage(self) -> set[str]:
         driver = self._driver
         referenced = driver.core.list_referenced_segments() | self._list_live_segments()
-        return driver.store.digests - referenced - self._pin_counts.keys()
+        return (driver.store.digests | driver.store.damaged_digests) - referenced - self._pin_counts.keys()
 
     async def _collect_garbage(self) -> None:
         driver = self._driver

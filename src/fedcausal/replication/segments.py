@@ -57,10 +57,11 @@ def write_segment_file(path: Path, content: bytes) -> None:
 
 
 class SegmentStore:
-    """`digests` indexes the durable segments. A read that finds one damaged removes it from the index."""
+    """`digests` indexes the durable segments. A read that finds one damaged moves it to `damaged_digests`."""
 
     def __init__(self, data_directory: Path) -> None:
         self.digests: set[str] = set()
+        self.damaged_digests: set[str] = set()
         self._directory = data_directory / SEGMENT_DIRECTORY_NAME
         # Reads have their own threads, so that they never queue behind fsyncs.
         self._read_executor = ThreadPoolExecutor(_THREAD_COUNT, "segment-read")
@@ -106,6 +107,7 @@ class SegmentStore:
         if (result is None or result is False) and digest in self.digests:
             _logger.error("segment %s is absent or corrupt; it will be fetched from a peer", path)
             self.digests.discard(digest)
+            self.damaged_digests.add(digest)
         return result
 
     async def write(self, digest: str, content: bytes) -> None:
@@ -116,11 +118,13 @@ class SegmentStore:
         await self._wait_for_modification(digest)
         await asyncio.shield(self._start_modification(digest, write_segment_file, content))
         self.digests.add(digest)
+        self.damaged_digests.discard(digest)
 
     def delete(self, digests: Collection[str]) -> list[asyncio.Future[None]]:
         """Remove the segments from the index at once, except those being written, and start unlinking."""
         idle_digests = [digest for digest in digests if digest not in self._modifications]
         self.digests.difference_update(idle_digests)
+        self.damaged_digests.difference_update(idle_digests)
         return [self._start_modification(digest, Path.unlink, True) for digest in idle_digests]
 
     async def _wait_for_modification(self, digest: str) -> None:
