@@ -1,5 +1,12 @@
+import fcntl
+import os
 import subprocess
 import sys
+
+import numba
+import pytest
+
+from fedcausal.protocol.kernels import compile_cached
 
 CALLEE = """
 import numba
@@ -40,3 +47,26 @@ def test_kernel_is_recompiled_when_a_callee_or_constant_in_another_file_changes(
     assert run_callers(tmp_path, 3, 1) == [(31, 1)]
     assert run_callers(tmp_path, 3, 5) == [(35, 1)]
     assert run_callers(tmp_path, 3, 5) == [(35, 0)]
+
+
+def test_cached_kernel_is_loaded_without_importing_the_compiler(tmp_path):
+    run_callers(tmp_path, 2, 1)
+    code = "import sys, caller; print('numba.np.linalg' in sys.modules)"
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join([str(tmp_path), *sys.path])}
+    output = subprocess.check_output([sys.executable, "-B", "-c", code], env=environment)
+    assert output.split() == [b"21", b"0", b"False"]
+
+
+def test_failed_compilation_releases_its_lock(tmp_path, monkeypatch):
+    monkeypatch.setattr(numba.config, "CACHE_DIR", str(tmp_path))
+
+    @compile_cached()
+    def read_attribute(value):
+        return value.no_such_attribute
+
+    with pytest.raises(numba.TypingError):
+        read_attribute(1)
+    [lock_path] = tmp_path.rglob("*.lock")
+    with lock_path.open("ab") as lock_file:
+        # Raises BlockingIOError while the lock is held.
+        fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)

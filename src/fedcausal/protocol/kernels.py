@@ -13,6 +13,7 @@ from typing import IO, Any
 import numba
 import numpy as np
 from numba.core.caching import FunctionCache
+from numba.core.runtime import rtsys
 
 # After this many seconds, the process that holds a lock counts as paused.
 _LOCK_TIMEOUT = 120.0
@@ -25,6 +26,7 @@ def compile_cached(**options: object) -> Callable[[Callable[..., Any]], Any]:
     def compile_function(function: Callable[..., Any]) -> Any:
         kernel = numba.njit(nogil=True, **options)(function)
         kernel._cache = _SharedCache(function, repr(sorted(options.items())))
+        kernel._compiler.compile = kernel._cache.release_on_error(kernel._compiler.compile)
         return kernel
 
     return compile_function
@@ -43,10 +45,12 @@ class _SharedCache(FunctionCache):
         self._lock_file: IO[bytes] | None = None
 
     def load_overload(self, signature: object, target_context: Any) -> object:
-        target_context.refresh()
+        # numba's own method first imports the whole compiler, which takes 0.4 s. Machine code needs only
+        # the runtime.
+        rtsys.initialize(target_context)
         for mode in (fcntl.LOCK_SH, fcntl.LOCK_EX):
             self._acquire_lock(mode)
-            if (overload := super().load_overload(signature, target_context)) is not None:
+            if (overload := self._load_overload(signature, target_context)) is not None:
                 self._release_lock()
                 return overload
         # numba now compiles, and then calls `save_overload`.
@@ -57,6 +61,18 @@ class _SharedCache(FunctionCache):
             super().save_overload(signature, overload)
         finally:
             self._release_lock()
+
+    def release_on_error(self, compile_signature: Callable[..., object]) -> Callable[..., object]:
+        """Wrap the compiler, after whose failure numba does not call `save_overload`."""
+
+        def compile_or_release(*arguments: object) -> object:
+            try:
+                return compile_signature(*arguments)
+            except BaseException:
+                self._release_lock()
+                raise
+
+        return compile_or_release
 
     def _index_key(self, signature: object, codegen: object) -> tuple[object, ...]:
         return (*super()._index_key(signature, codegen), self._options, _hash_dependencies(self._py_func))
@@ -86,9 +102,14 @@ def _list_names(code: CodeType) -> Iterator[str]:
 
 
 @cache
+def _hash_file(path: str) -> bytes:
+    return hashlib.sha256(Path(path).read_bytes()).digest()
+
+
+@cache
 def _hash_dependencies(function: Callable[..., Any]) -> str:
     """Hash the function's file, and the kernels, constants and named tuples that it refers to."""
-    digest = hashlib.sha256(Path(inspect.getfile(function)).read_bytes())
+    digest = hashlib.sha256(_hash_file(inspect.getfile(function)))
     values = [function.__globals__.get(name) for name in _list_names(function.__code__)]
     values += [cell.cell_contents for cell in function.__closure__ or ()]
     for value in values:
