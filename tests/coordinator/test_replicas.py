@@ -1,6 +1,9 @@
 """Three replicas: failover, loss of the quorum, sealing, replacement, backup and restore."""
 
+import asyncio
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from msgspec.structs import replace
@@ -8,10 +11,11 @@ from typer.testing import CliRunner
 
 from fedcausal.cli.operator import cluster_app
 from fedcausal.protocol import api
+from fedcausal.protocol import site_messages as messages
 from fedcausal.protocol.connection import read_credential
 from fedcausal.protocol.dictionary_file import write_dictionary
 from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
-from tests.coordinator.harness import Cluster, wait_until
+from tests.coordinator.harness import TIMEOUT, Cluster, wait_until
 from tests.coordinator.scripted_site import (
     DICTIONARY,
     ScriptedSite,
@@ -153,6 +157,39 @@ def test_every_replica_accepts_writes_from_a_client_that_follows_no_header(clust
         )
         assert cluster.http.delete(f"{url}/v1/schedules/absent", headers=headers).status_code == 204
         assert cluster.http.delete(f"{url}/v1/identities/site/token", headers=headers).status_code == 403
+
+
+def test_followers_report_a_new_leader_and_stop_forwarding_to_the_old_one(cluster, monkeypatch):
+    leader_id = cluster.find_leader_id()
+    follower_id = next(name for name in cluster.nodes if name != leader_id)
+    urls = cluster.layout.replica_urls
+    watcher = cluster.connect(replace(cluster.invite("site"), urls=(urls[follower_id],)))
+
+    def wait_for_leader_url(*known_urls):
+        url = known_urls[0]
+        while url in known_urls:
+            response = watcher.send_request(
+                "GET", messages.LEADER_PATH, params={"known_url": url}, response_timeout=TIMEOUT
+            )
+            url = messages.decode_message(response.content, messages.LeaderReport).url
+        return url
+
+    wait_until(lambda: wait_for_leader_url("") == urls[leader_id])
+    is_forwarded = threading.Event()
+
+    async def hold_request(*arguments, **options):
+        is_forwarded.set()
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(cluster.nodes[follower_id].peer_client, "request", hold_request)
+    headers = {"Authorization": f"Bearer {cluster.analyst.credential.token}"}
+    with ThreadPoolExecutor(1) as executor:
+        write = executor.submit(cluster.http.delete, f"{urls[follower_id]}/v1/schedules/a", headers=headers)
+        assert is_forwarded.wait(TIMEOUT)
+        wait_until(lambda: not api.GET_CLUSTER.call(cluster.admin).is_degraded)
+        cluster.stop_replica(leader_id)
+        assert write.result().status_code == 503
+    wait_until(lambda: wait_for_leader_url(urls[leader_id], "") == urls[cluster.find_leader_id()])
 
 
 def test_forced_removal_restores_a_quorum(cluster):

@@ -9,12 +9,15 @@ import httpx
 from fedcausal.coordinator.leader import Leader
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.setup import read_replica_settings
-from fedcausal.coordinator.store import Store
+from fedcausal.coordinator.store import ChangeSignal, Store
 from fedcausal.protocol.credentials import create_client_context
 from fedcausal.replication.interface import Leadership, NotLeaderError
 from fedcausal.replication.replica import Replica
 
 logger = logging.getLogger(__name__)
+
+# An elected replica leads once its first entry is confirmed, which takes one round trip.
+_TAKEOVER_TIMEOUT = 1.0
 
 
 class Node:
@@ -31,7 +34,12 @@ class Node:
             timeout=httpx.Timeout(30.0, connect=2.0),
             trust_env=False,
         )
+        self.leadership_changes = ChangeSignal()
         self._leader: Leader | None = None
+
+    @property
+    def is_leading(self) -> bool:
+        return self._leader is not None
 
     async def start(self) -> None:
         self.store.log.add_leadership_listener(self._handle_leadership)
@@ -53,6 +61,15 @@ class Node:
             else self.store.state.replica_urls.get(leader_id or "")
         )
 
+    async def wait_for_takeover(self) -> None:
+        """Return at once, unless this replica is elected and does not lead yet."""
+
+        def is_settled() -> bool:
+            return self.is_leading or self.store.log.get_leadership().leader_id != self.settings.replica_id
+
+        if not is_settled():
+            await self.leadership_changes.wait_until(is_settled, _TAKEOVER_TIMEOUT)
+
     def get_leader(self) -> Leader:
         if self._leader is None:
             leader_id = self.store.log.get_leadership().leader_id
@@ -68,3 +85,4 @@ class Node:
         if self._leader is None and leadership.term is not None:
             logger.info("leadership started", extra={"term": leadership.term})
             self._leader = Leader(self.services, leadership.term)
+        self.leadership_changes.notify()

@@ -1,8 +1,10 @@
 """An HTTPS connection to whichever coordinator replica can serve a request."""
 
 import math
+import threading
 import time
 from collections.abc import Mapping
+from dataclasses import dataclass
 from pathlib import Path
 
 import httpx
@@ -55,6 +57,23 @@ def write_credential(path: Path, credential: Credential) -> None:
     write_atomically(path, msgspec.json.format(msgspec.json.encode(credential)), mode=0o600)
 
 
+@dataclass(frozen=True)
+class Request:
+    method: str
+    path: str
+    response_timeout: float
+    content: bytes | None = None
+    content_type: str = "application/json"
+    params: Mapping[str, str | int | float | bool | list[str]] | None = None
+
+
+@dataclass(frozen=True, eq=False)
+class Route:
+    """One choice of a replica. Routes are compared by identity: choosing a URL again is a new route."""
+
+    url: str
+
+
 class Connection:
     """Thread-safe. Every request must be idempotent, because it is repeated after a timeout.
 
@@ -67,7 +86,9 @@ class Connection:
         self.credential = credential
         self._max_response_size = max_response_size
         self._retry_timeout = retry_timeout
-        self._url = credential.urls[0]
+        self._route = Route(credential.urls[0])
+        # Notified when the route changes.
+        self._condition = threading.Condition()
         self._client = httpx.Client(
             limits=httpx.Limits(keepalive_expiry=_KEEP_ALIVE_TIMEOUT),
             verify=create_client_context(credential.authority_pem),
@@ -77,7 +98,7 @@ class Connection:
     @property
     def url(self) -> str:
         """The replica that the next request goes to. It changes only after a failed attempt."""
-        return self._url
+        return self._route.url
 
     def close(self) -> None:
         self._client.close()
@@ -93,20 +114,13 @@ class Connection:
         response_timeout: float = 10.0,
     ) -> httpx.Response:
         """Return a 2xx response or a 409 (a lost compare-and-swap). Raise for any other outcome."""
+        request = Request(method, path, response_timeout, content, content_type, params)
         deadline = time.monotonic() + self._retry_timeout
         attempt_count = 0
         while True:
-            url, leader_url = self._url, ""
+            route, leader_url = self._route, ""
             try:
-                with self._client.stream(
-                    method,
-                    url + path,
-                    content=content,
-                    params=params,
-                    headers={"Content-Type": content_type},
-                    timeout=httpx.Timeout(response_timeout, connect=_CONNECT_TIMEOUT),
-                ) as stream:
-                    response = self._read_response(stream)
+                response = self._send_attempt(route, request)
             except httpx.TransportError as error:
                 cause = f"{type(error).__name__}: {error}"
             else:
@@ -116,11 +130,31 @@ class Connection:
             attempt_count += 1
             round_count, attempt_index = divmod(attempt_count, len(self.credential.urls))
             if round_count and time.monotonic() >= deadline:
-                raise UnavailableError(f"no replica served {method} {path}; last tried {url}: {cause}")
+                raise UnavailableError(f"no replica served {method} {path}; last tried {route.url}: {cause}")
             # TLS admits only the cluster's replicas, so a hint cannot lead to any other server.
-            self._url = leader_url if leader_url.startswith("https://") else self._get_next_url(url)
-            if attempt_index == 0:
-                time.sleep(min(_MAX_BACKOFF, 0.05 * round_count))
+            next_url = leader_url if leader_url.startswith("https://") else self._get_next_url(route.url)
+            self._advance_route(
+                route, next_url, 0 if attempt_index else min(_MAX_BACKOFF, 0.05 * round_count)
+            )
+
+    def _advance_route(self, failed_route: Route, next_url: str, backoff: float) -> None:
+        """Keep a route that another thread chose after the failed attempt began, since it is newer."""
+        with self._condition:
+            if self._route is failed_route:
+                route = self._route = Route(next_url)
+                self._condition.notify_all()
+                self._condition.wait_for(lambda: self._route is not route, backoff)
+
+    def _send_attempt(self, route: Route, request: Request) -> httpx.Response:
+        with self._client.stream(
+            request.method,
+            route.url + request.path,
+            content=request.content,
+            params=request.params,
+            headers={"Content-Type": request.content_type},
+            timeout=httpx.Timeout(request.response_timeout, connect=_CONNECT_TIMEOUT),
+        ) as stream:
+            return self._read_response(stream)
 
     def _read_response(self, stream: httpx.Response) -> httpx.Response:
         chunks = []

@@ -1,8 +1,9 @@
 """The protocol between a site and the coordinator.
 
 The site sends every request, with its bearer token, which alone determines the site's name. Bodies are
-MessagePack. Every request is idempotent and is served by the leader; any other replica returns 503.
+MessagePack. Every request is idempotent. Any replica serves a GET; a follower answers the rest with 503.
 
+    GET  LEADER_PATH?known_url=URL           -> LeaderReport
     GET  STUDY_PATH                          -> Study
     PUT  OFFER_PATH    Offer                 -> 204 once committed
     GET  LEDGER_PATH?after=SEQUENCE_NUMBER   -> LedgerPage (a linearizable read)
@@ -24,6 +25,7 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import Query
 from fedcausal.protocol.roster import Cohort
 
+LEADER_PATH = "/v1/site/leader"
 STUDY_PATH = "/v1/site/study"
 OFFER_PATH = "/v1/site/offer"
 LEDGER_PATH = "/v1/site/ledger"
@@ -51,6 +53,8 @@ MAX_HELD_BATCH_COUNT = 4096
 
 # The coordinator answers a poll within this many seconds, so a site detects a paused leader quickly.
 POLL_DURATION = 1.0
+# A replica holds a request for LEADER_PATH for at most this many seconds.
+LEADER_WATCH_DURATION = 20.0
 
 SearchKind = Literal["official", "exploratory"]
 RefusalReason = Literal[
@@ -66,6 +70,18 @@ RefusalReason = Literal[
 _Identifier = Annotated[str, Meta(min_length=1, max_length=128)]
 _Bytes32 = Annotated[bytes, Meta(min_length=32, max_length=32)]
 _Cost = Annotated[float, Meta(ge=0, le=1e9)]
+
+
+class LeaderWatch(msgspec.Struct, frozen=True):
+    # The `url` of this replica's previous report.
+    known_url: str = ""
+
+
+class LeaderReport(msgspec.Struct, frozen=True):
+    """Returned as soon as `url` differs from `known_url`, or else after LEADER_WATCH_DURATION."""
+
+    # The leader's base URL as far as the replica knows, or "".
+    url: Annotated[str, Meta(max_length=300)]
 
 
 class Study(msgspec.Struct, frozen=True):

@@ -1,4 +1,4 @@
-"""The requests that a site sends. Every byte that leaves a site passes through `_send_message`."""
+"""The requests that a site sends. Every request body passes through `_send_message`."""
 
 from pathlib import Path
 from typing import Annotated
@@ -6,10 +6,11 @@ from typing import Annotated
 import msgspec
 
 from fedcausal.protocol import site_messages as messages
-from fedcausal.protocol.connection import Connection, read_credential
+from fedcausal.protocol.connection import read_credential
 from fedcausal.protocol.errors import InputError, UnavailableError
+from fedcausal.site.leader_connection import LeaderConnection
 
-# A leader that is silent for this long is paused or cut off, and the request moves to another replica.
+# Without a report of a new leader, a request moves to another replica after this long.
 # It leaves room for a poll, which the leader holds for POLL_DURATION.
 _RESPONSE_TIMEOUT = 2.0
 _MAX_RESPONSE_TIMEOUT = 16.0
@@ -34,7 +35,9 @@ class CoordinatorLink:
     def __init__(self, credential_path: Path, retry_timeout: float) -> None:
         self._credential_path = credential_path
         self._retry_timeout = retry_timeout
-        self._connection = Connection(read_credential(credential_path), retry_timeout, _MAX_RESPONSE_SIZE)
+        self._connection = LeaderConnection(
+            read_credential(credential_path), retry_timeout, _MAX_RESPONSE_SIZE
+        )
         self._response_timeouts: dict[str, float] = {}
 
     def close(self) -> None:
@@ -44,7 +47,8 @@ class CoordinatorLink:
         """Requests in flight finish on the previous connection, which is then garbage collected."""
         credential = read_credential(self._credential_path)
         if credential != self._connection.credential:
-            self._connection = Connection(credential, self._retry_timeout, _MAX_RESPONSE_SIZE)
+            self._connection.stop_watching()
+            self._connection = LeaderConnection(credential, self._retry_timeout, _MAX_RESPONSE_SIZE)
 
     def get_study(self) -> messages.Study:
         return messages.decode_message(self._send_message("GET", messages.STUDY_PATH)[1], messages.Study)

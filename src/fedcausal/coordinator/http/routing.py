@@ -156,14 +156,28 @@ def _should_forward(node: Node, operation: Operation, request: Request) -> bool:
 
 
 async def _forward_request(node: Node, operation: Operation, request: Request) -> Response:
+    leader_url = node.get_leader_url()
     await _build_context(node, operation.endpoint.role, Consistency.LOCAL, request)
     body = await _read_body(request, operation.max_body_bytes)
-    url = f"{node.get_leader_url()}{request.scope['raw_path'].decode()}"
+    url = f"{leader_url}{request.scope['raw_path'].decode()}"
     headers = {"Authorization": request.headers["Authorization"], _FORWARDED_HEADER: "1"}
+    forwarding = asyncio.create_task(
+        node.peer_client.request(request.method, url, content=body, headers=headers)
+    )
+    # A paused or unreachable leader would otherwise hold the request for the client's whole timeout.
+    change = asyncio.create_task(
+        node.leadership_changes.wait_until(lambda: node.get_leader_url() != leader_url)
+    )
     try:
-        response = await node.peer_client.request(request.method, url, content=body, headers=headers)
+        await asyncio.wait([forwarding, change], return_when=asyncio.FIRST_COMPLETED)
+        if not forwarding.done():
+            raise UnavailableError("the leader changed while the request was forwarded; send it again")
+        response = forwarding.result()
     except httpx.TransportError as error:
         raise UnavailableError(f"cannot reach the leader: {type(error).__name__}: {error}") from error
+    finally:
+        forwarding.cancel()
+        change.cancel()
     return build_json_response(response.content, response.status_code)
 
 
@@ -177,6 +191,7 @@ async def _build_context(
         raise UnauthenticatedError("the request has no bearer token")
     token_hash = hash_token(token)
     if consistency is Consistency.LEADER:
+        await node.wait_for_takeover()
         node.get_leader()
     is_current = consistency is Consistency.LEADER
     if consistency is Consistency.PREFER_QUORUM:

@@ -13,6 +13,18 @@ def _define_endpoint(method: str, path: str, request_type: type | None) -> Endpo
     return Endpoint(method, path, "", request_type, None, "site")
 
 
+@router.serve(_define_endpoint("GET", messages.LEADER_PATH, messages.LeaderWatch), Consistency.LOCAL)
+async def watch_leader(context: Context, watch: messages.LeaderWatch) -> messages.LeaderReport:
+    def get_url() -> str:
+        return node.settings.address.url if node.is_leading else node.get_leader_url() or ""
+
+    node = context.node
+    await node.leadership_changes.wait_until(
+        lambda: get_url() != watch.known_url, messages.LEADER_WATCH_DURATION
+    )
+    return messages.LeaderReport(get_url())
+
+
 @router.serve(_define_endpoint("GET", messages.STUDY_PATH, None), Consistency.QUORUM)
 async def get_study(context: Context) -> messages.Study:
     return messages.Study(await context.node.store.read_dictionary(context.state.dictionary_digest))

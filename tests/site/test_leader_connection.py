@@ -1,0 +1,108 @@
+import contextlib
+import http.server
+import ssl
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import parse_qs, urlsplit
+
+import pytest
+
+from fedcausal.protocol import site_messages as messages
+from fedcausal.protocol.connection import Credential
+from fedcausal.protocol.credentials import create_authority, issue_replica_certificate
+from fedcausal.site.leader_connection import LeaderConnection
+
+AUTHORITY = create_authority("test")
+TIMEOUT = 60
+# Only a report of a new leader can end an attempt within TIMEOUT.
+RESPONSE_TIMEOUT = 10 * TIMEOUT
+
+
+class FakeReplica(http.server.ThreadingHTTPServer):
+    """Reports `leader_url`, and responds to any other request with its own URL unless it is paused."""
+
+    def __init__(self, context):
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.socket = context.wrap_socket(self.socket, server_side=True)
+        self.url = f"https://127.0.0.1:{self.server_port}"
+        self.leader_url, self.is_paused, self.request_count, self.known_urls = "", False, 0, []
+        self.condition = threading.Condition()
+
+    def update_state(self, **changes):
+        with self.condition:
+            vars(self).update(changes)
+            self.condition.notify_all()
+
+    def wait_until(self, predicate):
+        with self.condition:
+            assert self.condition.wait_for(predicate, TIMEOUT)
+
+
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        replica, target = self.server, urlsplit(self.path)
+        with replica.condition:
+            if target.path == messages.LEADER_PATH:
+                [known_url] = parse_qs(target.query, keep_blank_values=True)["known_url"]
+                replica.update_state(known_urls=[*replica.known_urls, known_url])
+                replica.condition.wait_for(lambda: replica.leader_url != known_url)
+                body = messages.encode_message(messages.LeaderReport(replica.leader_url))
+            else:
+                replica.update_state(request_count=replica.request_count + 1)
+                replica.condition.wait_for(lambda: not replica.is_paused)
+                body = replica.url.encode()
+        with contextlib.suppress(OSError):
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+
+@pytest.fixture
+def replicas(tmp_path):
+    pair = issue_replica_certificate(AUTHORITY, "replica-1")
+    (tmp_path / "pair.pem").write_text(pair.certificate_pem + pair.private_key_pem)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "pair.pem")
+    servers = [FakeReplica(context) for _ in range(3)]
+    for server in servers:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+    yield servers
+    for server in servers:
+        server.update_state(is_paused=False, leader_url="stopped")
+        server.shutdown()
+        server.server_close()
+
+
+@pytest.fixture
+def pending_request(replicas):
+    """A request that the first replica holds. The credential does not list the last replica."""
+    urls = (replicas[0].url, replicas[1].url)
+    credential = Credential("north", "site", "token", "test", urls, AUTHORITY.certificate_pem)
+    replicas[0].update_state(is_paused=True)
+    with (
+        contextlib.closing(LeaderConnection(credential, 0.0, 1000)) as connection,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        future = executor.submit(connection.send_request, "GET", "/path", response_timeout=RESPONSE_TIMEOUT)
+        replicas[0].wait_until(lambda: replicas[0].request_count)
+        yield future
+        replicas[0].update_state(is_paused=False)
+
+
+@pytest.mark.parametrize("successor_index", [1, 2])
+def test_request_leaves_a_paused_leader_for_its_reported_successor(
+    replicas, pending_request, successor_index
+):
+    replicas[1].update_state(leader_url=replicas[successor_index].url)
+    assert pending_request.result(TIMEOUT).text == replicas[successor_index].url
+
+
+def test_slow_leader_gets_no_repeated_request(replicas, pending_request):
+    leader, follower, _ = replicas
+    for url in (leader.url, "", leader.url, "http://127.0.0.1:1"):
+        follower.update_state(leader_url=url, known_urls=[])
+        follower.wait_until(lambda url=url: url in follower.known_urls)
+    leader.update_state(is_paused=False)
+    assert pending_request.result(TIMEOUT).text == leader.url
+    assert [replica.request_count for replica in replicas] == [1, 0, 0]
