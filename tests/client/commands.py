@@ -7,7 +7,7 @@ import signal
 from typing import NamedTuple
 from unittest import mock
 
-from fedcausal.cli.main import main
+from fedcausal.cli.main import run_app
 from fedcausal.simulation.local_cluster import create_local_cluster
 from fedcausal.simulation.local_study import open_study
 from fedcausal.simulation.synthetic.model import generate_model
@@ -34,7 +34,7 @@ def run_command(*arguments):
         mock.patch.object(signal, "signal"),
     ):
         try:
-            main()
+            run_app()
         except SystemExit as stop:
             return CommandResult(stop.code or 0, *(stream.buffer.getvalue().decode() for stream in streams))
 

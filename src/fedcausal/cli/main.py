@@ -1,6 +1,8 @@
 """The fedcausal command. Command modules import their heavy dependencies only when a command runs."""
 
+import gc
 import io
+import os
 import signal
 import sys
 from typing import Annotated
@@ -10,6 +12,7 @@ import typer
 from fedcausal.cli import analyst_evidence, analyst_graph, analyst_search, data, local, operator, site
 from fedcausal.cli.analyst_output import print_line
 from fedcausal.protocol.errors import FedcausalError, InputError
+from fedcausal.protocol.pandas_blocker import block_pandas_import
 
 _LOCAL_PANEL = "With all files on one machine"
 _ANALYST_PANEL = "Analysts and regulators"
@@ -52,6 +55,18 @@ app.add_typer(operator.coordinator_app, name="coordinator", rich_help_panel=_DEP
 
 
 def main() -> None:
+    """The entry point. It changes the whole process; a caller with other work uses `run_app`."""
+    # Commands run their own threads. Those of BLAS only spin on the small matrices that are left to it.
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    block_pandas_import()
+    try:
+        run_app()
+    finally:
+        # The collections at the interpreter's exit would scan every object several times.
+        gc.freeze()
+
+
+def run_app() -> None:
     # SIGTERM unwinds like Ctrl-C, so that child processes and temporary files are removed.
     signal.signal(signal.SIGTERM, lambda number, frame: sys.exit(128 + number))
     # A name that the terminal's encoding lacks is escaped, as on standard error.

@@ -48,14 +48,14 @@ def test_answers_do_not_depend_on_row_order_blocks_or_threads():
 @pytest.mark.parametrize("bound", [10**9, 10**6])
 def test_gram_equals_integer_arithmetic_with_large_features(bound):
     rng = np.random.default_rng(2)
-    codes = {name: rng.integers(256, size=10_000).astype(np.uint8) for name in "ab"}
+    codes = {name: rng.integers(256, size=10_001).astype(np.uint8) for name in "ab"}
     tables = rng.integers(-1200, 1200, (2, 3, 256)).astype(np.int16)
     reader = FeatureReader(
         MemoryTable(codes),
         [declare_discrete(name, 200) for name in codes],
         [FeatureMap(None, table, np.arange(3)) for table in tables],
     )
-    records = np.vstack([np.full(10_000, FEATURE_UNIT), tables[0][:, codes["a"]], tables[1][:, codes["b"]]])
+    records = np.vstack([np.full(10_001, FEATURE_UNIT), tables[0][:, codes["a"]], tables[1][:, codes["b"]]])
     records = np.trunc(records * np.sqrt(np.minimum(1, bound / (records**2).sum(axis=0)))).astype(np.int64)
 
     gram = reader.compute_gram(bound, thread_count=1)

@@ -1,6 +1,6 @@
 """Converts blocks of records to integer codes."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from fedcausal.citest.marginals import Grid
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.kernels import compile_cached
-from fedcausal.site.table import BLOCK_ROW_COUNT, CohortTable
+from fedcausal.site.table import BLOCK_ROW_COUNT, CohortTable, Column
 
 # Logarithmic bins span a factor of 4: 128 for each sign. The next two codes are a missing value and 0.
 LOGARITHMIC_BIN_COUNT = 256
@@ -18,6 +18,8 @@ LOGARITHMIC_EDGES = np.concatenate([-_POSITIVE_EDGES[:0:-1], [0.0], _POSITIVE_ED
 
 # One call for each column would spend more time passing the interpreter lock between threads than coding.
 _GROUP_SIZE = 16
+# The memory of one group's values and codes, and of the group before it.
+GROUP_BYTES = 12 * _GROUP_SIZE * BLOCK_ROW_COUNT
 # A cell count of 0 selects logarithmic bins.
 _GRID_DTYPE = np.dtype(
     [("center", "f4"), ("inverse_scale", "f4"), ("cell_count", "i4"), ("separates_zero", "?")]
@@ -54,16 +56,36 @@ class BlockEncoder:
         """Return one row of codes for each variable."""
         codes = np.empty((len(self._variables), 0), np.uint16)
         for indices in self._groups:
-            columns = self._table.read_block(block_index, [self._variables[index].name for index in indices])
+            columns = self._read_group(block_index, indices)
             if not codes.size:
                 codes = np.empty((len(self._variables), len(columns[0])), np.uint16)
-            # A tuple of fixed length has one type, so each kernel is compiled once.
-            padded = tuple(columns + columns[:1] * (_GROUP_SIZE - len(columns)))
-            if self._variables[indices[0]].is_discrete:
-                _copy_levels(padded, indices, codes)
-            else:
-                _encode_columns(padded, indices, self._grids, codes)
+            self._encode_group(columns, indices, indices, codes)
         return codes
+
+    def encode_groups(self, block_index: int) -> Iterator[tuple[NDArray[np.intp], NDArray[np.uint16]]]:
+        """Yield a few variables' indices and codes at a time, which stay in the CPU's cache."""
+        for indices in self._groups:
+            columns = self._read_group(block_index, indices)
+            codes = np.empty((len(indices), len(columns[0])), np.uint16)
+            self._encode_group(columns, indices, np.arange(len(indices)), codes)
+            yield indices, codes
+
+    def _read_group(self, block_index: int, indices: NDArray[np.intp]) -> tuple[Column, ...]:
+        columns = self._table.read_block(block_index, [self._variables[index].name for index in indices])
+        # A tuple of fixed length has one type, so each kernel is compiled once.
+        return tuple(columns + columns[:1] * (_GROUP_SIZE - len(columns)))
+
+    def _encode_group(
+        self,
+        columns: tuple[Column, ...],
+        indices: NDArray[np.intp],
+        code_rows: NDArray[np.intp],
+        codes: NDArray[np.uint16],
+    ) -> None:
+        if self._variables[indices[0]].is_discrete:
+            _copy_levels(columns, code_rows, codes)
+        else:
+            _encode_columns(columns, code_rows, self._grids[indices], codes)
 
 
 @compile_cached()
@@ -84,7 +106,7 @@ def _encode_columns(
     codes: NDArray[np.uint16],
 ) -> None:
     for position in range(len(indices)):
-        grid, output = grids[indices[position]], codes[indices[position]]
+        grid, output = grids[position], codes[indices[position]]
         if grid.cell_count:
             _encode_cells(columns[position], grid, output)
         else:

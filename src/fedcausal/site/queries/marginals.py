@@ -23,7 +23,7 @@ from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.kernels import compile_cached
-from fedcausal.site.queries.encoder import LOGARITHMIC_BIN_COUNT, LOGARITHMIC_EDGES, BlockEncoder
+from fedcausal.site.queries.encoder import GROUP_BYTES, LOGARITHMIC_BIN_COUNT, LOGARITHMIC_EDGES, BlockEncoder
 from fedcausal.site.queries.passes import sum_over_blocks
 from fedcausal.site.table import MISSING_CODE, CohortTable
 
@@ -180,10 +180,11 @@ def _count_values(
     def count_blocks(block_indices: Iterator[int]) -> NDArray[np.int64]:
         counts = np.zeros((len(estimators), _BIN_COUNT), np.int64)
         for block_index in block_indices:
-            _count_codes(encoder.encode_block(block_index), counts)
+            for indices, codes in encoder.encode_groups(block_index):
+                _count_codes(codes, indices, counts)
         return counts
 
-    return sum_over_blocks(table, count_blocks, thread_count, encoder.working_bytes)
+    return sum_over_blocks(table, count_blocks, thread_count, GROUP_BYTES)
 
 
 def _is_narrowest(grid: Grid) -> bool:
@@ -212,11 +213,11 @@ def _locate_quantiles(counts: NDArray[np.int64], total: int, deviation: float) -
 
 
 @compile_cached()
-def _count_codes(codes: NDArray[np.uint16], counts: NDArray[np.int64]) -> None:
-    """Add each row's histogram to its row of `counts`."""
-    for variable in range(len(codes)):
+def _count_codes(codes: NDArray[np.uint16], indices: NDArray[np.intp], counts: NDArray[np.int64]) -> None:
+    """Add the histogram of each row of `codes` to the row of `counts` that `indices` gives."""
+    for position, variable in enumerate(indices):
         # Eight sets of counters let consecutive increments of one bin overlap.
-        partial_counts, row = np.zeros((8, _BIN_COUNT), np.int32), codes[variable]
+        partial_counts, row = np.zeros((8, _BIN_COUNT), np.int32), codes[position]
         for group in range(len(row) // 8):
             for part in range(8):
                 partial_counts[part, row[8 * group + part]] += 1

@@ -1,0 +1,112 @@
+"""Exact products of int16 features, with the CPU's multiply-add of 16-bit pairs.
+
+That instruction (pmaddwd or vpdpwssd on x86) does twice the work of a float32 one, and no BLAS offers it.
+The code is portable LLVM IR, so other CPUs give the same integers. See journal/integer-gram.md.
+
+A panel holds PANEL_WIDTH features of a chunk of records, with the shape (record pair, feature, 2).
+A tile is the PANEL_WIDTH x PANEL_WIDTH product of two panels.
+"""
+
+from typing import Any
+
+import numpy as np
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic
+from numpy.typing import NDArray
+
+from fedcausal.protocol.kernels import compile_cached
+
+PANEL_WIDTH = 16
+# One panel then takes half of a 32 KB first-level cache.
+_MAX_PAIR_COUNT = 256
+_CACHE_LINE_SIZE = 64
+
+_WORDS = ir.VectorType(ir.IntType(16), 2 * PANEL_WIDTH)
+_SUMS = ir.VectorType(ir.IntType(32), PANEL_WIDTH)
+_TOTALS = ir.VectorType(ir.IntType(64), PANEL_WIDTH)
+
+
+def allocate_panels(feature_count: int, max_magnitude: int) -> NDArray[np.int16]:
+    """Return zeroed panels for as many records as int32 sums can hold without overflow."""
+    pair_count = min(_MAX_PAIR_COUNT, (2**31 - 1) // (2 * max_magnitude**2))
+    shape = (-(-feature_count // PANEL_WIDTH), pair_count, PANEL_WIDTH, 2)
+    size = 2 * int(np.prod(shape))
+    memory = np.zeros(size + _CACHE_LINE_SIZE, np.uint8)
+    start = -memory.ctypes.data % _CACHE_LINE_SIZE
+    return memory[start : start + size].view(np.int16).reshape(shape)
+
+
+def allocate_tiles(panel_count: int) -> NDArray[np.int64]:
+    """Return the zeroed lower triangle of tiles, row by row."""
+    return np.zeros((panel_count * (panel_count + 1) // 2, PANEL_WIDTH, PANEL_WIDTH), np.int64)
+
+
+def pack_triangle(tiles: NDArray[np.int64], feature_count: int) -> NDArray[np.int64]:
+    """Return the lower triangle of the matrix, row by row."""
+    rows = []
+    for feature in range(feature_count):
+        panel, row = divmod(feature, PANEL_WIDTH)
+        first_tile = panel * (panel + 1) // 2
+        rows.append(tiles[first_tile : first_tile + panel + 1, row].ravel()[: feature + 1])
+    return np.concatenate(rows)
+
+
+@compile_cached(_nrt=False)
+def add_products(panels: NDArray[np.int16], pair_count: int, tiles: NDArray[np.int64]) -> None:
+    """Add the Gram matrix of the first `pair_count` record pairs to `tiles`."""
+    for row in range(len(panels)):
+        for column in range(row + 1):
+            _add_tile(panels[row], panels[column], pair_count, tiles[row * (row + 1) // 2 + column])
+
+
+@intrinsic
+def _add_tile(typing_context: Any, row_panel: Any, column_panel: Any, pair_count: Any, tile: Any) -> Any:
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        rows, columns, totals = (
+            builder.bitcast(
+                context.make_array(signature.args[index])(context, builder, arguments[index]).data,
+                element_type.as_pointer(),
+            )
+            for index, element_type in ((0, _SUMS), (1, _WORDS), (3, _TOTALS))
+        )
+        # As many rows at once as have their sums in vector registers.
+        has_wide_registers = "+avx512bw" in context.codegen().magic_tuple()[2]
+        for indices in np.array_split(range(PANEL_WIDTH), 1 if has_wide_registers else 3):
+            _emit_rows(builder, rows, columns, arguments[2], totals, indices.tolist())
+        return context.get_dummy_value()
+
+    return types.none(row_panel, column_panel, types.intp, tile), generate
+
+
+def _emit_rows(
+    builder: Any, rows: Any, columns: Any, pair_count: Any, totals: Any, indices: list[int]
+) -> None:
+    """Emit the loop over record pairs for the rows `indices` of a tile."""
+    sums = [cgutils.alloca_once_value(builder, ir.Constant(_SUMS, None)) for _ in indices]
+    with cgutils.for_range(builder, pair_count) as loop:
+        column_words = builder.load(builder.gep(columns, [loop.index]), align=4)
+        row_pairs = builder.bitcast(builder.gep(rows, [loop.index]), _SUMS.element.as_pointer())
+        for index, pointer in zip(indices, sums, strict=True):
+            pair = builder.load(builder.gep(row_pairs, [cgutils.int32_t(index)]), align=4)
+            vector = builder.insert_element(ir.Constant(_SUMS, None), pair, cgutils.int32_t(0))
+            row_words = builder.bitcast(_select_elements(builder, vector, [0] * PANEL_WIDTH), _WORDS)
+            products = _multiply_pairs(builder, row_words, column_words)
+            builder.store(builder.add(builder.load(pointer), products), pointer)
+    for index, pointer in zip(indices, sums, strict=True):
+        target = builder.gep(totals, [cgutils.int32_t(index)])
+        total = builder.add(builder.load(target, align=8), builder.sext(builder.load(pointer), _TOTALS))
+        builder.store(total, target, align=8)
+
+
+def _multiply_pairs(builder: Any, first: Any, second: Any) -> Any:
+    """Return first[2i] * second[2i] + first[2i + 1] * second[2i + 1], which LLVM makes one instruction."""
+    wide_type = ir.VectorType(_SUMS.element, _WORDS.count)
+    products = builder.mul(builder.sext(first, wide_type), builder.sext(second, wide_type))
+    even, odd = (_select_elements(builder, products, list(range(start, _WORDS.count, 2))) for start in (0, 1))
+    return builder.add(even, odd)
+
+
+def _select_elements(builder: Any, vector: Any, indices: list[int]) -> Any:
+    return builder.shuffle_vector(vector, vector, ir.Constant(_SUMS, indices))
