@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.graph.bitsets import pack_rows
 from fedcausal.protocol.settings import SearchSettings
@@ -75,6 +76,8 @@ class _Search:
         self._is_required &= np.outer(is_selected, is_selected)
         # [x, y]: the skeleton search left subsets of the neighbours of x untested.
         self._is_cut_off = np.zeros_like(skeleton.is_adjacent)
+        # The edges among whose subsets the skeleton search chose.
+        self._was_searched = np.zeros_like(skeleton.is_adjacent)
         # [x, y]: subsets that the marks leave possible are untested.
         self._is_guided = np.zeros_like(skeleton.is_adjacent)
 
@@ -82,6 +85,7 @@ class _Search:
         self.skeleton.is_protected |= self._is_required
         self.skeleton.is_adjacent |= self._is_required
         self._is_cut_off = find_adjacencies(self._ranker, self.variables)
+        self._was_searched = self.skeleton.is_adjacent.copy()
 
     def order_variables(self) -> None:
         if len(self.variables) <= ordering.MAX_VARIABLE_COUNT:
@@ -94,11 +98,9 @@ class _Search:
         orientation, resolver = self._orient_edges()
         for remaining_count in reversed(range(MAX_SEPARATOR_ROUND_COUNT)):
             was_adjacent = self.skeleton.is_adjacent.copy()
-            self._is_guided = resolver.search_separators(self._is_cut_off)
+            self._is_guided = resolver.search_separators(self._find_unsearched_ends())
             if remaining_count:
                 restore_cancelled_pairs(self._ranker, resolver.finder.possible_parents)
-                # The next round tests a restored pair under the marks that follow from its edge.
-                self._is_cut_off |= self.skeleton.is_adjacent & ~was_adjacent
             if np.array_equal(self.skeleton.is_adjacent, was_adjacent):
                 break
             orientation, resolver = self._orient_edges()
@@ -109,6 +111,11 @@ class _Search:
             adjacent = (pair for pair in list_pairs(self.skeleton.is_adjacent) if pair not in obstacles)
             orientation, _ = self._orient_edges(Fact(FactKind.UNCONFOUNDED, pair) for pair in adjacent)
         return orientation, obstacles
+
+    def _find_unsearched_ends(self) -> NDArray[np.bool_]:
+        """Return [x, y]: a bound applied at x, or a restored edge has given x a new neighbour."""
+        has_new_neighbor = (self.skeleton.is_adjacent & ~self._was_searched).any(axis=1)
+        return self._is_cut_off | has_new_neighbor[:, np.newaxis]
 
     def _orient_edges(self, assumptions: Iterable[Fact] = ()) -> tuple[Orientation, EdgeResolver]:
         skeleton = self.skeleton
