@@ -12,6 +12,7 @@ from typing import Annotated
 import msgspec
 import typer
 
+from checker import operations
 from checker.campaign import format_summary, read_verdicts, run_and_check
 from checker.history import Recorder, read_history
 from checker.local_run import Profile, RunOptions
@@ -20,6 +21,8 @@ from checker.study import StudySize, prepare_run
 from checker.verdict import Verdict, check_history
 from checker.workload import Workload
 from fedcausal.coordinator.operations import parse_replica_address
+
+HistoryDirectory = Annotated[Path, typer.Option(help="The directory for events.")]
 
 app = typer.Typer(help=__doc__, no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 
@@ -48,20 +51,45 @@ def summarize_campaigns(directories: list[Path]) -> None:
 def prepare_directory(
     run_directory: Path,
     replicas: Annotated[list[str], typer.Option("--replica", help="HOST[:API_PORT[:PEER_PORT]]")],
+    spare: Annotated[str, typer.Option(help="The address of the replica that can replace one.")],
     seed: int = 0,
     site_count: int = 40,
     variable_count: int = 20,
     row_count: int = 2_000_000,
+    growing_site_count: Annotated[int, typer.Option(help="Sites with cohorts to add.")] = 30,
 ) -> None:
     """Write a study and a cluster for separate machines. Each node runs `python -m checker.node_main`."""
-    size = StudySize(site_count, variable_count, row_count)
-    prepare_run(RunDirectory(run_directory), seed, size, [parse_replica_address(text) for text in replicas])
+    size = StudySize(site_count, variable_count, row_count, growing_site_count)
+    addresses = [parse_replica_address(text) for text in [*replicas, spare]]
+    prepare_run(RunDirectory(run_directory), seed, size, addresses)
+
+
+@app.command("add-cohorts")
+def add_site_cohorts(run_directory: Path, site: str, history: HistoryDirectory) -> None:
+    """Add the new patients of one of the plan's growing sites, on that site's machine."""
+    with closing(Recorder(history, "steward")) as recorder:
+        operations.add_cohorts(RunDirectory(run_directory), recorder, site)
+
+
+@app.command("create-spare")
+def create_spare_replica(run_directory: Path) -> None:
+    """Write the spare replica's directory, on its machine. Then start it, and run `replace`."""
+    operations.create_spare_replica(RunDirectory(run_directory))
+
+
+@app.command("replace")
+def replace_replica(run_directory: Path, replica_id: str, history: HistoryDirectory) -> None:
+    """Replace a replica that is gone for good by the running spare."""
+    with closing(Recorder(history, operations.OPERATOR_NAME)) as recorder:
+        raise typer.Exit(
+            int(not operations.replace_replica(RunDirectory(run_directory), recorder, replica_id))
+        )
 
 
 @app.command("load")
 def apply_load(
     run_directory: Path,
-    history: Annotated[Path, typer.Option(help="The directory for events.")],
+    history: HistoryDirectory,
     duration: Annotated[float, typer.Option(help="Seconds of submissions; end all faults by then.")] = 300,
     site_timeout: float = 10,
 ) -> None:
@@ -73,6 +101,7 @@ def apply_load(
         try:
             workload.wait_for_sites()
             workload.start_readers()
+            workload.start_watchers()
             workload.start_writers()
             stop_requested.wait(duration)
             workload.finish()

@@ -36,14 +36,14 @@ class Analyst:
     def send_request(
         self, url: str, method: str, path: str, body: object = None, timeout: float = READ_TIMEOUT
     ) -> Any:
-        """Make one attempt. Return the decoded body of a 200 response, or else None."""
+        """Make one attempt. Return the decoded body of a 2xx response ({} for none), or else None."""
         content = None if body is None else msgspec.json.encode(body)
         request = self._client.build_request(method, url + path, content=content, timeout=timeout)
         try:
             response = self._recorder.record_exchange(self.name, request, self._client.send)
         except httpx.TransportError:
             return None
-        return msgspec.json.decode(response.content) if response.status_code == 200 else None
+        return msgspec.json.decode(response.content or b"{}") if response.is_success else None
 
     def retry_request(
         self, method: str, path: str, body: object = None, *, deadline: float, urls: Sequence[str] = ()

@@ -14,6 +14,8 @@ from checker.local_run import RunOptions, record_run
 from checker.plan import RunDirectory
 from checker.verdict import Verdict, check_history
 
+_FAILOVER_TARGET = 3.0
+
 
 def run_and_check(output_directory: Path, seed: int, options: RunOptions) -> Verdict:
     """Write PROFILE-SEED.json. The run's directory is kept only if there is a violation."""
@@ -40,16 +42,22 @@ def read_verdicts(directories: Sequence[Path]) -> dict[str, list[Verdict]]:
 
 def format_summary(label: str, verdicts: Sequence[Verdict]) -> Iterator[str]:
     yield f"{label}: {len(verdicts)} runs, {sum(bool(item.violations) for item in verdicts)} with violations"
-    timings = {
-        "time to publish": [item.publish_seconds for item in verdicts if item.publish_seconds is not None],
-        "leader loss to publication": [seconds for item in verdicts for seconds in item.failover_seconds],
-    }
-    for name, values in timings.items():
-        if values:
-            median = statistics.median(values)
-            yield f"  {name}: median {median:.2f} s, worst {max(values):.2f} s, of {len(values)}"
+    if seconds := [item.publish_seconds for item in verdicts if item.publish_seconds is not None]:
+        yield f"  time to publish: {_format_timings(seconds)}"
+    timings = defaultdict(list)
+    for failover in (failover for verdict in verdicts for failover in verdict.failovers):
+        name = f"leader {failover.fault_kind}{' with new records' * failover.has_new_records}"
+        timings[f"{name} to continuation"].append(failover.continuation_seconds)
+        timings[f"{name} to publication"].append(failover.publication_seconds)
+    for name, seconds in sorted(timings.items()):
+        late_count = sum(value > _FAILOVER_TARGET for value in seconds)
+        yield f"  {name}: {_format_timings(seconds)}, {late_count} over {_FAILOVER_TARGET:g} s"
     counts = sum((Counter(verdict.counts) for verdict in verdicts), Counter[str]())
     yield "  " + ", ".join(f"{name} {count}" for name, count in sorted(counts.items()))
     for verdict in verdicts:
         for promise, violations in verdict.violations.items():
             yield f"  seed {verdict.seed}, {promise} ({len(violations)} listed): {violations[0]}"
+
+
+def _format_timings(seconds: Sequence[float]) -> str:
+    return f"median {statistics.median(seconds):.2f} s, worst {max(seconds):.2f} s, of {len(seconds)}"

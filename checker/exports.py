@@ -27,9 +27,21 @@ class Exports:
         plan = directory.read_plan()
         paths = [(site, directory.get_export_path(site)) for site in plan.lifetime_rhos]
         paths.append((plan.refreshing_site, directory.refreshed_export_path))
+        self._addition_paths = {
+            path: site for site in plan.growing_sites for path in directory.get_addition_paths(site)
+        }
+        paths += [(site, path) for path, site in self._addition_paths.items()]
         # By cohort id.
         self.paths = {self._compute_cohort_id(plan.seed, site, path): path for site, path in paths}
         self.read_columns = cache(self._read_columns)
+
+    def get_patient_group(self, cohort_id: str) -> str:
+        """Two cohorts of a site share patients if and only if their groups are equal."""
+        path = self.paths.get(cohort_id)
+        return path.stem if path in self._addition_paths else "first export"
+
+    def count_records(self, path: Path) -> int:
+        return len(next(iter(self.read_columns(path).values())))
 
     def _compute_cohort_id(self, seed: int, site: str, path: Path) -> str:
         table = open_source(path, self.dictionary)

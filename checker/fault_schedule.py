@@ -7,16 +7,17 @@ import shutil
 import signal
 import time
 from collections.abc import Callable
-from contextlib import closing
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
-from checker.analyst import Analyst
-from checker.history import Fault, Recorder
-from checker.plan import RunDirectory
+from checker import operations
+from checker.history import Condition, Fault
+from checker.plan import CLONE_SUFFIX
+from checker.supervisor import Supervisor
 from fedcausal.protocol.dictionary_file import read_dictionary
-from fedcausal.simulation.node import Node
 from fedcausal.site import enrolment
 from fedcausal.site.data.source import open_source
+from fedcausal.site.directory import SiteDirectory
 from fedcausal.site.snapshots import take_snapshot
 
 SITE_TIMEOUT = 5.0
@@ -25,188 +26,197 @@ _PROCESS_KINDS = ("kill", "kill", "pause", "pause")
 _MAX_DOWNTIME = 4.0
 # In seconds. Frequent faults overlap; rare ones leave time for searches, disk faults and re-reads.
 _MEAN_FAULT_GAPS = (1.0, 2.5, 1.6)
-_TICK = 0.02
+# The chance that a fault comes with a full disk, an added cohort or a clone.
+_EXTRA_FAULT_PROBABILITY = 0.35
 
 
 class FaultSchedule:
-    """Single-threaded. The seed fixes the draws; timing decides what each one hits."""
-
-    def __init__(self, directory: RunDirectory, nodes: dict[str, Node], recorder: Recorder) -> None:
-        self._directory, self._nodes, self._recorder = directory, nodes, recorder
-        self._plan = directory.read_plan()
-        self.random = random.Random(f"{self._plan.seed} faults")
-        # The name of each faulted node, worker or approval, with when and how it recovers.
-        self._recoveries: dict[str, tuple[float, Callable[[], None]]] = {}
+    def __init__(self, supervisor: Supervisor) -> None:
+        self._supervisor = supervisor
+        self._directory, self._plan = supervisor.directory, supervisor.plan
+        self._recorder, self._recoveries = supervisor.recorder, supervisor.recoveries
+        self._random = supervisor.random
+        self._extra_random = random.Random(f"{self._plan.seed} extra faults")
         self._has_corrupt_replica = False
+        self._replacement: Future[bool] | None = None
+        # How many more replicas may restart until the replacement is complete; None at any other time.
+        self._restart_allowance: int | None = None
 
     def inject_mixed_faults(self, should_stop: Callable[[], bool]) -> None:
-        for site in self.random.sample(self._plan.eligible_sites, 2):
-            self._directory.get_crash_trigger_path(site).write_text(str(self.random.randrange(3)))
-        if self.random.random() < 0.3:
+        for site in self._random.sample(self._plan.eligible_sites, 2):
+            self._directory.get_crash_trigger_path(site).write_bytes(bytes(self._random.randrange(3)))
+        if self._random.random() < 0.3:
             self._stop_sites()
         actions = [self._fault_leader, self._fault_replica, self._fault_site, self._fault_workers]
         actions += [self._stop_sites, self._refresh_snapshot, self._withdraw_site]
+        extra_actions = [self._fill_replica_disks, self._fill_site_disk, self.add_cohorts, self._clone_site]
         mean_gap = _MEAN_FAULT_GAPS[self._plan.seed % len(_MEAN_FAULT_GAPS)]
+        replacement_time = time.time() + self._extra_random.uniform(0, 30)
         while not should_stop():
-            self.wait_and_recover(self.random.expovariate(1 / mean_gap))
-            self.random.choices(actions, weights=[4, 6, 8, 2, 1, 2, 1])[0]()
+            self._supervisor.wait_and_recover(self._random.expovariate(1 / mean_gap))
+            if time.time() > replacement_time:
+                self._advance_replacement()
+            self._random.choices(actions, weights=[4, 6, 8, 2, 1, 2, 1])[0]()
+            if self._extra_random.random() < _EXTRA_FAULT_PROBABILITY:
+                self._extra_random.choice(extra_actions)()
+        while self._replacement and not self._replacement.done():
+            self._supervisor.wait_and_recover(0.1)
 
     def inject_site_failures(self, should_stop: Callable[[], bool], failures_per_site_hour: float) -> None:
         """Half of the failed sites stay down past the site timeout."""
         rate = failures_per_site_hour * len(self._plan.eligible_sites) / 3600
         while not should_stop():
-            site = self.random.choice(self._plan.eligible_sites)
-            self.fault_node(site, "kill", self.random.uniform(0, 2 * SITE_TIMEOUT))
-            self.wait_and_recover(self.random.expovariate(rate))
+            site = self._random.choice(self._plan.eligible_sites)
+            self._supervisor.fault_node(site, "kill", self._random.uniform(0, 2 * SITE_TIMEOUT))
+            self._supervisor.wait_and_recover(self._random.expovariate(rate))
 
-    def wait_and_recover(self, duration: float) -> None:
-        deadline = time.time() + duration
-        while True:
-            self._restart_exited_nodes()
-            for name in [name for name, (due, _) in self._recoveries.items() if due <= time.time()]:
-                self._recoveries.pop(name)[1]()
-            if time.time() >= deadline:
-                return
-            time.sleep(_TICK)
+    def add_cohorts(self) -> None:
+        site = self._extra_random.choice(self._plan.growing_sites)
+        if self._is_site_ready(site):
+            operations.add_cohorts(self._directory, self._recorder, site)
 
-    def end_faults(self) -> None:
-        for site in self._plan.eligible_sites:
-            self._directory.get_crash_trigger_path(site).unlink(missing_ok=True)
-        self.wait_and_recover(0.1)
-        while self._recoveries:
-            self._recoveries.popitem()[1][1]()
-
-    def get_health(self) -> dict[str, dict[str, object]]:
-        """Return the health of each replica that has no fault and responds."""
-        credential = self._directory.read_credential("analyst")
-        with closing(Analyst("observer", credential, self._recorder, 0)) as analyst:
-            return {
-                name: health
-                for name, url in self._plan.replica_urls.items()
-                if name not in self._recoveries
-                and (health := analyst.send_request(url, "GET", "/health", timeout=0.5))
-            }
-
-    def find_leader(self) -> str | None:
-        return next((name for name, health in self.get_health().items() if health["role"] == "leader"), None)
-
-    def is_cluster_healthy(self) -> bool:
-        reports = self.get_health().values()
-        healthy_count = sum(bool(health["has_quorum"]) and not health["is_degraded"] for health in reports)
-        return healthy_count == len(self._plan.replica_urls)
-
-    def fault_node(self, name: str, kind: str, downtime: float, was_leader: bool = False) -> None:
-        node = self._nodes[name]
-        if name in self._recoveries or node.get_exit_code() is not None:
-            return
-        self._recorder.record_event(Fault(time.time(), kind, name, downtime, was_leader))
-        if kind == "pause":
-            node.pause()
-        else:
-            node.kill()
-            self._damage_disk(node, kind)
-        self._recoveries[name] = time.time() + downtime, node.resume if kind == "pause" else node.start
-
-    def _fault_leader(self) -> None:
-        self._fault_replica(self.find_leader())
-
-    def _fault_replica(self, leader: str | None = None) -> None:
-        name = self.random.choice(list(self._plan.replica_urls))
-        kind = self.random.choice([*_PROCESS_KINDS, *_DISK_KINDS])
-        # The fault model is one bad replica disk at a time, and corruption can stay undetected.
-        if kind in _DISK_KINDS and (self._has_corrupt_replica or not self.is_cluster_healthy()):
-            kind = "kill"
-        self._has_corrupt_replica |= kind == "corrupt_disk"
-        self.fault_node(leader or name, kind, self.random.uniform(0, _MAX_DOWNTIME), leader is not None)
-
-    def _fault_site(self) -> None:
-        site = self.random.choice(self._plan.eligible_sites)
-        kind = self.random.choice([*_PROCESS_KINDS, *_DISK_KINDS, self._choose_wipe(site)])
-        self.fault_node(site, kind, self.random.uniform(0, self.random.choice([1, 2.5]) * _MAX_DOWNTIME))
-
-    def _choose_wipe(self, site: str) -> str:
-        """A steward's command needs the site's configuration, so those sites lose only their state."""
-        return "empty_disk" if site in (self._plan.refreshing_site, self._plan.withdrawing_site) else "wipe"
-
-    def _stop_sites(self) -> None:
-        """Stop more sites than any quorum allows, for longer than the site timeout."""
-        sites = self._plan.eligible_sites
-        for site in self.random.sample(sites, len(sites) // 2 + 1):
-            self.fault_node(site, "kill", SITE_TIMEOUT + self.random.uniform(1, 5))
-
-    def _fault_workers(self) -> None:
-        leader, kind = self.find_leader(), self.random.choice(["kill_workers", "pause_workers"])
-        if leader is None or "workers" in self._recoveries:
-            return
-        children = Path(f"/proc/{self._nodes[leader].get_pid()}").glob("task/*/children")
-        with contextlib.suppress(OSError):
-            worker_ids = [int(text) for path in children for text in path.read_text().split()]
-            downtime = self.random.uniform(0, _MAX_DOWNTIME)
-            self._recorder.record_event(Fault(time.time(), kind, leader, downtime, True, f"{worker_ids}"))
-            self._recoveries["workers"] = time.time() + downtime, lambda: self._resume_workers(leader)
-            for worker_id in worker_ids:
-                os.kill(worker_id, signal.SIGKILL if kind == "kill_workers" else signal.SIGSTOP)
-
-    def _resume_workers(self, replica_id: str) -> None:
-        # A paused replica resumes its whole process group later.
-        if replica_id not in self._recoveries:
-            self._nodes[replica_id].resume()
-
-    def _refresh_snapshot(self) -> None:
-        """Freeze either of the two exports, so the site can also return to an earlier snapshot."""
+    def take_snapshot(self, path: Path) -> None:
         site, directory = self._plan.refreshing_site, self._directory
-        path = self.random.choice([directory.refreshed_export_path] * 3 + [directory.get_export_path(site)])
         if site not in self._recoveries:
             self._recorder.record_event(Fault(time.time(), "new_snapshot", site, detail=path.name))
             dictionary = read_dictionary(directory.dictionary_path)
             take_snapshot(directory.get_site_directory(site), open_source(path, dictionary), dictionary)
 
+    def _fault_leader(self) -> None:
+        self._fault_replica(self._supervisor.find_leader())
+
+    def _fault_replica(self, leader: str | None = None) -> None:
+        name = self._random.choice(list(self._supervisor.members))
+        kind = self._random.choice([*_PROCESS_KINDS, *_DISK_KINDS])
+        # The fault model is one bad replica disk at a time, and corruption can stay undetected.
+        if kind in _DISK_KINDS and not self._are_disks_intact():
+            kind = "kill"
+        # With a member gone for good, a further lost voter would pause writes until an operator's override.
+        if kind != "pause" and self._restart_allowance is not None:
+            kind = "kill" if self._restart_allowance else "pause"
+            self._restart_allowance = 0
+        self._has_corrupt_replica |= kind == "corrupt_disk"
+        downtime = self._random.uniform(0, _MAX_DOWNTIME)
+        self._supervisor.fault_node(leader or name, kind, downtime, leader is not None)
+
+    def _are_disks_intact(self) -> bool:
+        return not self._has_corrupt_replica and self._supervisor.is_cluster_healthy()
+
+    def _fault_site(self) -> None:
+        site = self._random.choice(self._plan.eligible_sites)
+        kind = self._random.choice([*_PROCESS_KINDS, *_DISK_KINDS, self._supervisor.choose_wipe(site)])
+        max_downtime = self._random.choice([1, 2.5]) * _MAX_DOWNTIME
+        self._supervisor.fault_node(site, kind, self._random.uniform(0, max_downtime))
+
+    def _stop_sites(self) -> None:
+        """Stop more sites than any quorum allows, for longer than the site timeout."""
+        sites = self._plan.eligible_sites
+        for site in self._random.sample(sites, len(sites) // 2 + 1):
+            self._supervisor.fault_node(site, "kill", SITE_TIMEOUT + self._random.uniform(1, 5))
+
+    def _fault_workers(self) -> None:
+        leader, kind = self._supervisor.find_leader(), self._random.choice(["kill_workers", "pause_workers"])
+        if leader is None or "workers" in self._recoveries:
+            return
+        worker_ids, downtime = self._supervisor.list_child_ids(leader), self._random.uniform(0, _MAX_DOWNTIME)
+        self._recorder.record_event(Fault(time.time(), kind, leader, downtime, True, f"{worker_ids}"))
+        self._recoveries["workers"] = time.time() + downtime, lambda: self._resume_workers(leader)
+        for worker_id in worker_ids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(worker_id, signal.SIGKILL if kind == "kill_workers" else signal.SIGSTOP)
+
+    def _resume_workers(self, replica_id: str) -> None:
+        if node := self._supervisor.nodes.get(replica_id):
+            # A paused replica resumes its whole process group later.
+            _, recover = self._recoveries.get(replica_id, (0, None))
+            if recover != node.resume:
+                node.resume()
+
+    def _refresh_snapshot(self) -> None:
+        """Freeze either of the two exports, so the site can also return to an earlier snapshot."""
+        first_path = self._directory.get_export_path(self._plan.refreshing_site)
+        self.take_snapshot(self._random.choice([self._directory.refreshed_export_path] * 3 + [first_path]))
+
     def _withdraw_site(self) -> None:
-        site, downtime = self._plan.withdrawing_site, self.random.uniform(1, 8)
+        site, downtime = self._plan.withdrawing_site, self._random.uniform(1, 8)
+        if "approval" in self._recoveries or site in self._recoveries:
+            return
         path = self._directory.get_site_directory(site)
-        if "approval" not in self._recoveries and site not in self._recoveries:
-            approval = enrolment.get_default_approval(path)
-            self._recorder.record_event(Fault(time.time(), "withdrawal", site, downtime))
-            enrolment.withdraw_site(path)
-            self._recoveries["approval"] = (
-                time.time() + downtime,
-                lambda: enrolment.approve_study(path, approval),
+        approval = enrolment.get_default_approval(path)
+        self._recorder.record_event(Fault(time.time(), "withdrawal", site, downtime))
+        enrolment.withdraw_site(path)
+        start = time.time()
+
+        def approve_study() -> None:
+            self._recorder.record_event(Condition("withdrawn", site, start, time.time()))
+            enrolment.approve_study(path, approval)
+
+        self._recoveries["approval"] = start + downtime, approve_study
+
+    def _fill_replica_disks(self) -> None:
+        """Fill the disk of one replica, usually the leader, or those of a majority."""
+        if self._restart_allowance is not None:
+            return
+        leader, members = self._supervisor.find_leader(), list(self._supervisor.members)
+        majority = self._extra_random.sample(members, len(members) // 2 + 1)
+        names = self._extra_random.choice([majority, majority[:1], *[[leader or majority[0]]] * 2])
+        downtime = self._extra_random.uniform(1, _MAX_DOWNTIME)
+        for name in names:
+            self._supervisor.fault_node(name, "full_disk", downtime, name == leader)
+
+    def _fill_site_disk(self) -> None:
+        """A growing site first adds its cohorts, so that it has answers to charge."""
+        site = self._extra_random.choice([*self._plan.growing_sites, self._choose_site()])
+        if self._is_site_ready(site):
+            if site in self._plan.growing_sites:
+                operations.add_cohorts(self._directory, self._recorder, site)
+            self._supervisor.fault_node(site, "full_disk", self._extra_random.uniform(2, 2 * SITE_TIMEOUT))
+
+    def _clone_site(self) -> None:
+        """Run a copy of a site's directory beside it, with the same secret, token and ledger."""
+        rhos = self._plan.lifetime_rhos
+        tight_site = min(rhos, key=rhos.__getitem__)
+        site = self._extra_random.choice([tight_site, self._plan.refreshing_site, self._choose_site()])
+        name, downtime = site + CLONE_SUFFIX, self._extra_random.uniform(5, 20)
+        if name in self._supervisor.nodes or not self._is_site_ready(site):
+            return
+        node = self._supervisor.nodes[site]
+        node.pause()
+        # A file can still be renamed before the pause takes effect.
+        with contextlib.suppress(shutil.Error):
+            shutil.copytree(node.directory, self._directory.get_site_directory(name))
+        node.resume()
+        self._supervisor.start_node(name)
+        self._recoveries[name] = time.time() + downtime, lambda: self._supervisor.remove_node(name)
+
+    def _choose_site(self) -> str:
+        return self._extra_random.choice(self._plan.eligible_sites)
+
+    def _is_site_ready(self, site: str) -> bool:
+        """A wiped site is ready once it has frozen its export and approved the study again."""
+        directory = SiteDirectory(self._directory.get_site_directory(site))
+        is_enrolled = self._supervisor.is_running(site) and directory.config_path.exists()
+        return is_enrolled and directory.read_config().approval is not None
+
+    def _advance_replacement(self) -> None:
+        """Once in a run, delete a replica for good and replace it through the log, while faults go on."""
+        supervisor = self._supervisor
+        if self._replacement is None and self._are_disks_intact():
+            leader = supervisor.find_leader()
+            name = self._extra_random.choice([leader, None]) or self._extra_random.choice(
+                [*supervisor.members]
             )
-
-    def _restart_exited_nodes(self) -> None:
-        for name, node in self._nodes.items():
-            if (exit_code := node.get_exit_code()) is None:
-                continue
-            marker = self._directory.get_crash_trigger_path(name).with_suffix(".crashed")
-            node.kill()
-            if marker.exists():
-                marker.unlink()
-                kind = self.random.choice(["kill", "empty_disk", self._choose_wipe(name)])
-                self._recorder.record_event(Fault(time.time(), "crash_at_release", name, detail=kind))
-                self._damage_disk(node, kind)
-            else:
-                detail = f"exit code {exit_code}: {node.read_log_tail()[-1500:]}"
-                self._recorder.record_event(Fault(time.time(), "unplanned_exit", name, detail=detail))
-            self._recoveries[name] = time.time() + 0.2, node.start
-
-    def _damage_disk(self, node: Node, kind: str) -> None:
-        disk = node.directory / ("data" if node.name in self._plan.replica_urls else "state")
-        old_disk = self._directory.path / "old-disks" / node.name
-        if kind == "kill" and disk.exists() and not old_disk.exists():
-            shutil.copytree(disk, old_disk)
-        elif kind == "corrupt_disk":
-            self._corrupt_files(disk)
-        elif kind != "kill":
-            shutil.rmtree(node.directory if kind == "wipe" else disk, ignore_errors=True)
-            if kind == "old_disk" and old_disk.exists():
-                shutil.copytree(old_disk, disk)
-
-    def _corrupt_files(self, disk: Path) -> None:
-        """Overwrite 64 bytes at a few offsets in half of the files."""
-        generator = random.Random(self.random.random())
-        for path in sorted(disk.rglob("*")):
-            if path.is_file() and (size := path.stat().st_size) and generator.random() < 0.5:
-                with path.open("r+b") as file:
-                    for _ in range(generator.randint(1, 4)):
-                        file.seek(offset := generator.randrange(size))
-                        file.write(generator.randbytes(min(64, size - offset)))
+            self._recorder.record_event(Fault(time.time(), "replacement", name, was_leader=name == leader))
+            operations.create_spare_replica(self._directory)
+            supervisor.remove_node(name)
+            del supervisor.members[name]
+            supervisor.start_node(self._plan.spare_replica)
+            supervisor.members[self._plan.spare_replica] = self._plan.spare_address.url
+            self._restart_allowance = len(supervisor.members) // 2 - 1
+            executor = ThreadPoolExecutor(1)
+            self._replacement = executor.submit(
+                operations.replace_replica, self._directory, self._recorder, name
+            )
+            executor.shutdown(wait=False)
+        elif self._restart_allowance is not None and supervisor.is_cluster_healthy():
+            self._restart_allowance = None

@@ -4,11 +4,13 @@ import hashlib
 import itertools
 import os
 import secrets
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Literal
 
 import httpx
 import msgspec
@@ -67,17 +69,29 @@ class Fault(_Event, frozen=True):
     detail: str = ""
 
 
-Event = Header | Body | Request | Response | Heartbeat | Fault
+class Condition(_Event, frozen=True):
+    """An interval throughout which a node's disk was full, or a site was withdrawn."""
+
+    kind: Literal["full_disk", "withdrawn"]
+    node: str
+    start: float
+    end: float
+
+
+Event = Header | Body | Request | Response | Heartbeat | Fault | Condition
 
 
 class Recorder:
     """Thread-safe. Writes are unbuffered, so a killed process loses no event."""
 
-    def __init__(self, directory: Path, name: str) -> None:
+    def __init__(self, directory: Path, name: str, is_relayed: bool = False) -> None:
+        """With `is_relayed`, another process writes the file, so that this one may have a full disk."""
         directory.mkdir(parents=True, exist_ok=True)
         self.process_id = secrets.token_hex(6)
         path = directory / f"{name}-{self.process_id}{_SUFFIX}"
         self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        if is_relayed:
+            self._descriptor = _start_relay(self._descriptor)
         self._lock = threading.RLock()
         self._request_ids = itertools.count()
         self._body_ids: dict[bytes, int] = {}
@@ -88,8 +102,10 @@ class Recorder:
 
     def record_event(self, event: Event) -> None:
         content = msgspec.msgpack.encode(event)
+        remainder = memoryview(len(content).to_bytes(_LENGTH_BYTES) + content)
         with self._lock:
-            os.write(self._descriptor, len(content).to_bytes(_LENGTH_BYTES) + content)
+            while remainder:
+                remainder = remainder[os.write(self._descriptor, remainder) :]
 
     def record_exchange(
         self, actor: str, request: httpx.Request, send_request: Callable[[httpx.Request], httpx.Response]
@@ -115,6 +131,16 @@ class Recorder:
             return self._body_ids[digest]
 
 
+def _start_relay(file_descriptor: int) -> int:
+    """Return a pipe to the file. The relay is no child and in another session, so no fault hits it."""
+    read_descriptor, write_descriptor = os.pipe()
+    command = ["sh", "-c", "exec 3<&0; cat <&3 &"]
+    subprocess.run(command, stdin=read_descriptor, stdout=file_descriptor, start_new_session=True, check=True)
+    os.close(read_descriptor)
+    os.close(file_descriptor)
+    return write_descriptor
+
+
 @dataclass
 class Exchange:
     """One attempt on one replica. Without a response, `end` is infinite and `status` is 0."""
@@ -129,6 +155,8 @@ class Exchange:
     end: float = float("inf")
     status: int = 0
     response: bytes = b""
+    # The recording process. It tells a site from its clone, which is the same actor.
+    node: str = ""
 
     @property
     def is_success(self) -> bool:
@@ -146,6 +174,7 @@ class History:
     exchanges: list[Exchange] = field(default_factory=list)
     heartbeats: list[Heartbeat] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    conditions: list[Condition] = field(default_factory=list)
 
 
 def read_history(*directories: Path) -> History:
@@ -157,6 +186,7 @@ def read_history(*directories: Path) -> History:
     history.exchanges.sort(key=lambda exchange: exchange.start)
     history.heartbeats.sort(key=lambda heartbeat: heartbeat.time)
     history.faults.sort(key=lambda fault: fault.time)
+    history.conditions.sort(key=lambda condition: condition.start)
     return history
 
 
@@ -175,6 +205,7 @@ def _merge_file(history: History, path: Path) -> None:
                 exchanges[request_id] = Exchange(
                     actor, method, f"https://{authority}", f"/{resource}", query, bodies[body_id], start
                 )
+                exchanges[request_id].node = path.name.rpartition("-")[0]
             case Response(request_id, end, status, body_id):
                 exchange = exchanges[request_id]
                 exchange.end, exchange.status, exchange.response = end, status, bodies[body_id]
@@ -182,6 +213,8 @@ def _merge_file(history: History, path: Path) -> None:
                 history.heartbeats.append(event)
             case Fault():
                 history.faults.append(event)
+            case Condition():
+                history.conditions.append(event)
     history.exchanges += exchanges.values()
 
 

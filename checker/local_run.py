@@ -1,22 +1,21 @@
 """One run on this machine, with a process for each replica and site."""
 
 import contextlib
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Literal
 
 import msgspec
 
+from checker.analyst import Analyst
 from checker.fault_schedule import SITE_TIMEOUT, FaultSchedule
 from checker.history import Recorder
-from checker.plan import RunDirectory, RunPlan
+from checker.plan import RunDirectory
 from checker.study import StudySize, prepare_run
+from checker.supervisor import Supervisor
 from checker.workload import FIRST_SEARCH_ID, Workload
 from fedcausal.coordinator.setup import ReplicaAddress
 from fedcausal.simulation.local_cluster import reserve_port
-from fedcausal.simulation.node import Node
 
 Profile = Literal["none", "mixed", "site_failures", "failover"]
 
@@ -41,43 +40,29 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
     with contextlib.ExitStack() as stack:
         addresses = [
             ReplicaAddress("127.0.0.1", reserve_port(stack), reserve_port(stack))
-            for _ in range(5 if seed % 2 else 3)
+            for _ in range(1 + (5 if seed % 2 else 3))
         ]
-        nodes = _create_nodes(directory, prepare_run(directory, seed, options.size, addresses))
+        plan = prepare_run(directory, seed, options.size, addresses)
         recorder = stack.enter_context(contextlib.closing(Recorder(directory.history_directory, "analysts")))
-        for node in nodes.values():
-            stack.callback(node.kill)
-            node.start()
+        supervisor = stack.enter_context(contextlib.closing(Supervisor(directory, recorder)))
+        for name in [*plan.replica_urls, *plan.lifetime_rhos]:
+            supervisor.start_node(name)
         workload = Workload(directory, recorder, options.reader_count, SITE_TIMEOUT)
         stack.callback(workload.abort)
-        schedule = FaultSchedule(directory, nodes, recorder)
         workload.wait_for_sites()
         workload.start_readers()
-        _run_profile(workload, schedule, options)
-        schedule.end_faults()
+        _run_profile(workload, supervisor, options)
+        supervisor.end_faults()
         with ThreadPoolExecutor(1) as executor:
             completion = executor.submit(workload.finish)
             while not completion.done():
-                schedule.wait_and_recover(0.1)
+                supervisor.wait_and_recover(0.1)
             completion.result()
 
 
-def _create_nodes(directory: RunDirectory, plan: RunPlan) -> dict[str, Node]:
-    paths = {name: directory.get_replica_directory(name) for name in plan.replica_urls}
-    paths |= {name: directory.get_site_directory(name) for name in plan.lifetime_rhos}
-    (directory.path / "logs").mkdir()
-    # A node does not have the working directory on its module path.
-    root, module_path = str(Path(__file__).parent.parent), os.environ.get("PYTHONPATH", "").split(os.pathsep)
-    os.environ["PYTHONPATH"] = os.pathsep.join(dict.fromkeys(filter(None, [*module_path, root])))
-    return {
-        name: Node(name, path, ["checker.node_main", directory.path, name], directory.path / "logs" / name)
-        for name, path in paths.items()
-    }
-
-
-def _run_profile(workload: Workload, schedule: FaultSchedule, options: RunOptions) -> None:
+def _run_profile(workload: Workload, supervisor: Supervisor, options: RunOptions) -> None:
     if options.profile == "failover":
-        _interrupt_searches(workload, schedule)
+        _interrupt_searches(workload, supervisor)
         return
     workload.start_writers()
     deadline = time.time() + _MAX_DURATION
@@ -86,37 +71,50 @@ def _run_profile(workload: Workload, schedule: FaultSchedule, options: RunOption
         return time.time() > min(deadline, workload.first_graph_time + options.duration)
 
     if options.profile == "mixed":
-        schedule.inject_mixed_faults(should_stop)
+        FaultSchedule(supervisor).inject_mixed_faults(should_stop)
     elif options.profile == "site_failures":
-        schedule.inject_site_failures(should_stop, SITE_FAILURES_PER_HOUR)
+        FaultSchedule(supervisor).inject_site_failures(should_stop, SITE_FAILURES_PER_HOUR)
     else:
         while not should_stop():
-            schedule.wait_and_recover(0.1)
+            supervisor.wait_and_recover(0.1)
 
 
-def _interrupt_searches(workload: Workload, schedule: FaultSchedule) -> None:
-    """After one undisturbed search, kill or pause the leader just after each submission."""
-    with (
-        contextlib.closing(workload.create_analyst("official")) as analyst,
-        ThreadPoolExecutor(1) as executor,
-    ):
-        for index in range(1 + _FAILOVER_ROUND_COUNT):
+def _interrupt_searches(workload: Workload, supervisor: Supervisor) -> None:
+    """After one undisturbed search, kill or pause the leader just after each submission.
+
+    Before each of the last two searches a site gets new records, so that they need a site's first pass.
+    """
+    workload.start_watchers()
+    schedule, refreshed_path = FaultSchedule(supervisor), supervisor.directory.refreshed_export_path
+    preparations = [None] * _FAILOVER_ROUND_COUNT
+    with contextlib.closing(workload.create_analyst("official")) as analyst:
+        for index, change_records in enumerate(
+            [None, *preparations, lambda: schedule.take_snapshot(refreshed_path), schedule.add_cohorts]
+        ):
+            if change_records:
+                change_records()
             deadline = time.time() + _HEALTH_TIMEOUT
-            while not schedule.is_cluster_healthy() and time.time() < deadline:
-                schedule.wait_and_recover(0.2)
+            while not supervisor.is_cluster_healthy() and time.time() < deadline:
+                supervisor.wait_and_recover(0.2)
             # A restarted replica needs this long to start its spare worker.
-            schedule.wait_and_recover(3.0)
-            leader, search_id = schedule.find_leader(), f"failover-{index}" if index else FIRST_SEARCH_ID
+            supervisor.wait_and_recover(3.0)
+            leader, prefix = supervisor.find_leader(), "new_records" if change_records else "failover"
+            search_id = f"{prefix}-{index}" if index else FIRST_SEARCH_ID
             settings = {"thresholds": {"alpha": 0.01 / (1 + index)}, "quorum": {"record_fraction": 0.6}}
             workload.submit_search(analyst, search_id, settings)
             if index and leader:
-                time.sleep(schedule.random.uniform(0, 0.05))
-                schedule.fault_node(leader, ("pause", "kill")[index % 2], _FAILOVER_DOWNTIME, was_leader=True)
-            completion = executor.submit(workload.wait_for_search, analyst, search_id)
-            deadline = time.time() + _HEALTH_TIMEOUT
-            while not completion.done():
-                schedule.wait_and_recover(0.1)
-                if time.time() > deadline:
-                    workload.abort()
-                    raise TimeoutError(f"search {search_id} did not finish within {_HEALTH_TIMEOUT:g} s")
-            completion.result()
+                time.sleep(supervisor.random.uniform(0, 0.05))
+                supervisor.fault_node(leader, ("pause", "kill")[index % 2], _FAILOVER_DOWNTIME, True)
+            _wait_for_search(workload, supervisor, analyst, search_id)
+
+
+def _wait_for_search(workload: Workload, supervisor: Supervisor, analyst: Analyst, search_id: str) -> None:
+    with ThreadPoolExecutor(1) as executor:
+        completion = executor.submit(workload.wait_for_search, analyst, search_id)
+        deadline = time.time() + _HEALTH_TIMEOUT
+        while not completion.done():
+            supervisor.wait_and_recover(0.1)
+            if time.time() > deadline:
+                workload.abort()
+                raise TimeoutError(f"search {search_id} did not finish within {_HEALTH_TIMEOUT:g} s")
+        completion.result()

@@ -1,6 +1,7 @@
 """Runs one replica or site of a prepared run: the product's own entry point, with a recorder around it."""
 
 import argparse
+import contextlib
 import os
 import runpy
 import signal
@@ -12,7 +13,7 @@ from pathlib import Path
 import httpx
 
 from checker.history import Fault, Heartbeat, Recorder
-from checker.plan import RunDirectory, RunPlan
+from checker.plan import CLONE_SUFFIX, RunDirectory, RunPlan
 
 HEARTBEAT_INTERVAL = 0.1
 
@@ -20,14 +21,14 @@ HEARTBEAT_INTERVAL = 0.1
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m checker.node_main", description=__doc__)
     parser.add_argument("run_directory", type=Path, help="a directory that `checker prepare` wrote")
-    parser.add_argument("name", help="a replica id or a site name")
+    parser.add_argument("name", help=f"a replica id, a site name, or SITE{CLONE_SUFFIX}")
     parser.add_argument("--history", type=Path, help="the directory for events; by default in the run's")
     parser.add_argument("--bind-host", help="the address on which a replica listens")
     arguments = parser.parse_args()
     directory = RunDirectory(arguments.run_directory)
     plan = directory.read_plan()
-    recorder = Recorder(arguments.history or directory.history_directory, arguments.name)
-    if arguments.name in plan.replica_urls:
+    recorder = Recorder(arguments.history or directory.history_directory, arguments.name, is_relayed=True)
+    if arguments.name in plan.all_replica_urls:
         _serve_replica(directory, arguments.name, recorder, arguments.bind_host)
     else:
         _serve_site(directory, plan, arguments.name, recorder)
@@ -52,6 +53,9 @@ def _serve_site(directory: RunDirectory, plan: RunPlan, name: str, recorder: Rec
     from fedcausal.simulation.local_study import derive_site_secret
     from fedcausal.site.enrolment import enrol_site
 
+    site = name.removesuffix(CLONE_SUFFIX)
+    if name != site:
+        recorder.record_event(Fault(time.time(), "clone", site))
     handle_request = httpx.HTTPTransport.handle_request
 
     def send_request(transport: httpx.HTTPTransport, request: httpx.Request) -> httpx.Response:
@@ -60,7 +64,7 @@ def _serve_site(directory: RunDirectory, plan: RunPlan, name: str, recorder: Rec
         return handle_request(transport, request)
 
     def record_request(self: httpx.HTTPTransport, request: httpx.Request) -> httpx.Response:
-        response = recorder.record_exchange(name, request, lambda request: send_request(self, request))
+        response = recorder.record_exchange(site, request, lambda request: send_request(self, request))
         # The recorder has consumed the stream, so the site gets a new one.
         stream = httpx.ByteStream(response.content)
         return httpx.Response(response.status_code, headers=response.headers, stream=stream)
@@ -68,20 +72,20 @@ def _serve_site(directory: RunDirectory, plan: RunPlan, name: str, recorder: Rec
     # Below the product's retry loop, so that every attempt is recorded.
     httpx.HTTPTransport.handle_request = record_request  # type: ignore[method-assign]
     path = directory.get_site_directory(name)
-    enrol_site(path, directory.read_credential(name), derive_site_secret(plan.seed, name))
-    options = ["--dictionary", directory.dictionary_path, "--lifetime-rho", plan.lifetime_rhos[name]]
-    _run_module("fedcausal.site.launch", path, directory.get_export_path(name), *options)
+    enrol_site(path, directory.read_credential(site), derive_site_secret(plan.seed, site))
+    options = ["--dictionary", directory.dictionary_path, "--lifetime-rho", plan.lifetime_rhos[site]]
+    _run_module("fedcausal.site.launch", path, directory.get_export_path(site), *options)
 
 
 def _crash_if_triggered(trigger_path: Path) -> None:
     """The answers are then in the history but not at the coordinator, which must ask for them again."""
-    if not trigger_path.exists():
-        return
-    if remaining_count := int(trigger_path.read_text() or 0):
-        trigger_path.write_text(str(remaining_count - 1))
-    else:
-        trigger_path.rename(trigger_path.with_suffix(".crashed"))
-        os.kill(os.getpid(), signal.SIGKILL)
+    with contextlib.suppress(FileNotFoundError):
+        if remaining_count := trigger_path.stat().st_size:
+            # Unlike a write, this also works on a full disk.
+            os.truncate(trigger_path, remaining_count - 1)
+        else:
+            trigger_path.rename(trigger_path.with_suffix(".crashed"))
+            os.kill(os.getpid(), signal.SIGKILL)
 
 
 def _run_module(module: str, *arguments: object) -> None:

@@ -97,6 +97,10 @@ class Observations:
         return {version: roster for _, version, roster in self.find_responses(r"/v1/rosters/([^/]+)")}
 
     @cached_property
+    def offers(self) -> list[tuple[Exchange, messages.Offer]]:
+        return list(self.find_site_requests("PUT", messages.OFFER_PATH, messages.Offer))
+
+    @cached_property
     def submissions(self) -> list[tuple[Exchange, messages.Submission]]:
         return list(self.find_site_requests("POST", messages.ANSWERS_PATH, messages.Submission))
 

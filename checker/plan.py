@@ -5,17 +5,22 @@ from pathlib import Path
 
 import msgspec
 
+from fedcausal.coordinator.setup import ReplicaAddress
 from fedcausal.protocol.connection import Credential, read_credential
 from fedcausal.protocol.encoding import check_format_version
 
 PLAN_FORMAT_VERSION = 1
+# The node SITE + CLONE_SUFFIX is a second process of that site, with its own directory.
+CLONE_SUFFIX = "-clone"
 
 
 class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = PLAN_FORMAT_VERSION
     seed: int
-    # By replica id.
+    # Of the founding members, by replica id.
     replica_urls: dict[str, str]
+    # For the replica that can replace a member.
+    spare_address: ReplicaAddress
     # By site name. It has every site, `tiny_site` included.
     lifetime_rhos: dict[str, float]
     # Has fewer records than min_record_count.
@@ -23,6 +28,16 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
     # Has a second export, for a new snapshot.
     refreshing_site: str
     withdrawing_site: str
+    # Have exports of further patients, for added cohorts.
+    growing_sites: list[str]
+
+    @property
+    def spare_replica(self) -> str:
+        return f"replica-{len(self.replica_urls) + 1}"
+
+    @property
+    def all_replica_urls(self) -> dict[str, str]:
+        return self.replica_urls | {self.spare_replica: self.spare_address.url}
 
     @property
     def eligible_sites(self) -> list[str]:
@@ -56,6 +71,11 @@ class RunDirectory:
     def get_export_path(self, site: str) -> Path:
         return self.study_directory / "sites" / f"{site}.parquet"
 
+    def get_addition_paths(self, site: str) -> tuple[Path, Path]:
+        """The second export has fewer records than min_record_count."""
+        directory = self.study_directory / "additions"
+        return directory / f"{site}-large.parquet", directory / f"{site}-small.parquet"
+
     def get_replica_directory(self, replica_id: str) -> Path:
         return self.path / "replicas" / replica_id
 
@@ -63,7 +83,7 @@ class RunDirectory:
         return self.path / "sites" / site
 
     def get_crash_trigger_path(self, site: str) -> Path:
-        """The file holds the number of submissions that the site delivers before it crashes in one."""
+        """The file's size is the number of submissions that the site delivers before it crashes in one."""
         return self.path / f"{site}.crash-trigger"
 
     def read_credential(self, name: str) -> Credential:

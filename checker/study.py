@@ -52,11 +52,14 @@ class StudySize(msgspec.Struct, frozen=True):
     site_count: int = 7
     variable_count: int = 12
     row_count: int = 400_000
+    # Sites that hold back a quarter of their records, to add them later.
+    growing_site_count: int = 1
 
 
 def prepare_run(
     directory: RunDirectory, seed: int, size: StudySize, replicas: Sequence[ReplicaAddress]
 ) -> RunPlan:
+    """The last of `replicas` is the spare."""
     graph = GraphSpec(variable_count=size.variable_count, module_size=4, core_share=0.7)
     sites = SiteSpec(size.site_count, size.row_count, size_ratio=4.0)
     model = generate_model(Scenario(graph=graph, sites=sites, shifts=_STRONG_SHIFTS), seed)
@@ -77,17 +80,33 @@ def prepare_run(
 
     lifetime_rhos = dict.fromkeys([*model.site_names, _TINY_SITE], 1.0)
     lifetime_rhos[tight_site] = choices.choice(_TIGHT_LIFETIME_RHOS)
-    layout = init_cluster(directory.path, dictionary, replicas, list(lifetime_rhos))
+    candidates = [name for name in by_size if name != refreshing_site]
+    growing_sites = sorted(choices.sample(candidates, size.growing_site_count))
+    for site in growing_sites:
+        _split_export(directory, site)
+    layout = init_cluster(directory.path, dictionary, replicas[:-1], list(lifetime_rhos))
     plan = RunPlan(
         seed=seed,
         replica_urls=layout.replica_urls,
+        spare_address=replicas[-1],
         lifetime_rhos=lifetime_rhos,
         tiny_site=_TINY_SITE,
         refreshing_site=refreshing_site,
         withdrawing_site=withdrawing_site,
+        growing_sites=growing_sites,
     )
     directory.plan_path.write_bytes(msgspec.json.format(msgspec.json.encode(plan)))
     return plan
+
+
+def _split_export(directory: RunDirectory, site: str) -> None:
+    export = pq.read_table(directory.get_export_path(site))
+    kept_count = len(export) * 3 // 4
+    large_path, small_path = directory.get_addition_paths(site)
+    large_path.parent.mkdir(exist_ok=True)
+    pq.write_table(export.slice(kept_count + SMALL_GROUP_SIZE), large_path)
+    pq.write_table(export.slice(kept_count, SMALL_GROUP_SIZE), small_path)
+    pq.write_table(export.slice(0, kept_count), directory.get_export_path(site))
 
 
 def _plant_columns(path: Path, shift: float, generator: np.random.Generator) -> None:

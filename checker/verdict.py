@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from itertools import chain
 
 import msgspec
 
@@ -9,9 +10,9 @@ from checker.exports import Exports
 from checker.history import History
 from checker.observations import Observations
 from checker.plan import RunDirectory
-from checker.promises import accuracy, availability, budget, decided_tests, disclosure, graphs
+from checker.promises import accuracy, availability, budget, cluster, decided_tests, disclosure, graphs
+from checker.timings import Failover, measure_failovers, measure_publication
 from checker.wire import decode_arrays
-from checker.workload import FIRST_SEARCH_ID
 
 _MAX_LISTED_VIOLATION_COUNT = 10
 
@@ -22,20 +23,18 @@ class Verdict(msgspec.Struct, kw_only=True):
     violations: dict[str, list[str]]
     # How often each fault, state and kind of read occurred.
     counts: dict[str, int] = {}
-    # From the first attempt to submit the first search until an analyst sees it published.
     publish_seconds: float | None = None
-    # From a leader's fault until the next leader publishes the interrupted search.
-    failover_seconds: list[float] = []
+    failovers: list[Failover] = []
 
 
 def list_checks(observations: Observations) -> dict[str, Iterator[str]]:
     """Return each promise's violations. A check runs only when its iterator is read."""
     exports = Exports(observations.directory)
     return {
-        "P1": decided_tests.check_decided_tests(observations),
-        "P2": graphs.check_graphs(observations),
+        "P1": chain(decided_tests.check_decided_tests(observations), cluster.check_cluster(observations)),
+        "P2": graphs.check_graphs(observations, exports),
         "P3": disclosure.check_disclosure(observations, exports),
-        "P4": budget.check_budgets(observations),
+        "P4": budget.check_budgets(observations, exports),
         "P5": availability.check_availability(observations, exports),
         "P6": accuracy.check_reference(observations, exports),
         "P7": accuracy.check_site_differences(observations),
@@ -51,8 +50,8 @@ def check_history(directory: RunDirectory, history: History) -> Verdict:
         seed=observations.plan.seed,
         violations={key: found[:_MAX_LISTED_VIOLATION_COUNT] for key, found in violations.items() if found},
         counts=_count_events(observations),
-        publish_seconds=_measure_publication(observations),
-        failover_seconds=_measure_failovers(observations),
+        publish_seconds=measure_publication(observations),
+        failovers=list(measure_failovers(observations)),
     )
 
 
@@ -60,7 +59,8 @@ def _list_recording_gaps(observations: Observations) -> list[str]:
     recorded_sites = {release.site for release in observations.releases}
     used_sites = {site for graph in observations.graphs.values() for site in graph["sites"]}
     recorded_replicas = {heartbeat.node for heartbeat in observations.history.heartbeats}
-    silent_nodes = (used_sites - recorded_sites) | (observations.plan.replica_urls.keys() - recorded_replicas)
+    replicas = observations.plan.replica_urls | cluster.list_final_members(observations)
+    silent_nodes = (used_sites - recorded_sites) | (replicas.keys() - recorded_replicas)
     gaps = [f"the history has no answer or heartbeat of {name}" for name in sorted(silent_nodes)]
     return gaps if observations.graphs else [*gaps, "the history has no graph"]
 
@@ -72,7 +72,7 @@ def _count_events(observations: Observations) -> dict[str, int]:
             "leader"
             if fault.was_leader
             else "replica"
-            if fault.node in observations.plan.replica_urls
+            if fault.node in observations.plan.all_replica_urls
             else "site"
         )
         counts[f"fault/{role}/{fault.kind}"] += 1
@@ -92,27 +92,13 @@ def _count_events(observations: Observations) -> dict[str, int]:
             "answers/table" if "counts" in decode_arrays(release.body) else f"answers/{release.query['type']}"
         ] += 1
     counts["answers/repeated"] = len(observations.releases) - len(observations.distinct_releases)
+    counts["answers/from_clone"] = sum(item.exchange.node != item.site for item in observations.releases)
+    counts["ledger_conflicts"] = sum(exchange.status == 409 for exchange in observations.site_exchanges)
+    counts["graphs_with_added_cohort"] = sum(
+        any(len(site["cohorts"]) > 1 for site in roster["sites"])
+        for graph in observations.graphs.values()
+        if (roster := observations.rosters.get(graph["roster_version"]))
+    )
     counts["edges/all"] = sum(len(graph["edges"]) for graph in observations.graphs.values())
     counts["edges/false"] = len(list(accuracy.list_false_edges(observations)))
     return dict(sorted(counts.items()))
-
-
-def _find_publication_time(observations: Observations, search_id: str) -> float | None:
-    reads = observations.statuses.get(search_id, [])
-    return next((exchange.end for exchange, status in reads if status["state"] == "published"), None)
-
-
-def _measure_publication(observations: Observations) -> float | None:
-    if (end := _find_publication_time(observations, FIRST_SEARCH_ID)) is None:
-        return None
-    return end - next(observations.find_exchanges(f"/v1/searches/({FIRST_SEARCH_ID})"))[0].start
-
-
-def _measure_failovers(observations: Observations) -> list[float]:
-    """A search that the old leader had already published is left out."""
-    seconds = []
-    for search_id, status in observations.last_statuses.items():
-        if search_id.startswith("failover-") and (end := status["finished_at"]):
-            times = [fault.time for fault in observations.history.faults if fault.was_leader]
-            seconds += [end - time for time in times if status["submitted_at"] < time < end]
-    return seconds

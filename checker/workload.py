@@ -9,18 +9,21 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
 from typing import Any
 
-from checker.analyst import Analyst
+from checker.analyst import READ_TIMEOUT, Analyst
 from checker.history import Recorder
 from checker.plan import RunDirectory
 from checker.wire import FINAL_STATES, Json, list_graph_tests
 
 FIRST_SEARCH_ID = "official-0"
 AUDITOR_NAME = "auditor"
+WATCHER_NAME = "watcher"
 # After the last fault, every search must finish within this many seconds.
 RECOVERY_TIMEOUT = 120.0
 _START_TIMEOUT = 90.0
 _AUDIT_TIMEOUT = 60.0
 _MEAN_READ_INTERVAL = 0.4
+_WATCH_INTERVAL = 0.05
+_WATCH_TIMEOUT = 1.0
 _AUDIT_PAGE_SIZE = 5000
 _AUDIT_THREAD_COUNT = 4
 
@@ -34,13 +37,16 @@ class Workload:
         self._recorder = recorder
         self._reader_count = reader_count
         self._site_timeout = site_timeout
-        self._executor = ThreadPoolExecutor(reader_count + 3)
+        self._executor = ThreadPoolExecutor(reader_count + 3 + 2 * len(self._credential.urls))
         self._writers: list[Future[None]] = []
         self._readers: list[Future[None]] = []
         self._stop_writing, self._stop_reading = threading.Event(), threading.Event()
         self.first_graph_time = math.inf
         self._deadline = math.inf
         self._variables: list[str] = []
+        self._member_urls = list(self._credential.urls)
+        # The official search that was confirmed last, until it is finished.
+        self._watched_id: str | None = None
         # What any analyst has learnt. The lists only grow, so threads read them without a lock.
         self._search_ids: list[str] = []
         self._graph_ids: list[str] = []
@@ -63,6 +69,13 @@ class Workload:
     def start_readers(self) -> None:
         self._readers = [self._start_analyst(f"reader-{i}", self._read, i) for i in range(self._reader_count)]
 
+        self._readers.append(self._start_analyst("observer", self._follow_members))
+
+    def start_watchers(self) -> None:
+        """Poll every replica for the status of the unfinished official search, to time failovers."""
+        indices = range(len(self._member_urls))
+        self._readers += [self._start_analyst(WATCHER_NAME, self._watch_search, index) for index in indices]
+
     def start_writers(self) -> None:
         self._writers = [
             self._start_analyst(kind, self._submit, kind) for kind in ("official", "exploratory")
@@ -76,9 +89,11 @@ class Workload:
         try:
             for writer in self._writers:
                 writer.result()
-            for audit in [
-                self._start_analyst(AUDITOR_NAME, self._audit, url) for url in self._credential.urls
-            ]:
+            with closing(self.create_analyst("observer")) as analyst:
+                # After a quorum read, the replica knows of every confirmed replacement.
+                analyst.retry_request("GET", "/v1/schedules", deadline=time.time() + _AUDIT_TIMEOUT)
+                self._learn_members(analyst)
+            for audit in [self._start_analyst(AUDITOR_NAME, self._audit, url) for url in self._member_urls]:
                 audit.result()
         finally:
             self.abort()
@@ -95,6 +110,8 @@ class Workload:
         settings = {"site_timeout": self._site_timeout} | settings
         if self._call_cluster(analyst, "PUT", f"/v1/searches/{search_id}", settings):
             self._search_ids.append(search_id)
+            if settings.get("kind", "official") == "official":
+                self._watched_id = search_id
 
     def wait_for_search(self, analyst: Analyst, search_id: str) -> None:
         path = f"/v1/searches/{search_id}"
@@ -158,10 +175,30 @@ class Workload:
         x, y, *given = analyst.random.sample(self._variables, analyst.random.randint(2, 5))
         return {"x": min(x, y), "y": max(x, y), "given": sorted(given)}
 
+    def _follow_members(self, analyst: Analyst) -> None:
+        while not self._stop_reading.wait(1.0):
+            self._learn_members(analyst)
+
+    def _learn_members(self, analyst: Analyst) -> None:
+        """A run has at most one replacement, so a view without the spare is never the newer one."""
+        if cluster := analyst.retry_request("GET", "/v1/cluster", deadline=time.time() + READ_TIMEOUT):
+            urls = [member["url"] for member in cluster["members"]]
+            if self._plan.spare_address.url in urls:
+                self._member_urls = urls
+
+    def _watch_search(self, analyst: Analyst, index: int) -> None:
+        while not self._stop_reading.wait(_WATCH_INTERVAL):
+            if search_id := self._watched_id:
+                url, path = self._member_urls[index], f"/v1/searches/{search_id}"
+                status = analyst.send_request(url, "GET", path, timeout=_WATCH_TIMEOUT)
+                if status and status["state"] in FINAL_STATES and self._watched_id == search_id:
+                    self._watched_id = None
+
     def _read(self, analyst: Analyst, index: int) -> None:
         """Each reader stays on one replica, so that a paused replica does not hold up all of them."""
-        url, choose = analyst.urls[index % len(analyst.urls)], analyst.random.choice
+        choose = analyst.random.choice
         while not self._stop_reading.wait(analyst.random.uniform(0, 2 * _MEAN_READ_INTERVAL)):
+            url = self._member_urls[index % len(self._member_urls)]
             action, versions = analyst.random.random(), list(self._test_keys)
             if action < 0.5 or not versions:
                 self._learn_graph(analyst.send_request(url, "GET", "/v1/graphs/latest"))
@@ -210,6 +247,7 @@ class Workload:
         versions = sorted({version for status in statuses for version in status["roster_versions"]})
         paths += [f"/v1/rosters/{version}" for version in versions]
         paths += [f"/v1/sites/{site}/ledger" for site in self._plan.lifetime_rhos]
+        paths.append("/v1/cluster")
         with ThreadPoolExecutor(_AUDIT_THREAD_COUNT) as executor:
             results = [executor.map(get_resource, paths), executor.map(list_tests, versions)]
             if all(itertools.chain(*results)):

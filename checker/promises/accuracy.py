@@ -1,6 +1,6 @@
 """P6 and P7: each graph equals the pooled reference, and has no edge from differences between sites."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import combinations
 
 import msgspec
@@ -9,13 +9,51 @@ from checker.exports import Exports
 from checker.observations import Observations
 from checker.study import LINKED_GROUPS, PLANTED_VARIABLES
 from checker.wire import Json
+from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.graph_document import GraphDocument
+from fedcausal.protocol.roster import ExcludedSite, Roster, RosterSite
 from fedcausal.simulation.reference import PooledSites, run_reference
-from fedcausal.site.data.source import open_source
+from fedcausal.site.data.source import Source, open_source
 
 # A test at level alpha gives a false edge by chance too, but not one with an effect credibly above this.
 # Pooling the sites gives the planted variables correlations of 0.4 or more.
 MAX_CHANCE_EFFECT = 0.02
+
+
+class _PooledCohorts(PooledSites):
+    """The reference has one cohort for each site, so each added cohort is answered by one of its own."""
+
+    def __init__(self, exports: Exports, roster: Json, seed: int) -> None:
+        def open_cohort(cohort: Json) -> Source:
+            return open_source(exports.paths[cohort["cohort_id"]], exports.dictionary)
+
+        tables = {site["name"]: open_cohort(site["cohorts"][0]) for site in roster["sites"]}
+        super().__init__(exports.dictionary, tables, seed, thread_count=1)
+        self._additions = {
+            cohort["cohort_id"]: PooledSites(
+                exports.dictionary, {site["name"]: open_cohort(cohort)}, seed, thread_count=1
+            )
+            for site in roster["sites"]
+            for cohort in site["cohorts"][1:]
+        }
+
+    def build_roster(self) -> tuple[Roster, list[ExcludedSite]]:
+        roster, excluded_sites = super().build_roster()
+        cohorts = {site.name: site.cohorts for site in roster.sites}
+        for addition in self._additions.values():
+            [site] = addition.build_roster()[0].sites
+            cohorts[site.name] += site.cohorts
+        return Roster(roster.dictionary, tuple(RosterSite(*item) for item in cohorts.items())), excluded_sites
+
+    def get_answers(self, keys: Sequence[AnswerKey]) -> list[Arrays]:
+        answers: dict[AnswerKey, Arrays] = {}
+        for cohort_id, addition in self._additions.items():
+            added_keys = [key for key in keys if key.cohort_id == cohort_id]
+            answers.update(zip(added_keys, addition.get_answers(added_keys), strict=True))
+        other_keys = [key for key in keys if key not in answers]
+        answers.update(zip(other_keys, super().get_answers(other_keys), strict=True))
+        return [answers[key] for key in keys]
 
 
 def check_reference(observations: Observations, exports: Exports) -> Iterator[str]:
@@ -26,11 +64,7 @@ def check_reference(observations: Observations, exports: Exports) -> Iterator[st
         }
         if not graphs:
             continue
-        tables = {
-            site["name"]: open_source(exports.paths[site["cohorts"][0]["cohort_id"]], exports.dictionary)
-            for site in roster["sites"]
-        }
-        sites = PooledSites(exports.dictionary, tables, observations.plan.seed, thread_count=1)
+        sites = _PooledCohorts(exports, roster, observations.plan.seed)
         for search_id, graph in graphs.items():
             document = msgspec.convert(graph, GraphDocument)
             result = run_reference(sites, document.settings, document.excluded_sites)

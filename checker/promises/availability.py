@@ -6,8 +6,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from checker.exports import Exports
-from checker.history import Exchange
+from checker.history import Exchange, Fault
 from checker.observations import Observations
+from checker.promises.cluster import list_final_members
 from checker.wire import Json
 from checker.workload import AUDITOR_NAME
 
@@ -16,6 +17,8 @@ _MAX_HEARTBEAT_GAP = 1.0
 # The clocks of two machines may differ by this many seconds.
 _CLOCK_TOLERANCE = 0.1
 _DISK_FAULTS = ("empty_disk", "old_disk", "corrupt_disk", "started_without_disk")
+# A site waits 1.5 s for its threads before it exits.
+_EXIT_DURATION = 5.0
 # The quorum is measured on noisy counts.
 _RECORD_FRACTION_TOLERANCE = 0.005
 
@@ -42,14 +45,26 @@ def check_availability(observations: Observations, exports: Exports) -> Iterator
         for exchange, _, _ in observations.find_responses(r"/v1/(identity)")
         if exchange.actor == AUDITOR_NAME
     }
-    for url in sorted(set(observations.plan.replica_urls.values()) - audited_urls):
+    for url in sorted(set(list_final_members(observations).values()) - audited_urls):
         yield f"replica {url} did not serve every graph, test and ledger after every fault had ended"
     for fault in observations.history.faults:
-        if fault.kind == "unplanned_exit":
+        if fault.kind == "unplanned_exit" and not _is_site_on_full_disk(observations, fault):
             yield f"{fault.node} exited by itself at {fault.time:.3f} with {fault.detail}"
+    attempts = [exchange for exchange, _ in observations.find_exchanges(r"/v1/cluster/members/(.+)")]
+    if attempts and not any(exchange.is_success for exchange in attempts):
+        yield f"no replica confirmed the replacement: {attempts[-1]} {attempts[-1].response[:200]!r}"
     for exchange, outcome in classify_latest_reads(observations):
         if outcome == "failed":
             yield f"a running replica did not serve the latest graph: {exchange} {exchange.response[:200]!r}"
+
+
+def _is_site_on_full_disk(observations: Observations, fault: Fault) -> bool:
+    """A site that cannot store a charge must stop. A replica must keep serving."""
+    return fault.node in observations.plan.lifetime_rhos and any(
+        (condition.kind, condition.node) == ("full_disk", fault.node)
+        and condition.start < fault.time < condition.end + _EXIT_DURATION
+        for condition in observations.history.conditions
+    )
 
 
 def classify_latest_reads(observations: Observations) -> Iterator[tuple[Exchange, str]]:
@@ -63,7 +78,7 @@ def classify_latest_reads(observations: Observations) -> Iterator[tuple[Exchange
         for search_id, reads in observations.statuses.items()
         if observations.last_statuses[search_id]["settings"]["kind"] == "official"
     ]
-    for name, url in observations.plan.replica_urls.items():
+    for name, url in observations.plan.all_replica_urls.items():
         reads = [
             item for item, _ in observations.find_exchanges(r"/v1/graphs/(latest)") if item.replica_url == url
         ]
@@ -135,7 +150,12 @@ def _find_quorum_failure(
         and release.exchange.end < submitted_at
     }
     if counted_sites | kept >= submitted:
-        sizes = {site: len(next(iter(columns[site].values()))) for site in submitted}
+        sizes = {
+            site: exports.count_records(observations.directory.get_export_path(site)) for site in submitted
+        }
+        # An added cohort counts against the quorum only once its count is known.
+        for site in kept & _list_faulted_nodes(observations, "added_cohort"):
+            sizes[site] += exports.count_records(observations.directory.get_addition_paths(site)[0])
         fraction = sum(sizes[site] for site in kept) / sum(sizes.values())
         if fraction < quorum["record_fraction"] - _RECORD_FRACTION_TOLERANCE:
             return f"{fraction:.1%} of the records are below {quorum}"
@@ -150,6 +170,10 @@ def _find_quorum_failure(
     return None
 
 
+def _list_faulted_nodes(observations: Observations, kind: str) -> set[str]:
+    return {fault.node for fault in observations.history.faults if kind in (fault.kind, fault.detail)}
+
+
 def _check_exclusions(observations: Observations) -> Iterator[str]:
     """An exclusion needs a cause in the history. No fault here justifies any other reason."""
     causes: set[tuple[str, str]] = {
@@ -161,6 +185,12 @@ def _check_exclusions(observations: Observations) -> Iterator[str]:
     reasons = {"withdrawal": "withdrawn", "new_snapshot": "snapshot_changed"}
     causes |= {
         (fault.node, reasons[fault.kind]) for fault in observations.history.faults if fault.kind in reasons
+    }
+    # A wiped site, or a clone, does not have the cohorts that were added.
+    reverted_sites = _list_faulted_nodes(observations, "wipe") | _list_faulted_nodes(observations, "clone")
+    causes |= {
+        (site, "snapshot_changed")
+        for site in reverted_sites & _list_faulted_nodes(observations, "added_cohort")
     }
     exclusions = {
         (site["name"], site["reason"]): f"{search_id}: {site['detail']}"

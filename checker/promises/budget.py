@@ -6,14 +6,20 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 from fractions import Fraction
+from itertools import pairwise
 
 import msgspec
 
+from checker.exports import Exports
 from checker.observations import Observations, Release
 from checker.wire import decode_arrays
 from fedcausal.protocol import site_messages as messages
 
 _EXPLORATORY_FRACTION = Fraction(1, 4)
+# For a total that the site states as a float.
+_RHO_TOLERANCE = 1e-9
+# In seconds: a site may have passed its last check of the approval just before a withdrawal.
+_WITHDRAWAL_TOLERANCE = 1.0
 
 
 class _Ledger:
@@ -40,13 +46,13 @@ class _Ledger:
         ]
 
 
-def check_budgets(observations: Observations) -> Iterator[str]:
+def check_budgets(observations: Observations, exports: Exports) -> Iterator[str]:
     ledgers: dict[str, _Ledger] = defaultdict(_Ledger)
     yield from _collect_ledgers(observations, ledgers)
     charges: dict[tuple[str, str, str], tuple[messages.Charge, float]] = {}
     for site, ledger in ledgers.items():
         yield from _check_chain(site, ledger)
-        yield from _check_spending(site, ledger, Fraction(observations.plan.lifetime_rhos[site]))
+        yield from _check_spending(observations, exports, site, ledger)
         for entry in ledger.list_entries():
             for charge in entry.charges:
                 if (key := (site, charge.cohort_id, charge.query_id)) in charges:
@@ -58,6 +64,8 @@ def check_budgets(observations: Observations) -> Iterator[str]:
             yield from _check_release(release, *charges[key])
         else:
             yield f"{release} was sent in {release.exchange} without a committed charge"
+    yield from _check_full_disks(observations)
+    yield from _check_withdrawals(observations)
 
 
 def _collect_ledgers(observations: Observations, ledgers: dict[str, _Ledger]) -> Iterator[str]:
@@ -97,15 +105,62 @@ def _check_chain(site: str, ledger: _Ledger) -> Iterator[str]:
         previous_digest = _hash_content(contents[0])
 
 
-def _check_spending(site: str, ledger: _Ledger, lifetime_rho: Fraction) -> Iterator[str]:
-    """No run adds a disjoint cohort, so every charge of a site falls on the same patients."""
-    totals = {"official": Fraction(), "exploratory": Fraction()}
+def _check_spending(
+    observations: Observations, exports: Exports, site: str, ledger: _Ledger
+) -> Iterator[str]:
+    """The budget follows patients. The exports tell which cohorts share them, not the site's own indices."""
+    lifetime_rho = Fraction(observations.plan.lifetime_rhos[site])
+    offered = [
+        set(offer.cohorts) for item, offer in observations.offers if item.actor == site and offer.cohorts
+    ]
+    was_cloned = any((fault.kind, fault.node) == ("clone", site) for fault in observations.history.faults)
+    has_only_added = not was_cloned and all(earlier <= later for earlier, later in pairwise(offered))
+    totals: dict[str, Fraction] = defaultdict(Fraction)
+    exploratory_totals: dict[str, Fraction] = defaultdict(Fraction)
     for entry in ledger.list_entries():
-        totals[entry.kind] += sum(Fraction(charge.rho) for charge in entry.charges)
-    if (total := sum(totals.values())) > lifetime_rho:
-        yield f"site {site} spent rho {float(total)} of its budget of {float(lifetime_rho)}"
-    if totals["exploratory"] > _EXPLORATORY_FRACTION * lifetime_rho:
-        yield f"site {site} spent rho {float(totals['exploratory'])}, above the exploratory quota"
+        for charge in entry.charges:
+            group = exports.get_patient_group(charge.cohort_id)
+            totals[group] += Fraction(charge.rho)
+            exploratory_totals[group] += Fraction(charge.rho) * (entry.kind == "exploratory")
+        total = float(max(totals.values(), default=0))
+        statement = f"ledger entry {entry.sequence_number} of site {site} states rho {entry.spent_rho}"
+        if entry.spent_rho < total - _RHO_TOLERANCE:
+            yield f"{statement}, but a patient was charged {total}"
+        if entry.spent_rho > total + _RHO_TOLERANCE and has_only_added:
+            yield f"{statement}, but its disjoint cohorts cost at most {total}"
+    if (spent_rho := max(totals.values(), default=0)) > lifetime_rho:
+        yield f"site {site} spent rho {float(spent_rho)} of its budget of {float(lifetime_rho)}"
+    if (spent_rho := max(exploratory_totals.values(), default=0)) > _EXPLORATORY_FRACTION * lifetime_rho:
+        yield f"site {site} spent rho {float(spent_rho)}, above the exploratory quota"
+
+
+def _check_full_disks(observations: Observations) -> Iterator[str]:
+    """A charge that is first proposed on a full disk cannot be in the site's own ledger until it is freed."""
+    proposal_times: dict[tuple[str, str], float] = {}
+    appends = observations.find_site_requests("POST", messages.LEDGER_PATH, messages.SignedLedgerEntry)
+    for exchange, signed_entry in appends:
+        for charge in _decode_entry(signed_entry.content).charges:
+            proposal_times.setdefault((charge.cohort_id, charge.query_id), exchange.start)
+    for condition in observations.history.conditions:
+        for release in observations.releases:
+            if (condition.kind, condition.node) == ("full_disk", release.exchange.node):
+                proposal_time = proposal_times.get((release.cohort_id, _hash_content(release.key[2])), 0)
+                if condition.start < proposal_time < release.exchange.start < condition.end:
+                    yield f"{release} was sent in {release.exchange}, but a full disk cannot hold its charge"
+
+
+def _check_withdrawals(observations: Observations) -> Iterator[str]:
+    """A withdrawn site sends no answer for the first time. A request in progress may still be retried."""
+    first_releases = {release.key: release for release in reversed(observations.releases)}.values()
+    for condition in observations.history.conditions:
+        start = condition.start + _WITHDRAWAL_TOLERANCE
+        for fault in observations.history.faults:
+            if (fault.kind, fault.node) == ("pause", condition.node) and fault.time < start:
+                start = max(start, fault.time + fault.downtime + _WITHDRAWAL_TOLERANCE)
+        for release in first_releases:
+            is_withdrawn = (condition.kind, condition.node) == ("withdrawn", release.exchange.node)
+            if is_withdrawn and start < release.exchange.start < condition.end:
+                yield f"{release} was sent in {release.exchange}, after the steward withdrew"
 
 
 def _check_release(release: Release, charge: messages.Charge, confirmation_time: float) -> Iterator[str]:

@@ -1,26 +1,30 @@
 """P2: a graph has one roster version, is final, and the latest graph never goes back."""
 
 import hashlib
+import math
 from collections.abc import Iterator
 
 import msgspec
 
+from checker.exports import Exports
 from checker.history import Exchange
 from checker.observations import Observations
 from checker.promises.decided_tests import list_test_reads
+from checker.promises.disclosure import MIN_RECORD_COUNT
 from checker.wire import FINAL_STATES, Json, canonicalize_key, list_graph_tests
 
 # The other fields of a summary depend on the thresholds.
 _STATISTICS = ("effect", "log_p", "record_count", "site_count")
 
 
-def check_graphs(observations: Observations) -> Iterator[str]:
+def check_graphs(observations: Observations, exports: Exports) -> Iterator[str]:
     yield from _check_statuses(observations)
     yield from _check_graph_reads(observations)
     yield from _check_latest_graph(observations)
     tests = {key: test for _, key, test in list_test_reads(observations) if test}
     for search_id, graph in observations.graphs.items():
         yield from _check_roster(observations, search_id, graph)
+        yield from _check_snapshots(observations, exports, search_id, graph)
         for key, summary in list_graph_tests(graph):
             test = tests.get((graph["roster_version"], canonicalize_key(key)))
             if test is None:
@@ -101,6 +105,31 @@ def _check_latest_graph(observations: Observations) -> Iterator[str]:
             and submission_times[search_id] < submission_times[newest_id]
         ):
             yield f"{exchange} returned {search_id} unlabelled after {known_since[newest_id]} had {newest_id}"
+
+
+def _check_snapshots(
+    observations: Observations, exports: Exports, search_id: str, graph: Json
+) -> Iterator[str]:
+    """A site's cohorts are all the releasable ones of an offer that was still valid at the submission."""
+    attempts = [item for item, _ in observations.find_exchanges(f"/v1/searches/({search_id})")]
+    submission_time = min((item.start for item in attempts if item.method == "PUT"), default=math.inf)
+    for site in observations.rosters.get(graph["roster_version"], {}).get("sites", ()):
+        offers = [(item, offer) for item, offer in observations.offers if item.actor == site["name"]]
+        last_start = max(
+            (item.start for item, _ in offers if item.is_success and item.end < submission_time), default=0
+        )
+        snapshots = [
+            [
+                cohort.cohort_id
+                for cohort in offer.cohorts
+                if exports.count_records(exports.paths[cohort.cohort_id]) >= MIN_RECORD_COUNT
+            ]
+            for item, offer in offers
+            # An attempt without a confirmation can take effect at any later time.
+            if item.end >= last_start or not item.is_success
+        ]
+        if (cohort_ids := [cohort["cohort_id"] for cohort in site["cohorts"]]) not in snapshots:
+            yield f"graph {search_id} has cohorts {cohort_ids} of {site['name']}, not its current snapshot"
 
 
 def _check_roster(observations: Observations, search_id: str, graph: Json) -> Iterator[str]:

@@ -9,8 +9,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from checker.exports import Exports
-from checker.history import Exchange, Fault, Heartbeat
+from checker.history import Condition, Exchange, Fault, Heartbeat
 from checker.observations import Observations
+from checker.plan import CLONE_SUFFIX
+from checker.promises.cluster import list_final_members
 from checker.study import CANARY_IDENTIFIER_PREFIX, CANARY_VALUES
 from checker.wire import decode_arrays
 from checker.workload import AUDITOR_NAME, FIRST_SEARCH_ID
@@ -40,7 +42,7 @@ class HistoryEditor:
         self.observations = Observations(directory, history)
         self.plan = self.observations.plan
         self.time = history.exchanges[-1].start + 100
-        self.replica_id, self.url = next(iter(self.plan.replica_urls.items()))
+        self.replica_id, self.url = next(iter(list_final_members(self.observations).items()))
         self.published = copy.deepcopy(self.observations.graph_reads[-1][2])
         self.search_id, self.graph = self.published["search_id"], self.published["graph"]
         self.status = copy.deepcopy(self.observations.last_statuses[self.search_id])
@@ -49,7 +51,7 @@ class HistoryEditor:
     def append_exchange(self, actor, method, path, request=b"", status=200, response=b"", query=""):
         self.time += 1
         exchange = Exchange(actor, method, self.url, path, query, request, self.time, self.time + 0.1, status)
-        exchange.response = response
+        exchange.response, exchange.node = response, actor
         self.history.exchanges.append(exchange)
 
     def append_read(self, path, content, status=200, request=None, query=""):
@@ -67,6 +69,20 @@ class HistoryEditor:
         status["settings"] = status["settings"] | {"kind": "official"}
         self.append_read("/v1/searches/planted", status | fields)
         self.append_read("/v1/graphs/planted", self.published | {"search_id": "planted", "graph": graph})
+
+    def begin_condition(self, kind, *nodes):
+        """The condition holds during every exchange that is appended afterwards."""
+        self.history.conditions += [Condition(kind, node, self.time, self.time + 100) for node in nodes]
+        self.time += 2
+
+    def append_replacement(self, status=204):
+        body = {"url": "https://planted.test:7443", "replaces": self.replica_id}
+        self.append_exchange(
+            "operator", "PUT", "/v1/cluster/members/planted", msgspec.json.encode(body), status
+        )
+
+    def get_cohort_id(self, path):
+        return next(key for key, item in Exports(self.directory).paths.items() if item == path)
 
     def get_test(self):
         pages = self.observations.find_responses(f"({self.tests_path})")
@@ -97,20 +113,21 @@ class HistoryEditor:
         )
 
     def get_last_entry(self):
-        appends = self.observations.find_site_requests(
-            "POST", messages.LEDGER_PATH, messages.SignedLedgerEntry
-        )
-        signed_entry = [entry for exchange, entry in appends if exchange.is_success][-1]
+        """Return the head of the ledger of a site that is in the graph."""
+        *_, (_, _, page) = self.observations.find_responses(f"/v1/sites/({self.graph['sites'][0]})/ledger")
+        signed_entry = msgspec.convert(page["entries"][-1], messages.SignedLedgerEntry)
         return signed_entry, msgspec.msgpack.decode(signed_entry.content, type=messages.LedgerEntry)
 
-    def append_entry(self, is_successor=True, kind="official", **charge_fields):
+    def append_entry(self, is_successor=True, kind="official", spent_rho=None, **charge_fields):
         signed_entry, entry = self.get_last_entry()
         if is_successor:
             digest = hashlib.sha256(signed_entry.content).hexdigest()
             entry = replace(entry, sequence_number=entry.sequence_number + 1, previous_digest=digest)
         entry = replace(entry, kind=kind, charges=(replace(entry.charges[0], **charge_fields),), created_at=1)
+        entry = replace(entry, spent_rho=entry.spent_rho if spent_rho is None else spent_rho)
         content = messages.encode_message(replace(signed_entry, content=messages.encode_message(entry)))
         self.append_exchange(entry.site, "POST", messages.LEDGER_PATH, content, 204)
+        return entry
 
 
 @register_violation("P1", " was {")
@@ -138,6 +155,33 @@ def lose_confirmed_test(editor):
     test["summary"]["key"]["x"] = "lost"
     editor.time = editor.history.exchanges[0].start
     editor.append_read(f"{editor.tests_path}/decide", [test], request={"keys": [test["summary"]["key"]]})
+
+
+@register_violation("P1", "were full")
+def confirm_search_on_full_disks(editor):
+    names = list(editor.plan.replica_urls)
+    editor.begin_condition("full_disk", *names[: len(names) // 2 + 1])
+    status = msgspec.json.encode(editor.status | {"search_id": "planted"})
+    editor.append_exchange("official", "PUT", "/v1/searches/planted", b"{}", response=status)
+
+
+@register_violation("P1", "instead of the confirmed")
+def lose_confirmed_replacement(editor):
+    editor.time = editor.history.exchanges[0].start
+    editor.append_replacement()
+
+
+@register_violation("P2", "not its current snapshot")
+def leave_out_added_cohort(editor):
+    site = next(name for name in editor.graph["sites"] if name not in editor.plan.growing_sites)
+    offer = next(offer for item, offer in editor.observations.offers if item.actor == site and offer.cohorts)
+    added_id = editor.get_cohort_id(editor.directory.get_addition_paths(editor.plan.growing_sites[0])[0])
+    offer = replace(offer, cohorts=(*offer.cohorts, replace(offer.cohorts[0], cohort_id=added_id)))
+    editor.history.exchanges = [
+        item for item in editor.history.exchanges if item.path != messages.OFFER_PATH or item.is_success
+    ]
+    editor.append_exchange(site, "PUT", messages.OFFER_PATH, messages.encode_message(offer), 204)
+    editor.append_search()
 
 
 @register_violation("P2", "but its roster decided")
@@ -203,6 +247,13 @@ def release_count_of_tiny_site(editor):
     editor.append_release(dataclasses.replace(editor.get_release("count"), cohort_id=cohort_id), "tiny")
 
 
+@register_violation("P3", "summarizes the cohort")
+def release_count_of_small_added_cohort(editor):
+    [site] = editor.plan.growing_sites
+    cohort_id = editor.get_cohort_id(editor.directory.get_addition_paths(site)[1])
+    editor.append_release(dataclasses.replace(editor.get_release("count"), cohort_id=cohort_id), site)
+
+
 @register_violation("P4", "again in entry")
 def charge_twice(editor):
     editor.append_entry()
@@ -240,6 +291,47 @@ def release_without_charge(editor):
     editor.append_table(editor.get_release("count"), 7)
 
 
+@register_violation("P4", "but a patient was charged")
+def charge_overlapping_cohort_in_parallel(editor):
+    cohort_id = editor.get_cohort_id(editor.directory.refreshed_export_path)
+    editor.append_entry(cohort_id=cohort_id, query_id="new", rho=editor.get_last_entry()[1].spent_rho + 0.001)
+
+
+@register_violation("P4", "disjoint cohorts cost at most")
+def charge_added_cohort_in_sequence(editor):
+    editor.history.faults = [fault for fault in editor.history.faults if fault.kind != "clone"]
+    editor.history.exchanges = [item for item in editor.history.exchanges if item.path != messages.OFFER_PATH]
+    cohort_id = editor.get_cohort_id(editor.directory.get_addition_paths(editor.plan.growing_sites[0])[1])
+    spent_rho = editor.get_last_entry()[1].spent_rho + 0.001
+    editor.append_entry(spent_rho=spent_rho, cohort_id=cohort_id, query_id="new", rho=0.001)
+
+
+@register_violation("P4", "of its budget")
+def spend_remaining_budget_in_site_and_clone(editor):
+    _, entry = editor.get_last_entry()
+    rho = 0.6 * editor.plan.lifetime_rhos[entry.site]
+    editor.append_entry(query_id="of the site", rho=rho)
+    editor.append_entry(query_id="of the clone", rho=rho)
+    editor.history.exchanges[-1].node += CLONE_SUFFIX
+
+
+@register_violation("P4", "a full disk cannot hold its charge")
+def release_on_full_disk(editor):
+    site, query = editor.get_last_entry()[1].site, RowLevelQuery("planted_gain", "planted_offset")
+    editor.begin_condition("full_disk", site)
+    query_id = hashlib.sha256(msgspec.json.encode(query, order="sorted")).hexdigest()
+    release = editor.get_release("count")
+    editor.append_entry(cohort_id="planted", query_id=query_id)
+    editor.append_release(dataclasses.replace(release, cohort_id="planted"), site, query)
+
+
+@register_violation("P4", "after the steward withdrew")
+def release_after_withdrawal(editor):
+    release = editor.get_release("count")
+    editor.begin_condition("withdrawn", release.site)
+    editor.append_release(release, query=RowLevelQuery("planted", "query"))
+
+
 @register_violation("P5", "instead of pausing")
 def publish_below_quorum(editor):
     editor.append_search(editor.graph | {"sites": editor.graph["sites"][:1]})
@@ -271,6 +363,30 @@ def crash_replica(editor):
     editor.history.faults.append(Fault(editor.time, "unplanned_exit", editor.replica_id))
 
 
+@register_violation("P5", "exited by itself at 1.500")
+def crash_replica_on_full_disk(editor):
+    editor.history.conditions.append(Condition("full_disk", editor.replica_id, 1.0, 2.0))
+    editor.history.faults.append(Fault(1.5, "unplanned_exit", editor.replica_id))
+
+
+@register_violation("P5", "did not serve the latest graph")
+def fail_read_on_full_disk(editor):
+    editor.begin_condition("full_disk", editor.replica_id)
+    editor.history.faults.append(Fault(editor.time + 1.5, "full_disk", editor.replica_id))
+    fail_read_on_running_replica(editor)
+
+
+@register_violation("P5", "planted.test:7443 did not serve")
+def leave_new_replica_empty(editor):
+    editor.append_replacement()
+
+
+@register_violation("P5", "no replica confirmed the replacement")
+def refuse_replacement(editor):
+    editor.history.exchanges = [item for item in editor.history.exchanges if "/members/" not in item.path]
+    editor.append_replacement(status=503)
+
+
 @register_violation("P6", "in ['edges']")
 def change_one_mark(editor):
     edge = editor.graph["edges"][0]
@@ -296,6 +412,12 @@ def add_edge_of_pooled_sites(editor):
 def draw_fresh_noise(editor):
     release = editor.get_release("count")
     editor.append_release(release, record_count=decode_arrays(release.body)["record_count"] + 1)
+
+
+@register_violation("P8", "differs between")
+def draw_other_noise_in_clone(editor):
+    draw_fresh_noise(editor)
+    editor.history.exchanges[-1].node += CLONE_SUFFIX
 
 
 @register_violation("P8", "have the same noise")

@@ -2,7 +2,7 @@
 
 import copy
 
-from checker.history import read_history
+from checker.history import History, read_history
 from checker.local_run import RunOptions, record_run
 from checker.observations import Observations
 from checker.plan import RunDirectory
@@ -14,7 +14,8 @@ SIZE = StudySize(site_count=5, variable_count=8, row_count=150_000)
 
 
 def is_reported(directory, history, promise, expected_text, plant_violation):
-    history = copy.deepcopy(history)
+    exchanges = [copy.copy(exchange) for exchange in history.exchanges]
+    history = History(exchanges, [*history.heartbeats], [*history.faults], [*history.conditions])
     plant_violation(planted_violations.HistoryEditor(directory, history))
     history.exchanges.sort(key=lambda exchange: exchange.start)
     violations = list_checks(Observations(directory, history))[promise]
