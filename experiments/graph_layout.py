@@ -11,7 +11,8 @@ from unittest import mock
 
 import numpy as np
 
-from fedcausal.graph.formats import layout
+from fedcausal.graph.formats import component_layout, layout
+from fedcausal.graph.formats.layout_kernels import meets_box
 from fedcausal.protocol.graph_document import decode_graph
 
 
@@ -30,8 +31,8 @@ def measure_layout(graph):
     centres = np.array(list(points.values()))
     zoom = min(1060 / (np.ptp(centres.real) + 100), 750 / (np.ptp(centres.imag) + 26))
     boxes = np.array([(node.width, layout.NODE_HEIGHT) for node in nodes])
-    starts, stops, box_centres = (np.column_stack([z.real, z.imag]) for z in (a, b, centres))
-    hit_count = layout.find_box_hits(starts[:, None], stops[:, None], box_centres, boxes).sum() - 2 * len(a)
+    segments = [values[:, None] for values in (a.real, a.imag, b.real, b.imag)]
+    hit_count = meets_box.py_func(segments, centres.real, centres.imag, *boxes.T).sum() - 2 * len(a)
     return (
         f"label {layout.FONT_SIZE * zoom:.1f} px, {(straddles & straddles.T).sum() // 2} crossings, "
         f"{hit_count} edges behind boxes, median edge {np.median(abs(a - b)):.0f} px, {seconds:.2f} s"
@@ -47,12 +48,12 @@ VARIANTS = {
     "clearing alone": NO_HUB_LENGTH | NO_SPREAD,
     "long hub edges and one spread round": NO_CLEARING | {"_SPREAD_ROUND_COUNT": 1},
     "long hub edges and spread": NO_CLEARING,
-    "all": {"FONT_SIZE": layout.FONT_SIZE},
+    "all": {"MARGIN": layout.MARGIN},
 }
 
 if __name__ == "__main__":
     document = decode_graph(Path(sys.argv[1]).read_bytes())
     measure_layout(document)
     for name, constants in VARIANTS.items():
-        with mock.patch.multiple(layout, **constants):
+        with mock.patch.multiple(component_layout, **constants):
             print(f"{name}: {measure_layout(document)}")

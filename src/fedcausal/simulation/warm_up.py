@@ -1,10 +1,11 @@
-"""Compiles the sites' row-level kernels while the sites compile those that they need earlier.
+"""Compiles the row-level and layout kernels while the nodes compile those that they need earlier.
 
 numba compiles one kernel at a time in a process, so this runs in its own. See journal/end-to-end-speed.md.
 """
 
 import numpy as np
 
+from fedcausal.graph.formats.component_layout import draw_component
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
@@ -12,6 +13,7 @@ from fedcausal.simulation.reference import PooledSites
 from fedcausal.site.table import MemoryTable
 
 _ROW_COUNT = 50_000
+_NODE_COUNT = 100
 _DICTIONARY = Dictionary(
     (Variable("a", "binary", ("0", "1")), Variable("b", "continuous"), Variable("c", "continuous"))
 )
@@ -24,5 +26,11 @@ def answer_sample_query() -> None:
     sites.get_answers([AnswerKey("site", "cohort", RowLevelQuery("a", "b", ("c",)))])
 
 
+def draw_sample_graph() -> None:
+    chain = np.eye(_NODE_COUNT, k=1, dtype=bool)
+    draw_component(chain | chain.T, np.full((_NODE_COUNT, 2), 50.0))
+
+
 if __name__ == "__main__":
     answer_sample_query()
+    draw_sample_graph()
