@@ -1,19 +1,20 @@
 """Times `fedcausal reference` and the pooled peers alternately, on one core and one linear-Gaussian study.
 
-A peer's time is that of its search call on rows in memory. fedcausal is timed in the same way, and as a
-whole process with and without its report. Needs Linux, uv, and a Python 3.12 that uv can find or download.
+Each tool is timed twice: its call, from rows in memory with imports done, and its whole process, from the
+same Parquet file. fedcausal's process also writes graph.json and report.html. All have cached bytecode.
+Needs Linux, uv, and a Python 3.12 that uv can find or download.
 Usage: python benchmarks/peers/compare_pooled_search.py [--repeats 3] [--core N] [--peers NAME...]
 """
 
 import argparse
 import json
 import os
-import resource
 import subprocess
 import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 from threadpoolctl import threadpool_limits
 
@@ -30,53 +31,54 @@ from fedcausal.site.table import load_table
 PEERS = ("tetrad_port", "causal_learn")
 
 
-def get_child_cpu_seconds():
-    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return usage.ru_utime + usage.ru_stime
+class Result(NamedTuple):
+    call_seconds: float
+    process_seconds: float
+    pairs: list
 
 
-def list_pairs(graph):
-    return [(edge.source, edge.target) for edge in graph.edges]
+def run_process(*command):
+    """Return the standard output and the wall time."""
+    start = time.perf_counter()
+    output = subprocess.run(command, check=True, capture_output=True, text=True).stdout
+    return output.strip(), time.perf_counter() - start
 
 
-def run_command(study, *options):
+def run_fedcausal(study_directory):
     with tempfile.TemporaryDirectory() as output:
-        command = [Path(sys.executable).with_name("fedcausal"), "reference", study, "--output", output]
-        wall_start, cpu_start = time.perf_counter(), get_child_cpu_seconds()
-        subprocess.run([*command, "--threads", "1", *options], check=True, capture_output=True)
-        return {
-            "peer": " ".join(["fedcausal reference", *options]),
-            "wall_seconds": time.perf_counter() - wall_start,
-            "cpu_seconds": get_child_cpu_seconds() - cpu_start,
-            "pairs": list_pairs(decode_graph(Path(output, "graph.json").read_bytes())),
-        }
-
-
-def run_call(study_directory):
-    """Time everything from the rows in memory to the graph: digest, summaries and search."""
+        executable = Path(sys.executable).with_name("fedcausal")
+        _, process_seconds = run_process(executable, "reference", study_directory, "--output", output)
+        graph = decode_graph(Path(output, "graph.json").read_bytes())
     study = open_study(Path(study_directory))
     tables = {name: load_table(table) for name, table in open_tables(study).items()}
-    wall_start, cpu_start = time.perf_counter(), time.process_time()
+    start = time.perf_counter()
     with threadpool_limits(1):
-        graph = run_reference(PooledSites(study.dictionary, tables, thread_count=1)).graph
-    return {
-        "peer": "fedcausal call",
-        "wall_seconds": time.perf_counter() - wall_start,
-        "cpu_seconds": time.process_time() - cpu_start,
-        "pairs": list_pairs(graph),
-    }
+        called_graph = run_reference(PooledSites(study.dictionary, tables)).graph
+    call_seconds = time.perf_counter() - start
+    assert called_graph.edges == graph.edges
+    return Result(call_seconds, process_seconds, [(edge.source, edge.target) for edge in graph.edges])
 
 
-def run_peer(name, study):
-    command = ["uv", "run", "--quiet", Path(__file__).with_name(f"run_{name}.py"), study]
-    return json.loads(subprocess.run(command, check=True, capture_output=True).stdout)
+def install_peer(name):
+    """Return the command that runs the peer in its own environment, without uv's start."""
+    script = Path(__file__).with_name(f"run_{name}.py")
+    run_process("uv", "sync", "--compile-bytecode", "--script", script)
+    return run_process("uv", "python", "find", "--script", script)[0], script
 
 
-def print_result(result, truth):
-    score = score_adjacencies(result["pairs"], truth)
+def run_peer(command, study_directory):
+    output, process_seconds = run_process(*command, study_directory)
+    report = json.loads(output)
+    return Result(report["wall_seconds"], process_seconds, report["pairs"])
+
+
+def print_result(name, result, own_result, truth):
+    score = score_adjacencies(result.pairs, truth)
+    call_ratio, process_ratio = (result[index] / own_result[index] for index in range(2))
     print(
-        f"{result['peer']:31} {result['wall_seconds']:7.2f} s wall {result['cpu_seconds']:7.2f} s CPU  "
-        f"F1 {score.f1:.3f} ({len(score.false_pairs)} false, {len(score.missed_pairs)} missed)",
+        f"{name:12} call {result.call_seconds:6.2f} s ({call_ratio:5.1f}x), "
+        f"process {result.process_seconds:6.2f} s ({process_ratio:5.1f}x), "
+        f"{len(score.false_pairs)} false, {len(score.missed_pairs)} missed",
         flush=True,
     )
 
@@ -91,18 +93,18 @@ def main():
     options = parser.parse_args()
     model = generate_model(get_scenario("linear_gaussian", variable_count=options.variables), options.seed)
     truth = build_truth(model)
+    os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
+    commands = {name: install_peer(name) for name in options.peers}
     with tempfile.TemporaryDirectory() as study:
         write_study(Path(study), model)
-        # Untimed: compiles the kernels, and loads them into this process.
-        run_command(study)
-        run_call(study)
+        # Untimed: compiles the kernels and the bytecode, and loads the kernels into this process.
+        run_fedcausal(study)
         os.sched_setaffinity(0, [options.core])
         for _ in range(options.repeats):
-            print_result(run_command(study), truth)
-            print_result(run_command(study, "--no-report"), truth)
-            print_result(run_call(study), truth)
-            for name in options.peers:
-                print_result(run_peer(name, study), truth)
+            own_result = run_fedcausal(study)
+            print_result("fedcausal", own_result, own_result, truth)
+            for name, command in commands.items():
+                print_result(name, run_peer(command, study), own_result, truth)
 
 
 if __name__ == "__main__":

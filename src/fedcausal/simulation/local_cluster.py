@@ -17,6 +17,7 @@ import msgspec
 from fedcausal.coordinator.setup import ReplicaAddress, init_cluster
 from fedcausal.protocol import api
 from fedcausal.protocol.connection import Credential, read_credential
+from fedcausal.protocol.cores import count_usable_cores
 from fedcausal.protocol.credentials import create_client_context
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.simulation.local_study import LocalStudy, derive_site_secret
@@ -41,7 +42,7 @@ class LocalCluster:
     ) -> None:
         """With `study`, each of its sites gets a process too. `seed` derives the secrets of new sites."""
         self.directory = directory
-        self._thread_count = thread_count or os.cpu_count() or 1
+        self._thread_count = thread_count or count_usable_cores()
         replica_directories = sorted(path for path in directory.glob("replicas/*") if path.is_dir())
         if not replica_directories:
             raise InputError(f"{directory} has no replicas; run `fedcausal cluster init` first")

@@ -11,6 +11,7 @@ from fedcausal.analysis.inspection import Inspector
 from fedcausal.analysis.pipeline import build_graph
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.cores import count_usable_cores
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays, decode_arrays
 from fedcausal.protocol.errors import InputError
@@ -54,7 +55,7 @@ class PooledSites:
         thread_count: int | None = None,
     ) -> None:
         self.dictionary = dictionary
-        self.thread_count = thread_count or os.cpu_count() or 1
+        self.thread_count = thread_count or count_usable_cores()
         # Largest first, so that the longest pass does not start last.
         self._sizes = {name: table.row_count * len(table.variable_names) for name, table in tables.items()}
         self._names = sorted(tables, key=lambda name: -self._sizes[name])
@@ -93,7 +94,7 @@ class PooledSites:
         memory_size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
         fits_in_memory = 4 * sum(self._sizes.values()) <= _MEMORY_SHARE * memory_size
         if table.row_count and fits_in_memory and not isinstance(table, MemoryTable):
-            table = load_table(table)
+            table = load_table(table, thread_count)
         keys = SiteKeys(derive_site_secret(seed or 0, name))
         digest = compute_content_digest(table, thread_count)
         cohort = keys.describe_cohort(digest, self.dictionary, table.variable_names, noise_plan)

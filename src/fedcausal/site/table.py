@@ -1,6 +1,8 @@
 """Read access to the frozen records of one cohort."""
 
+from collections import ChainMap
 from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Protocol
 
 import numpy as np
@@ -11,6 +13,8 @@ MISSING_CODE = 255
 
 # No block has more rows than this.
 BLOCK_ROW_COUNT = 65536
+# Loading a few variables at a time reuses the decoder's memory instead of touching the table's size twice.
+_LOADED_GROUP_SIZE = 16
 
 # float32 for a continuous variable (finite or NaN), uint8 level codes for a discrete one.
 Column = NDArray[Any]
@@ -56,13 +60,17 @@ class MemoryTable:
         return [self.columns[name][start : start + self._block_row_count] for name in variable_names]
 
 
-def load_table(table: CohortTable) -> MemoryTable:
+def load_table(table: CohortTable, thread_count: int = 1) -> MemoryTable:
     """Read every block of a table that has at least one row into memory."""
+
+    def load_columns(names: Sequence[str]) -> dict[str, Column]:
+        blocks = [table.read_block(block_index, names) for block_index in range(table.block_count)]
+        return {name: np.concatenate([block[index] for block in blocks]) for index, name in enumerate(names)}
+
     names = table.variable_names
-    blocks = [table.read_block(block_index, names) for block_index in range(table.block_count)]
-    return MemoryTable(
-        {name: np.concatenate([block[index] for block in blocks]) for index, name in enumerate(names)}
-    )
+    groups = [names[start : start + _LOADED_GROUP_SIZE] for start in range(0, len(names), _LOADED_GROUP_SIZE)]
+    with ThreadPoolExecutor(thread_count) as pool:
+        return MemoryTable(ChainMap(*pool.map(load_columns, groups)))
 
 
 def find_missing(column: Column) -> NDArray[np.bool_]:
