@@ -14,6 +14,7 @@ from fedcausal.protocol.credentials import create_client_context
 
 # A replica that takes longer to serve a graph has failed the read.
 READ_TIMEOUT = 10.0
+_BUNDLE_TIMEOUT = 60.0
 _RETRY_INTERVAL = 0.03
 
 
@@ -43,7 +44,9 @@ class Analyst:
             response = self._recorder.record_exchange(self.name, request, self._client.send)
         except httpx.TransportError:
             return None
-        return msgspec.json.decode(response.content or b"{}") if response.is_success else None
+        if not response.is_success:
+            return None
+        return response.content if path.endswith(".zip") else msgspec.json.decode(response.content or b"{}")
 
     def retry_request(
         self, method: str, path: str, body: object = None, *, deadline: float, urls: Sequence[str] = ()
@@ -51,7 +54,7 @@ class Analyst:
         """Try `urls`, by default all, until one succeeds. Return None after the Unix time `deadline`."""
         urls = urls or self.urls
         index = urls.index(self._preferred_url) if self._preferred_url in urls else 0
-        timeout = READ_TIMEOUT if len(urls) == 1 else 2.5
+        timeout = _BUNDLE_TIMEOUT if path.endswith(".zip") else READ_TIMEOUT if len(urls) == 1 else 2.5
         while time.time() < deadline:
             if (result := self.send_request(urls[index], method, path, body, timeout)) is not None:
                 self._preferred_url = urls[index]

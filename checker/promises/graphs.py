@@ -2,7 +2,10 @@
 
 import hashlib
 import math
+import tempfile
+import zipfile
 from collections.abc import Iterator
+from pathlib import Path
 
 import msgspec
 
@@ -12,6 +15,7 @@ from checker.observations import Observations
 from checker.promises.decided_tests import list_test_reads
 from checker.promises.disclosure import MIN_RECORD_COUNT
 from checker.wire import FINAL_STATES, Json, canonicalize_key, list_graph_tests
+from fedcausal.evidence.verification import verify_bundle
 
 # The other fields of a summary depend on the thresholds.
 _STATISTICS = ("effect", "log_p", "record_count", "site_count")
@@ -21,6 +25,7 @@ def check_graphs(observations: Observations, exports: Exports) -> Iterator[str]:
     yield from _check_statuses(observations)
     yield from _check_graph_reads(observations)
     yield from _check_latest_graph(observations)
+    yield from _check_bundles(observations)
     tests = {key: test for _, key, test in list_test_reads(observations) if test}
     for search_id, graph in observations.graphs.items():
         yield from _check_roster(observations, search_id, graph)
@@ -105,6 +110,21 @@ def _check_latest_graph(observations: Observations) -> Iterator[str]:
             and submission_times[search_id] < submission_times[newest_id]
         ):
             yield f"{exchange} returned {search_id} unlabelled after {known_since[newest_id]} had {newest_id}"
+
+
+def _check_bundles(observations: Observations) -> Iterator[str]:
+    """The signed answers and the tests behind a graph survive the faults."""
+    for exchange, search_id in observations.find_exchanges(r"/v1/graphs/([^/]+)/evidence\.zip"):
+        if exchange.is_success:
+            with tempfile.NamedTemporaryFile() as file:
+                (path := Path(file.name)).write_bytes(exchange.response)
+                with zipfile.ZipFile(path) as bundle:
+                    if msgspec.json.decode(bundle.read("graph.json")) != observations.graphs[search_id]:
+                        yield f"the evidence bundle in {exchange} holds another graph"
+                report = verify_bundle(path)
+            if report.outcome == "failed":
+                checks = [check for check in report.checks if check.outcome == "failed"]
+                yield f"the evidence bundle in {exchange} fails verification: {checks}"
 
 
 def _check_snapshots(

@@ -3,6 +3,8 @@
 import copy
 import dataclasses
 import hashlib
+import io
+import zipfile
 
 import msgspec
 import numpy as np
@@ -16,6 +18,7 @@ from checker.promises.cluster import list_final_members
 from checker.study import CANARY_IDENTIFIER_PREFIX, CANARY_VALUES
 from checker.wire import decode_arrays
 from checker.workload import AUDITOR_NAME, FIRST_SEARCH_ID
+from fedcausal.evidence.bundle import TEST_PREFIX
 from fedcausal.protocol import site_messages as messages
 from fedcausal.protocol.answers import AnswerKey, SignedAnswer
 from fedcausal.protocol.encoding import encode_arrays
@@ -188,6 +191,17 @@ def leave_out_added_cohort(editor):
 def mix_in_test_of_another_roster(editor):
     next(edge for edge in editor.graph["edges"] if "weakest_test" in edge)["weakest_test"]["site_count"] += 1
     editor.append_search()
+
+
+@register_violation("P2", "fails verification")
+def lose_part_of_the_evidence(editor):
+    *_, (exchange, _) = editor.observations.find_exchanges(r"/v1/graphs/(.+)/evidence\.zip")
+    content = io.BytesIO()
+    with zipfile.ZipFile(io.BytesIO(exchange.response)) as bundle, zipfile.ZipFile(content, "w") as copied:
+        lost_name = next(name for name in bundle.namelist() if name.startswith(TEST_PREFIX))
+        for name in set(bundle.namelist()) - {lost_name}:
+            copied.writestr(name, bundle.read(name))
+    exchange.response = content.getvalue()
 
 
 @register_violation("P2", "returned another graph")
