@@ -192,6 +192,6 @@ def test_oversized_body_is_refused_before_it_is_read(cluster, create_site):
     assert b" 401 " in send_raw_request(
         cluster, head.replace(b"Bearer ", b"Bearer x") + b"Content-Length: 100\r\n\r\n"
     )
-    # One byte past h11's limit. With more, the server may close the connection while this is still sending.
+    # One byte past the limit. With more, the server may close the connection while this is still sending.
     assert b" 400 " in send_raw_request(cluster, (head + b"Padding: ").ljust(16 * 1024 + 1, b"a"))
     assert api.GET_HEALTH.call(cluster.analyst).has_quorum

@@ -13,6 +13,10 @@ class AnswerIndex:
         self._store = store
         self._query_ids: AsyncCache[str, frozenset[str]] = AsyncCache(2_000_000, get_size=len)
 
+    def add_segment(self, digest: str, query_ids: Iterable[str]) -> None:
+        """Save reading back a segment that this replica has just written."""
+        self._query_ids.put_value(digest, frozenset(query_ids))
+
     async def find_answers(
         self, site: str, cohort_id: str, query_ids: Iterable[str]
     ) -> tuple[list[str], set[str]]:

@@ -30,9 +30,13 @@ class AsyncCache(Generic[_Key, _Value]):
 
     def _finish_load(self, key: _Key, task: asyncio.Task[_Value]) -> None:
         del self._loads[key]
-        if task.cancelled() or task.exception():
+        if not task.cancelled() and not task.exception():
+            self.put_value(key, task.result())
+
+    def put_value(self, key: _Key, value: _Value) -> None:
+        if key in self._values:
             return
-        self._values[key] = task.result()
-        self._total_size += self._get_size(task.result())
+        self._values[key] = value
+        self._total_size += self._get_size(value)
         while self._total_size > self._capacity and len(self._values) > 1:
             self._total_size -= self._get_size(self._values.popitem(last=False)[1])

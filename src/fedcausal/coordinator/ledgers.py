@@ -40,11 +40,15 @@ class _StoredEntries(msgspec.Struct, array_like=True):
 class Ledgers:
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._commitments: AsyncCache[str, dict[ChargeKey, bytes]] = AsyncCache(500_000, get_size=len)
+        self._commitments: AsyncCache[str, dict[ChargeKey, bytes]] = AsyncCache(
+            500_000, get_size=lambda commitments: 1 + len(commitments)
+        )
 
     async def append_entry(self, writer: Writer, site_name: str, signed_entry: SignedLedgerEntry) -> None:
         """Raise ConflictError unless the entry extends the chain or is already in it."""
-        command, segment = await asyncio.to_thread(_prepare_entry, site_name, signed_entry)
+        command, segment, commitments = await asyncio.to_thread(_prepare_entry, site_name, signed_entry)
+        # The site's answers follow at once, and are checked against these.
+        self._commitments.put_value(command.segment.digest, commitments)
         try:
             await writer.commit(command, segment, command.segment.digest)
         except ConflictError:
@@ -121,7 +125,9 @@ def _encode_entries(
     return LedgerSegment(compute_digest(content), last_sequence_number, len(content)), content
 
 
-def _prepare_entry(site_name: str, signed_entry: SignedLedgerEntry) -> tuple[AppendLedgerEntry, bytes]:
+def _prepare_entry(
+    site_name: str, signed_entry: SignedLedgerEntry
+) -> tuple[AppendLedgerEntry, bytes, dict[ChargeKey, bytes]]:
     entry = verify_ledger_entry(signed_entry)
     if entry.site != site_name:
         raise AuthorizationError(f"site {site_name!r} cannot append to the ledger of site {entry.site!r}")
@@ -138,7 +144,7 @@ def _prepare_entry(site_name: str, signed_entry: SignedLedgerEntry) -> tuple[App
         spent_rho=entry.spent_rho,
         cohort_charges=dict(cohort_charges),
     )
-    return command, content
+    return command, content, _index_commitments([signed_entry])
 
 
 def _index_commitments(entries: Iterable[SignedLedgerEntry]) -> dict[ChargeKey, bytes]:

@@ -7,6 +7,7 @@ from pathlib import Path
 import httpx
 
 from fedcausal.coordinator.leader import Leader
+from fedcausal.coordinator.read_priority import ReadPriority
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.setup import read_replica_settings
 from fedcausal.coordinator.store import ChangeSignal, Store
@@ -26,6 +27,7 @@ class Node:
         self.log_config = self.settings.build_log_config(directory, bind_host)
         self.store = Store(lambda state_machine: Replica(self.log_config, state_machine))
         self.services = Services(self.store, thread_count)
+        self.read_priority = ReadPriority()
         # Holds evidence bundles while they are written.
         self.export_directory = directory / "exports"
         # Forwards writes to the leader.

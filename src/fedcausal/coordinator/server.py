@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import uvicorn
-from uvicorn.protocols.http.h11_impl import H11Protocol
+from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from fedcausal.coordinator.http.app import create_app
 from fedcausal.coordinator.node import Node
@@ -19,13 +19,28 @@ logger = logging.getLogger(__name__)
 
 # Longer than the idle timeout of clients, so that the server never closes a connection that is being reused.
 _KEEP_ALIVE_TIMEOUT = 30
+_MAX_HEADER_BYTES = 16 << 10
 
 
-class _HttpProtocol(H11Protocol):
-    """Closes a connection that stalls before or inside its request headers, which uvicorn would keep.
+class _HttpProtocol(HttpToolsProtocol):
+    """Closes a connection whose request headers stall or never end, which uvicorn would keep."""
 
-    Unlike httptools, h11 also limits the size of the headers.
-    """
+    # Received since the parser last produced anything but a header or trailer.
+    _header_byte_count = 0
+
+    def data_received(self, data: bytes | memoryview) -> None:
+        self._header_byte_count += len(data)
+        super().data_received(data)
+        if self._header_byte_count > _MAX_HEADER_BYTES and not self.transport.is_closing():
+            self.send_400_response(f"the request headers exceed the limit of {_MAX_HEADER_BYTES} bytes")
+
+    def on_headers_complete(self) -> None:
+        self._header_byte_count = 0
+        super().on_headers_complete()
+
+    def on_body(self, body: bytes) -> None:
+        self._header_byte_count = 0
+        super().on_body(body)
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)

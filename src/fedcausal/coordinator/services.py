@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Hashable, Sequence
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 
@@ -14,7 +15,8 @@ from fedcausal.coordinator.state import SearchRecord
 from fedcausal.coordinator.store import Store
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.pool import CallHandler, WorkerPool
-from fedcausal.protocol.api import PairRequest
+from fedcausal.protocol.api import PairRequest, TestRequest
+from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import FedcausalError, NotFoundError
 
 # Searches yield the processor to heartbeats and reads.
@@ -50,6 +52,9 @@ class Services:
         self._interactive_reader, self._bulk_reader = _Reader(), _Reader()
         self._export_slots = asyncio.Semaphore(_EXPORT_TASK_COUNT)
         self._presentations: AsyncCache[Hashable, bytes] = AsyncCache(capacity=128 << 20, get_size=len)
+        self._test_results: AsyncCache[str, bytes] = AsyncCache(
+            capacity=16 << 20, get_size=lambda result: len(result) + 256
+        )
 
     def stop(self) -> None:
         for pool in (self.compute_pool, self._interactive_reader.pool, self._bulk_reader.pool):
@@ -60,6 +65,14 @@ class Services:
     ) -> bytes:
         reader = self._interactive_reader if test_count <= _MAX_INTERACTIVE_TEST_COUNT else self._bulk_reader
         return await reader.run_task(task, handle_call or self.handle_read_call)
+
+    async def find_tests(self, view: messages.RosterView, request: TestRequest) -> bytes:
+        """A view's segments never change, so each small result is computed once."""
+        load = partial(self.run_read_task, messages.FindTests(view, request), len(request.keys))
+        if len(request.keys) > _MAX_INTERACTIVE_TEST_COUNT:
+            return await load()
+        key = compute_digest(msgspec.msgpack.encode((view, request)))
+        return await self._test_results.get_value(key, load)
 
     async def run_export_task(self, task: messages.Task) -> bytes:
         async with self._export_slots:

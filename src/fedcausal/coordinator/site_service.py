@@ -147,6 +147,7 @@ class SiteService:
         if new := {query_id: answer for query_id, answer in verified.answers.items() if query_id in new_ids}:
             record_count = _read_record_count(new[COUNT_QUERY_ID]) if COUNT_QUERY_ID in new else None
             segment, digest = await loop.run_in_executor(_VERIFICATION_EXECUTOR, _encode_answers, new)
+            self._answer_index.add_segment(digest, new)
             await self._writer.commit(RecordAnswers(site, cohort_id, digest, record_count), segment, digest)
         self.queues[site].record_answers(cohort_id, verified.answers.keys(), time.monotonic())
 

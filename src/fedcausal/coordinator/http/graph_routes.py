@@ -9,7 +9,7 @@ from typing import IO
 import msgspec
 from starlette.responses import Response, StreamingResponse
 
-from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router
 from fedcausal.coordinator.workers import messages
 from fedcausal.evidence.bundle import CohortKey
 from fedcausal.protocol import api
@@ -36,7 +36,7 @@ async def get_graph_roster(context: Context) -> Roster:
     return await context.node.store.read_roster((await _resolve_graph(context)).roster_version)
 
 
-@router.serve(endpoints.EXPLAIN_PAIR, Consistency.PREFER_QUORUM)
+@router.serve(endpoints.EXPLAIN_PAIR, Consistency.PREFER_QUORUM, priority=Priority.INTERACTIVE)
 async def explain_pair(context: Context, pair: api.PairRequest) -> bytes:
     return await context.node.services.explain_pair(await _resolve_graph(context), pair.x, pair.y)
 

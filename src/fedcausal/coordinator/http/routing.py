@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import nullcontext
 from dataclasses import dataclass
 from enum import Enum
 from typing import Any, TypeVar
@@ -63,6 +64,14 @@ class Consistency(Enum):
     LOCAL = "local"
 
 
+class Priority(Enum):
+    # An analyst waits for the response, which takes milliseconds.
+    INTERACTIVE = "interactive"
+    NORMAL = "normal"
+    # All sites send the request at about the same time.
+    BULK = "bulk"
+
+
 @dataclass(frozen=True)
 class Context:
     node: Node
@@ -92,6 +101,7 @@ class Operation:
     endpoint: Endpoint[Any, Any]
     consistency: Consistency
     max_body_bytes: int
+    priority: Priority
     handler: Handler
 
 
@@ -104,20 +114,28 @@ class Router:
         endpoint: Endpoint[Any, Any],
         consistency: Consistency,
         max_body_bytes: int = DEFAULT_MAX_BODY_BYTES,
+        priority: Priority = Priority.NORMAL,
     ) -> Callable[[_Handler], _Handler]:
         def register_handler(handler: _Handler) -> _Handler:
-            self.operations.append(Operation(endpoint, consistency, max_body_bytes, handler))
+            self.operations.append(Operation(endpoint, consistency, max_body_bytes, priority, handler))
             return handler
 
         return register_handler
 
 
 async def handle_request(node: Node, operation: Operation, request: Request) -> Response:
+    with node.read_priority.track_read() if operation.priority is Priority.INTERACTIVE else nullcontext():
+        return await _run_operation(node, operation, request)
+
+
+async def _run_operation(node: Node, operation: Operation, request: Request) -> Response:
     endpoint = operation.endpoint
     try:
         if _should_forward(node, operation, request):
             return await _forward_request(node, operation, request)
         context = await _build_context(node, endpoint.role, operation.consistency, request)
+        if operation.priority is Priority.BULK:
+            await node.read_priority.admit_write()
         arguments = [] if endpoint.request_type is None else [await _decode_request(operation, request)]
         try:
             result = await operation.handler(context, *arguments)

@@ -6,7 +6,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from fedcausal.coordinator.commands import searches as commands
-from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router
 from fedcausal.coordinator.state import SearchRecord, State
 from fedcausal.coordinator.workers import messages
 from fedcausal.protocol import api
@@ -97,11 +97,10 @@ async def list_tests(context: Context, request: api.TestPageRequest) -> bytes:
     return await services.run_read_task(messages.ListTests(view, request), request.limit)
 
 
-@router.serve(api.FIND_TESTS, Consistency.QUORUM, _MAX_TEST_REQUEST_BYTES)
+@router.serve(api.FIND_TESTS, Consistency.QUORUM, _MAX_TEST_REQUEST_BYTES, Priority.INTERACTIVE)
 async def find_tests(context: Context, request: api.TestRequest) -> bytes:
     services = context.node.services
-    view = services.get_roster_view(context.path["roster_version"])
-    return await services.run_read_task(messages.FindTests(view, request), len(request.keys))
+    return await services.find_tests(services.get_roster_view(context.path["roster_version"]), request)
 
 
 @router.serve(api.DECIDE_TESTS, Consistency.LEADER, _MAX_TEST_REQUEST_BYTES)

@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router
 from fedcausal.protocol import site_messages as messages
 from fedcausal.protocol.api import Endpoint, LedgerRequest
 
@@ -31,7 +31,10 @@ async def get_study(context: Context) -> messages.Study:
 
 
 @router.serve(
-    _define_endpoint("PUT", messages.OFFER_PATH, messages.Offer), Consistency.LEADER, messages.MAX_OFFER_BYTES
+    _define_endpoint("PUT", messages.OFFER_PATH, messages.Offer),
+    Consistency.LEADER,
+    messages.MAX_OFFER_BYTES,
+    Priority.BULK,
 )
 async def record_offer(context: Context, offer: messages.Offer) -> None:
     await context.node.get_leader().site_service.record_offer(context.caller, context.token_hash, offer)
@@ -46,6 +49,7 @@ async def get_ledger_page(context: Context, request: LedgerRequest) -> messages.
     _define_endpoint("POST", messages.LEDGER_PATH, messages.SignedLedgerEntry),
     Consistency.LEADER,
     messages.MAX_LEDGER_ENTRY_BYTES,
+    Priority.BULK,
 )
 async def append_ledger_entry(context: Context, entry: messages.SignedLedgerEntry) -> None:
     await context.node.services.ledgers.append_entry(context.node.get_leader().writer, context.caller, entry)
@@ -57,13 +61,18 @@ async def append_ledger_entry(context: Context, entry: messages.SignedLedgerEntr
     messages.MAX_POLL_BYTES,
 )
 async def poll_work(context: Context, poll: messages.WorkPoll) -> messages.WorkUpdate:
-    return await context.node.get_leader().site_service.poll_work(context.caller, poll)
+    update = await context.node.get_leader().site_service.poll_work(context.caller, poll)
+    if update.batches:
+        # A search wakes the polls of all sites at once.
+        await context.node.read_priority.admit_write()
+    return update
 
 
 @router.serve(
     _define_endpoint("POST", messages.ANSWERS_PATH, messages.Submission),
     Consistency.LEADER,
     messages.MAX_SUBMISSION_BYTES,
+    Priority.BULK,
 )
 async def record_submission(context: Context, submission: messages.Submission) -> None:
     await context.node.get_leader().site_service.record_submission(context.caller, submission)
