@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from fedcausal.analysis.segments import decode_segment, encode_segment, view_record_bytes
 from fedcausal.citest.records import RECORD_DTYPE, Records
-from fedcausal.protocol.key_index import ABSENT, KeyIndex, find_first_occurrences, hash_keys
+from fedcausal.protocol.key_index import ABSENT, KeyIndex, hash_keys
 from fedcausal.protocol.tester import Method, TestBatch
 
 # Bounds a segment's size, and the work that a failover repeats.
@@ -22,7 +22,7 @@ def _discard_segment(segment: bytes) -> None:
 class DecidedTests:
     """An index over segments in log order. Where a key appears twice, the earliest segment wins.
 
-    Any number of threads may read while one thread adds segments or decides tests.
+    Thread-safe. Reads do not wait for a thread that computes tests.
     """
 
     def __init__(
@@ -31,8 +31,12 @@ class DecidedTests:
         commit_segment: Callable[[bytes], None] = _discard_segment,
     ) -> None:
         self._commit_segment = commit_segment
+        # Held while tests are added. `_lock` guards the fields, and is never held for long.
+        self._writer_lock = threading.Lock()
         self._lock = threading.Lock()
+        # Positions from `_decided_count` on belong to the tests that `decide_tests` is computing.
         self._index = KeyIndex()
+        self._decided_count = 0
         self._segment_starts: list[int] = []
         self._segment_batches: list[TestBatch] = []
         self._segment_records: list[NDArray[np.uint8]] = []
@@ -40,21 +44,22 @@ class DecidedTests:
             self.add_segment(segment)
 
     def __len__(self) -> int:
-        return len(self._index)
+        return self._decided_count
 
     def add_segment(self, segment: bytes | memoryview) -> None:
         """Index the next segment of the log. Its buffer is kept, not copied."""
         batch, records = decode_segment(segment)
         hashes = hash_keys(batch)
-        with self._lock:
-            self._segment_starts.append(len(self._index))
-            self._segment_batches.append(batch)
-            self._segment_records.append(view_record_bytes(records))
+        with self._writer_lock, self._lock:
             self._index.append_hashes(hashes)
+            self._append_segment(batch, records)
 
     def find_records(self, batch: TestBatch) -> tuple[NDArray[np.bool_], Records]:
         """Return which tests are decided, and their records. The record of any other test is zero."""
-        positions = self._find_positions(hash_keys(batch))
+        hashes = hash_keys(batch)
+        with self._lock:
+            positions = self._index.find_positions(hashes)
+            positions[positions >= self._decided_count] = ABSENT
         return positions != ABSENT, self._get_records(positions)
 
     def list_batches(self, start: int, stop: int) -> list[TestBatch]:
@@ -70,25 +75,48 @@ class DecidedTests:
     def decide_tests(self, batch: TestBatch, compute_records: Callable[[TestBatch], Records]) -> Records:
         """Compute and commit the tests that are not decided yet. Return the record of every test."""
         hashes = hash_keys(batch)
-        positions = self._find_positions(hashes)
-        absent_rows = np.flatnonzero(positions == ABSENT)
-        absent_hashes = hashes.take(absent_rows, axis=0)
-        new_rows = absent_rows[find_first_occurrences(absent_hashes)]
-        # Splitting a row-level batch would add a round trip to the sites for each part.
-        step = MAX_SEGMENT_TEST_COUNT if batch.method == Method.MOMENT else max(1, len(new_rows))
-        first_segment_index = len(self._segment_records)
-        for start in range(0, len(new_rows), step):
-            part = batch.select_rows(new_rows[start : start + step])
-            segment = encode_segment(part, compute_records(part))
-            self._commit_segment(segment)
-            self.add_segment(segment)
-        if len(new_rows) == len(batch) > 0:
-            # In a first search every test is new, so the new segments hold the records in order.
-            return np.concatenate(self._segment_records[first_segment_index:]).reshape(-1).view(RECORD_DTYPE)
-        positions[absent_rows] = self._find_positions(absent_hashes)
-        return self._get_records(positions)
+        with self._writer_lock:
+            with self._lock:
+                positions, new_rows = self._index.add_hashes(hashes)
+            is_all_new = len(new_rows) == len(batch) > 0
+            try:
+                parts = self._commit_tests(
+                    batch if is_all_new else batch.select_rows(new_rows), compute_records
+                )
+            except BaseException:
+                with self._lock:
+                    self._index.truncate_positions(self._decided_count)
+                raise
+        if not is_all_new:
+            return self._get_records(positions)
+        # In a first search every test is new, so the new segments hold the records in order.
+        if len(parts) == 1:
+            return parts[0]
+        return np.concatenate([view_record_bytes(part) for part in parts]).reshape(-1).view(RECORD_DTYPE)
 
-    def _get_records(self, positions: NDArray[np.int32]) -> Records:
+    def _commit_tests(
+        self, batch: TestBatch, compute_records: Callable[[TestBatch], Records]
+    ) -> list[Records]:
+        """Return the records of each new segment. `batch` holds the index's undecided keys, in order."""
+        # Splitting a row-level batch would add a round trip to the sites for each part.
+        step = MAX_SEGMENT_TEST_COUNT if batch.method == Method.MOMENT else max(1, len(batch))
+        parts = []
+        for start in range(0, len(batch), step):
+            part = batch.select_rows(slice(start, start + step))
+            parts.append(compute_records(part))
+            segment = encode_segment(part, parts[-1])
+            self._commit_segment(segment)
+            with self._lock:
+                self._append_segment(*decode_segment(segment))
+        return parts
+
+    def _append_segment(self, batch: TestBatch, records: Records) -> None:
+        self._segment_starts.append(self._decided_count)
+        self._segment_batches.append(batch)
+        self._segment_records.append(view_record_bytes(records))
+        self._decided_count += len(batch)
+
+    def _get_records(self, positions: NDArray[np.intp]) -> Records:
         with self._lock:
             starts, segment_records = np.array(self._segment_starts), list(self._segment_records)
         records = np.zeros(len(positions), RECORD_DTYPE)
@@ -102,7 +130,3 @@ class DecidedTests:
             offsets = positions[selected] - starts[segment_index]
             record_bytes[selected] = segment_records[segment_index].take(offsets, axis=0)
         return records
-
-    def _find_positions(self, hashes: NDArray[np.uint64]) -> NDArray[np.int32]:
-        with self._lock:
-            return self._index.find_positions(hashes)

@@ -1,28 +1,30 @@
 """Computes test records from a roster's answers."""
 
-import os
+import math
 from concurrent.futures import ThreadPoolExecutor
-from functools import cached_property, partial
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.citest.description import TestDescription, describe_estimates
-from fedcausal.citest.kernel import run_chunk, split_batch
+from fedcausal.citest.kernel import run_chunks
 from fedcausal.citest.notes import collect_notes
 from fedcausal.citest.records import RECORD_DTYPE, Records
 from fedcausal.citest.rowlevel.completeness import find_incomplete_variables
 from fedcausal.citest.rowlevel.engine import RowLevelEngine
+from fedcausal.citest.schedule import create_schedule
 from fedcausal.citest.strata import build_strata, select_strata
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
+from fedcausal.protocol.cores import count_usable_cores
 from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.test_keys import build_batch, list_keys
 from fedcausal.protocol.tester import Method, TestBatch
 
-# Tests times strata in one call of the kernel, which then takes 3 to 100 ms.
-_MIN_CHUNK_JOB_COUNT, _MAX_CHUNK_JOB_COUNT = 8192, 131072
+# Starting a thread takes about as long as this many (test, stratum) jobs.
+_THREAD_START_JOB_COUNT = 250
 
 
 class TestEngine:
@@ -30,7 +32,7 @@ class TestEngine:
 
     def __init__(self, roster: Roster, source: AnswerSource, *, thread_count: int | None = None) -> None:
         self.roster = roster
-        self.thread_count = thread_count or os.cpu_count() or 1
+        self.thread_count = thread_count or count_usable_cores()
         self.strata = select_strata(roster)
         keys = [
             AnswerKey(stratum.site_name, stratum.cohort.cohort_id, query)
@@ -64,19 +66,22 @@ class TestEngine:
         if batch.method == Method.ROW_LEVEL:
             return self._row_level.compute_records(list_keys(batch, self.roster.dictionary.names))
         records = np.zeros(len(batch), RECORD_DTYPE)
-        stratum_count = max(len(self.strata), 1)
-        job_count = len(batch) * stratum_count // (4 * self.thread_count)
-        job_count = min(max(job_count, _MIN_CHUNK_JOB_COUNT), _MAX_CHUNK_JOB_COUNT)
-        chunks = split_batch(self._packed, batch, max(job_count // stratum_count, 1))
-        map_chunks = self._pool.map if len(chunks) > 1 and self.thread_count > 1 else map
-        list(map_chunks(partial(run_chunk, self._packed, self._holders, records), chunks))
+        # Threads start one after another, so the best number grows with the root of the work.
+        thread_count = math.isqrt(len(batch) * len(self.strata) // _THREAD_START_JOB_COUNT)
+        thread_count = min(max(thread_count, 1), self.thread_count)
+        arguments = self._packed, self._holders, records, create_schedule(self._packed, batch, thread_count)
+        futures = [self._pool.submit(run_chunks, *arguments) for _ in range(thread_count - 1)]
+        run_chunks(*arguments)
+        for future in futures:
+            if not future.cancel():
+                future.result()
         return records
 
     def describe_test(self, key: TestKey) -> TestDescription:
         if key.method == "row_level":
             return self._row_level.describe_test(key)
         records = np.zeros(1, RECORD_DTYPE)
-        (chunk,) = split_batch(self._packed, build_batch([key], self.roster.dictionary), 1)
-        estimates, shape = run_chunk(self._packed, self._holders, records, chunk)
+        schedule = create_schedule(self._packed, build_batch([key], self.roster.dictionary), 1)
+        estimates, shape = run_chunks(self._packed, self._holders, records, schedule)
         site_names = [site.name for site in self.roster.sites]
         return describe_estimates(key, estimates, shape, int(records["component"][0]), site_names)

@@ -1,7 +1,5 @@
 """Runs a batch of moment tests: fills the lanes with (test, stratum) jobs and combines their results."""
 
-from typing import NamedTuple
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -10,7 +8,6 @@ from fedcausal.citest.combination import (
     NONLINEAR_GROUP,
     Estimates,
     Shape,
-    allocate_estimates,
     write_record,
 )
 from fedcausal.citest.compilation import compile_kernel, compile_subroutine
@@ -18,6 +15,7 @@ from fedcausal.citest.covariances import Strata
 from fedcausal.citest.lanes import LANE_COUNT
 from fedcausal.citest.misfit import estimate_misfits
 from fedcausal.citest.records import Records
+from fedcausal.citest.schedule import Schedule, Scratch, fetch_and_increment, get_thread_scratch
 from fedcausal.citest.whitening import factorize_covariances, propagate_errors, whiten_cross_block
 from fedcausal.citest.workspace import (
     COUNT,
@@ -27,98 +25,76 @@ from fedcausal.citest.workspace import (
     NONLINEAR_MISFIT,
     VARIABLE,
     Workspace,
-    allocate_workspace,
     gather_lanes,
 )
-from fedcausal.protocol.tester import NO_VARIABLE, TestBatch
+from fedcausal.protocol.tester import NO_VARIABLE
 
 
-class Chunk(NamedTuple):
-    """Tests with equally many conditioners, as one call of the kernel."""
-
-    # One row for each test: its Z, X and Y; its restriction; and its index in the batch.
-    variables: NDArray[np.int16]
-    restriction: NDArray[np.int16]
-    rows: NDArray[np.int64]
-    # The most features at each position of `variables`, and the most cells.
-    sizes: list[int]
-    cell_count: int
-
-
-def split_batch(strata: Strata, batch: TestBatch, chunk_size: int) -> list[Chunk]:
-    """Do all of a batch's NumPy work at once: on many threads it would contend for the interpreter lock."""
-    chunks = []
-    given_counts = (batch.z != NO_VARIABLE).sum(axis=1, dtype=np.int16)
-    for given_count in np.flatnonzero(np.bincount(given_counts)):
-        rows = np.flatnonzero(given_counts == given_count)
-        variables = np.empty((len(rows), given_count + 2), np.int16)
-        variables[:, :-2], variables[:, -2], variables[:, -1] = (
-            batch.z[rows, :given_count],
-            batch.x[rows],
-            batch.y[rows],
-        )
-        restriction = np.array(batch.restriction[rows], np.int16, order="C")
-        sizes = strata.max_feature_counts[variables]
-        sizes[:, -2:] = strata.target_slot_counts[variables[:, -2:]]
-        starts = np.arange(0, len(rows), chunk_size)
-        chunk_sizes = np.maximum.reduceat(sizes, starts).tolist()
-        cell_counts = np.maximum.reduceat(sizes[:, -2] * sizes[:, -1], starts).tolist()
-        for start, position_sizes, cell_count in zip(starts, chunk_sizes, cell_counts, strict=True):
-            part = slice(start, start + chunk_size)
-            chunks.append(Chunk(variables[part], restriction[part], rows[part], position_sizes, cell_count))
-    return chunks
-
-
-def run_chunk(
-    strata: Strata, holders: NDArray[np.bool_], records: Records, chunk: Chunk
+def run_chunks(
+    strata: Strata, holders: NDArray[np.bool_], records: Records, schedule: Schedule
 ) -> tuple[Estimates, Shape]:
-    """Fill the testable `records`, which start as zeros, and return the estimates of the last test.
+    """Run chunks until none is left. Any number of threads may call this with one schedule.
 
-    `holders[variable, stratum]` says which strata hold a variable.
+    Fill the testable `records`, which start as zeros, and return the estimates of the last test, which
+    are valid until the thread's next call. `holders[variable, stratum]` says which strata hold a variable.
     """
-    jobs = np.empty((2, len(chunk.rows) * len(strata.sites)), np.int64)
-    job_count = _list_jobs(holders, chunk.variables, chunk.restriction, jobs)
-    work = allocate_workspace(len(chunk.sizes), sum(chunk.sizes[:-2]), *chunk.sizes[-2:])
-    estimates = allocate_estimates(len(strata.sites), chunk.cell_count)
-    tests, job_strata = jobs[:, :job_count]
-    return estimates, _run_jobs(
-        strata, chunk.variables, chunk.rows, tests, job_strata, work, estimates, records
-    )
+    scratch = get_thread_scratch(len(strata.sites), schedule.sizes)
+    return scratch.estimates, _run_chunks(strata, holders, records, schedule, scratch)
 
 
 @compile_kernel
+def _run_chunks(
+    strata: Strata, holders: NDArray[np.bool_], records: Records, schedule: Schedule, scratch: Scratch
+) -> Shape:
+    shape = Shape(0, 0, 0)
+    chunk = fetch_and_increment(schedule.next_chunk)
+    while chunk < len(schedule.chunks):
+        given_count = schedule.chunks[chunk, 2]
+        rows = schedule.rows[schedule.chunks[chunk, 0] : schedule.chunks[chunk, 1]]
+        job_count = _list_jobs(holders, schedule, rows, given_count, scratch)
+        shape = _run_jobs(strata, rows, given_count, job_count, scratch, records)
+        chunk = fetch_and_increment(schedule.next_chunk)
+    return shape
+
+
+@compile_subroutine
 def _list_jobs(
     holders: NDArray[np.bool_],
-    variables: NDArray[np.int16],
-    restriction: NDArray[np.int16],
-    jobs: NDArray[np.int64],
+    schedule: Schedule,
+    rows: NDArray[np.int64],
+    given_count: int,
+    scratch: Scratch,
 ) -> int:
-    """Fill `jobs` with each test and each stratum that holds its variables, and return their number."""
-    job_count = 0
-    for test in range(len(variables)):
+    """Fill `scratch.variables` and `scratch.jobs` for the tests in `rows`, and return the number of jobs."""
+    variables, jobs, job_count = scratch.variables, scratch.jobs, 0
+    for test in range(len(rows)):
+        row = rows[test]
+        for position in range(given_count):
+            variables[test, position] = schedule.z[row, position]
+        variables[test, given_count], variables[test, given_count + 1] = schedule.x[row], schedule.y[row]
         for stratum in range(holders.shape[1]):
             is_held = True
-            for variable in variables[test]:
-                is_held &= holders[variable, stratum]
-            for variable in restriction[test]:
+            for position in range(given_count + 2):
+                is_held &= holders[variables[test, position], stratum]
+            for column in range(schedule.restriction.shape[1]):
+                variable = schedule.restriction[row, column]
                 is_held &= variable == NO_VARIABLE or holders[variable, stratum]
             jobs[0, job_count], jobs[1, job_count] = test, stratum
             job_count += is_held
     return job_count
 
 
-@compile_kernel
+@compile_subroutine
 def _run_jobs(
     strata: Strata,
-    variables: NDArray[np.int16],
     rows: NDArray[np.int64],
-    tests: NDArray[np.int64],
-    job_strata: NDArray[np.int64],
-    work: Workspace,
-    estimates: Estimates,
+    given_count: int,
+    job_count: int,
+    scratch: Scratch,
     records: Records,
 ) -> Shape:
-    given_count = variables.shape[1] - 2
+    variables, work, estimates = scratch.variables, scratch.work, scratch.estimates
+    tests, job_strata = scratch.jobs[0, :job_count], scratch.jobs[1, :job_count]
     row_count = main_cell_count = cell_count = 0
     for start in range(0, len(tests), LANE_COUNT):
         for lane in range(LANE_COUNT):

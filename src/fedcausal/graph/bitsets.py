@@ -28,6 +28,14 @@ def pack_rows(matrix: NDArray[np.bool_]) -> list[int]:
     return [int.from_bytes(row.tobytes(), "little") for row in np.packbits(matrix, axis=1, bitorder="little")]
 
 
+def pack_words(matrix: NDArray[np.bool_]) -> NDArray[np.uint64]:
+    """Return the bitsets of `pack_rows` as rows of 64-bit words, for a kernel."""
+    words = np.zeros((len(matrix), matrix.shape[1] // 64 + 1), "<u8")
+    packed = np.packbits(matrix, axis=1, bitorder="little")
+    words.view(np.uint8)[:, : packed.shape[1]] = packed
+    return words
+
+
 def find_reachable(successors: Sequence[int], start: int, allowed: int = -1) -> int:
     """Return the bitset `start` and every node that it reaches through nodes of the bitset `allowed`."""
     unreached, frontier = allowed & ~start, start
@@ -37,6 +45,36 @@ def find_reachable(successors: Sequence[int], start: int, allowed: int = -1) -> 
         unreached ^= found
         frontier ^= 1 << node | found
     return start | allowed & ~unreached
+
+
+def unite_reachable(successors: Sequence[Sequence[int]], bitsets: Sequence[int]) -> list[int]:
+    """Return for each node the union of `bitsets` over the node and all nodes that it reaches."""
+    unions, order, is_changed = list(bitsets), _list_in_postorder(successors), True
+    # Without a cycle, the first pass is complete.
+    while is_changed:
+        is_changed = False
+        for node in order:
+            union = unions[node]
+            for successor in successors[node]:
+                union |= unions[successor]
+            if union != unions[node]:
+                unions[node], is_changed = union, True
+    return unions
+
+
+def _list_in_postorder(successors: Sequence[Sequence[int]]) -> list[int]:
+    """List the nodes that have a successor, each after those that a depth-first search reaches from it."""
+    is_visited = [not following for following in successors]
+    order, stack = [], list(range(len(successors)))
+    while stack:
+        node = stack.pop()
+        if node < 0:
+            order.append(~node)
+        elif not is_visited[node]:
+            is_visited[node] = True
+            stack.append(~node)
+            stack += successors[node]
+    return order
 
 
 def unpack_rows(bitsets: Sequence[int], column_count: int) -> NDArray[np.bool_]:

@@ -3,10 +3,8 @@
 from collections import deque
 from collections.abc import Iterable, Iterator
 from enum import IntEnum
-from functools import reduce
-from operator import or_
 
-from fedcausal.graph.bitsets import create_bitset, find_reachable, list_members
+from fedcausal.graph.bitsets import unite_reachable
 
 
 class Mark(IntEnum):
@@ -30,21 +28,23 @@ class MarkedGraph:
         self.marks: list[dict[int, Mark]] = [{} for _ in range(node_count)]
         for a, b in pairs:
             self.marks[a][b] = self.marks[b][a] = Mark.CIRCLE
+        self._common_neighbors: dict[End, list[int]] = {}
 
     def iterate_ends(self, mark: Mark) -> Iterator[End]:
         return ((a, b) for a, row in enumerate(self.marks) for b, found in row.items() if found is mark)
 
     def list_common_neighbors(self, a: int, b: int) -> list[int]:
-        shorter, longer = (
-            (self.marks[a], self.marks[b])
-            if len(self.marks[a]) <= len(self.marks[b])
-            else (self.marks[b], self.marks[a])
-        )
-        return [node for node in shorter if node in longer]
+        """The result is cached, because only marks change. The caller must not modify it."""
+        common = self._common_neighbors.get((a, b))
+        if common is None:
+            shorter, longer = sorted((self.marks[a], self.marks[b]), key=len)
+            common = self._common_neighbors[a, b] = [node for node in shorter if node in longer]
+        return common
 
     def list_descendant_neighbors(self, node: int) -> list[int]:
         """Return the neighbours whose edge has a tail at `node`."""
-        return [other for other in self.marks[node] if self.marks[other][node] is Mark.TAIL]
+        marks, tail = self.marks, Mark.TAIL
+        return [other for other in marks[node] if marks[other][node] is tail]
 
     def is_directed(self, a: int, b: int) -> bool:
         return self.marks[a].get(b) is Mark.ARROW and self.marks[b][a] is Mark.TAIL
@@ -54,15 +54,17 @@ class MarkedGraph:
 
     def find_descendants(self) -> list[int]:
         """Return for each node the bitset of itself and the nodes that its tails lead to."""
-        children = [create_bitset(self.list_descendant_neighbors(node)) for node in range(len(self.marks))]
-        return [find_reachable(children, 1 << node) for node in range(len(children))]
+        return self._unite_over_descendants([1 << node for node in range(len(self.marks))])
 
     def find_nonancestors(self, descendants: list[int]) -> list[int]:
         """Return for each node the bitset of the nodes that the marks show not to be its ancestors."""
         own = [0] * len(descendants)
         for a, b in self.iterate_ends(Mark.ARROW):
             own[a] |= descendants[b]
-        return [reduce(or_, (own[node] for node in list_members(bitset))) for bitset in descendants]
+        return self._unite_over_descendants(own)
+
+    def _unite_over_descendants(self, bitsets: list[int]) -> list[int]:
+        return unite_reachable(list(map(self.list_descendant_neighbors, range(len(self.marks)))), bitsets)
 
     def find_tail_path(self, start: int, stop: int) -> list[int]:
         """Return a shortest path with a tail at the start of each edge. One must exist."""
@@ -90,9 +92,12 @@ def find_ancestral_violations(graph: MarkedGraph) -> Iterator[tuple[End, ...]]:
     These are a directed or almost directed cycle, and an arrowhead into an undirected edge.
     """
     descendants = graph.find_descendants()
+    undirected = [
+        sorted(c for c, mark in row.items() if mark is graph.marks[c][b] is Mark.TAIL)
+        for b, row in enumerate(graph.marks)
+    ]
     for a, b in graph.iterate_ends(Mark.ARROW):
         if descendants[b] >> a & 1:
             yield ((a, b), *list_tail_ends(graph.find_tail_path(b, a)))
-        for c in list_members(descendants[b] & create_bitset(graph.marks[b])):
-            if graph.marks[b][c] is Mark.TAIL and graph.marks[c][b] is Mark.TAIL:
-                yield ((a, b), (b, c), (c, b))
+        for c in undirected[b]:
+            yield ((a, b), (b, c), (c, b))

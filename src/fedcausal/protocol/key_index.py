@@ -1,5 +1,6 @@
-"""A hash index from test keys to their positions in insertion order."""
+"""A hash index from test keys to their positions in insertion order. See journal/decided-tests.md."""
 
+import os
 from typing import Any
 
 import numpy as np
@@ -10,88 +11,105 @@ from numba.extending import intrinsic
 from numpy.typing import NDArray
 
 from fedcausal.protocol.kernels import compile_cached
-from fedcausal.protocol.tester import TestBatch
+from fedcausal.protocol.tester import Method, TestBatch
 
 ABSENT = -1
-_PREFETCH_DISTANCE = 12
+_PREFETCH_DISTANCE = 16
+_MAX_LOAD_FACTOR = 0.7
+# Up to this size a table grows eightfold, because copying it costs more than filling it.
+_FAST_GROWTH_SLOT_COUNT = 1 << 21
+_POSITION_MASK = np.uint64(0xFFFFFFFF)
+
+# A key's hash is the sum of one random 128-bit term for each of its variables, chosen by the variable's
+# role: X under each method, Y, conditioner or restriction. No hash is stored or ordered, so no result
+# depends on the terms. NO_VARIABLE selects the last term of a role, which is 0.
+_Y_ROLE, _GIVEN_ROLE, _RESTRICTION_ROLE, _ROLE_COUNT = range(len(Method), len(Method) + 4)
+_TERM_COUNT = 4096
+_TERMS = np.frombuffer(bytearray(os.urandom(16 * _ROLE_COUNT * _TERM_COUNT)), np.uint64)
+_TERMS = _TERMS.reshape(_ROLE_COUNT, _TERM_COUNT, 2)
+_TERMS[:, -1] = 0
 
 
 class KeyIndex:
-    """Identifies a key by a 128-bit hash: among 10^9 keys, a collision has probability 10^-21."""
+    """Identifies a key by 96 bits of its hash: among 10^8 keys, a collision has probability 10^-13."""
 
     def __init__(self) -> None:
-        self._hashes = np.empty((0, 2), np.uint64)
         self._count = 0
-        # Open addressing with linear probing. A slot holds a position in `_hashes`, or ABSENT.
-        self._slots = np.full(1, ABSENT, np.int32)
+        # Open addressing with linear probing. A slot holds a hash whose lowest 32 bits are replaced by
+        # its position plus 1, or zeros. So a probe reads one cache line.
+        self._slots = np.zeros((2, 2), np.uint64)
 
     def __len__(self) -> int:
         return self._count
 
-    def find_positions(self, hashes: NDArray[np.uint64]) -> NDArray[np.int32]:
-        positions = np.empty(len(hashes), np.int32)
-        _find_positions(self._slots, self._hashes, hashes, positions)
+    def find_positions(self, hashes: NDArray[np.uint64]) -> NDArray[np.intp]:
+        positions = np.empty(len(hashes), np.intp)
+        _find_positions(self._slots, hashes, positions)
         return positions
 
+    def add_hashes(self, hashes: NDArray[np.uint64]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        """Give each new hash the next position. Return each row's position, and the rows that took one."""
+        start = self._count
+        positions, new_rows = self._insert_hashes(hashes, counts_repeats=False)
+        return positions, new_rows[: self._count - start]
+
     def append_hashes(self, hashes: NDArray[np.uint64]) -> None:
-        """Give each hash the next position. A repeated hash is still found at its first position."""
-        start, stop = self._count, self._count + len(hashes)
-        if stop > len(self._hashes):
-            capacity = 1 << (stop - 1).bit_length()
-            grown = np.empty((capacity, 2), np.uint64)
-            grown[:start] = self._hashes[:start]
-            self._hashes = grown
-            self._slots = np.full(2 * capacity, ABSENT, np.int32)
-            _insert_positions(self._slots, self._hashes, 0, start)
-        self._hashes[start:stop] = hashes
-        _insert_positions(self._slots, self._hashes, start, stop)
-        self._count = stop
+        """Give each row the next position. A repeated hash is still found at its first position."""
+        self._insert_hashes(hashes, counts_repeats=True)
+
+    def truncate_positions(self, count: int) -> None:
+        """Remove the hashes whose position is `count` or more."""
+        self._count = min(self._count, count)
+        self._rebuild_slots(len(self._slots))
+
+    def _insert_hashes(
+        self, hashes: NDArray[np.uint64], counts_repeats: bool
+    ) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        min_slot_count = int((self._count + len(hashes)) / _MAX_LOAD_FACTOR) + 1
+        if min_slot_count > len(self._slots):
+            min_slot_count = max(min_slot_count, min(8 * len(self._slots), _FAST_GROWTH_SLOT_COUNT))
+            self._rebuild_slots(1 << (min_slot_count - 1).bit_length())
+        positions, new_rows = np.empty(len(hashes), np.intp), np.empty(len(hashes), np.intp)
+        self._count = _insert_hashes(self._slots, self._count, hashes, counts_repeats, positions, new_rows)
+        return positions, new_rows
+
+    def _rebuild_slots(self, slot_count: int) -> None:
+        slots = np.zeros((slot_count, 2), np.uint64)
+        _copy_slots(self._slots, self._count, slots)
+        self._slots = slots
 
 
 def hash_keys(batch: TestBatch) -> NDArray[np.uint64]:
-    """Return shape (count, 2). The hash does not depend on the padding width."""
-    # Copies give the kernel one signature for sliced, unaligned and read-only arrays alike.
-    columns = (np.array(part, np.int16, order="C") for part in (batch.x, batch.y, batch.z, batch.restriction))
-    return _hash_keys(int(batch.method), *columns)
+    """Return shape (count, 2). The hash does not depend on the padding width, and differs by process."""
+    hashes = np.empty((len(batch), 2), np.uint64)
+    _hash_keys(_TERMS, int(batch.method), *batch.get_columns(), hashes)
+    return hashes
 
 
 def find_first_occurrences(hashes: NDArray[np.uint64]) -> NDArray[np.intp]:
-    index = KeyIndex()
-    index.append_hashes(hashes)
-    return np.flatnonzero(index.find_positions(hashes) == np.arange(len(hashes)))
+    return KeyIndex().add_hashes(hashes)[1]
 
 
-@compile_cached()
-def _absorb_value(low: np.uint64, high: np.uint64, value: int) -> tuple[np.uint64, np.uint64]:
-    """Two rounds of a Feistel network, so the 128-bit state stays a bijection of the previous one."""
-    low ^= np.uint64(value + 2)
-    for _ in range(2):
-        mixed = (low ^ (low >> np.uint64(31))) * np.uint64(0x9E3779B97F4A7C15)
-        mixed = (mixed ^ (mixed >> np.uint64(29))) * np.uint64(0xD6E8FEB86659FD93)
-        low, high = high ^ mixed ^ (mixed >> np.uint64(32)), low
-    return low, high
-
-
-@compile_cached()
+@compile_cached(_nrt=False)
 def _hash_keys(
+    terms: NDArray[np.uint64],
     method: int,
     x: NDArray[np.int16],
     y: NDArray[np.int16],
     z: NDArray[np.int16],
     restriction: NDArray[np.int16],
-) -> NDArray[np.uint64]:
-    hashes = np.empty((len(x), 2), np.uint64)
+    hashes: NDArray[np.uint64],
+) -> None:
+    # The mask keeps the variables of a damaged segment within `terms`.
+    mask = _TERM_COUNT - 1
     for row in range(len(x)):
-        pair = (method << 32) | (np.int64(x[row]) << 16) | np.int64(y[row])
-        low, high = _absorb_value(np.uint64(0x243F6A8885A308D3), np.uint64(0x13198A2E03707344), pair)
-        for column in range(z.shape[1]):
-            if z[row, column] >= 0:
-                low, high = _absorb_value(low, high, np.int64(z[row, column]))
-        for column in range(restriction.shape[1]):
-            if restriction[row, column] >= 0:
-                low, high = _absorb_value(low, high, np.int64(restriction[row, column]) | (1 << 16))
-        hashes[row, 0], hashes[row, 1] = low, high
-    return hashes
+        for half in range(2):
+            total = terms[method, x[row] & mask, half] + terms[_Y_ROLE, y[row] & mask, half]
+            for column in range(z.shape[1]):
+                total += terms[_GIVEN_ROLE, z[row, column] & mask, half]
+            for column in range(restriction.shape[1]):
+                total += terms[_RESTRICTION_ROLE, restriction[row, column] & mask, half]
+            hashes[row, half] = total
 
 
 @intrinsic
@@ -110,46 +128,62 @@ def _prefetch_row(typing_context: Any, array_type: Any, row_type: Any) -> Any:
 
 
 @njit(inline="always")
-def _prefetch_probes(
-    slots: NDArray[np.int32], stored: NDArray[np.uint64], hashes: NDArray[np.uint64], row: int, stop: int
-) -> None:
-    """A probe misses the cache twice, at its slot and at the stored hash. Start both loads of later rows."""
-    far, near = min(row + 2 * _PREFETCH_DISTANCE, stop - 1), min(row + _PREFETCH_DISTANCE, stop - 1)
-    _prefetch_row(slots, _get_home_slot(hashes[far, 0], len(slots)))
-    _prefetch_row(stored, slots[_get_home_slot(hashes[near, 0], len(slots))])
+def _get_home_slot(first: np.uint64, slot_count: int) -> int:
+    """The slot rises with the hash, so copying to a larger table reads and writes in order."""
+    return np.intp((first >> np.uint64(32)) * np.uint64(slot_count) >> np.uint64(32))  # type: ignore[return-value]
 
 
 @njit(inline="always")
-def _get_home_slot(low: np.uint64, slot_count: int) -> int:
-    return np.intp(low >> np.uint64(1)) & (slot_count - 1)  # type: ignore[return-value]
-
-
-@njit(inline="always")
-def _find_slot(slots: NDArray[np.int32], stored: NDArray[np.uint64], low: np.uint64, high: np.uint64) -> int:
+def _find_slot(slots: NDArray[np.uint64], first: np.uint64, second: np.uint64) -> int:
     """Return the slot that holds the hash, or else the empty slot that ends its probe sequence."""
-    mask = len(slots) - 1
-    slot = _get_home_slot(low, len(slots))
-    while slots[slot] != ABSENT and (stored[slots[slot], 0] != low or stored[slots[slot], 1] != high):
-        slot = (slot + 1) & mask
+    slot = _get_home_slot(first, len(slots))
+    while slots[slot, 1] and (slots[slot, 0] != first or slots[slot, 1] ^ second > _POSITION_MASK):
+        slot = (slot + 1) & (len(slots) - 1)
     return slot
 
 
 @compile_cached(_nrt=False)
-def _insert_positions(slots: NDArray[np.int32], stored: NDArray[np.uint64], start: int, stop: int) -> None:
-    for position in range(start, stop):
-        _prefetch_probes(slots, stored, stored, position, stop)
-        slot = _find_slot(slots, stored, stored[position, 0], stored[position, 1])
-        if slots[slot] == ABSENT:
-            slots[slot] = position
+def _insert_hashes(
+    slots: NDArray[np.uint64],
+    count: int,
+    hashes: NDArray[np.uint64],
+    counts_repeats: bool,
+    positions: NDArray[np.intp],
+    new_rows: NDArray[np.intp],
+) -> int:
+    """Return the number of positions in use, which was `count`."""
+    new_count = 0
+    for row in range(len(hashes)):
+        later_row = min(row + _PREFETCH_DISTANCE, len(hashes) - 1)
+        _prefetch_row(slots, _get_home_slot(hashes[later_row, 0], len(slots)))
+        slot = _find_slot(slots, hashes[row, 0], hashes[row, 1])
+        if slots[slot, 1]:
+            count += counts_repeats
+        else:
+            count += 1
+            slots[slot, 0] = hashes[row, 0]
+            slots[slot, 1] = hashes[row, 1] & ~_POSITION_MASK | np.uint64(count)
+            new_rows[new_count] = row
+            new_count += 1
+        positions[row] = np.intp(slots[slot, 1] & _POSITION_MASK) - 1
+    return count
 
 
 @compile_cached(_nrt=False)
 def _find_positions(
-    slots: NDArray[np.int32],
-    stored: NDArray[np.uint64],
-    hashes: NDArray[np.uint64],
-    positions: NDArray[np.int32],
+    slots: NDArray[np.uint64], hashes: NDArray[np.uint64], positions: NDArray[np.intp]
 ) -> None:
     for row in range(len(hashes)):
-        _prefetch_probes(slots, stored, hashes, row, len(hashes))
-        positions[row] = slots[_find_slot(slots, stored, hashes[row, 0], hashes[row, 1])]
+        later_row = min(row + _PREFETCH_DISTANCE, len(hashes) - 1)
+        _prefetch_row(slots, _get_home_slot(hashes[later_row, 0], len(slots)))
+        slot = _find_slot(slots, hashes[row, 0], hashes[row, 1])
+        positions[row] = np.intp(slots[slot, 1] & _POSITION_MASK) - 1
+
+
+@compile_cached(_nrt=False)
+def _copy_slots(source: NDArray[np.uint64], count: int, target: NDArray[np.uint64]) -> None:
+    """Copy the slots whose position is under `count`."""
+    for index in range(len(source)):
+        if 0 < np.intp(source[index, 1] & _POSITION_MASK) <= count:
+            slot = _find_slot(target, source[index, 0], source[index, 1])
+            target[slot, 0], target[slot, 1] = source[index, 0], source[index, 1]

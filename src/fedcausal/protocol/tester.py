@@ -43,6 +43,17 @@ class TestBatch:
     def __len__(self) -> int:
         return len(self.x)
 
+    def get_columns(self) -> tuple[NDArray[np.int16], ...]:
+        """Return x, y, z and restriction, copied unless contiguous, aligned and writable.
+
+        A kernel then needs one signature only.
+        """
+        columns = self.x, self.y, self.z, self.restriction
+        return tuple(
+            part if part.flags.carray and part.dtype == np.int16 else np.array(part, np.int16, order="C")
+            for part in columns
+        )
+
     def select_rows(self, rows: NDArray[np.integer] | NDArray[np.bool_] | slice) -> "TestBatch":
         if isinstance(rows, slice):
             return TestBatch(self.x[rows], self.y[rows], self.z[rows], self.restriction[rows], self.method)

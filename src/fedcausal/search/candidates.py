@@ -6,8 +6,10 @@ from itertools import combinations
 from math import comb
 
 import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
+from fedcausal.graph.bitsets import pack_words
 from fedcausal.protocol.kernels import compile_cached
 from fedcausal.protocol.tester import NO_VARIABLE, TestBatch, create_batch
 from fedcausal.search.skeleton import Skeleton
@@ -46,8 +48,8 @@ class CandidateRanker:
     may_precede: NDArray[np.bool_]
 
     @cached_property
-    def _may_follow(self) -> NDArray[np.bool_]:
-        return np.ascontiguousarray(self.may_precede.T)
+    def _may_follow(self) -> NDArray[np.uint64]:
+        return pack_words(self.may_precede.T)
 
     def rank_candidates(
         self,
@@ -66,69 +68,70 @@ class CandidateRanker:
         if excluded is None:
             excluded = np.empty((len(x), 0), np.int16)
         skeleton = self.skeleton
-        ranked, counts = _rank_candidates(
-            np.column_stack((x, y, excluded)).astype(np.intp),
-            pools,
+        fixed = TestBatch(x.astype(np.int16), y.astype(np.int16), excluded, excluded[:, :0])
+        ranked, counts = np.full((len(x), width), NO_VARIABLE, np.int16), np.zeros(len(x), np.int64)
+        _rank_candidates(
+            np.column_stack((x, y, excluded)).astype(np.intp, copy=False),
+            skeleton.runner.coverage.find_common_sites(fixed),
+            pack_words(pools),
             np.ascontiguousarray(pool_rows),
             self._may_follow,
             skeleton.runner.coverage.site_words,
             skeleton.marginal_effect,
             skeleton.weakest.effect,
-            width,
+            np.empty(width, np.float32),
+            ranked,
+            counts,
         )
         return CandidateLists(x, y, ranked, counts)
 
 
-@compile_cached()
+@compile_cached(_nrt=False)
 def _rank_candidates(
     fixed: NDArray[np.intp],
-    pools: NDArray[np.bool_],
+    common_sites: NDArray[np.uint64],
+    pools: NDArray[np.uint64],
     pool_rows: NDArray[np.intp],
-    may_follow: NDArray[np.bool_],
+    may_follow: NDArray[np.uint64],
     site_words: NDArray[np.uint64],
     marginal_effect: NDArray[np.float32],
     weakest_effect: NDArray[np.float32],
-    width: int,
-) -> tuple[NDArray[np.int16], NDArray[np.int64]]:
+    scores: NDArray[np.float32],
+    ranked: NDArray[np.int16],
+    counts: NDArray[np.int64],
+) -> None:
     """A separator is close to one end (its weakest effect is large) and associated with the other."""
-    ranked = np.full((len(fixed), width), NO_VARIABLE, np.int16)
-    counts = np.zeros(len(fixed), np.int64)
-    best_scores = np.empty(width + 1, np.float32)
-    best_variables = np.empty(width + 1, np.int16)
-    is_candidate = np.empty(pools.shape[1], np.bool_)
-    common_sites = np.empty(site_words.shape[1], np.uint64)
+    width = ranked.shape[1]
     for row in range(len(fixed)):
-        x, y = fixed[row, 0], fixed[row, 1]
-        is_candidate[:] = False
-        for pool in pool_rows[row]:
-            for variable in range(len(is_candidate)):
-                is_candidate[variable] |= pools[pool, variable]
-        common_sites[:] = ~np.uint64(0)
-        for variable in fixed[row]:
-            if variable != NO_VARIABLE:
-                is_candidate[variable] = False
-                for word in range(len(common_sites)):
-                    common_sites[word] &= site_words[variable, word]
-        for z in range(len(is_candidate)):
-            if not is_candidate[z] or not (may_follow[x, z] or may_follow[y, z]):
-                continue
-            shared_sites = np.uint64(0)
-            for word in range(len(common_sites)):
-                shared_sites |= common_sites[word] & site_words[z, word]
-            if not shared_sites:
-                continue
-            score = max(
-                weakest_effect[x, z] * marginal_effect[y, z], marginal_effect[x, z] * weakest_effect[y, z]
-            )
-            index = min(counts[row], width)
-            while index > 0 and best_scores[index - 1] < score:
-                best_scores[index], best_variables[index] = best_scores[index - 1], best_variables[index - 1]
-                index -= 1
-            best_scores[index], best_variables[index] = score, z
-            counts[row] += 1
-        for index in range(min(counts[row], width)):
-            ranked[row, index] = best_variables[index]
-    return ranked, counts
+        x, y, count = fixed[row, 0], fixed[row, 1], 0
+        for word in range(pools.shape[1]):
+            candidates = np.uint64(0)
+            for column in range(pool_rows.shape[1]):
+                candidates |= pools[pool_rows[row, column], word]
+            candidates &= may_follow[x, word] | may_follow[y, word]
+            for column in range(fixed.shape[1]):
+                if fixed[row, column] >> 6 == word:
+                    candidates &= ~(np.uint64(1) << np.uint64(fixed[row, column] & 63))
+            while candidates:
+                z = 64 * word + np.int64(trailing_zeros(candidates))
+                candidates &= candidates - np.uint64(1)
+                shared_sites = common_sites[row, 0] & site_words[z, 0]
+                for site_word in range(1, site_words.shape[1]):
+                    shared_sites |= common_sites[row, site_word] & site_words[z, site_word]
+                if not shared_sites:
+                    continue
+                score = max(
+                    weakest_effect[x, z] * marginal_effect[y, z], marginal_effect[x, z] * weakest_effect[y, z]
+                )
+                index = min(count, width)
+                count += 1
+                while index > 0 and scores[index - 1] < score:
+                    if index < width:
+                        scores[index], ranked[row, index] = scores[index - 1], ranked[row, index - 1]
+                    index -= 1
+                if index < width:
+                    scores[index], ranked[row, index] = score, z
+        counts[row] = count
 
 
 @cache
@@ -142,9 +145,11 @@ def get_max_candidate_count(depth: int, subset_count: int) -> int:
 
 @cache
 def _get_combinations(count: int, sizes: range) -> NDArray[np.intp]:
-    """Return rows of indices below `count`, padded with -1 to the largest size."""
+    """Return rows of indices below `count`, padded with `count` to the largest size."""
     rows = [
-        indices + (-1,) * (sizes[-1] - size) for size in sizes for indices in combinations(range(count), size)
+        indices + (count,) * (sizes[-1] - size)
+        for size in sizes
+        for indices in combinations(range(count), size)
     ]
     return np.array(rows, np.intp).reshape(len(rows), sizes[-1])
 
@@ -158,15 +163,22 @@ def _count_subsets(counts: NDArray[np.int64], depth: int) -> int:
 
 def create_subset_batch(lists: CandidateLists, used_counts: NDArray[np.int64], sizes: range) -> TestBatch:
     """List the subsets with `sizes` of the first used_counts[i] candidates of each list i."""
-    row_parts, subset_parts = [np.empty(0, np.intp)], [np.empty((0, sizes[-1]), np.int16)]
-    for count in np.unique(used_counts[used_counts >= sizes[0]]).tolist():
-        indices = _get_combinations(count, sizes)
-        rows = np.flatnonzero(used_counts == count)
-        members = np.pad(np.sort(lists.ranked[rows, :count]), ((0, 0), (0, 1)), constant_values=NO_VARIABLE)
-        row_parts.append(np.repeat(rows, len(indices)))
-        subset_parts.append(members[:, indices].reshape(len(row_parts[-1]), sizes[-1]))
-    rows = np.concatenate(row_parts)
-    return create_batch(lists.x[rows], lists.y[rows], np.concatenate(subset_parts))
+    groups = [
+        (np.flatnonzero(used_counts == count), count, _get_combinations(count, sizes))
+        for count in np.flatnonzero(np.bincount(used_counts[used_counts >= sizes[0]])).tolist()
+    ]
+    test_count = sum(len(rows) * len(indices) for rows, _, indices in groups)
+    x, y = np.empty((2, test_count), np.int16)
+    z, start = np.empty((test_count, sizes[-1]), np.int16), 0
+    for rows, count, indices in groups:
+        stop = start + len(rows) * len(indices)
+        members = np.full((len(rows), count + 1), NO_VARIABLE, np.int16)
+        members[:, :count] = np.sort(lists.ranked[rows, :count])
+        members.take(indices, axis=1, out=z[start:stop].reshape(len(rows), *indices.shape), mode="clip")
+        for column, ends in ((x, lists.x), (y, lists.y)):
+            column[start:stop].reshape(len(rows), len(indices))[:] = ends[rows, np.newaxis].astype(np.int16)
+        start = stop
+    return create_batch(x, y, z)
 
 
 def get_pass_test_count(skeleton: Skeleton) -> int:

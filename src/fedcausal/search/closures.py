@@ -10,7 +10,7 @@ from numba import njit
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
-from fedcausal.graph.bitsets import create_bitset, pack_rows
+from fedcausal.graph.bitsets import create_bitset, pack_words
 from fedcausal.protocol.kernels import compile_cached
 
 Words = NDArray[np.uint64]
@@ -28,7 +28,7 @@ def _convert_to_bitset(words: Words) -> int:
 
 class Digraph:
     def __init__(self, has_arc: NDArray[np.bool_]) -> None:
-        self._successors = _convert_to_words(pack_rows(has_arc), len(has_arc))
+        self._successors = pack_words(has_arc)
 
     def find_reachable(self, start: int, allowed: int) -> int:
         """Return the bitset of the node `start` and of every node that it reaches through `allowed`."""
@@ -47,8 +47,8 @@ class ColliderPaths:
         self, may_be_arrow: NDArray[np.bool_], noncolliders: Sequence[Mapping[int, Mapping[int, object]]]
     ) -> None:
         node_count = len(may_be_arrow)
-        self._incoming = _convert_to_words(pack_rows(may_be_arrow.T), node_count)
-        self._spouses = _convert_to_words(pack_rows(may_be_arrow & may_be_arrow.T), node_count)
+        self._incoming = pack_words(may_be_arrow.T)
+        self._spouses = pack_words(may_be_arrow & may_be_arrow.T)
         # [a, b]: the row of `_blocked` with the nodes that may not follow a and b. Row 0 is empty.
         self._blocked_rows = np.zeros((node_count, node_count), np.int32)
         blocked = [0]

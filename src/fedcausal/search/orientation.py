@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import groupby
+from operator import attrgetter
 from typing import NamedTuple
 
 from fedcausal.graph.bitsets import list_members
@@ -56,10 +57,10 @@ class Orientation:
         self._path_facts: dict[Path, Fact | None] = {}
 
     def apply_rules(self) -> None:
-        state = RuleInput(self.graph, self.facts, self._problem.separated, self._decide_paths)
         self._set_marks(self._problem.known_marks)
         retraction_count = 0
         while True:
+            state = RuleInput(self.graph, self.facts, self._problem.separated, self._decide_paths)
             mark_count = len(self.reasons)
             for rule in RULES:
                 # A rule reads all the marks before any of its conclusions is set.
@@ -151,4 +152,4 @@ def _get_credibility(contradiction: Contradiction) -> float:
 
 
 def _sort_facts(facts: Iterable[Fact]) -> tuple[Fact, ...]:
-    return tuple(sorted(facts, key=lambda fact: (fact.credibility, fact.variables)))
+    return tuple(sorted(facts, key=attrgetter("credibility", "variables")))

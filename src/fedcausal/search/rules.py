@@ -8,9 +8,11 @@ In the drawings, `*` is any mark, `o` a circle, and (B) a non-collider between i
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import cached_property, reduce
+from operator import or_
 from typing import Any
 
-from fedcausal.graph.bitsets import create_bitset, list_members
+from fedcausal.graph.bitsets import list_members, unite_reachable
 from fedcausal.graph.marks import End, Mark, MarkedGraph, list_tail_ends
 from fedcausal.search.facts import Fact, FactKind, Inference
 
@@ -29,8 +31,13 @@ class FactIndex:
         self.noncolliders: list[dict[int, dict[int, Fact]]] = [{} for _ in range(node_count)]
         self.unconfounded: dict[tuple[int, ...], Fact] = {}
         for fact in facts:
-            for entries, key in self._list_entries(fact):
-                entries[key] = fact
+            if fact.kind is FactKind.NONCOLLIDER:
+                # Most facts are of this kind, and this is three times as fast as `_list_entries`.
+                a, b, c = fact.variables
+                self.noncolliders[b].setdefault(a, {})[c] = self.noncolliders[b].setdefault(c, {})[a] = fact
+            else:
+                for entries, key in self._list_entries(fact):
+                    entries[key] = fact
 
     def _list_entries(self, fact: Fact) -> list[tuple[dict[Any, Fact], object]]:
         if fact.kind is FactKind.UNCONFOUNDED:
@@ -59,11 +66,55 @@ class FactIndex:
 
 @dataclass(frozen=True)
 class RuleInput:
+    """One state of the marks and facts. The rules share what they derive from it."""
+
     graph: MarkedGraph
     facts: FactIndex
     # For each node, the bitset of the nodes from which a test separates it.
     separated: Sequence[int]
     decide_paths: PathDecider
+
+    @cached_property
+    def circle_ends(self) -> list[End]:
+        return list(self.graph.iterate_ends(CIRCLE))
+
+    @cached_property
+    def triangle_circles(self) -> list[tuple[int, int, list[int]]]:
+        """The circle ends whose nodes have common neighbours, with those."""
+        list_common = self.graph.list_common_neighbors
+        return [(a, b, common) for a, b in self.circle_ends if (common := list_common(a, b))]
+
+    @cached_property
+    def descendants(self) -> list[int]:
+        return self.graph.find_descendants()
+
+    @cached_property
+    def walk_ends(self) -> dict[End, int]:
+        """For each first step without an arrowhead at its start: the bitset of the nodes that
+        possibly directed `_Walks` arrive at.
+        """
+        return self.unite_over_walks([1 << node for node in range(len(self.graph.marks))])
+
+    def unite_over_walks(self, bitsets: Sequence[int]) -> dict[End, int]:
+        """Like `walk_ends`, with the union of `bitsets` over those nodes."""
+        steps, successors = self._step_graph
+        return dict(zip(steps, unite_reachable(successors, [bitsets[b] for _, b in steps]), strict=True))
+
+    @cached_property
+    def _step_graph(self) -> tuple[list[End], list[list[int]]]:
+        marks, noncolliders = self.graph.marks, self.facts.noncolliders
+        steps = [(a, b) for b, row in enumerate(marks) for a, mark in row.items() if mark is not ARROW]
+        # For each node, the indices of the possibly directed steps from it, by their last node.
+        onward: list[dict[int, int]] = [{} for _ in marks]
+        for index, (a, b) in enumerate(steps):
+            if marks[a][b] is not TAIL:
+                onward[a][b] = index
+        return steps, [
+            [onward[b][c] for c in onward[b].keys() & noncolliders[b][a].keys()]
+            if a in noncolliders[b]
+            else []
+            for a, b in steps
+        ]
 
 
 def apply_rule_0(state: RuleInput) -> Iterator[Inference]:
@@ -89,8 +140,8 @@ def apply_rule_1(state: RuleInput) -> Iterator[Inference]:
 def apply_rule_2(state: RuleInput) -> Iterator[Inference]:
     """A --> B *-> C or A *-> B --> C, with A *-o C, gives A *-> C."""
     marks = state.graph.marks
-    for a, c in state.graph.iterate_ends(CIRCLE):
-        for b in state.graph.list_common_neighbors(a, c):
+    for a, c, common in state.triangle_circles:
+        for b in common:
             if marks[b][a] is TAIL and marks[b][c] is ARROW:
                 yield Inference("R2", (a, c), ARROW, (a, b, c), ((b, a), (b, c)))
             elif marks[a][b] is ARROW and marks[c][b] is TAIL:
@@ -100,7 +151,7 @@ def apply_rule_2(state: RuleInput) -> Iterator[Inference]:
 def apply_rule_3(state: RuleInput) -> Iterator[Inference]:
     """A *-> B <-* C and A *-* (D) *-* C, with D *-o B, gives D *-> B."""
     marks = state.graph.marks
-    for d, b in state.graph.iterate_ends(CIRCLE):
+    for d, b, _ in state.triangle_circles:
         sources = [a for a in state.graph.list_common_neighbors(b, d) if marks[a][b] is ARROW]
         for a in sources:
             continuations = state.facts.get_continuations(a, d)
@@ -114,9 +165,7 @@ def apply_rule_4(state: RuleInput) -> Iterator[Inference]:
 
     Gives B --> C if B separates X from C, and A <-> B <-> C if it connects them.
     """
-    paths = [
-        path for c, b in state.graph.iterate_ends(CIRCLE) for path in _find_discriminating_paths(state, b, c)
-    ]
+    paths = [path for c, b, _ in state.triangle_circles for path in _find_discriminating_paths(state, b, c)]
     for path, fact in state.decide_paths(paths).items():
         a, b, c = path[-3:]
         premises = tuple(
@@ -189,7 +238,7 @@ def apply_rule_5(state: RuleInput) -> Iterator[Inference]:
     def has_circles(a: int, b: int) -> bool:
         return marks[a][b] is CIRCLE and marks[b][a] is CIRCLE
 
-    for a, b in state.graph.iterate_ends(CIRCLE):
+    for a, b in state.circle_ends:
         if a < b and has_circles(a, b) and facts.get_continuations(b, a) and facts.get_continuations(a, b):
             walks = _Walks(facts, a, b, has_circles)
             last = next((node for node in facts.get_continuations(b, a) if walks.has_step((node, a))), None)
@@ -222,21 +271,10 @@ def apply_rule_7(state: RuleInput) -> Iterator[Inference]:
 def apply_rule_8(state: RuleInput) -> Iterator[Inference]:
     """A --* B --* C, with A o-* C, gives A --* C."""
     marks = state.graph.marks
-    for c, a in state.graph.iterate_ends(CIRCLE):
+    for c, a, _ in state.triangle_circles:
         for b in state.graph.list_common_neighbors(a, c):
             if marks[b][a] is TAIL and marks[c][b] is TAIL:
                 yield Inference("R8", (c, a), TAIL, (a, b, c), ((b, a), (c, b)))
-
-
-def _find_walks_from(state: RuleInput, a: int) -> dict[int, _Walks]:
-    """Return the possibly directed walks from `a` by their second node, where R9 or R10 can use them."""
-    is_allowed, noncolliders = state.graph.is_possibly_directed, state.facts.noncolliders[a]
-    seconds = dict.fromkeys(b for b in noncolliders if is_allowed(a, b))
-    return {
-        b: _Walks(state.facts, a, b, is_allowed)
-        for b in seconds
-        if not seconds.keys().isdisjoint(noncolliders[b])
-    }
 
 
 def _list_circle_neighbors(graph: MarkedGraph, a: int) -> list[int]:
@@ -245,15 +283,24 @@ def _list_circle_neighbors(graph: MarkedGraph, a: int) -> list[int]:
 
 def apply_rule_9(state: RuleInput) -> Iterator[Inference]:
     """A o-> C, with a possibly directed path C, (A), (B), ..., C of non-colliders, gives A --> C."""
-    for a, row in enumerate(state.graph.marks):
-        targets = [c for c in _list_circle_neighbors(state.graph, a) if row[c] is ARROW]
-        walks = _find_walks_from(state, a) if targets else {}
-        for c in targets:
-            for b in state.facts.get_continuations(c, a):
-                if b in walks and c in walks[b].arrivals:
-                    walk = walks[b].get_walk(walks[b].arrivals[c])
-                    yield Inference("R9", (c, a), TAIL, walk, (), state.facts.list_walk_facts((c, *walk)))
+    graph, facts = state.graph, state.facts
+    for a, row in enumerate(graph.marks):
+        targets = [c for c, mark in row.items() if mark is ARROW and graph.marks[c][a] is CIRCLE]
+        reached = _select_steps(graph, facts, state.walk_ends, a) if targets else {}
+        anywhere = reduce(or_, (nodes & ~(1 << b) for b, nodes in reached.items()), 0)
+        for c in (c for c in targets if anywhere >> c & 1):
+            for b in facts.get_continuations(c, a):
+                if reached.get(b, 0) >> c & 1:
+                    walks = _Walks(facts, a, b, graph.is_possibly_directed)
+                    walk = walks.get_walk(walks.arrivals[c])
+                    yield Inference("R9", (c, a), TAIL, walk, (), facts.list_walk_facts((c, *walk)))
                     break
+
+
+def _select_steps(graph: MarkedGraph, facts: FactIndex, bitsets: dict[End, int], a: int) -> dict[int, int]:
+    """Return the bitsets of the possibly directed steps from the non-collider `a`, by their last node."""
+    row = graph.marks[a]
+    return {b: bitsets[a, b] for b in facts.noncolliders[a] if row[b] is not TAIL and (a, b) in bitsets}
 
 
 def apply_rule_10(state: RuleInput) -> Iterator[Inference]:
@@ -261,30 +308,41 @@ def apply_rule_10(state: RuleInput) -> Iterator[Inference]:
     M and W to an ancestor of C. That ancestor may be C, which includes Meek's fourth rule.
     """
     graph, facts = state.graph, state.facts
-    descendants = graph.find_descendants()
-    for a in range(len(descendants)):
-        targets = create_bitset(_list_circle_neighbors(graph, a))
-        walks = _find_walks_from(state, a) if targets else {}
-        reached = dict.fromkeys(walks, 0)
-        for m, walks_through in walks.items():
-            for node in walks_through.arrivals:
-                reached[m] |= descendants[node]
-        for m in (m for m in walks if targets & reached[m]):
+    walk_descendants = state.unite_over_walks(state.descendants)
+    circles = [0] * len(graph.marks)
+    for c, a in state.circle_ends:
+        circles[a] |= 1 << c
+    for a, targets in enumerate(circles):
+        reached = _select_steps(graph, facts, walk_descendants, a) if targets else {}
+        targets &= _find_repeated_members(reached.values())
+        for m in (m for m in reached if targets & reached[m]):
             for w, fact in facts.get_continuations(m, a).items():
-                for c in list_members(targets & reached[m] & reached.get(w, 0)):
+                if not targets & reached[m] & reached.get(w, 0):
+                    continue
+                for c in list_members(targets & reached[m] & reached[w]):
                     targets ^= 1 << c
-                    first, second = (_trace_ancestor(state, walks[node], descendants, c) for node in (m, w))
+                    first, second = (_trace_ancestor(state, a, node, c) for node in (m, w))
                     variables = tuple(dict.fromkeys((*first[0], *second[0], c)))
                     yield Inference(
                         "R10", (c, a), TAIL, variables, first[1] + second[1], (fact, *first[2], *second[2])
                     )
 
 
+def _find_repeated_members(bitsets: Iterable[int]) -> int:
+    seen = repeated = 0
+    for bitset in bitsets:
+        repeated |= seen & bitset
+        seen |= bitset
+    return repeated
+
+
 def _trace_ancestor(
-    state: RuleInput, walks: _Walks, descendants: list[int], c: int
+    state: RuleInput, a: int, b: int, c: int
 ) -> tuple[Path, tuple[End, ...], tuple[Fact, ...]]:
-    """Return the shortest of `walks` that ends at an ancestor of c, the tails from there, and its facts."""
-    walk = walks.get_walk(next(step for node, step in walks.arrivals.items() if descendants[node] >> c & 1))
+    """Return the shortest walk from a through b to an ancestor of c, the tails from there, and its facts."""
+    walks = _Walks(state.facts, a, b, state.graph.is_possibly_directed)
+    steps = (step for node, step in walks.arrivals.items() if state.descendants[node] >> c & 1)
+    walk = walks.get_walk(next(steps))
     return walk, list_tail_ends(state.graph.find_tail_path(walk[-1], c)), state.facts.list_walk_facts(walk)
 
 
@@ -293,10 +351,9 @@ def apply_ancestry_rule(state: RuleInput) -> Iterator[Inference]:
 
     A --* ... --* C gives A --* C, and A --* ... --* P *-> Q --* ... --* C gives A *-> C.
     """
-    graph = state.graph
-    descendants = graph.find_descendants()
+    graph, descendants = state.graph, state.descendants
     nonancestors = graph.find_nonancestors(descendants)
-    for a, c in graph.iterate_ends(CIRCLE):
+    for a, c in state.circle_ends:
         if descendants[c] >> a & 1:
             path = graph.find_tail_path(c, a)
             yield Inference("ancestry", (a, c), TAIL, tuple(path), list_tail_ends(path))
@@ -321,9 +378,9 @@ def apply_descendant_rule(state: RuleInput) -> Iterator[Inference]:
     for b, row in enumerate(graph.marks):
         sources = [a for a in row if graph.marks[a][b] is ARROW]
         for d in _list_circle_neighbors(graph, b) if sources else ():
-            walks = _Walks(state.facts, b, d, graph.is_possibly_directed)
-            a = next((a for a in sources if a in walks.arrivals), None)
+            a = next((a for a in sources if state.walk_ends[b, d] >> a & 1), None)
             if a is not None:
+                walks = _Walks(state.facts, b, d, graph.is_possibly_directed)
                 walk = walks.get_walk(walks.arrivals[a])
                 yield Inference(
                     "descendant", (d, b), ARROW, walk, ((a, b),), state.facts.list_walk_facts(walk)

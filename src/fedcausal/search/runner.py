@@ -1,12 +1,14 @@
 """Runs batches of tests for a search, and asks the tester for each key at most once."""
 
 from collections.abc import Iterable, Sequence
+from functools import reduce
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.graph.bitsets import pack_rows
-from fedcausal.protocol.key_index import ABSENT, KeyIndex, find_first_occurrences, hash_keys
+from fedcausal.graph.bitsets import pack_rows, pack_words
+from fedcausal.protocol.kernels import compile_cached
+from fedcausal.protocol.key_index import KeyIndex, hash_keys
 from fedcausal.protocol.tester import (
     NO_VARIABLE,
     TestBatch,
@@ -55,12 +57,8 @@ class SiteCoverage:
 
     def __init__(self, site_variables: NDArray[np.bool_]) -> None:
         self._variable_sites = pack_rows(site_variables.T)
-        site_count, variable_count = site_variables.shape
-        padded = np.zeros((variable_count + 1, 64 * (site_count // 64 + 1)), np.bool_)
-        padded[:variable_count, :site_count] = site_variables.T
-        padded[NO_VARIABLE] = True
         # For each variable, one bit for each site that holds it. The last row serves NO_VARIABLE.
-        self.site_words = np.packbits(padded, axis=1).view(np.uint64)
+        self.site_words = pack_words(np.vstack((site_variables.T, np.ones(len(site_variables), np.bool_))))
 
     def get_sites(self, variables: Iterable[int]) -> int:
         """Return the bitset of the sites that hold all `variables`, which must not be empty."""
@@ -71,10 +69,13 @@ class SiteCoverage:
 
     def find_common_sites(self, batch: TestBatch) -> NDArray[np.uint64]:
         """Return the sites that hold all the variables of each test, laid out like `site_words`."""
-        common = self.site_words.take(batch.x, axis=0)
-        for column in (batch.y, *batch.z.T, *batch.restriction.T):
-            common &= self.site_words.take(column, axis=0)
+        common = np.empty((len(batch), self.site_words.shape[1]), np.uint64)
+        _intersect_sites(self.site_words, *batch.get_columns(), common)
         return common
+
+    def find_observed(self, batch: TestBatch) -> NDArray[np.bool_]:
+        """Return the tests whose variables some site holds together."""
+        return reduce(np.bitwise_or, self.find_common_sites(batch).T) != 0
 
 
 class TestRunner:
@@ -95,30 +96,64 @@ class TestRunner:
         return len(self._index)
 
     def run_tests(self, batch: TestBatch) -> TestOutcomes:
-        hashes = hash_keys(batch)
-        positions = self._index.find_positions(hashes)
-        is_observed = self.coverage.find_common_sites(batch).any(axis=1)
-        absent_rows = np.flatnonzero((positions == ABSENT) & is_observed)
-        absent_hashes = hashes.take(absent_rows, axis=0)
-        new_rows = absent_rows[find_first_occurrences(absent_hashes)]
-        for start in range(0, len(new_rows), MAX_BATCH_TEST_COUNT):
-            rows = new_rows[start : start + MAX_BATCH_TEST_COUNT]
-            part = batch.select_rows(rows)
-            self._store_outcomes(self._tester.run_tests(part))
-            self._index.append_hashes(hashes.take(rows, axis=0))
-            self._count_tests(part)
-        positions[absent_rows] = self._index.find_positions(absent_hashes)
-        return TestOutcomes(*(column[positions + 1] for column in self._columns))
+        is_observed = self.coverage.find_observed(batch)
+        observed = batch if is_observed.all() else batch.select_rows(is_observed)
+        stored_count = len(self._index)
+        positions, new_rows = self._index.add_hashes(hash_keys(observed))
+        new_tests = observed if len(new_rows) == len(observed) else observed.select_rows(new_rows)
+        for start in range(0, len(new_tests), MAX_BATCH_TEST_COUNT):
+            part = new_tests.select_rows(slice(start, start + MAX_BATCH_TEST_COUNT))
+            self._store_outcomes(stored_count + start + 1, self._tester.run_tests(part))
+            _count_tests(*part.get_columns()[:3], self.pair_test_counts, self.pair_depths)
+        if new_tests is batch:
+            return TestOutcomes(
+                *(column[stored_count + 1 :][: len(batch)].copy() for column in self._columns)
+            )
+        elements = np.zeros(len(batch), np.intp)
+        elements[is_observed] = positions + 1
+        return TestOutcomes(*(column.take(elements) for column in self._columns))
 
-    def _store_outcomes(self, outcomes: TestOutcomes) -> None:
-        start = len(self._index) + 1
+    def _store_outcomes(self, start: int, outcomes: TestOutcomes) -> None:
         stop = start + len(outcomes.verdict)
-        if stop > len(self._columns[0]):
-            self._columns = [np.pad(column, (0, 2 * stop - len(column))) for column in self._columns]
-        for column, values in zip(self._columns, vars(outcomes).values(), strict=True):
-            column[start:stop] = values
+        for index, values in enumerate(vars(outcomes).values()):
+            column = self._columns[index]
+            if stop > len(column):
+                # Pages that are never written take no memory.
+                self._columns[index] = np.empty(4 * stop, column.dtype)
+                self._columns[index][:start] = column[:start]
+            self._columns[index][start:stop] = values
 
-    def _count_tests(self, batch: TestBatch) -> None:
-        pairs = batch.x.astype(np.intp) * len(self.pair_depths) + batch.y
-        np.add.at(self.pair_test_counts.reshape(-1), pairs, 1)
-        np.maximum.at(self.pair_depths.reshape(-1), pairs, (batch.z != NO_VARIABLE).sum(axis=1))
+
+@compile_cached(_nrt=False)
+def _intersect_sites(
+    site_words: NDArray[np.uint64],
+    x: NDArray[np.int16],
+    y: NDArray[np.int16],
+    z: NDArray[np.int16],
+    restriction: NDArray[np.int16],
+    common: NDArray[np.uint64],
+) -> None:
+    for word in range(site_words.shape[1]):
+        for row in range(len(x)):
+            sites = site_words[x[row], word] & site_words[y[row], word]
+            for column in range(z.shape[1]):
+                sites &= site_words[z[row, column], word]
+            for column in range(restriction.shape[1]):
+                sites &= site_words[restriction[row, column], word]
+            common[row, word] = sites
+
+
+@compile_cached(_nrt=False)
+def _count_tests(
+    x: NDArray[np.int16],
+    y: NDArray[np.int16],
+    z: NDArray[np.int16],
+    test_counts: NDArray[np.int64],
+    depths: NDArray[np.int64],
+) -> None:
+    for row in range(len(x)):
+        depth = 0
+        for column in range(z.shape[1]):
+            depth += z[row, column] != NO_VARIABLE
+        test_counts[x[row], y[row]] += 1
+        depths[x[row], y[row]] = max(depths[x[row], y[row]], depth)

@@ -39,14 +39,17 @@ class PairTests:
 
     def store_rows(self, batch: TestBatch, outcomes: TestOutcomes, rows: NDArray[np.intp]) -> None:
         """Choose the tests in `rows`, which hold each pair at most once."""
+        if not len(rows):
+            return
         given = np.full((len(rows), self.given.shape[2]), NO_VARIABLE, np.int16)
-        given[:, : batch.z.shape[1]] = batch.z[rows]
-        for pairs in ((batch.x[rows], batch.y[rows]), (batch.y[rows], batch.x[rows])):
-            self.given[pairs] = given
-            self.method[pairs] = batch.method
-            self.effect[pairs] = outcomes.effect[rows]
-            self.effect_upper[pairs] = outcomes.effect_upper[rows]
-            self.site_specific[pairs] = outcomes.site_specific[rows]
+        given[:, : batch.z.shape[1]] = batch.z.take(rows, axis=0)
+        x, y = batch.x.take(rows).astype(np.intp), batch.y.take(rows).astype(np.intp)
+        for pairs in (x * len(self.given) + y, y * len(self.given) + x):
+            self.given.reshape(self.effect.size, given.shape[1])[pairs] = given
+            self.method.reshape(-1)[pairs] = batch.method
+            self.effect.reshape(-1)[pairs] = outcomes.effect.take(rows)
+            self.effect_upper.reshape(-1)[pairs] = outcomes.effect_upper.take(rows)
+            self.site_specific.reshape(-1)[pairs] = outcomes.site_specific.take(rows)
 
 
 class Skeleton:
@@ -75,6 +78,8 @@ class Skeleton:
         self.overruled: dict[Pair, IndexKey] = {}
         # The former separating test of each pair that `cancellation` or `ordering` restored.
         self.cancelled: dict[Pair, IndexKey] = {}
+        # The memory of `select_best_rows`, by pair. It holds -1 between calls.
+        self._best_rows = np.full(variable_count * variable_count, -1, np.int32)
 
     def list_edges(self) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
         """Return the adjacent pairs as (x, y) with x < y, in ascending order."""
@@ -90,8 +95,10 @@ class Skeleton:
     def run_tests(self, batch: TestBatch, phase: str) -> TestOutcomes:
         """Return the outcomes without changing the skeleton."""
         if self._report_progress is not None and len(batch):
-            edge_count = int(self.is_adjacent.sum()) // 2
-            depth = sum(bool(column.max() != NO_VARIABLE) for column in batch.z.T)
+            edge_count = int(np.count_nonzero(self.is_adjacent)) // 2
+            depth = batch.z.shape[1]
+            while depth and batch.z[:, depth - 1].max() == NO_VARIABLE:
+                depth -= 1
             self._report_progress(Progress(phase, depth, self.runner.test_count, edge_count))
         return self.runner.run_tests(batch)
 
@@ -110,8 +117,9 @@ class Skeleton:
         The batch has no restriction and is at most `max_depth` wide.
         """
         verdict = outcomes.verdict
-        is_open = self.is_adjacent[batch.x, batch.y]
-        is_weaker = outcomes.effect < self.weakest.effect[batch.x, batch.y]
+        pairs = batch.x.astype(np.intp) * self.variable_count + batch.y
+        is_open = self.is_adjacent.take(pairs)
+        is_weaker = outcomes.effect < self.weakest.effect.take(pairs)
         is_weaker &= is_open & (verdict == Verdict.DEPENDENT)
         self.weakest.store_rows(batch, outcomes, self.select_best_rows(batch, is_weaker, outcomes.effect))
 
@@ -129,7 +137,7 @@ class Skeleton:
         )
 
         rows = np.concatenate((np.flatnonzero(verdict >= Verdict.INCONCLUSIVE), refuted_rows))
-        rows = rows[self.is_adjacent[batch.x[rows], batch.y[rows]]]
+        rows = rows[self.is_adjacent.take(pairs[rows])]
         if len(rows):
             self.undecided.append((batch.select_rows(rows), verdict[rows]))
 
@@ -152,7 +160,8 @@ class Skeleton:
                 break
             is_confirmed_pair[batch.x[rows], batch.y[rows]] = is_confirmed
             is_independent[rows] = False
-            is_independent &= ~is_confirmed_pair[batch.x, batch.y]
+            rows = np.flatnonzero(is_independent)
+            is_independent[rows] = ~is_confirmed_pair[batch.x[rows], batch.y[rows]]
         return np.concatenate(confirmed_parts), np.concatenate(refuted_parts)
 
     def restore_pairs(self, batch: TestBatch, outcomes: TestOutcomes, protect: bool = True) -> None:
@@ -169,15 +178,28 @@ class Skeleton:
         """Return for each pair its eligible row of lowest score; of equal rows, the first."""
         rows = np.flatnonzero(is_eligible)
         pairs = batch.x[rows].astype(np.intp) * self.variable_count + batch.y[rows]
-        return rows[_find_group_minima(pairs, scores[rows], self.variable_count**2)]
+        found = np.empty(len(rows), np.intp)
+        found = np.sort(found[: _find_group_minima(pairs, scores[rows], self._best_rows, found)])
+        best_rows = rows[self._best_rows[found]]
+        self._best_rows[found] = -1
+        return best_rows
 
 
-@compile_cached()
+@compile_cached(_nrt=False)
 def _find_group_minima(
-    groups: NDArray[np.intp], scores: NDArray[np.float32], group_count: int
-) -> NDArray[np.int32]:
-    best_rows = np.full(group_count, -1, np.int32)
-    for row, group in enumerate(groups):
-        if best_rows[group] < 0 or scores[row] < scores[best_rows[group]]:
+    groups: NDArray[np.intp],
+    scores: NDArray[np.float32],
+    best_rows: NDArray[np.int32],
+    found: NDArray[np.intp],
+) -> int:
+    """Fill `best_rows`, which starts as -1, by group. List the groups in `found`, and return their number."""
+    count = 0
+    for row in range(len(groups)):
+        group = groups[row]
+        if best_rows[group] < 0:
+            found[count] = group
+            count += 1
             best_rows[group] = row
-    return best_rows[best_rows >= 0]
+        elif scores[row] < scores[best_rows[group]]:
+            best_rows[group] = row
+    return count

@@ -6,11 +6,12 @@ do not decide yields no fact, and so no mark.
 """
 
 from collections.abc import Sequence
-from itertools import combinations, pairwise
+from itertools import combinations, compress, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.protocol.kernels import compile_cached
 from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch, TestOutcomes, Verdict, create_batch
 from fedcausal.search.candidates import CandidateRanker
 from fedcausal.search.facts import Fact, FactKind, IndexKey
@@ -32,13 +33,13 @@ MARGIN_TRIPLE_COUNT = 3
 
 def list_unshielded_triples(skeleton: Skeleton) -> NDArray[np.intp]:
     """Return rows (x, middle, y) with x < y: x and y are separated, and both are adjacent to middle."""
-    is_separated = np.triu(skeleton.find_separated())
-    parts = [np.empty((0, 3), np.intp)]
-    for middle in range(skeleton.variable_count):
-        neighbors = skeleton.get_neighbors(middle)
-        first, second = np.nonzero(is_separated[np.ix_(neighbors, neighbors)])
-        parts.append(np.column_stack((neighbors[first], np.full(len(first), middle), neighbors[second])))
-    return np.concatenate(parts)
+    middles, ends = np.nonzero(skeleton.is_adjacent)
+    # Pair each (middle, end) with the later ends of the same middle.
+    counts = middles.searchsorted(middles, "right") - np.arange(len(middles)) - 1
+    first = np.repeat(np.arange(len(middles)), counts)
+    second = first + 1 + np.arange(len(first)) - np.repeat(counts.cumsum() - counts, counts)
+    triples = np.column_stack((ends[first], middles[first], ends[second]))
+    return triples[skeleton.find_separated()[triples[:, 0], triples[:, 2]]]
 
 
 def list_margin_triples(skeleton: Skeleton) -> NDArray[np.intp]:
@@ -47,21 +48,44 @@ def list_margin_triples(skeleton: Skeleton) -> NDArray[np.intp]:
     Middle and y are adjacent. A set separates x from middle, but no site holds it with the triple,
     so no unshielded triple of the skeleton can stand in for this one.
     """
-    site_words = skeleton.runner.coverage.site_words
-    is_separated = skeleton.find_separated()
-    parts = [np.empty((0, 3), np.intp)]
-    for middle in range(skeleton.variable_count):
-        x = np.flatnonzero(
-            is_separated[middle] & (skeleton.weakest.given[middle, :, :1] != NO_VARIABLE).any(axis=1)
-        )
-        x = x[np.argsort(-skeleton.marginal_effect[middle, x], kind="stable")]
-        y = skeleton.get_neighbors(middle)
-        sites = np.bitwise_and.reduce(site_words[skeleton.weakest.given[middle, x]], axis=1) & site_words[x]
-        is_unobserved = ~((site_words[y] & site_words[middle])[:, np.newaxis] & sites).any(axis=2)
-        is_chosen = is_unobserved & is_separated[np.ix_(y, x)]
-        rows, columns = np.nonzero(is_chosen & (is_chosen.cumsum(axis=1) <= MARGIN_TRIPLE_COUNT))
-        parts.append(np.column_stack((x[columns], np.full(len(rows), middle), y[rows])))
-    return np.concatenate(parts)
+    coverage, is_separated = skeleton.runner.coverage, skeleton.find_separated()
+    middles, x = np.nonzero(is_separated & (skeleton.weakest.given[:, :, :1] != NO_VARIABLE).any(axis=2))
+    order = np.lexsort((-skeleton.marginal_effect[middles, x], middles))
+    middles, x = middles[order], x[order]
+    sites = coverage.find_common_sites(create_batch(middles, x, skeleton.weakest.given[middles, x]))
+    starts = middles.searchsorted(np.arange(skeleton.variable_count + 1))
+    edges = np.ascontiguousarray(np.argwhere(skeleton.is_adjacent))
+    triples = np.empty((MARGIN_TRIPLE_COUNT * len(edges), 3), np.intp)
+    return triples[
+        : _select_margin_triples(edges, starts, x, sites, coverage.site_words, is_separated, triples)
+    ]
+
+
+@compile_cached(_nrt=False)
+def _select_margin_triples(
+    edges: NDArray[np.intp],
+    starts: NDArray[np.intp],
+    x: NDArray[np.intp],
+    sites: NDArray[np.uint64],
+    site_words: NDArray[np.uint64],
+    is_separated: NDArray[np.bool_],
+    triples: NDArray[np.intp],
+) -> int:
+    """Fill `triples` and return their number. `sites[i]` holds the separating test of x[i] and a middle.
+
+    The candidates of a middle are those from starts[middle] on, the strongest first.
+    """
+    count = 0
+    for edge in range(len(edges)):
+        middle, y, max_count = edges[edge, 0], edges[edge, 1], count + MARGIN_TRIPLE_COUNT
+        for row in range(starts[middle], starts[middle + 1]):
+            is_chosen = count < max_count and is_separated[y, x[row]]
+            for word in range(sites.shape[1]):
+                is_chosen &= sites[row, word] & site_words[y, word] == 0
+            if is_chosen:
+                triples[count, 0], triples[count, 1], triples[count, 2] = x[row], middle, y
+                count += 1
+    return count
 
 
 def decide_triples(ranker: CandidateRanker, triples: NDArray[np.intp], adopt_sets: bool = True) -> list[Fact]:
@@ -164,7 +188,7 @@ def decide_paths(ranker: CandidateRanker, paths: Sequence[tuple[int, ...]]) -> d
             )
     keys = [key for fact in candidates.values() for key in fact.further_tests]
     verdicts = ranker.skeleton.run_tests(create_moment_batch(keys), "orientation").verdict
-    dependent = {key for key, verdict in zip(keys, verdicts, strict=True) if verdict == Verdict.DEPENDENT}
+    dependent = set(compress(keys, (verdicts == Verdict.DEPENDENT).tolist()))
     return {path: fact for path, fact in candidates.items() if dependent.issuperset(fact.further_tests)}
 
 

@@ -10,7 +10,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.protocol.kernels import compile_cached
-from fedcausal.protocol.key_index import find_first_occurrences, hash_keys
 from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch, TestOutcomes, Verdict
 from fedcausal.search.candidates import (
     CandidateLists,
@@ -55,13 +54,9 @@ def collect_votes(ranker: CandidateRanker, triples: NDArray[np.intp], adopt_sets
     outcomes = skeleton.run_tests(batch, "colliders")
 
     rows = np.flatnonzero(outcomes.verdict == Verdict.INDEPENDENT)
-    rows = rows[find_first_occurrences(hash_keys(batch.select_rows(rows)))]
-    weights = _compute_weights(outcomes, rows)
-    row_codes = batch.x[rows].astype(np.intp) * skeleton.variable_count + batch.y[rows]
-    order = np.lexsort((-weights, (batch.z[rows] != NO_VARIABLE).sum(axis=1), row_codes))
-    rows, weights, row_codes = rows[order], weights[order], row_codes[order]
+    rows, weights, row_codes = _sort_voting_rows(batch, outcomes, rows, skeleton.variable_count)
     starts, stops = (np.searchsorted(row_codes, codes[voters], side) for side in ("left", "right"))
-    lead, chosen, agreement = _count_votes(batch.z[rows], weights, middle[voters], starts, stops)
+    lead, chosen, agreement = _count_votes(batch.z.take(rows, axis=0), weights, middle[voters], starts, stops)
 
     votes.lead[voters] = lead
     votes.given[voters] = batch.z[rows[chosen]]
@@ -92,6 +87,62 @@ def _create_voting_batch(ranker: CandidateRanker, x: NDArray[np.intp], y: NDArra
         counts,
     )
     return create_subset_batch(lists, counts, range(max_depth + 1))
+
+
+def _sort_voting_rows(
+    batch: TestBatch, outcomes: TestOutcomes, rows: NDArray[np.intp], variable_count: int
+) -> tuple[NDArray[np.intp], NDArray[np.float64], NDArray[np.intp]]:
+    """Order `rows` by pair, size of the set and descending weight, and drop repeated tests.
+
+    Also return each row's weight and its pair's code.
+    """
+    codes = (batch.x.astype(np.intp) * variable_count + batch.y).take(rows)
+    # The rows of a pair come in a few runs, which a stable sort merges quickly.
+    order = np.argsort(codes, kind="stable")
+    rows, codes = rows.take(order), codes.take(order)
+    weights = _compute_weights(outcomes, rows)
+    count = _sort_within_pairs(batch.get_columns()[2], rows, weights, codes, np.empty(len(rows), np.intp))
+    return rows[:count], weights[:count], codes[:count]
+
+
+@compile_cached(_nrt=False)
+def _sort_within_pairs(
+    sets: NDArray[np.int16],
+    rows: NDArray[np.intp],
+    weights: NDArray[np.float64],
+    codes: NDArray[np.intp],
+    sizes: NDArray[np.intp],
+) -> int:
+    """Run an insertion sort in place, and return the number of rows that are kept."""
+    count = pair_start = 0
+    for source in range(len(rows)):
+        row, weight, code, size = rows[source], weights[source], codes[source], 0
+        for column in range(sets.shape[1]):
+            size += sets[row, column] != NO_VARIABLE
+        if count and code != codes[count - 1]:
+            pair_start = count
+        index = count
+        while index > pair_start and (
+            sizes[index - 1] > size or (sizes[index - 1] == size and weights[index - 1] < weight)
+        ):
+            index -= 1
+        # An earlier copy of the test has the same size and weight.
+        tie, is_repeated = index - 1, False
+        while tie >= pair_start and sizes[tie] == size and weights[tie] == weight and not is_repeated:
+            is_repeated = True
+            for column in range(size):
+                is_repeated &= sets[rows[tie], column] == sets[row, column]
+            tie -= 1
+        if not is_repeated:
+            for moved in range(count, index, -1):
+                rows[moved], weights[moved], sizes[moved] = (
+                    rows[moved - 1],
+                    weights[moved - 1],
+                    sizes[moved - 1],
+                )
+            rows[index], weights[index], sizes[index], codes[count] = row, weight, size, code
+            count += 1
+    return count
 
 
 def _compute_weights(outcomes: TestOutcomes, rows: NDArray[np.intp]) -> NDArray[np.float64]:

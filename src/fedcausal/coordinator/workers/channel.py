@@ -3,7 +3,8 @@
 import socket
 import threading
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 import msgspec
@@ -26,10 +27,16 @@ class TaskAbortedError(Exception):
 
 
 class Channel:
+    """The replica receives calls in the order in which they were made or posted."""
+
     def __init__(self, connection: socket.socket) -> None:
         self._socket = connection
         self._reader = connection.makefile("rb")
         self._lock = threading.Lock()
+        self._sender = ThreadPoolExecutor(1, "channel")
+        self._last_posted: Future[None] | None = None
+        # The first failure of a posted call in this task. No later call is sent.
+        self._posting_error: Exception | None = None
 
     def send_message(self, message: Message, attachment: bytes = b"") -> None:
         self._socket.sendall(messages.encode_frame_head(message, len(attachment)))
@@ -41,16 +48,52 @@ class Channel:
             raise EOFError
         return _DECODER.decode(self._reader.read(HEADER.unpack(header)[0]))
 
-    def call_replica(self, call: Call, attachment: bytes = b"") -> list[str]:
+    def call_replica(self, call: Call) -> list[str]:
+        self._wait_for_posted_calls()
+        self._raise_posting_error()
+        return self._exchange_call(call, b"")
+
+    def post_progress(self, call: messages.ShowProgress) -> None:
+        self._post_call(lambda: call, b"")
+
+    def commit_tests(self, segment: bytes) -> None:
+        """Return at once. Another thread hashes and sends the segment while the search goes on."""
+        self._post_call(lambda: messages.CommitTests(compute_digest(segment)), segment)
+
+    def finish_task(self) -> None:
+        """Wait until the replica has every posted call, or raise the first failure among them."""
+        self._wait_for_posted_calls()
+        try:
+            self._raise_posting_error()
+        finally:
+            self._posting_error = None
+
+    def _post_call(self, create_call: Callable[[], Call], attachment: bytes) -> None:
+        self._raise_posting_error()
+        self._last_posted = self._sender.submit(self._send_posted_call, create_call, attachment)
+
+    def _send_posted_call(self, create_call: Callable[[], Call], attachment: bytes) -> None:
+        if self._posting_error is None:
+            try:
+                self._exchange_call(create_call(), attachment)
+            except Exception as error:
+                self._posting_error = error
+
+    def _wait_for_posted_calls(self) -> None:
+        if self._last_posted is not None:
+            self._last_posted.result()
+
+    def _raise_posting_error(self) -> None:
+        if self._posting_error is not None:
+            raise self._posting_error
+
+    def _exchange_call(self, call: Call, attachment: bytes) -> list[str]:
         with self._lock:
             self.send_message(call, attachment)
             reply: Reply = self.receive_message()
         if reply.is_aborted:
             raise TaskAbortedError
         return reply.values
-
-    def commit_tests(self, segment: bytes) -> None:
-        self.call_replica(messages.CommitTests(compute_digest(segment)), segment)
 
     def read_segments(self, digests: Iterable[str]) -> Iterator[bytes]:
         """The content is copied and checked here, so later damage to the file cannot reach a result."""

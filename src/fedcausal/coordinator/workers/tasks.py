@@ -48,6 +48,12 @@ class TaskRunner:
 
     def run_task(self, task: messages.Task) -> bytes:
         """Return the result, which is JSON unless it is a report."""
+        try:
+            return self._compute_result(task)
+        finally:
+            self._channel.finish_task()
+
+    def _compute_result(self, task: messages.Task) -> bytes:
         match task:
             case messages.RunSearch():
                 return encode_graph(self._run_search(task))
@@ -84,7 +90,7 @@ class TaskRunner:
             call = messages.ShowProgress(
                 progress.phase, progress.depth, progress.test_count, progress.edge_count
             )
-            self._channel.call_replica(call)
+            self._channel.post_progress(call)
 
         self._rosters.clear()
         self._get_explainer.cache_clear()
