@@ -147,7 +147,7 @@ def test_missingness_caused_by_a_skewed_variable_is_not_dependence():
     x, y = z + rng.logistic(size=len(z)) > 2, z + rng.normal(size=len(z))
     y[3 * x - z + rng.logistic(size=len(z)) < 1.5] = np.nan
 
-    assert Study([{"x": x, "y": y, "z": z}]).summarize_test("x", "y", "z").verdict == "inconclusive"
+    assert Study([{"x": x, "y": y, "z": z}]).summarize_test("x", "y", "z").verdict == "independent"
 
 
 def test_values_missing_at_random_leave_conditioning_complete():

@@ -20,7 +20,7 @@ _MIN_NEW_VARIANCE = 0.01
 
 
 class Strata(NamedTuple):
-    """A variable's features are orthonormal. Each covariance is over the records that have both variables.
+    """A variable's features are orthonormal. Each covariance is from the records that have both variables.
 
     The block of variables a >= b of a stratum starts at `block_offsets[a] + counts[a] * starts[b]` and
     has one row for each feature of a, where `counts` and `starts` are the stratum's rows of `layout`.
@@ -36,6 +36,8 @@ class Strata(NamedTuple):
     # count, and how far either's mean moves, in standard deviations, where the other is observed. The shift
     # is multiplied by 1 + curvature, because a variance moves with its mean by the skewness.
     pair_values: NDArray[np.float32]
+    # One value for each such pair: the error that remains in its covariances after `correct_selection`.
+    pair_misfits: NDArray[np.float32]
     # For each stratum.
     sites: NDArray[np.int64]
     record_counts: NDArray[np.float64]
@@ -78,9 +80,18 @@ class _Columns(NamedTuple):
 
 @compile_cached(error_model="numpy")
 def convert_gram(
-    gram: NDArray[np.float32], deviation: float, min_count: float, strata: Strata, stratum: int
+    gram: NDArray[np.float32],
+    deviation: float,
+    min_count: float,
+    strata: Strata,
+    stratum: int,
+    mean_shifts: NDArray[np.float32],
 ) -> None:
-    """Fill the stratum's part of `strata`. Features within the noise are removed from its layout."""
+    """Fill the stratum's part of `strata`. Features within the noise are removed from its layout.
+
+    `mean_shifts[position, start + i]`, which starts as 0, becomes the change in the mean of a variable's
+    orthonormal feature i among the records that have the variable at `position`.
+    """
     layout = strata.layout[stratum]
     columns = []
     start, transform_size, largest = 1, 0, 1
@@ -105,10 +116,14 @@ def convert_gram(
                 continue
             pair = 2 * (first.pair_offset + second.position)
             strata.pair_values[pair] = count
-            strata.pair_values[pair + 1] = max(
-                _measure_shift(gram, first_columns, second_columns, count) * (1 + first.curvature),
-                _measure_shift(gram, second_columns, first_columns, count) * (1 + second.curvature),
-            )
+            for own, other in ((a, b), (b, a)):
+                if columns[other].mask_kind != NO_MASK and own != other:
+                    entry = layout[own]
+                    shifts = mean_shifts[layout[other].position, entry.start : entry.start + entry.count]
+                    shift = _measure_shift(gram, columns[own], columns[other], count, transforms, shifts)
+                    strata.pair_values[pair + 1] = max(
+                        strata.pair_values[pair + 1], shift * (1 + entry.curvature)
+                    )
             _read_covariances(gram, first_columns, second_columns, count, block)
             output = strata.covariances[first.block_offset + first.count * second.start :]
             _transform_block(
@@ -142,18 +157,30 @@ def _count_pair(gram: NDArray[np.float32], first: _Columns, second: _Columns) ->
 
 
 @compile_subroutine
-def _measure_shift(gram: NDArray[np.float32], first: _Columns, second: _Columns, count: float) -> float:
-    """Return how far the means of `first` move, in standard deviations, where `second` is observed."""
-    if second.mask_kind == NO_MASK:
-        return 0.0
+def _measure_shift(
+    gram: NDArray[np.float32],
+    first: _Columns,
+    second: _Columns,
+    count: float,
+    transforms: NDArray[np.float64],
+    shifts: NDArray[np.float32],
+) -> float:
+    """Return how far the means of `first` move, in standard deviations, where `second` is observed.
+
+    `shifts` gets the change for each orthonormal feature.
+    """
     own_count = _sum_observed(gram, np.int64(0), first)
     squared_shift = 0.0
-    for feature in range(first.start, first.start + min(first.size, 3)):
+    for index in range(first.size):
+        feature = first.start + index
         mean = _sum_observed(gram, feature, first) / own_count
         change = _sum_observed(gram, feature, second) / count - mean
-        squared_shift += (
-            change * change / max(_read_gram(gram, feature, feature) / own_count - mean * mean, 0.05)
-        )
+        if index < 3:
+            squared_shift += (
+                change * change / max(_read_gram(gram, feature, feature) / own_count - mean * mean, 0.05)
+            )
+        for row in range(len(shifts)):
+            shifts[row] += transforms[first.transform_offset + row * first.size + index] * change
     return math.sqrt(squared_shift)
 
 

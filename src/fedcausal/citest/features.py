@@ -60,8 +60,13 @@ class FeatureMap:
     count_unit: int = 0
 
 
-def build_feature_maps(marginals: Sequence[Marginal], noise_factor: float) -> list[FeatureMap]:
-    """`noise_factor` is that of the marginal answer. A suppressed variable has no features."""
+def build_feature_maps(
+    marginals: Sequence[Marginal], noise_factor: float, indices: Sequence[int] | None = None
+) -> list[FeatureMap]:
+    """Return the maps of the cohort's variables at `indices`, by default of all.
+
+    `noise_factor` is that of the marginal answer. A suppressed variable has no features.
+    """
     squared_norm = 1.0 + sum(1.7 for marginal in marginals if marginal.observed_count)
     # A change of level moves a feature by at most this. More would raise the noise, which must hide
     # min_record_count such changes, above what the sensitivity needs.
@@ -73,8 +78,8 @@ def build_feature_maps(marginals: Sequence[Marginal], noise_factor: float) -> li
     while 1 + sum(1 + min(size, max_basis_size) for size in basis_sizes) > MAX_FEATURE_COUNT:
         max_basis_size -= 1
     feature_maps = []
-    for marginal, size in zip(marginals, basis_sizes, strict=True):
-        basis_size = min(size, max_basis_size)
+    for index in range(len(marginals)) if indices is None else indices:
+        marginal, basis_size = marginals[index], min(basis_sizes[index], max_basis_size)
         if marginal.variable.is_discrete:
             feature_map = _build_discrete_map(marginal, basis_size, max_jump)
         else:

@@ -100,6 +100,12 @@ class Grid:
     cell_count: int
     separates_zero: bool
 
+    def encode_values(self, values: NDArray[np.float64]) -> NDArray[np.int64]:
+        """Return the code of each value, none of which is missing."""
+        scaled = ((values - self.center) / self.scale).clip(-1e4, 1e4)
+        cells = (self.cell_count / 2 * (1 + scaled / (1 + np.abs(scaled)))).astype(np.int64)
+        return np.where((values == 0) & self.separates_zero, self.cell_count + 1, cells)
+
     def decode_positions(self, positions: NDArray[np.floating]) -> NDArray[np.float64]:
         """Return the value at each position, where cell i spans the positions from i to i + 1."""
         compressed = positions.clip(0.25, self.cell_count - 0.25) * (2 / self.cell_count) - 1

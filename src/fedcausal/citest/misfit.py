@@ -15,6 +15,7 @@ from fedcausal.citest.workspace import (
     NOISE_TRACE,
     NOISE_WEIGHTED,
     NONLINEAR_MISFIT,
+    PAIR_MISFIT,
     PRIMARY_COUNT,
     SHIFT,
     TOTAL,
@@ -43,7 +44,7 @@ def estimate_misfits(work: Workspace, given_count: int) -> None:
     curvature = select(_has_secondary(work, y), x_curvature, 0) + select(
         _has_secondary(work, x), y_curvature, 0
     )
-    main_misfit, nonlinear_misfit = broadcast(0), broadcast(0)
+    main_misfit = nonlinear_misfit = load(work.scalars, PAIR_MISFIT)
     main_sum, nonlinear_sum = broadcast(0), broadcast(0)
     pair_sum, root_sum = broadcast(0), broadcast(0)
     for position in range(given_count):

@@ -1,6 +1,7 @@
 """Selects the cohorts that serve as strata, and packs their moment answers for the test kernel."""
 
 import math
+import threading
 from collections.abc import Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass
@@ -10,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.citest.covariances import LAYOUT_DTYPE, MIN_SIGNAL_TO_NOISE, Strata, convert_gram
+from fedcausal.citest.selection import correct_selection
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.roster import Roster, RosterCohort
@@ -102,6 +104,7 @@ def build_strata(
         slots=np.concatenate([np.empty(0, np.uint8), *(answer["slots"] for answer in answers)]),
         noise_gains=np.zeros(feature_total, np.float32),
         pair_values=np.zeros(2 * pair_total, np.float32),
+        pair_misfits=np.zeros(pair_total, np.float32),
         sites=np.array([stratum.site_index for stratum in strata], np.int64),
         record_counts=np.array([answer["gram"][0] for answer in answers], np.float64),
         noise_deviations=np.array([answer["noise_deviation"][0] for answer in answers], np.float64),
@@ -112,10 +115,22 @@ def build_strata(
         is_categorical=np.array([variable.type == "categorical" for variable in dictionary.variables]),
     )
 
+    # The correction is many short calls. Threads that make them at once spend ten times as long
+    # passing the interpreter lock.
+    correction_lock = threading.Lock()
+
     def fill_stratum(index: int) -> None:
         deviation = packed.noise_deviations[index]
         min_count = max(strata[index].cohort.noise_plan.min_record_count, MIN_SIGNAL_TO_NOISE * deviation)
-        convert_gram(np.array(answers[index]["gram"]), deviation, min_count, packed, index)
+        answer, variable_indices = answers[index], indices[index]
+        mean_shifts = np.zeros((len(variable_indices), len(answer["slots"])), np.float32)
+        convert_gram(np.array(answer["gram"]), deviation, min_count, packed, index, mean_shifts)
+        if answer["mask_kinds"].any():
+            variables = [dictionary.variables[item] for item in variable_indices]
+            with correction_lock:
+                correct_selection(
+                    packed, index, variable_indices, variables, marginal_answers[index], mean_shifts
+                )
 
     list(pool.map(fill_stratum, range(len(strata))))
     return packed

@@ -18,7 +18,7 @@ from fedcausal.citest.lanes import LANE_COUNT, broadcast, gather, load, maximum,
 VARIABLE, COUNT, PRIMARY_COUNT, FEATURE_OFFSET, IS_CONTINUOUS = range(5)
 _STORED_COUNT, _START, _BLOCK_OFFSET, _PAIR_OFFSET, _POSITION = range(5, 10)
 # Rows of `Workspace.scalars`. The counts are the least and the greatest of any two of the test's variables.
-NOISE, LEAST_COUNT, GREATEST_COUNT, SHIFT, NOISE_TRACE, MAIN_MISFIT, NONLINEAR_MISFIT = range(7)
+NOISE, LEAST_COUNT, GREATEST_COUNT, SHIFT, PAIR_MISFIT, NOISE_TRACE, MAIN_MISFIT, NONLINEAR_MISFIT = range(8)
 # Rows of `Workspace.energies`: sums of squared coefficients on the features of one variable. They are plain,
 # weighted by the features' noise gains, or extrapolated to the polynomials that the basis lacks.
 TOTAL, NOISE_WEIGHTED, BEYOND_BASIS = range(3)
@@ -57,7 +57,7 @@ def allocate_workspace(position_count: int, given_size: int, x_size: int, y_size
         jobs=_allocate_lanes(np.int64, 2),
         fields=_allocate_lanes(np.int64, position_count, 10),
         curvatures=_allocate_lanes(np.float32, position_count),
-        scalars=_allocate_lanes(np.float32, 7),
+        scalars=_allocate_lanes(np.float32, 8),
         inverse_counts=_allocate_lanes(np.float32, position_count, position_count),
         # An odd row length spreads a column over the cache's sets.
         matrix=_allocate_lanes(np.float32, size, size | 1),
@@ -98,6 +98,8 @@ def gather_lanes(strata: Strata, variables: NDArray[np.int16], given_count: int,
             )
             pair_count = maximum(gather(strata.pair_values, pair * 2), 1)
             shift = maximum(gather(strata.pair_values, pair * 2 + 1), shift)
+            if a > b == given_count:
+                store(work.scalars, PAIR_MISFIT, gather(strata.pair_misfits, pair))
             least_count, greatest_count = (
                 minimum(pair_count, least_count),
                 maximum(pair_count, greatest_count),
