@@ -120,7 +120,8 @@ class Maintenance:
             if outcome is not None:
                 _logger.error("cannot delete a segment: %s", outcome)
 
-    def _list_missing_segments(self) -> frozenset[str]:
+    def update_missing_segments(self) -> frozenset[str]:
+        """Return the live segments that this replica lacks, and put their count in its status."""
         missing = self._list_live_segments() - self._driver.store.digests
         self._driver.missing_segment_count = len(missing)
         return missing
@@ -128,12 +129,12 @@ class Maintenance:
     async def run_repair(self) -> None:
         while True:
             start_time = time.thread_time()
-            missing = self._list_missing_segments()
+            missing = self.update_missing_segments()
             # However large the archive, listing it takes at most 1% of the event loop.
             delay = max(self._schedule.check_seconds, 100 * (time.thread_time() - start_time))
             if missing:
                 await self._driver.transfer.repair(missing)
-                self._list_missing_segments()
+                self.update_missing_segments()
             await asyncio.sleep(delay)
 
     async def run_scrub(self) -> None:

@@ -130,6 +130,8 @@ class Replica:
             if await self._driver.transfer.fetch(digest) is None:
                 return
             await asyncio.sleep(_RETRY_SECONDS)
+        # The status must show the loss as soon as a reader does.
+        self._maintenance.update_missing_segments()
         raise SegmentUnavailableError(f"no reachable replica has an intact copy of segment {digest}")
 
     async def ensure_on_all_replicas(self, digests: Collection[str], timeout: float = 60.0) -> None:
