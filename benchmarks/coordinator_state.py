@@ -9,6 +9,7 @@ python -m benchmarks.coordinator_state
 import secrets
 import time
 
+from fedcausal.coordinator import packing
 from fedcausal.coordinator.commands import administration, searches, sites
 from fedcausal.coordinator.maintenance import RETENTION
 from fedcausal.coordinator.state import OfferState, State
@@ -19,6 +20,7 @@ from fedcausal.protocol.settings import SearchSettings
 SITE_NAMES = [f"site_{index:02d}" for index in range(40)]
 ANSWER_SEGMENTS_PER_COHORT = 4
 TEST_SEGMENTS_PER_SEARCH = 150
+TEST_SEGMENTS_PER_PACK = 50
 
 
 def simulate_night(state, night):
@@ -30,7 +32,7 @@ def simulate_night(state, night):
         offer = OfferState(secrets.token_hex(32), "approved", (*kept_ids, cohort_id))
         sites.RecordOffer(name, name, bytes(32), offer).apply(state)
         for _ in range(ANSWER_SEGMENTS_PER_COHORT):
-            sites.RecordAnswers(name, cohort_id, secrets.token_hex(32), 1000).apply(state)
+            sites.RecordAnswers(name, cohort_id, secrets.token_hex(32), 1000, 130_000).apply(state)
         cohort_ranges[name] = night - len(kept_ids), night
     search_id, version = f"nightly-{night}", secrets.token_hex(16)
     searches.SubmitSearch(search_id, SearchSettings(), "schedule:nightly").apply(state)
@@ -38,6 +40,17 @@ def simulate_night(state, night):
     for _ in range(TEST_SEGMENTS_PER_SEARCH):
         searches.DecideTests(version, secrets.token_hex(32)).apply(state)
     searches.PublishGraph(search_id, version, secrets.token_hex(32), SearchProgress()).apply(state)
+
+
+def pack_cold_segments(state):
+    for version in packing.list_cold_rosters(state):
+        roster = state.rosters[version]
+        while digests := roster.test_segments[roster.pack_count :][:TEST_SEGMENTS_PER_PACK]:
+            searches.PackTests(version, tuple(digests), secrets.token_hex(32)).apply(state)
+    for name, site in state.sites.items():
+        for cohort_id in packing.list_cold_cohorts(state, name):
+            digests = tuple(site.cohorts[cohort_id].answer_segments)
+            sites.PackAnswers(name, cohort_id, digests, secrets.token_hex(32)).apply(state)
 
 
 def measure_milliseconds(function, *arguments):
@@ -53,8 +66,10 @@ def main():
     for night in range(5 * 365):
         simulate_night(state, night)
         if night + 1 in (365, 2 * 365, 5 * 365):
+            pack_cold_segments(state)
             machine, snapshot = CoordinatorStateMachine(), encode_state(state)
             print(f"{(night + 1) // 365} years: snapshot {len(snapshot) / 1e6:.1f} MB")
+            print(f"  {len(state.collect_live_segments())} segments")
             print("  restore", measure_milliseconds(machine.restore_snapshot, snapshot))
             print("  encode", measure_milliseconds(machine.create_snapshot))
             print("  list live segments", measure_milliseconds(machine.get_live_segments))

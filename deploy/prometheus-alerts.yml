@@ -16,3 +16,5 @@ groups:
         for: 1h
       - alert: FedcausalDiskLow
         expr: fedcausal_disk_free_bytes < 20e9
+      - alert: FedcausalSiteNearQuota
+        expr: fedcausal_site_stored_bytes > ignoring(site) group_left 0.8 * fedcausal_site_quota_bytes

@@ -1,4 +1,7 @@
+from itertools import count
+
 import msgspec
+import pytest
 
 from fedcausal.coordinator.dispatch import (
     MAX_RESTART_COUNT,
@@ -22,7 +25,7 @@ def get_update(queue, held=(), now=0.0):
 
 
 def test_official_work_is_first_and_only_unanswered_queries_are_sent():
-    queue = SiteQueue()
+    queue = SiteQueue(now=0)
     add_batch(queue, "trial", "exploratory")
     add_batch(queue, "nightly", query_ids=("a", "c", "d"))
     queue.record_answers("cohort", {"a"}, 0.0)
@@ -32,7 +35,7 @@ def test_official_work_is_first_and_only_unanswered_queries_are_sent():
 
 
 def test_shared_batch_is_dropped_with_its_last_search():
-    queue = SiteQueue()
+    queue = SiteQueue(now=0)
     first, second = add_batch(queue, "batch"), add_batch(queue, "batch")
     queue.release_batch(first)
     assert get_update(queue, held=("batch",)) == ([], ())
@@ -41,7 +44,7 @@ def test_shared_batch_is_dropped_with_its_last_search():
 
 
 def test_refused_batch_is_issued_again_later():
-    queue = SiteQueue()
+    queue = SiteQueue(now=0)
     add_batch(queue, "batch")
     queue.record_refusal("batch", "site_error", "", 0.0)
     assert get_update(queue, now=REFUSAL_RETRY_INTERVAL - 1) == ([], ())
@@ -49,7 +52,7 @@ def test_refused_batch_is_issued_again_later():
 
 
 def test_site_that_crashes_in_every_pass_stops_counting_as_progressing():
-    queue = SiteQueue()
+    queue = SiteQueue(now=0)
     queue.record_poll(WorkPoll((), 0), 0.0)
     add_batch(queue, "batch")
     for now in range(1, 100):
@@ -66,15 +69,32 @@ def test_large_request_is_split_into_batches_with_distinct_ids():
     assert [len(query_ids) for query_ids in batches.values()] == [MAX_BATCH_QUERY_COUNT, 1]
 
 
+def find_timeout_time(queue, waiting_since, timeout=300):
+    return next(now for now in count(waiting_since) if queue.check_overdue(waiting_since, timeout, now))
+
+
 def test_site_that_stays_silent_gets_no_second_full_timeout():
-    queue = SiteQueue()
-    assert not queue.check_overdue(waiting_since=1000, timeout=300, now=1299)
-    assert queue.check_overdue(waiting_since=1000, timeout=300, now=1300)
+    queue = SiteQueue(now=1000)
+    assert find_timeout_time(queue, waiting_since=1000) == 1300
+    assert find_timeout_time(queue, waiting_since=1400) == 1405
+    assert find_timeout_time(queue, waiting_since=1400, timeout=600) == 1600
 
-    assert not queue.check_overdue(waiting_since=1400, timeout=300, now=1404)
-    assert queue.check_overdue(waiting_since=1400, timeout=300, now=1405)
-    assert not queue.check_overdue(waiting_since=1400, timeout=600, now=1599)
+    queue.record_poll(WorkPoll((), 0), now=2100)
+    assert find_timeout_time(queue, waiting_since=2100) == 2400
 
-    queue.record_poll(WorkPoll((), 0), now=1700)
-    assert not queue.check_overdue(waiting_since=2100, timeout=300, now=2399)
-    assert queue.check_overdue(waiting_since=2100, timeout=300, now=2400)
+
+@pytest.mark.parametrize(
+    ("last_poll_at", "expected_time"), [(None, 1030), (100, 1030), (900, 1200), (999, 1299)]
+)
+def test_silence_before_a_wait_counts_but_leaves_time_to_start(last_poll_at, expected_time):
+    queue = SiteQueue(now=0)
+    if last_poll_at:
+        queue.record_poll(WorkPoll((), 0), last_poll_at)
+    assert find_timeout_time(queue, waiting_since=1000) == expected_time
+
+
+def test_site_that_returns_within_the_grace_period_gets_the_full_timeout():
+    queue = SiteQueue(now=0)
+    assert not queue.check_overdue(waiting_since=1000, timeout=300, now=1020)
+    queue.record_poll(WorkPoll((), 0), now=1020)
+    assert find_timeout_time(queue, waiting_since=1000) == 1320

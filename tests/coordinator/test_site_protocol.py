@@ -1,6 +1,7 @@
 """The coordinator trusts a site with nothing but its own ledger and answers."""
 
 import socket
+import ssl
 
 import pytest
 from hypothesis import HealthCheck, given, settings
@@ -195,3 +196,11 @@ def test_oversized_body_is_refused_before_it_is_read(cluster, create_site):
     # One byte past the limit. With more, the server may close the connection while this is still sending.
     assert b" 400 " in send_raw_request(cluster, (head + b"Padding: ").ljust(16 * 1024 + 1, b"a"))
     assert api.GET_HEALTH.call(cluster.analyst).has_quorum
+
+
+def test_endless_trailer_ends_the_connection(cluster, create_site):
+    token = create_site().connection.credential.token
+    head = f"POST {messages.WORK_PATH} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n"
+    content = f"{head}Transfer-Encoding: chunked\r\n\r\n0\r\nPadding: ".encode()
+    with pytest.raises((ConnectionError, ssl.SSLError)):
+        send_raw_request(cluster, content + b"a" * (64 << 20))

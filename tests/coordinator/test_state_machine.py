@@ -1,6 +1,7 @@
 import msgspec
 import pytest
 
+from fedcausal.coordinator import packing
 from fedcausal.coordinator.commands import administration, searches, sites
 from fedcausal.coordinator.commands.base import ConflictError
 from fedcausal.coordinator.maintenance import RETENTION, find_last_occurrence
@@ -37,7 +38,7 @@ class Replica:
             )
         )
         self.commit(
-            sites.RecordAnswers("site", cohort_id, f"answers-{cohort_id}", 100), f"answers-{cohort_id}"
+            sites.RecordAnswers("site", cohort_id, f"answers-{cohort_id}", 100, 1000), f"answers-{cohort_id}"
         )
 
     def start_search(self, search_id, cohort_id, kind="official"):
@@ -127,6 +128,45 @@ def test_retention_keeps_what_graphs_and_unfinished_searches_rest_on(replica):
     expected = {"roster-cancelled", "tests-cancelled", "answers-cancelled", "answers-unused"}
     assert before - replica.state.collect_live_segments() == expected
     assert list(replica.state.searches) == ["published", "running"]
+
+
+def test_pack_never_changes_which_tests_a_graph_rests_on(replica):
+    def list_prefixes():
+        segments = replica.state.rosters["a"].test_segments
+        return [
+            segments[: search.publication.test_segment_count] for search in replica.state.searches.values()
+        ]
+
+    for search_id, digests in (("first", ["b"]), ("second", ["c", "d"])):
+        replica.start_search(search_id, "a")
+        for digest in digests:
+            replica.commit(searches.DecideTests("a", digest), digest)
+        replica.publish_graph(search_id, "a")
+    for digests in (("tests-a", "b", "c"), ("b",)):
+        with pytest.raises(ConflictError):
+            replica.commit(searches.PackTests("a", digests, "refused"), "refused")
+    replica.commit(searches.PackTests("a", ("tests-a", "b"), "pack-1"), "pack-1")
+    assert list_prefixes() == [["pack-1"], ["pack-1", "c", "d"]]
+    replica.commit(searches.PackTests("a", ("c",), "pack-2"), "pack-2")
+    assert list_prefixes() == [["pack-1"], ["pack-1", "pack-2", "d"]]
+
+
+def test_only_evidence_of_earlier_graphs_and_snapshots_is_packed(replica):
+    replica.commit(sites.RecordAnswers("site", "a", "more-answers", None, 1000), "more-answers")
+    replica.start_search("first", "a")
+    replica.publish_graph("first", "a")
+    replica.expire_after(2 * packing.PACK_DELAY)
+    assert packing.list_cold_rosters(replica.state) == packing.list_cold_cohorts(replica.state, "site") == []
+    replica.offer_cohort("b")
+    replica.start_search("second", "b")
+    replica.publish_graph("second", "b")
+    assert (
+        packing.list_cold_rosters(replica.state) == packing.list_cold_cohorts(replica.state, "site") == ["a"]
+    )
+    replica.start_search("third", "a")
+    assert packing.list_cold_rosters(replica.state) == []
+    with pytest.raises(ConflictError):
+        replica.commit(sites.PackAnswers("site", "a", ("answers-a",), "merged"), "merged")
 
 
 def test_nightly_searches_on_one_snapshot_add_no_segment(replica):

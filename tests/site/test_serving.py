@@ -144,6 +144,15 @@ def test_every_request_survives_a_dropped_connection(network, coordinator, stage
     assert len(coordinator.entries) == 1
 
 
+def test_rejected_charge_releases_nothing_and_the_site_keeps_serving(network, coordinator, monkeypatch):
+    network.create_site().start()
+    with monkeypatch.context() as patch:
+        patch.setattr(coordinator, "_append_entry", lambda entry: (400, b'{"detail": "over quota"}'))
+        assert coordinator.request_answers(SCREENING_QUERIES).reason == "site_error"
+    assert not coordinator.released_bodies
+    assert len(coordinator.request_answers(SCREENING_QUERIES)) == 3
+
+
 def test_new_invitation_applies_to_a_running_site(network, coordinator):
     site = network.create_site().start()
     expected = coordinator.request_answers([CountQuery()])

@@ -55,13 +55,13 @@ def serve_command(
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
     from fedcausal.coordinator.server import serve_replica
+    from fedcausal.protocol.cores import count_usable_cores
     from fedcausal.protocol.json_logging import configure_json_logging
 
     # Later collections skip the imported modules, which would stall the event loop for 40 ms each time.
     gc.freeze()
     configure_json_logging()
-    core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    asyncio.run(serve_replica(replica_directory, threads or core_count, bind_host))
+    asyncio.run(serve_replica(replica_directory, threads or count_usable_cores(), bind_host))
 
 
 @cluster_app.command("init")

@@ -24,16 +24,19 @@ class AnswerIndex:
 
         The result reflects the state at the time of return.
         """
-        digests: list[str] = []
-        missing = set(query_ids)
-        index = 0
-        while missing and index < len(segments := self._get_segments(site, cohort_id)):
-            digest = segments[index]
-            if found := missing & await self._get_query_ids(digest):
-                digests.append(digest)
-                missing -= found
-            index += 1
-        return digests, missing
+        query_ids = set(query_ids)
+        while True:
+            digests, missing = [], set(query_ids)
+            # The list grows in place. Packing and a snapshot replace it.
+            segments = self._get_segments(site, cohort_id)
+            for digest in segments:
+                if not missing:
+                    break
+                if found := missing & await self._get_query_ids(digest):
+                    digests.append(digest)
+                    missing -= found
+            if segments is self._get_segments(site, cohort_id):
+                return digests, missing
 
     def _get_segments(self, site: str, cohort_id: str) -> list[str]:
         return get_cohort(self._store.state.sites[site], cohort_id).answer_segments

@@ -18,6 +18,8 @@ from fedcausal.protocol.site_messages import (
 
 # A site that has not polled for this many seconds is offline.
 OFFLINE_TIMEOUT = 5.0
+# A site that was already silent when a wait began gets at least this many seconds, in case it is starting.
+START_GRACE_PERIOD = 30.0
 # A refused batch is issued again after this many seconds, or when the site's offer changes.
 REFUSAL_RETRY_INTERVAL = 30.0
 # A site that restarts more often than this without delivering an answer no longer counts as progressing.
@@ -52,22 +54,26 @@ def split_queries(
 class SiteQueue:
     """No I/O. `now` is a monotonic time in seconds."""
 
-    def __init__(self) -> None:
+    def __init__(self, now: float) -> None:
         self.last_poll_at = float("-inf")
         self.last_progress_at = float("-inf")
+        self._created_at = now
         self._batches: dict[str, Batch] = {}
         self._progress_count = 0
         self._restart_count = 0
-        # The start of a wait that timed out, if the site has not been in contact since.
-        self._overdue_since = float("inf")
+        # When a wait first timed out, if the site has not polled since.
+        self._timed_out_at = float("inf")
 
     def check_overdue(self, waiting_since: float, timeout: float, now: float) -> bool:
-        """Return whether a wait has timed out. A site that is still silent gets no second full timeout."""
-        start = max(min(waiting_since, self._overdue_since), self.last_progress_at)
-        if now < max(start + timeout, waiting_since + min(timeout, OFFLINE_TIMEOUT)):
+        """Return whether a wait has timed out. Silence that this leader saw before the wait counts too."""
+        start = waiting_since
+        if not self.is_online(now):
+            start = min(start, max(self.last_poll_at, self._created_at))
+        grace_period = OFFLINE_TIMEOUT if self._timed_out_at <= waiting_since else START_GRACE_PERIOD
+        if now < max(max(start, self.last_progress_at) + timeout, waiting_since + min(timeout, grace_period)):
             return False
         if not self.is_online(now):
-            self._overdue_since = start
+            self._timed_out_at = min(self._timed_out_at, now)
         return True
 
     def is_online(self, now: float) -> bool:
@@ -96,7 +102,7 @@ class SiteQueue:
         if is_progress and self._restart_count <= MAX_RESTART_COUNT:
             self.last_progress_at = now
         self._progress_count, self.last_poll_at = poll.progress_count, now
-        self._overdue_since = float("inf")
+        self._timed_out_at = float("inf")
 
     def record_answers(self, cohort_id: str, query_ids: Collection[str], now: float) -> None:
         for batch in list(self._batches.values()):
@@ -116,6 +122,10 @@ class SiteQueue:
         for batch in self._batches.values():
             if batch.cohort_id == cohort_id:
                 self.record_refusal(batch.batch_id, "invalid_answer", detail, now)
+
+    def record_exceeded_quota(self, detail: str, now: float) -> None:
+        for batch_id in self._batches:
+            self.record_refusal(batch_id, "over_quota", detail, now)
 
     def record_new_offer(self, now: float) -> None:
         """The steward may have removed the cause of a refusal, so the site gets a new timeout."""

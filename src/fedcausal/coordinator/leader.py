@@ -8,6 +8,7 @@ from fedcausal.coordinator.maintenance import Maintenance
 from fedcausal.coordinator.search_run import SearchRun
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.site_service import SiteService
+from fedcausal.coordinator.storage_quota import StorageQuota
 from fedcausal.coordinator.store import Writer
 from fedcausal.protocol.errors import FedcausalError, UnavailableError
 
@@ -19,13 +20,13 @@ _DUTY_INTERVAL = 1.0
 
 
 class Leader:
-    def __init__(self, services: Services, term: int) -> None:
+    def __init__(self, services: Services, term: int, quota: StorageQuota) -> None:
         self.writer = Writer(services.store, term)
-        self.site_service = SiteService(self.writer, services.ledgers, services.answer_index)
+        self.site_service = SiteService(self.writer, services.ledgers, services.answer_index, quota)
         self._services = services
         self._compute_slots = {kind: asyncio.Semaphore(count) for kind, count in _COMPUTE_SLOT_COUNTS.items()}
         self._runs: dict[str, asyncio.Task[None]] = {}
-        maintenance = Maintenance(services, self.writer, self.site_service)
+        maintenance = self.maintenance = Maintenance(services, self.writer, self.site_service)
         duties = (
             maintenance.seal_segments,
             maintenance.record_presence,

@@ -3,8 +3,10 @@
 import datetime
 import logging
 import time
+from contextlib import suppress
 from itertools import islice
 
+from fedcausal.coordinator import packing
 from fedcausal.coordinator.commands.administration import ExpireUnusedData, Seal
 from fedcausal.coordinator.commands.searches import SubmitScheduledSearch
 from fedcausal.coordinator.commands.sites import RecordPresence
@@ -12,6 +14,7 @@ from fedcausal.coordinator.dispatch import OFFLINE_TIMEOUT
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.site_service import SiteService
 from fedcausal.coordinator.store import Writer
+from fedcausal.replication.interface import SegmentUnavailableError
 
 logger = logging.getLogger(__name__)
 
@@ -83,3 +86,14 @@ class Maintenance:
         if time.monotonic() - self._expired_at > _EXPIRY_INTERVAL:
             await self._writer.commit(ExpireUnusedData(RETENTION))
             self._expired_at = time.monotonic()
+            await self.pack_cold_segments()
+
+    async def pack_cold_segments(self) -> None:
+        """A segment that no replica can supply is reported as missing, and holds up no other."""
+        for roster_version in packing.list_cold_rosters(self._store.state):
+            with suppress(SegmentUnavailableError):
+                await packing.pack_tests(self._writer, roster_version)
+        for name in list(self._store.state.sites):
+            for cohort_id in packing.list_cold_cohorts(self._store.state, name):
+                with suppress(SegmentUnavailableError):
+                    await packing.pack_answers(self._writer, name, cohort_id)

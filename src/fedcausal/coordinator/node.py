@@ -2,6 +2,7 @@
 
 import logging
 import shutil
+from collections import Counter
 from pathlib import Path
 
 import httpx
@@ -10,6 +11,7 @@ from fedcausal.coordinator.leader import Leader
 from fedcausal.coordinator.read_priority import ReadPriority
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.setup import read_replica_settings
+from fedcausal.coordinator.storage_quota import StorageQuota, compute_quota
 from fedcausal.coordinator.store import ChangeSignal, Store
 from fedcausal.protocol.credentials import create_client_context
 from fedcausal.replication.interface import Leadership, NotLeaderError
@@ -28,6 +30,10 @@ class Node:
         self.store = Store(lambda state_machine: Replica(self.log_config, state_machine))
         self.services = Services(self.store, thread_count)
         self.read_priority = ReadPriority()
+        # Requests in progress with a large body, by site.
+        self.upload_counts: Counter[str] = Counter()
+        volume = self.log_config.data_directory if self.log_config.data_directory.exists() else directory
+        self.site_quota = StorageQuota(compute_quota(shutil.disk_usage(volume).total))
         # Holds evidence bundles while they are written.
         self.export_directory = directory / "exports"
         # Forwards writes to the leader.
@@ -86,5 +92,5 @@ class Node:
             self._leader = None
         if self._leader is None and leadership.term is not None:
             logger.info("leadership started", extra={"term": leadership.term})
-            self._leader = Leader(self.services, leadership.term)
+            self._leader = Leader(self.services, leadership.term, self.site_quota)
         self.leadership_changes.notify()

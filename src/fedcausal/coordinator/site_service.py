@@ -17,6 +17,7 @@ from fedcausal.coordinator.commands.sites import RecordAnswers, RecordOffer, Rec
 from fedcausal.coordinator.dispatch import Batch, EncodedQueries, SiteQueue, split_queries
 from fedcausal.coordinator.ledgers import Ledgers
 from fedcausal.coordinator.state import OfferState
+from fedcausal.coordinator.storage_quota import QuotaError, StorageQuota
 from fedcausal.coordinator.store import ChangeSignal, Writer
 from fedcausal.protocol.answers import ANSWER_FORMAT_VERSION, SignedAnswer, encode_signed_content
 from fedcausal.protocol.credentials import verify_signature
@@ -29,6 +30,7 @@ from fedcausal.protocol.site_messages import (
     ChargedAnswer,
     Offer,
     SearchKind,
+    SignedLedgerEntry,
     Submission,
     WorkPoll,
     WorkUpdate,
@@ -38,6 +40,8 @@ from fedcausal.replication.interface import MAX_SEGMENT_BYTES
 
 COUNT_QUERY_ID = compute_query_id(CountQuery())
 _MAX_RECORD_COUNT = 10**11
+# No quota applies to an offer of this size without cohorts, so that a steward can always withdraw.
+_MAX_EXEMPT_OFFER_BYTES = 1024
 # A new leader derives the batches of unfinished searches by replay. Meanwhile, for at most this many
 # seconds, sites keep the work that they hold.
 _REPLAY_GRACE_PERIOD = 60.0
@@ -54,8 +58,11 @@ class _VerifiedAnswers:
 
 
 class SiteService:
-    def __init__(self, writer: Writer, ledgers: Ledgers, answer_index: AnswerIndex) -> None:
-        self.queues: dict[str, SiteQueue] = defaultdict(SiteQueue)
+    def __init__(
+        self, writer: Writer, ledgers: Ledgers, answer_index: AnswerIndex, quota: StorageQuota
+    ) -> None:
+        self.queues: dict[str, SiteQueue] = defaultdict(lambda: SiteQueue(time.monotonic()))
+        self._quota = quota
         self._writer, self._store = writer, writer.store
         self._ledgers = ledgers
         self._answer_index = answer_index
@@ -63,7 +70,7 @@ class SiteService:
         self._started_at = time.monotonic()
         self._inherited_searches = list(self._store.state.iterate_active_searches())
         # A site that times out sends its answers again. The repeat joins the first attempt.
-        self._recorded: AsyncCache[tuple[str, str, str], None] = AsyncCache(capacity=1000)
+        self._recorded: AsyncCache[tuple[str, int, str], None] = AsyncCache(capacity=1000)
 
     async def request_answers(
         self, site: str, kind: SearchKind, cohort_id: str, queries: EncodedQueries
@@ -93,9 +100,16 @@ class SiteService:
             offer, await self._store.read_dictionary(state.dictionary_digest) if is_current else None
         )
         summary = OfferState(digest, offer.status, tuple(cohort.cohort_id for cohort in offer.cohorts))
+        if offer.cohorts or len(content) > _MAX_EXEMPT_OFFER_BYTES:
+            is_replacement = previous.cohorts.keys() >= set(summary.cohort_ids)
+            self._reserve_bytes(site, len(content), is_replacement)
         await self._writer.commit(RecordOffer(site, token_hash, offer.public_key, summary), content, digest)
         self.queues[site].record_new_offer(time.monotonic())
         self._new_work[site].notify()
+
+    async def append_ledger_entry(self, site: str, entry: SignedLedgerEntry) -> None:
+        self._reserve_bytes(site, len(entry.content))
+        await self._ledgers.append_entry(self._writer, site, entry)
 
     async def poll_work(self, site: str, poll: WorkPoll) -> WorkUpdate:
         if self._store.state.sites[site].public_key is None:
@@ -123,8 +137,11 @@ class SiteService:
             by_cohort[charged.answer.key.cohort_id].append(charged)
         queue = self.queues[site]
         for cohort_id, answers in by_cohort.items():
-            key = site, cohort_id, compute_digest(b"".join(item.answer.signature for item in answers))
+            signatures = b"".join(item.answer.signature for item in answers)
             try:
+                # A cohort that expired and is offered again has a new number, and no stored answers.
+                number = get_cohort(self._store.state.sites[site], cohort_id).number
+                key = site, number, compute_digest(signatures)
                 await self._recorded.get_value(key, partial(self._record_answers, site, cohort_id, answers))
             except InputError as error:
                 queue.record_invalid_answer(cohort_id, str(error), time.monotonic())
@@ -147,9 +164,19 @@ class SiteService:
         if new := {query_id: answer for query_id, answer in verified.answers.items() if query_id in new_ids}:
             record_count = _read_record_count(new[COUNT_QUERY_ID]) if COUNT_QUERY_ID in new else None
             segment, digest = await loop.run_in_executor(_VERIFICATION_EXECUTOR, _encode_answers, new)
+            self._reserve_bytes(site, len(segment))
             self._answer_index.add_segment(digest, new)
-            await self._writer.commit(RecordAnswers(site, cohort_id, digest, record_count), segment, digest)
+            command = RecordAnswers(site, cohort_id, digest, record_count, len(segment))
+            await self._writer.commit(command, segment, digest)
         self.queues[site].record_answers(cohort_id, verified.answers.keys(), time.monotonic())
+
+    def _reserve_bytes(self, site: str, byte_count: int, is_replacement: bool = False) -> None:
+        state, now = None if is_replacement else self._store.state.sites[site], time.monotonic()
+        try:
+            self._quota.reserve_bytes(site, state, byte_count, now)
+        except QuotaError as error:
+            self.queues[site].record_exceeded_quota(str(error), now)
+            raise
 
 
 def _check_offer(offer: Offer, dictionary: Dictionary | None) -> None:

@@ -35,6 +35,9 @@ class CohortState(msgspec.Struct):
     has_too_few_records: bool = False
     # In log order. Where a query appears twice, the earliest segment wins.
     answer_segments: list[str] = []
+    answer_byte_count: int = 0
+    # Its segments were merged after the site stopped offering it.
+    is_packed: bool = False
     spent_rho: float = 0.0
 
 
@@ -62,12 +65,23 @@ class SiteState(msgspec.Struct):
     def ledger_entry_count(self) -> int:
         return self.ledger_segments[-1].last_sequence_number if self.ledger_segments else 0
 
+    def count_stored_bytes(self) -> int:
+        ledger_bytes = sum(segment.byte_count for segment in self.ledger_segments)
+        return ledger_bytes + sum(cohort.answer_byte_count for cohort in self.cohorts.values())
+
+    def count_items(self) -> int:
+        return len(self.ledger_segments) + sum(
+            1 + len(item.answer_segments) for item in self.cohorts.values()
+        )
+
 
 class RosterState(msgspec.Struct):
     digest: str
     used_at: float
     # In log order. Where a key appears twice, the earliest segment wins.
     test_segments: list[str] = []
+    # This many of the first test segments are packs.
+    pack_count: int = 0
     # Site name to the first and last number among its cohorts in the roster. With a cohort added every
     # night, a list of ids in each nightly roster would make the state grow quadratically.
     cohort_ranges: dict[str, tuple[int, int]] = {}
@@ -145,6 +159,18 @@ class State(msgspec.Struct):
         for search in reversed(self.searches.values()):
             if search.publication and search.status.settings.kind == "official":
                 yield search
+
+    def find_pack_limit(self, roster_version: str) -> int:
+        """Return the index at which the next pack must end, so that each graph keeps its exact prefix."""
+        roster = self.rosters[roster_version]
+        counts = (
+            search.publication.test_segment_count
+            for search in self.searches.values()
+            if search.publication and search.status.roster_version == roster_version
+        )
+        return min(
+            (count for count in counts if count > roster.pack_count), default=len(roster.test_segments)
+        )
 
     def collect_live_segments(self) -> set[str]:
         digests = {self.dictionary_digest}

@@ -169,9 +169,13 @@ class SiteAgent:
     def _answer_batch(self, batch: WorkBatch) -> list[ChargedAnswer]:
         # A pass runs to its end even if the batch is dropped, because a new leader usually issues it again.
         computed = self._compute_batch(batch)
-        return self._retry_request(
-            lambda: self._releaser.release_batch(computed) if self._is_held(batch) else []
-        )
+        try:
+            return self._retry_request(
+                lambda: self._releaser.release_batch(computed) if self._is_held(batch) else []
+            )
+        except InputError as error:
+            _logger.error("charges_rejected", extra={"batch_id": batch.batch_id, "cause": str(error)})
+            raise RefusalError("site_error", "the coordinator rejected the charges") from None
 
     def _compute_batch(self, batch: WorkBatch) -> ComputedBatch:
         try:

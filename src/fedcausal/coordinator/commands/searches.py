@@ -105,6 +105,31 @@ class DecideTests(Command, frozen=True):
             roster.test_segments.append(self.digest)
 
 
+class PackTests(Command, frozen=True):
+    """Replaces the test segments that follow a roster's last pack with one pack."""
+
+    roster_version: str
+    replaced_digests: tuple[str, ...]
+    digest: str
+
+    def apply(self, state: State) -> None:
+        roster = state.get_roster(self.roster_version)
+        start, stop = roster.pack_count, roster.pack_count + len(self.replaced_digests)
+        if tuple(roster.test_segments[start:stop]) != self.replaced_digests:
+            raise ConflictError(f"the test segments of roster {self.roster_version} have changed")
+        if stop > state.find_pack_limit(self.roster_version):
+            raise ConflictError(f"a graph rests on only some of segments {start} to {stop - 1}")
+        roster.test_segments[start:stop] = [self.digest]
+        roster.pack_count += 1
+        for search in state.searches.values():
+            if search.publication and search.status.roster_version == self.roster_version:
+                count = search.publication.test_segment_count
+                if count >= stop:
+                    search.publication = replace(
+                        search.publication, test_segment_count=count - stop + start + 1
+                    )
+
+
 class PublishGraph(Command, frozen=True):
     search_id: str
     roster_version: str

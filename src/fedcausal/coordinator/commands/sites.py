@@ -82,13 +82,30 @@ class RecordAnswers(Command, frozen=True):
     digest: str
     # Set if the segment holds the answer to CountQuery.
     noisy_record_count: int | None
+    byte_count: int
 
     def apply(self, state: State) -> None:
         cohort = get_cohort(state.sites[self.site], self.cohort_id)
         if self.digest not in cohort.answer_segments:
             cohort.answer_segments.append(self.digest)
+            cohort.answer_byte_count += self.byte_count
         if cohort.noisy_record_count is None:
             cohort.noisy_record_count = self.noisy_record_count
+
+
+class PackAnswers(Command, frozen=True):
+    """Replaces a cohort's answer segments with one that has the earliest answer to each query."""
+
+    site: str
+    cohort_id: str
+    replaced_digests: tuple[str, ...]
+    digest: str
+
+    def apply(self, state: State) -> None:
+        cohort = get_cohort(state.sites[self.site], self.cohort_id)
+        if tuple(cohort.answer_segments) != self.replaced_digests:
+            raise ConflictError(f"the answer segments of cohort {self.cohort_id!r} have changed")
+        cohort.answer_segments, cohort.is_packed = [self.digest], True
 
 
 class RecordTooFewRecords(Command, frozen=True):

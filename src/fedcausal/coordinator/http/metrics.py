@@ -50,6 +50,7 @@ class Metrics:
                 "On the data volume.",
                 shutil.disk_usage(node.log_config.data_directory).free,
             ),
+            ("site_quota_bytes", "The most that one site may store.", node.site_quota.quota_bytes),
         ):
             yield GaugeMetricFamily(f"fedcausal_{name}", description, value=float(value or 0))
         counts = Counter(search.status.state for search in state.searches.values())
@@ -62,6 +63,8 @@ class Metrics:
         yield _build_gauge("site_is_online", "1 if the site is polling.", "site", online)
         spent = {name: site.spent_rho for name, site in state.sites.items()}
         yield _build_gauge("site_spent_rho", "The most that any one patient was charged.", "site", spent)
+        stored = {name: float(site.count_stored_bytes()) for name, site in state.sites.items()}
+        yield _build_gauge("site_stored_bytes", "The site's answers and ledger.", "site", stored)
 
 
 def _build_gauge(name: str, description: str, label: str, values: dict[str, float]) -> GaugeMetricFamily:

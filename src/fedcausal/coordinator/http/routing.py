@@ -1,8 +1,8 @@
 """What every request goes through: authentication, consistency, size limits and decoding."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from contextlib import nullcontext
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from enum import Enum
 from typing import Any, TypeVar
@@ -28,6 +28,8 @@ from fedcausal.protocol.errors import (
 )
 
 DEFAULT_MAX_BODY_BYTES = 512 << 10
+# Bounds the memory of one site's request bodies. A site sends at most three at once.
+MAX_UPLOAD_COUNT = 8
 _BODY_IDLE_TIMEOUT = 30.0
 _FORWARDED_HEADER = "Fedcausal-Forwarded"
 # Short, so that a client moves on quickly from a replica that is cut off.
@@ -135,14 +137,11 @@ async def _run_operation(node: Node, operation: Operation, request: Request) -> 
             return await _forward_request(node, operation, request)
         context = await _build_context(node, endpoint.role, operation.consistency, request)
         if operation.priority is Priority.BULK:
-            await node.read_priority.admit_write()
-        arguments = [] if endpoint.request_type is None else [await _decode_request(operation, request)]
-        try:
-            result = await operation.handler(context, *arguments)
-        except NotFoundError as error:
-            if context.has_quorum:
-                raise
-            raise UnavailableError(f"this replica has no quorum, and in its own state {error}") from error
+            with _limit_uploads(context):
+                await node.read_priority.admit_write()
+                result = await _call_handler(operation, context, request)
+        else:
+            result = await _call_handler(operation, context, request)
     except FedcausalError as error:
         return _build_error_response(node, error)
     if isinstance(result, Response):
@@ -152,6 +151,28 @@ async def _run_operation(node: Node, operation: Operation, request: Request) -> 
     if endpoint.role == "site":
         return Response(site_messages.encode_message(result), media_type=site_messages.CONTENT_TYPE)
     return build_json_response(result)
+
+
+async def _call_handler(operation: Operation, context: Context, request: Request) -> Any:
+    arguments = [] if operation.endpoint.request_type is None else [await _decode_request(operation, request)]
+    try:
+        return await operation.handler(context, *arguments)
+    except NotFoundError as error:
+        if context.has_quorum:
+            raise
+        raise UnavailableError(f"this replica has no quorum, and in its own state {error}") from error
+
+
+@contextmanager
+def _limit_uploads(context: Context) -> Iterator[None]:
+    counts = context.node.upload_counts
+    if counts[context.caller] >= MAX_UPLOAD_COUNT:
+        raise UnavailableError(f"{context.caller!r} already has {MAX_UPLOAD_COUNT} uploads in progress")
+    counts[context.caller] += 1
+    try:
+        yield
+    finally:
+        counts[context.caller] -= 1
 
 
 def build_json_response(content: object, status_code: int = 200) -> Response:

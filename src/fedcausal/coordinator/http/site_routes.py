@@ -52,7 +52,7 @@ async def get_ledger_page(context: Context, request: LedgerRequest) -> messages.
     Priority.BULK,
 )
 async def append_ledger_entry(context: Context, entry: messages.SignedLedgerEntry) -> None:
-    await context.node.services.ledgers.append_entry(context.node.get_leader().writer, context.caller, entry)
+    await context.node.get_leader().site_service.append_ledger_entry(context.caller, entry)
 
 
 @router.serve(

@@ -11,6 +11,7 @@ from fedcausal.analysis.inspection import InspectedTest, Inspector
 from fedcausal.analysis.pipeline import run_analysis
 from fedcausal.analysis.segments import encode_segment
 from fedcausal.coordinator.answer_segments import decode_answer_segment
+from fedcausal.coordinator.segment_packs import unpack_segments
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.channel import Channel, ReplicaAnswerSource
 from fedcausal.evidence.bundle import BundleContent, record_search_inputs, write_bundle
@@ -96,7 +97,7 @@ class TaskRunner:
         self._get_explainer.cache_clear()
         roster = self._read_roster(task.roster)
         source = ReplicaAnswerSource(self._channel, roster)
-        segments = self._channel.read_segments(task.roster.test_segments)
+        segments = unpack_segments(self._channel.read_segments(task.roster.test_segments))
         decided_tests = DecidedTests(segments, self._channel.commit_tests)
         return run_analysis(
             roster,
@@ -144,7 +145,7 @@ class TaskRunner:
             answers=(
                 answer for segment in answer_segments for answer in decode_answer_segment(segment).values()
             ),
-            test_segments=self._channel.read_segments(task.graph.roster.test_segments),
+            test_segments=unpack_segments(self._channel.read_segments(task.graph.roster.test_segments)),
         )
         with open(task.output_path, "wb") as file:
             write_bundle(file, content)
@@ -164,8 +165,9 @@ class TaskRunner:
         if len(self._rosters) > _CACHED_ROSTER_COUNT:
             self._rosters.popitem(last=False)
         digests = view.test_segments[len(cached.test_segments) :]
-        for digest, segment in zip(digests, self._channel.read_segments(digests), strict=True):
-            cached.inspector.decided_tests.add_segment(segment)
+        for digest, content in zip(digests, self._channel.read_segments(digests), strict=True):
+            for segment in unpack_segments([content]):
+                cached.inspector.decided_tests.add_segment(segment)
             cached.test_segments.append(digest)
         return cached.inspector
 
