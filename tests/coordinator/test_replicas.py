@@ -159,6 +159,18 @@ def test_every_replica_accepts_writes_from_a_client_that_follows_no_header(clust
         assert cluster.http.delete(f"{url}/v1/identities/site/token", headers=headers).status_code == 403
 
 
+def test_deposed_leader_never_tells_a_site_to_drop_its_work(cluster, site):
+    site.choose_action = lambda batch: "hold"
+    cluster.submit_search()
+    poll = messages.WorkPoll(wait_until(lambda: tuple(site.held_batches)), progress_count=0)
+    leader_id = cluster.find_leader_id()
+    service = cluster.nodes[leader_id].get_leader().site_service
+    cluster.stop_replica(leader_id)
+    wait_until(lambda: not service.queues[site.name].get_cohort_id(poll.held_batch_ids[0]))
+    with pytest.raises(UnavailableError, match="ended during the poll"):
+        cluster.run_coroutine(service.poll_work(site.name, poll))
+
+
 def test_followers_report_a_new_leader_and_stop_forwarding_to_the_old_one(cluster, monkeypatch):
     leader_id = cluster.find_leader_id()
     follower_id = next(name for name in cluster.nodes if name != leader_id)

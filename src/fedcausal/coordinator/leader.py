@@ -37,6 +37,7 @@ class Leader:
         self._tasks.append(asyncio.create_task(self._supervise_searches()))
 
     def stop(self) -> None:
+        self.site_service.stop()
         for task in (*self._tasks, *self._runs.values()):
             task.cancel()
 

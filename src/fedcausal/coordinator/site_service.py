@@ -36,7 +36,7 @@ from fedcausal.protocol.site_messages import (
     WorkUpdate,
     compute_answer_commitment,
 )
-from fedcausal.replication.interface import MAX_SEGMENT_BYTES
+from fedcausal.replication.interface import MAX_SEGMENT_BYTES, NotLeaderError
 
 COUNT_QUERY_ID = compute_query_id(CountQuery())
 _MAX_RECORD_COUNT = 10**11
@@ -67,10 +67,16 @@ class SiteService:
         self._ledgers = ledgers
         self._answer_index = answer_index
         self._new_work: dict[str, ChangeSignal] = defaultdict(ChangeSignal)
+        self._is_stopped = False
         self._started_at = time.monotonic()
         self._inherited_searches = list(self._store.state.iterate_active_searches())
         # A site that times out sends its answers again. The repeat joins the first attempt.
         self._recorded: AsyncCache[tuple[str, int, str], None] = AsyncCache(capacity=1000)
+
+    def stop(self) -> None:
+        self._is_stopped = True
+        for signal in self._new_work.values():
+            signal.notify()
 
     async def request_answers(
         self, site: str, kind: SearchKind, cohort_id: str, queries: EncodedQueries
@@ -119,6 +125,9 @@ class SiteService:
         deadline = time.monotonic() + POLL_DURATION
         self.queues[site].record_poll(poll, time.monotonic())
         while True:
+            # The queues empty when the term ends. Reporting that would make sites drop work that is due.
+            if self._is_stopped:
+                raise NotLeaderError(f"term {self._writer.term} ended during the poll")
             offer, now = self._store.state.sites[site].offer, time.monotonic()
             update = self.queues[site].build_update(poll, set(offer.cohort_ids if offer else ()), now)
             if now < self._started_at + _REPLAY_GRACE_PERIOD and any(

@@ -25,7 +25,7 @@ class OfferState(msgspec.Struct, frozen=True):
     cohort_ids: tuple[str, ...]
 
 
-class CohortState(msgspec.Struct):
+class CohortState(msgspec.Struct, gc=False):
     # Counts the site's cohorts in the order of their first offer.
     number: int
     public_key: bytes
