@@ -15,7 +15,7 @@ from collections import Counter
 
 MODULES = "fedcausal.cli.main numpy numba pyarrow.parquet fedcausal.simulation.reference fedcausal.web.report"
 KERNEL_LOADER = "protocol.kernels:_SharedCache.load_overload"
-FUNCTIONS = f"""{KERNEL_LOADER} simulation.reference:load_table simulation.reference:compute_content_digest
+FUNCTIONS = f"""{KERNEL_LOADER} site.table:CachedTable.__init__ simulation.reference:compute_content_digest
 site.queries.executor:compute_marginal_answer site.queries.marginals:_count_values
 site.queries.executor:compute_moment_answer site.queries.gram:FeatureReader.compute_gram
 site.queries.moments:build_feature_maps citest.engine:build_strata analysis.pipeline:search_graph

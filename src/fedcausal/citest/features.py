@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.citest.arithmetic import compute_logarithm
+from fedcausal.citest.compilation import compile_subroutine
 from fedcausal.citest.marginals import (
     LOWER_INDEX,
     MAX_SKEW_RATIO,
@@ -127,19 +128,39 @@ def _build_continuous_map(marginal: Marginal, basis_size: int, skew_ratio: float
     return FeatureMap(grid, _quantize(features * scales[:, None]), slots)
 
 
+@compile_cached(error_model="numpy")
 def _estimate_cell_weights(
     scores: NDArray[np.float64], quantile_scores: NDArray[np.float64], prior_share: float
 ) -> NDArray[np.float64]:
     """Return each cell's probability: uniform between quantiles, mixed with a bell-shaped prior."""
-    widths = np.gradient(scores)
-    kernel = 1 / (1 + scores * scores / 10)
-    prior = (kernel * kernel) * (kernel * kernel) * (kernel * kernel) * widths
-    # `np.interp` and `np.sum` may round differently on another CPU; ramps and `np.cumsum` do not.
-    steps = np.maximum(np.diff(quantile_scores), 1e-9)
-    ramps = ((scores - quantile_scores[:-1, None]) / steps[:, None]).clip(0, 1)
-    cumulative = np.cumsum(ramps * np.diff(QUANTILE_PROBABILITIES)[:, None], axis=0)[-1]
-    weights = np.gradient(cumulative) * (1 - prior_share) + prior * (prior_share / np.cumsum(prior)[-1])
-    return weights / np.cumsum(weights)[-1]
+    # `np.interp` and `np.sum` may round differently on another CPU; these loops do not.
+    cumulative, weights = np.zeros(len(scores)), np.zeros(len(scores))
+    for index in range(len(quantile_scores) - 1):
+        start, step = quantile_scores[index], max(quantile_scores[index + 1] - quantile_scores[index], 1e-9)
+        probability = QUANTILE_PROBABILITIES[index + 1] - QUANTILE_PROBABILITIES[index]
+        for cell in range(len(scores)):
+            cumulative[cell] += min(max((scores[cell] - start) / step, 0.0), 1.0) * probability
+    prior_sum = weight_sum = 0.0
+    for cell in range(len(scores)):
+        kernel = 1 / (1 + scores[cell] * scores[cell] / 10)
+        weights[cell] = (
+            (kernel * kernel) * (kernel * kernel) * (kernel * kernel) * _compute_slope(scores, cell)
+        )
+        prior_sum += weights[cell]
+    for cell in range(len(scores)):
+        prior = weights[cell] * (prior_share / prior_sum)
+        weights[cell] = _compute_slope(cumulative, cell) * (1 - prior_share) + prior
+        weight_sum += weights[cell]
+    for cell in range(len(scores)):
+        weights[cell] /= weight_sum
+    return weights
+
+
+@compile_subroutine
+def _compute_slope(values: NDArray[np.float64], index: int) -> float:
+    """Return `np.gradient(values)[index]`."""
+    lower, upper = max(index - 1, 0), min(index + 1, len(values) - 1)
+    return (values[upper] - values[lower]) / (upper - lower)
 
 
 def _estimate_skew_ratio(marginal: Marginal, count_noise: float) -> float:
@@ -215,7 +236,10 @@ def _add_mask(feature_map: FeatureMap, marginal: Marginal) -> FeatureMap:
 
 
 def _compute_powers(values: NDArray[np.float64], count: int) -> NDArray[np.float64]:
-    return np.cumprod(np.broadcast_to(values, (count, len(values))), axis=0, dtype=np.float64)
+    powers = np.tile(values, (count, 1))
+    for index in range(1, count):
+        powers[index] *= powers[index - 1]
+    return powers
 
 
 def _quantize(features: NDArray[np.float64]) -> NDArray[np.int16]:

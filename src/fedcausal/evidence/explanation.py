@@ -2,6 +2,7 @@
 
 import difflib
 from collections.abc import Sequence
+from functools import cached_property
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -52,14 +53,17 @@ class PairExplainer:
         self._graph = graph
         self._inspector = inspector
         self._row_level_keys = find_row_level_keys(inspector) if inspector else {}
-        self._findings: dict[frozenset[str], Edge | Separation] = {
-            **{frozenset((test.x, test.y)): test for test in graph.separated},
-            **{frozenset((edge.source, edge.target)): edge for edge in graph.edges},
-        }
         self._conflict_indices: dict[str, set[int]] = {name: set() for name in graph.variables}
         for index, conflict in enumerate(graph.conflicts):
             for name in conflict.variables:
                 self._conflict_indices.setdefault(name, set()).add(index)
+
+    @cached_property
+    def _findings(self) -> dict[frozenset[str], Edge | Separation]:
+        return {
+            **{frozenset((test.x, test.y)): test for test in self._graph.separated},
+            **{frozenset((edge.source, edge.target)): edge for edge in self._graph.edges},
+        }
 
     def explain_pair(self, x: str, y: str) -> Explanation:
         check_variables((x, y), self._graph.variables)

@@ -27,7 +27,7 @@ from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
 from fedcausal.site.data.digest import compute_content_digest
 from fedcausal.site.data.source import open_source
 from fedcausal.site.queries.executor import TooFewRecordsError
-from fedcausal.site.table import CohortTable, MemoryTable, load_table
+from fedcausal.site.table import CachedTable, CohortTable, MemoryTable
 
 # Tables are decoded once and kept in memory if they fit in this share of it.
 _MEMORY_SHARE = 0.2
@@ -93,8 +93,8 @@ class PooledSites:
         thread_count = min(self.thread_count, max(1, math.ceil(2 * share * self.thread_count)))
         memory_size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
         fits_in_memory = 4 * sum(self._sizes.values()) <= _MEMORY_SHARE * memory_size
-        if table.row_count and fits_in_memory and not isinstance(table, MemoryTable):
-            table = load_table(table, thread_count)
+        if fits_in_memory and not isinstance(table, MemoryTable):
+            table = CachedTable(table, thread_count)
         keys = SiteKeys(derive_site_secret(seed or 0, name))
         digest = compute_content_digest(table, thread_count)
         cohort = keys.describe_cohort(digest, self.dictionary, table.variable_names, noise_plan)

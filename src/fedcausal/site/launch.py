@@ -10,21 +10,11 @@ from pathlib import Path
 from fedcausal.privacy.accounting import Budget
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.errors import FedcausalError
+from fedcausal.protocol.pandas_blocker import block_pandas_import
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.site.directory import Approval, SiteDirectory
 from fedcausal.site.enrolment import approve_study
 from fedcausal.site.service import serve_until_signal
-
-
-class _PandasBlocker:
-    """pyarrow imports pandas if it can, which a site never uses: see journal/end-to-end-speed.md.
-
-    None in `sys.modules` would not do, because pyarrow's compiled code takes it for the module.
-    """
-
-    def find_spec(self, name: str, path: object = None, target: object = None) -> None:
-        if name == "pandas":
-            raise ModuleNotFoundError("a site does not import pandas", name=name)
 
 
 def main() -> None:
@@ -36,7 +26,7 @@ def main() -> None:
     parser.add_argument("--lifetime-rho", type=float, default=Budget().lifetime_rho)
     parser.add_argument("--search-rho", type=float, default=NoisePlan().search_rho)
     arguments = parser.parse_args()
-    sys.meta_path.insert(0, _PandasBlocker())
+    block_pandas_import()
     try:
         _prepare_site(arguments)
         serve_until_signal(arguments.site_directory, arguments.threads)

@@ -1,6 +1,5 @@
 """Read access to the frozen records of one cohort."""
 
-from collections import ChainMap
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Protocol
@@ -13,8 +12,6 @@ MISSING_CODE = 255
 
 # No block has more rows than this.
 BLOCK_ROW_COUNT = 65536
-# Loading a few variables at a time reuses the decoder's memory instead of touching the table's size twice.
-_LOADED_GROUP_SIZE = 16
 
 # float32 for a continuous variable (finite or NaN), uint8 level codes for a discrete one.
 Column = NDArray[Any]
@@ -60,17 +57,27 @@ class MemoryTable:
         return [self.columns[name][start : start + self._block_row_count] for name in variable_names]
 
 
-def load_table(table: CohortTable, thread_count: int = 1) -> MemoryTable:
+class CachedTable:
+    """Holds every block of another table in memory as it was decoded, without a copy."""
+
+    def __init__(self, table: CohortTable, thread_count: int) -> None:
+        self.variable_names = names = table.variable_names
+        self.row_count, self.block_count = table.row_count, table.block_count
+        with ThreadPoolExecutor(thread_count) as pool:
+            blocks = pool.map(lambda index: table.read_block(index, names), range(self.block_count))
+            self._blocks = [dict(zip(names, columns, strict=True)) for columns in blocks]
+
+    def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
+        return [self._blocks[block_index][name] for name in variable_names]
+
+
+def load_table(table: CohortTable) -> MemoryTable:
     """Read every block of a table that has at least one row into memory."""
-
-    def load_columns(names: Sequence[str]) -> dict[str, Column]:
-        blocks = [table.read_block(block_index, names) for block_index in range(table.block_count)]
-        return {name: np.concatenate([block[index] for block in blocks]) for index, name in enumerate(names)}
-
     names = table.variable_names
-    groups = [names[start : start + _LOADED_GROUP_SIZE] for start in range(0, len(names), _LOADED_GROUP_SIZE)]
-    with ThreadPoolExecutor(thread_count) as pool:
-        return MemoryTable(ChainMap(*pool.map(load_columns, groups)))
+    blocks = [table.read_block(block_index, names) for block_index in range(table.block_count)]
+    return MemoryTable(
+        {name: np.concatenate([block[index] for block in blocks]) for index, name in enumerate(names)}
+    )
 
 
 def find_missing(column: Column) -> NDArray[np.bool_]:

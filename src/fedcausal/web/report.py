@@ -3,11 +3,13 @@
 import base64
 import gzip
 import hashlib
+import heapq
 import re
 from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.analysis.inspection import Inspector
@@ -60,14 +62,10 @@ def render_report(
     withheld_sites: Collection[str] = (),
 ) -> str:
     """The file is passed on like a bundle, so it omits the effects by site of `withheld_sites`."""
-    indices = {name: index for index, name in enumerate(graph.variables)}
     data = _ReportData(
         view=build_graph_view(graph, roster, publication),
         explanations=[_omit_sites(entry, withheld_sites) for entry in _explain_pairs(graph, inspector)],
-        separations=[
-            (indices[s.x], indices[s.y], [indices[name] for name in s.given], round(s.effect_upper, 4))
-            for s in graph.separated
-        ],
+        separations=_list_separations(graph),
     )
     assets = {
         "style": _read_asset("style.css"),
@@ -76,7 +74,7 @@ def render_report(
     }
     return _PAGE.format(
         # Base64 keeps users' text out of the HTML parser.
-        data=_encode_base64(gzip.compress(msgspec.json.encode(data), compresslevel=4, mtime=0)),
+        data=_encode_base64(gzip.compress(msgspec.json.encode(data), compresslevel=2, mtime=0)),
         icon=_encode_base64(_read_asset("icon.svg").encode()),
         **assets,
         **{f"{name}_hash": _format_source_hash(text) for name, text in assets.items()},
@@ -85,10 +83,22 @@ def render_report(
 
 def _explain_pairs(graph: GraphDocument, inspector: Inspector | None) -> list[Explanation]:
     """Of the separated pairs, prefer those that a site disputes, then those that needed most adjustment."""
-    separations = sorted(graph.separated, key=lambda s: (not s.site_specific, -len(s.given), -s.effect_upper))
-    return PairExplainer(graph, inspector).explain_findings(
-        [*graph.edges, *separations[:_MAX_EXPLAINED_SEPARATION_COUNT]]
+    separations = heapq.nsmallest(
+        _MAX_EXPLAINED_SEPARATION_COUNT,
+        graph.separated,
+        key=lambda s: (not s.site_specific, -len(s.given), -s.effect_upper),
     )
+    return PairExplainer(graph, inspector).explain_findings([*graph.edges, *separations])
+
+
+def _list_separations(graph: GraphDocument) -> list[tuple[int, int, list[int], float]]:
+    indices = {name: index for index, name in enumerate(graph.variables)}
+    index_sets = {given: [indices[name] for name in given] for given in {s.given for s in graph.separated}}
+    bounds = np.round([s.effect_upper for s in graph.separated], 4).tolist()
+    return [
+        (indices[s.x], indices[s.y], index_sets[s.given], bound)
+        for s, bound in zip(graph.separated, bounds, strict=True)
+    ]
 
 
 def _omit_sites(explanation: Explanation, site_names: Collection[str]) -> Explanation:

@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from decimal import Decimal
 from functools import lru_cache
 
@@ -202,14 +202,11 @@ class NumberConverter:
             **{fold_text(text): float(number) for text, number in mapping.codes.items()},
         }
         # Codes such as -99, which also match -99.0 and columns that are stored as numbers.
-        self._replacements = dict(self._list_numeric_codes())
-
-    def _list_numeric_codes(self) -> Iterable[tuple[float, float]]:
-        for text, replacement in self._numbers_by_text.items():
-            try:
-                yield parse_number(text, NumberFormat(".")), replacement
-            except NumberError:
-                continue
+        self._replacements = {
+            code: replacement
+            for text, replacement in self._numbers_by_text.items()
+            if (code := _parse_numeric_code(text)) is not None
+        }
 
     def convert(self, array: pa.Array) -> Column:
         if array.null_count == len(array):
@@ -285,6 +282,14 @@ class NumberConverter:
             "`scale`, `missing` or `out_of_bounds` in the mapping file"
         )
         raise InvalidValueError(row_index, "a value outside the declared bounds", detail)
+
+
+@lru_cache(_CACHED_VALUE_COUNT)
+def _parse_numeric_code(text: str) -> float | None:
+    try:
+        return parse_number(text, NumberFormat("."))
+    except NumberError:
+        return None
 
 
 def _describe_number_error(error: NumberError, array: pa.Array, row_index: int) -> InvalidValueError:
