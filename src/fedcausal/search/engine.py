@@ -11,6 +11,7 @@ from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.tester import Tester
 from fedcausal.search import iod, notes, ordering
 from fedcausal.search.adjacency import find_adjacencies
+from fedcausal.search.blankets import contest_edges
 from fedcausal.search.cancellation import restore_cancelled_pairs, restore_weak_pairs
 from fedcausal.search.candidates import CandidateRanker
 from fedcausal.search.facts import Fact, FactKind
@@ -106,6 +107,7 @@ class _Search:
             orientation, resolver = self._orient_edges()
         if restore_weak_pairs(self.skeleton, resolver.finder.possible_parents):
             orientation, resolver = self._orient_edges()
+        contest_edges(self._ranker, self.skeleton.is_observed & ~self._was_searched)
         obstacles = resolver.find_obstacles()
         if not self._allow_confounding:
             adjacent = (pair for pair in list_pairs(self.skeleton.is_adjacent) if pair not in obstacles)
@@ -114,8 +116,8 @@ class _Search:
 
     def _find_unsearched_ends(self) -> NDArray[np.bool_]:
         """Return [x, y]: a bound applied at x, or a restored edge has given x a new neighbour."""
-        has_new_neighbor = (self.skeleton.is_adjacent & ~self._was_searched).any(axis=1)
-        return self._is_cut_off | has_new_neighbor[:, np.newaxis]
+        has_new_neighbor = (self.skeleton.is_adjacent & ~self._was_searched).any(axis=1, keepdims=True)
+        return self._is_cut_off | has_new_neighbor
 
     def _orient_edges(self, assumptions: Iterable[Fact] = ()) -> tuple[Orientation, EdgeResolver]:
         skeleton = self.skeleton

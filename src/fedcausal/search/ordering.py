@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from fedcausal.graph.bitsets import create_bitset, find_reachable, list_members, pack_rows, unpack_rows
 from fedcausal.protocol.tester import NO_VARIABLE, Verdict, create_batch
 from fedcausal.search.facts import Fact, FactKind, IndexKey
-from fedcausal.search.runner import create_moment_batch, sort_sets, unpad_set
+from fedcausal.search.runner import create_moment_batch, sort_sets
 from fedcausal.search.skeleton import Skeleton, list_pairs
 
 # The number of tests grows with the square of the variable count, and that of batches in proportion to it.
@@ -230,11 +230,7 @@ def restore_ordered_pairs(skeleton: Skeleton, is_incomplete: NDArray[np.bool_]) 
     outcomes = skeleton.run_tests(batch, _PHASE)
     skeleton.record_outcomes(batch, outcomes)
     # An independent test that was not confirmed leaves its edge unresolved, whatever the marks will be.
-    is_refuted = (outcomes.verdict == Verdict.INDEPENDENT) & skeleton.is_adjacent[batch.x, batch.y]
-    is_refuted &= ~skeleton.is_protected[batch.x, batch.y]
-    for row in skeleton.select_best_rows(batch, is_refuted, outcomes.effect_upper).tolist():
-        x, y = int(batch.x[row]), int(batch.y[row])
-        skeleton.cancelled[x, y] = IndexKey(x, y, unpad_set(batch.z[row]))
+    skeleton.contest_pairs(batch, outcomes)
 
 
 def is_contradicted_by_order(skeleton: Skeleton, fact: Fact) -> bool:

@@ -76,7 +76,7 @@ class Skeleton:
         self.dependent_at_row_level: set[IndexKey] = set()
         # The independent test of each protected pair that has one, by (x, y) with x < y.
         self.overruled: dict[Pair, IndexKey] = {}
-        # The former separating test of each pair that `cancellation` or `ordering` restored.
+        # An independent test of each pair that was restored or kept against it. Such an edge is unresolved.
         self.cancelled: dict[Pair, IndexKey] = {}
         # The memory of `select_best_rows`, by pair. It holds -1 between calls.
         self._best_rows = np.full(variable_count * variable_count, -1, np.int32)
@@ -171,6 +171,16 @@ class Skeleton:
         for pairs in ((batch.x[rows], batch.y[rows]), (batch.y[rows], batch.x[rows])):
             self.is_observed[pairs] = self.is_adjacent[pairs] = True
             self.is_protected[pairs] = protect
+
+    def contest_pairs(
+        self, batch: TestBatch, outcomes: TestOutcomes, is_eligible: NDArray[np.bool_] | bool = True
+    ) -> None:
+        """Leave unresolved each unprotected edge that has an eligible independent test in `batch`."""
+        is_open = (self.is_adjacent & ~self.is_protected)[batch.x, batch.y]
+        is_contested = is_open & is_eligible & (outcomes.verdict == Verdict.INDEPENDENT)
+        for row in self.select_best_rows(batch, is_contested, outcomes.effect_upper).tolist():
+            x, y = int(batch.x[row]), int(batch.y[row])
+            self.cancelled.setdefault((x, y), IndexKey(x, y, unpad_set(batch.z[row])))
 
     def select_best_rows(
         self, batch: TestBatch, is_eligible: NDArray[np.bool_], scores: NDArray[np.float32]
