@@ -5,10 +5,12 @@ import fcntl
 import math
 import os
 import secrets
+import shutil
 import socket
 import tempfile
 import urllib.request
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import httpx
@@ -68,8 +70,9 @@ class LocalCluster:
         return self
 
     def __exit__(self, *exception: object) -> None:
-        for node in self.nodes:
-            node.kill()
+        # The kernel takes about 50 ms to free one process's memory.
+        with ThreadPoolExecutor(len(self.nodes)) as pool:
+            list(pool.map(Node.kill, self.nodes))
         self._lock_file.close()
 
     @property
@@ -167,7 +170,9 @@ def create_local_cluster(
 ) -> Iterator[LocalCluster]:
     """Initialize a cluster on free ports, not started yet. Without `directory`, its state is temporary."""
     with contextlib.ExitStack() as stack:
-        directory = directory or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fedcausal-")))
+        if directory is None:
+            directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fedcausal-")))
+            stack.callback(_remove_node_directories, directory)
         addresses = [
             ReplicaAddress(_HOST, reserve_port(stack), reserve_port(stack)) for _ in range(replica_count)
         ]
@@ -185,6 +190,13 @@ def reserve_port(stack: contextlib.ExitStack) -> int:
             stack.push(attempt.pop_all())
             return port
     raise FedcausalError(f"no port from {_PORTS.start} to {_PORTS.stop - 1} is free on {_HOST}")
+
+
+def _remove_node_directories(directory: Path) -> None:
+    """Frozen cohorts take gigabytes, which threads remove faster than `TemporaryDirectory` does."""
+    with ThreadPoolExecutor() as pool:
+        for path in [*directory.glob("sites/*"), *directory.glob("replicas/*")]:
+            pool.submit(shutil.rmtree, path, ignore_errors=True)
 
 
 def _bypass_proxy() -> None:
