@@ -26,7 +26,7 @@ def apply_rule(rule, edges, noncolliders="", colliders="", unconfounded="", path
     ]
     state = rules.RuleInput(
         graph,
-        rules.FactIndex(len(NAMES), facts),
+        rules.FactIndex(graph, facts),
         [~create_bitset((node, *row)) for node, row in enumerate(graph.marks)],
         lambda paths: {path: Fact(path_kind, (path[0], *path[-2:])) for path in paths if path_kind},
     )

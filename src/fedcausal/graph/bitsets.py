@@ -36,6 +36,17 @@ def pack_words(matrix: NDArray[np.bool_]) -> NDArray[np.uint64]:
     return words
 
 
+def convert_to_words(bitsets: Sequence[int], column_count: int) -> NDArray[np.uint64]:
+    """Lay out `bitsets` like the result of `pack_words`."""
+    word_count = column_count // 64 + 1
+    content = bytearray().join([bitset.to_bytes(8 * word_count, "little") for bitset in bitsets])
+    return np.frombuffer(content, "<u8").reshape(-1, word_count)
+
+
+def convert_to_bitset(words: NDArray[np.uint64]) -> int:
+    return int.from_bytes(words.tobytes(), "little")
+
+
 def find_reachable(successors: Sequence[int], start: int, allowed: int = -1) -> int:
     """Return the bitset `start` and every node that it reaches through nodes of the bitset `allowed`."""
     unreached, frontier = allowed & ~start, start

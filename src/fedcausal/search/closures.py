@@ -10,20 +10,10 @@ from numba import njit
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
-from fedcausal.graph.bitsets import create_bitset, pack_words
+from fedcausal.graph.bitsets import convert_to_bitset, convert_to_words, create_bitset, pack_words
 from fedcausal.protocol.kernels import compile_cached
 
 Words = NDArray[np.uint64]
-
-
-def _convert_to_words(bitsets: Sequence[int], node_count: int) -> Words:
-    word_count = node_count // 64 + 1
-    content = bytearray().join(bitset.to_bytes(8 * word_count, "little") for bitset in bitsets)
-    return np.frombuffer(content, "<u8").reshape(-1, word_count)
-
-
-def _convert_to_bitset(words: Words) -> int:
-    return int.from_bytes(words.tobytes(), "little")
 
 
 class Digraph:
@@ -32,9 +22,9 @@ class Digraph:
 
     def find_reachable(self, start: int, allowed: int) -> int:
         """Return the bitset of the node `start` and of every node that it reaches through `allowed`."""
-        frontier, unreached = _convert_to_words((1 << start, allowed & ~(1 << start)), len(self._successors))
+        frontier, unreached = convert_to_words((1 << start, allowed & ~(1 << start)), len(self._successors))
         _remove_reachable(self._successors, frontier, unreached)
-        return 1 << start | allowed & ~_convert_to_bitset(unreached)
+        return 1 << start | allowed & ~convert_to_bitset(unreached)
 
 
 class ColliderPaths:
@@ -57,13 +47,13 @@ class ColliderPaths:
                 if following:
                     self._blocked_rows[previous, middle] = len(blocked)
                     blocked.append(create_bitset((previous, *following)))
-        self._blocked = _convert_to_words(blocked, node_count)
+        self._blocked = convert_to_words(blocked, node_count)
 
     def extend_pool(self, pool: int, start: int, first_colliders: int, allowed: int) -> int:
         """Add to `pool` the `allowed` nodes on paths of possible colliders from the node `start`."""
-        bitsets = _convert_to_words((pool, first_colliders, allowed), len(self._incoming))
+        bitsets = convert_to_words((pool, first_colliders, allowed), len(self._incoming))
         _walk_colliders(self._incoming, self._spouses, self._blocked_rows, self._blocked, start, *bitsets)
-        return _convert_to_bitset(bitsets[0])
+        return convert_to_bitset(bitsets[0])
 
 
 @njit(_nrt=False)

@@ -2,14 +2,14 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from itertools import groupby
+from itertools import groupby, islice
 from operator import attrgetter
 from typing import NamedTuple
 
 from fedcausal.graph.bitsets import list_members
 from fedcausal.graph.marks import End, Mark, MarkedGraph, find_ancestral_violations, list_tail_ends
 from fedcausal.search.facts import Fact, Inference
-from fedcausal.search.rules import RULES, FactIndex, Path, PathDecider, RuleInput
+from fedcausal.search.rules import RULES, FactIndex, Path, PathDecider, RuleInput, apply_rule_1
 
 # After this many retractions a contradiction costs all its facts, not only the weakest. This bounds the time.
 MAX_SELECTIVE_RETRACTION_COUNT = 100
@@ -48,7 +48,7 @@ class Orientation:
         self._problem = problem
         node_count = len(problem.separated)
         self.graph = MarkedGraph(node_count, problem.pairs)
-        self.facts = FactIndex(node_count, _sort_facts(problem.facts)[::-1])
+        self.facts = FactIndex(self.graph, _sort_facts(problem.facts)[::-1])
         # A mark comes after its premises.
         self.reasons: dict[End, Inference] = {}
         # Those that cost a fact.
@@ -59,12 +59,15 @@ class Orientation:
     def apply_rules(self) -> None:
         self._set_marks(self._problem.known_marks)
         retraction_count = 0
+        # The number of marks that R1 has seen, or None if it has not run since the last retraction.
+        seen_count: int | None = None
         while True:
-            state = RuleInput(self.graph, self.facts, self._problem.separated, self._decide_paths)
-            mark_count = len(self.reasons)
+            state, mark_count = self._create_rule_input(seen_count), len(self.reasons)
             for rule in RULES:
                 # A rule reads all the marks before any of its conclusions is set.
                 contradictions = self._set_marks(list(rule(state)))
+                if rule is apply_rule_1:
+                    seen_count = mark_count
                 if contradictions or len(self.reasons) > mark_count:
                     break
             else:
@@ -75,6 +78,12 @@ class Orientation:
                 retraction_count += 1
                 self._discard_facts(contradictions, retraction_count <= MAX_SELECTIVE_RETRACTION_COUNT)
                 self._retract_marks()
+                seen_count = None
+
+    def _create_rule_input(self, seen_count: int | None) -> RuleInput:
+        new_marks = islice(self.reasons.values(), seen_count, None)
+        heads = None if seen_count is None else {item.end[1] for item in new_marks if item.mark is Mark.ARROW}
+        return RuleInput(self.graph, self.facts, self._problem.separated, self._decide_paths, heads)
 
     def _decide_paths(self, paths: Sequence[Path]) -> dict[Path, Fact]:
         if new_paths := [path for path in paths if path not in self._path_facts]:

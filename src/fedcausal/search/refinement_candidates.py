@@ -64,6 +64,7 @@ class TestProposer:
         self._is_incomplete = is_incomplete
         self._is_table = is_table
         self._votes = count_arrowhead_votes(skeleton)
+        self._rankings: dict[tuple[int, float | None], NDArray[np.int16]] = {}
 
     def propose_removals(self) -> list[IndexKey]:
         """Return tests that may remove an edge, the most promising first."""
@@ -239,19 +240,28 @@ class TestProposer:
         A neighbor qualifies with `vote_ratio` times as many votes for being a parent as for being a
         child, or with a majority of the votes if `vote_ratio` is None.
         """
-        skeleton = self._skeleton
-        neighbors = skeleton.get_neighbors(end)
-        parent_votes, child_votes = self._votes[neighbors, end], self._votes[end, neighbors]
-        qualifies = (
-            parent_votes > child_votes if vote_ratio is None else parent_votes >= vote_ratio * child_votes
-        )
-        neighbors = neighbors[qualifies & (neighbors != other)]
-        relevance = skeleton.marginal_effect[other, neighbors] + np.float32(_MIN_RELEVANT_EFFECT)
-        scores = skeleton.weakest.effect[end, neighbors] * relevance
+        if (end, vote_ratio) not in self._rankings:
+            self._rankings[end, vote_ratio] = self._rank_parents(end, vote_ratio)
+        variable_sites = self._skeleton.runner.coverage.variable_sites
+        sites = variable_sites[end] & variable_sites[other]
+        max_count = min(MAX_PARENT_COUNT, self._skeleton.max_depth)
         parents: list[int] = []
-        for neighbor in neighbors[np.argsort(-scores, kind="stable")].tolist():
-            if len(parents) == min(MAX_PARENT_COUNT, skeleton.max_depth):
+        for neighbor in self._rankings[end, vote_ratio][other].tolist():
+            if len(parents) == max_count:
                 break
-            if skeleton.runner.coverage.get_sites([end, other, neighbor, *parents]):
+            if neighbor != other and sites & variable_sites[neighbor]:
+                sites &= variable_sites[neighbor]
                 parents.append(neighbor)
         return tuple(sorted(parents))
+
+    def _rank_parents(self, end: int, vote_ratio: float | None) -> NDArray[np.int16]:
+        """Return the neighbors that qualify, in one order for each other variable."""
+        skeleton = self._skeleton
+        neighbors = skeleton.get_neighbors(end).astype(np.int16)
+        parent_votes, child_votes = self._votes[neighbors, end], self._votes[end, neighbors]
+        neighbors = neighbors[
+            parent_votes > child_votes if vote_ratio is None else parent_votes >= vote_ratio * child_votes
+        ]
+        relevance = skeleton.marginal_effect[neighbors] + np.float32(_MIN_RELEVANT_EFFECT)
+        scores = skeleton.weakest.effect[end, neighbors] * relevance.T
+        return neighbors[np.argsort(-scores, kind="stable")]

@@ -96,7 +96,7 @@ class EdgeResolver:
         """Return a smallest subset of `pool`, within the search bounds, that no site holds with x and y."""
         skeleton = self.ranker.skeleton
         get_sites = skeleton.runner.coverage.get_sites
-        if skeleton.max_depth == 0 or get_sites((x, y, *list_members(pool))):
+        if skeleton.max_depth == 0 or skeleton.runner.coverage.is_held_together(pool | 1 << x | 1 << y):
             return None
         pool &= self.finder.find_connectors(x, y, ancestors)
         members = list_members(pool)

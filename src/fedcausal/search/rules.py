@@ -8,13 +8,13 @@ In the drawings, `*` is any mark, `o` a circle, and (B) a non-collider between i
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import cached_property, reduce
-from operator import or_
+from functools import cached_property
 from typing import Any
 
-from fedcausal.graph.bitsets import list_members, unite_reachable
+from fedcausal.graph.bitsets import create_bitset, list_members
 from fedcausal.graph.marks import End, Mark, MarkedGraph, list_tail_ends
 from fedcausal.search.facts import Fact, FactKind, Inference
+from fedcausal.search.walks import StepGraph, WalkClosure, Words
 
 ARROW, CIRCLE, TAIL = Mark.ARROW, Mark.CIRCLE, Mark.TAIL
 Path = tuple[int, ...]
@@ -23,21 +23,24 @@ PathDecider = Callable[[Sequence[Path]], dict[Path, Fact]]
 
 
 class FactIndex:
-    def __init__(self, node_count: int, facts: Iterable[Fact]) -> None:
+    def __init__(self, graph: MarkedGraph, facts: Iterable[Fact]) -> None:
         """`facts` is in descending order of credibility, so a mark is credited to its best support."""
         # colliders[a, b][c] says that b is an ancestor of neither a nor c.
         self.colliders: dict[End, dict[int, Fact]] = {}
         # noncolliders[b][a][c] says that b is an ancestor of a or of c.
-        self.noncolliders: list[dict[int, dict[int, Fact]]] = [{} for _ in range(node_count)]
+        self.noncolliders: list[dict[int, dict[int, Fact]]] = [{} for _ in graph.marks]
         self.unconfounded: dict[tuple[int, ...], Fact] = {}
+        triples, noncollider = [], FactKind.NONCOLLIDER
         for fact in facts:
-            if fact.kind is FactKind.NONCOLLIDER:
+            if fact.kind is noncollider:
+                triples.append(fact.variables)
                 # Most facts are of this kind, and this is three times as fast as `_list_entries`.
                 a, b, c = fact.variables
                 self.noncolliders[b].setdefault(a, {})[c] = self.noncolliders[b].setdefault(c, {})[a] = fact
             else:
                 for entries, key in self._list_entries(fact):
                     entries[key] = fact
+        self.steps = StepGraph(graph, triples)
 
     def _list_entries(self, fact: Fact) -> list[tuple[dict[Any, Fact], object]]:
         if fact.kind is FactKind.UNCONFOUNDED:
@@ -53,6 +56,8 @@ class FactIndex:
                 del entries[key]
         if fact.kind is FactKind.NONCOLLIDER:
             a, b, c = fact.variables
+            if c not in self.noncolliders[b][a]:
+                self.steps.remove_noncollider(fact.variables)
             for end in (end for end in (a, c) if not self.noncolliders[b][end]):
                 del self.noncolliders[b][end]
 
@@ -73,6 +78,8 @@ class RuleInput:
     # For each node, the bitset of the nodes from which a test separates it.
     separated: Sequence[int]
     decide_paths: PathDecider
+    # Since R1 last ran, only these nodes have a new arrowhead. None stands for any change of marks or facts.
+    new_heads: set[int] | None = None
 
     @cached_property
     def circle_ends(self) -> list[End]:
@@ -89,37 +96,13 @@ class RuleInput:
         return self.graph.find_descendants()
 
     @cached_property
-    def walk_ends(self) -> dict[End, int]:
-        """For each first step without an arrowhead at its start: the bitset of the nodes that
-        possibly directed `_Walks` arrive at.
-        """
-        return self.unite_over_walks([1 << node for node in range(len(self.graph.marks))])
-
-    def unite_over_walks(self, bitsets: Sequence[int]) -> dict[End, int]:
-        """Like `walk_ends`, with the union of `bitsets` over those nodes."""
-        steps, successors = self._step_graph
-        return dict(zip(steps, unite_reachable(successors, [bitsets[b] for _, b in steps]), strict=True))
-
-    @cached_property
-    def _step_graph(self) -> tuple[list[End], list[list[int]]]:
-        marks, noncolliders = self.graph.marks, self.facts.noncolliders
-        steps = [(a, b) for b, row in enumerate(marks) for a, mark in row.items() if mark is not ARROW]
-        # For each node, the indices of the possibly directed steps from it, by their last node.
-        onward: list[dict[int, int]] = [{} for _ in marks]
-        for index, (a, b) in enumerate(steps):
-            if marks[a][b] is not TAIL:
-                onward[a][b] = index
-        return steps, [
-            [onward[b][c] for c in onward[b].keys() & noncolliders[b][a].keys()]
-            if a in noncolliders[b]
-            else []
-            for a, b in steps
-        ]
+    def walks(self) -> WalkClosure:
+        return WalkClosure(self.facts.steps)
 
 
 def apply_rule_0(state: RuleInput) -> Iterator[Inference]:
     """A *-* B *-* C, with B a collider, gives A *-> B <-* C."""
-    for (a, b), facts in state.facts.colliders.items():
+    for (a, b), facts in state.facts.colliders.items() if state.new_heads is None else ():
         if facts and state.graph.marks[a][b] is not ARROW:
             fact = next(iter(facts.values()))
             yield Inference("R0", (a, b), ARROW, fact.variables, (), (fact,))
@@ -128,7 +111,8 @@ def apply_rule_0(state: RuleInput) -> Iterator[Inference]:
 def apply_rule_1(state: RuleInput) -> Iterator[Inference]:
     """A *-> (B) o-* C gives B --> C."""
     marks = state.graph.marks
-    for b, noncolliders in enumerate(state.facts.noncolliders):
+    for b in range(len(marks)) if state.new_heads is None else sorted(state.new_heads):
+        noncolliders = state.facts.noncolliders[b]
         sources = {a for a in noncolliders if marks[a][b] is ARROW}
         for c, facts in noncolliders.items() if sources else ():
             if (marks[c][b] is not TAIL or marks[b][c] is not ARROW) and not sources.isdisjoint(facts):
@@ -283,37 +267,31 @@ def _list_circle_neighbors(graph: MarkedGraph, a: int) -> list[int]:
 
 def apply_rule_9(state: RuleInput) -> Iterator[Inference]:
     """A o-> C, with a possibly directed path C, (A), (B), ..., C of non-colliders, gives A --> C."""
-    graph, facts = state.graph, state.facts
-    for a, row in enumerate(graph.marks):
-        targets = [c for c, mark in row.items() if mark is ARROW and graph.marks[c][a] is CIRCLE]
-        reached = _select_steps(graph, facts, state.walk_ends, a) if targets else {}
-        anywhere = reduce(or_, (nodes & ~(1 << b) for b, nodes in reached.items()), 0)
-        for c in (c for c in targets if anywhere >> c & 1):
-            for b in facts.get_continuations(c, a):
-                if reached.get(b, 0) >> c & 1:
-                    walks = _Walks(facts, a, b, graph.is_possibly_directed)
-                    walk = walks.get_walk(walks.arrivals[c])
-                    yield Inference("R9", (c, a), TAIL, walk, (), facts.list_walk_facts((c, *walk)))
-                    break
+    graph, facts, closure = state.graph, state.facts, state.walks
+    cycle_ends = closure.list_cycle_ends()
+    for a in sorted({a for a, _ in cycle_ends}):
+        reached = _select_steps(state, closure.arrivals, a)
+        for c in (c for c in graph.marks[a] if (a, c) in cycle_ends):
+            b = next(b for b in facts.get_continuations(c, a) if reached.get(b, 0) >> c & 1)
+            walks = _Walks(facts, a, b, graph.is_possibly_directed)
+            walk = walks.get_walk(walks.arrivals[c])
+            yield Inference("R9", (c, a), TAIL, walk, (), facts.list_walk_facts((c, *walk)))
 
 
-def _select_steps(graph: MarkedGraph, facts: FactIndex, bitsets: dict[End, int], a: int) -> dict[int, int]:
-    """Return the bitsets of the possibly directed steps from the non-collider `a`, by their last node."""
-    row = graph.marks[a]
-    return {b: bitsets[a, b] for b in facts.noncolliders[a] if row[b] is not TAIL and (a, b) in bitsets}
+def _select_steps(state: RuleInput, unions: Words, a: int) -> dict[int, int]:
+    """Return the `unions` of the possibly directed steps from the non-collider `a`, by their last node."""
+    seconds = (b for b in state.facts.noncolliders[a] if state.graph.is_possibly_directed(a, b))
+    return {b: state.walks.get_bitset(unions, a, b) for b in seconds}
 
 
 def apply_rule_10(state: RuleInput) -> Iterator[Inference]:
     """A o-* C and M *-* (A) *-* W give A --* C, if paths of non-colliders lead from A through each of
     M and W to an ancestor of C. That ancestor may be C, which includes Meek's fourth rule.
     """
-    graph, facts = state.graph, state.facts
-    walk_descendants = state.unite_over_walks(state.descendants)
-    circles = [0] * len(graph.marks)
-    for c, a in state.circle_ends:
-        circles[a] |= 1 << c
-    for a, targets in enumerate(circles):
-        reached = _select_steps(graph, facts, walk_descendants, a) if targets else {}
+    facts, walk_descendants = state.facts, state.walks.unite_descendants(state.descendants)
+    for a in state.walks.list_fork_nodes(walk_descendants):
+        targets = create_bitset(_list_circle_neighbors(state.graph, a))
+        reached = _select_steps(state, walk_descendants, a)
         targets &= _find_repeated_members(reached.values())
         for m in (m for m in reached if targets & reached[m]):
             for w, fact in facts.get_continuations(m, a).items():
@@ -374,11 +352,12 @@ def apply_descendant_rule(state: RuleInput) -> Iterator[Inference]:
 
     It is the counterpart of R9 for arrowheads.
     """
-    graph = state.graph
-    for b, row in enumerate(graph.marks):
-        sources = [a for a in row if graph.marks[a][b] is ARROW]
-        for d in _list_circle_neighbors(graph, b) if sources else ():
-            a = next((a for a in sources if state.walk_ends[b, d] >> a & 1), None)
+    graph, closure = state.graph, state.walks
+    for b in closure.list_returning_nodes():
+        sources = [a for a in graph.marks[b] if graph.marks[a][b] is ARROW]
+        for d in _list_circle_neighbors(graph, b):
+            arrivals = closure.get_bitset(closure.arrivals, b, d)
+            a = next((a for a in sources if arrivals >> a & 1), None)
             if a is not None:
                 walks = _Walks(state.facts, b, d, graph.is_possibly_directed)
                 walk = walks.get_walk(walks.arrivals[a])

@@ -56,16 +56,22 @@ class SiteCoverage:
     """Which sets of variables are observed together."""
 
     def __init__(self, site_variables: NDArray[np.bool_]) -> None:
-        self._variable_sites = pack_rows(site_variables.T)
-        # For each variable, one bit for each site that holds it. The last row serves NO_VARIABLE.
+        # For each variable, the bitset of the sites that hold it.
+        self.variable_sites = pack_rows(site_variables.T)
+        self._site_variables = pack_rows(site_variables)
+        # The same for a kernel. The last row serves NO_VARIABLE.
         self.site_words = pack_words(np.vstack((site_variables.T, np.ones(len(site_variables), np.bool_))))
 
     def get_sites(self, variables: Iterable[int]) -> int:
         """Return the bitset of the sites that hold all `variables`, which must not be empty."""
         sites = -1
         for variable in variables:
-            sites &= self._variable_sites[variable]
+            sites &= self.variable_sites[variable]
         return sites
+
+    def is_held_together(self, variables: int) -> bool:
+        """Return whether some site holds the whole bitset `variables`."""
+        return variables in map(variables.__and__, self._site_variables)
 
     def find_common_sites(self, batch: TestBatch) -> NDArray[np.uint64]:
         """Return the sites that hold all the variables of each test, laid out like `site_words`."""

@@ -52,6 +52,7 @@ class PoolFinder:
         self.possible_parents = pack_rows(may_be_tail)
         self._parent_graph, self._neighbor_graph = Digraph(may_be_tail), Digraph(is_possible)
         self._collider_paths = ColliderPaths(may_be_arrow, orientation.facts.noncolliders)
+        self._connectors: dict[tuple[int, int, int], int] = {}
 
     def find_pools(self, x: int, y: int) -> SeparatorPools:
         others = (1 << len(self._marks)) - 1 & ~(1 << x | 1 << y)
@@ -73,8 +74,10 @@ class PoolFinder:
 
     def find_connectors(self, x: int, y: int, ancestors: int) -> int:
         """Return the `ancestors` with a path of `ancestors` to each end. A minimal set has no other."""
-        from_x, from_y = (self._neighbor_graph.find_reachable(end, ancestors) for end in (x, y))
-        return from_x & from_y
+        if (key := (x, y, ancestors)) not in self._connectors:
+            from_x, from_y = (self._neighbor_graph.find_reachable(end, ancestors) for end in (x, y))
+            self._connectors[key] = from_x & from_y
+        return self._connectors[key]
 
     def _find_possible_d_sep(self, node: int, other_ancestors: int, ancestors: int) -> int:
         pool = self.possible_parents[node]
