@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from scipy import stats
 
 from fedcausal.protocol.graph_document import TestKey
 from tests.citest.studies import Study, declare_discrete, sample_fork
@@ -128,6 +129,7 @@ def test_interaction_from_the_logistic_link_is_not_dependence():
 
     assert study.compute_record("x", "y", "a", "b")["z_score"] > 10
     assert study.summarize_test("x", "y", "a", "b").verdict != "dependent"
+    assert study.summarize_test("x", "y", "a", "b").log_p > np.log(0.01)
 
 
 def test_interaction_through_a_binary_mediator_is_not_dependence():
@@ -212,3 +214,22 @@ def test_negligible_cohorts_are_not_asked():
 
     assert {key.cohort_id for key in keys} == {"0", "3"}
     assert [site.site for site in study.engine.describe_test(TestKey("x", "y")).sites] == ["site_000"]
+
+
+@pytest.mark.parametrize("min_effect", [0.0, 0.002, 0.03, 0.045, 0.06, 0.2])
+def test_log_p_passes_the_corrected_alpha_exactly_for_dependent_verdicts(min_effect):
+    study = Study([sample_fork(np.random.default_rng(16), 50_000, effect=0.06)])
+    pair_count = 3
+
+    summary = study.summarize_test("x", "y", "z", min_effect=min_effect)
+
+    assert (summary.log_p < np.log(0.01 / pair_count)) == (summary.verdict == "dependent")
+    assert (summary.effect_lower > min_effect) == (summary.verdict == "dependent")
+
+
+@pytest.mark.parametrize("effect", [0.03, 0.1, 0.5])
+def test_log_p_is_the_normal_tail_of_an_unconditional_test(effect):
+    study = Study([sample_fork(np.random.default_rng(17), 50_000, slope=0.0, effect=effect)])
+    expected = stats.norm.logsf(float(study.compute_record("x", "y")["z_score"])) + np.log(4)
+
+    assert study.summarize_test("x", "y", min_effect=0.0).log_p == pytest.approx(expected, rel=1e-5)

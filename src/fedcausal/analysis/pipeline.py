@@ -6,6 +6,7 @@ import msgspec
 
 from fedcausal.analysis.decided_tests import DecidedTests
 from fedcausal.analysis.inspection import Inspector
+from fedcausal.analysis.pair_flags import flag_pairs
 from fedcausal.citest.verdicts import ThresholdTester
 from fedcausal.protocol.answers import AnswerSource
 from fedcausal.protocol.garbage_collection import reduce_collection_frequency
@@ -42,14 +43,16 @@ def build_graph(
     tester = ThresholdTester(engine.site_variables, inspector.decide_batch, settings.thresholds)
     refiner = SkeletonRefiner(roster.dictionary, engine.site_variables, engine.is_incomplete)
     result = search_graph(tester, roster.dictionary.names, settings, report_progress, refiner.refine_skeleton)
+    edges = _attach_weakest_tests(result, inspector, settings)
+    edges, separated = flag_pairs(tester, roster.dictionary.names, edges, result.separated)
     return GraphDocument(
         roster_version=roster.version,
         sites=tuple(site.name for site in roster.sites),
         excluded_sites=tuple(sorted(excluded_sites, key=lambda site: site.name)),
         variables=result.variables,
         settings=settings,
-        edges=_attach_weakest_tests(result, inspector, settings),
-        separated=result.separated,
+        edges=edges,
+        separated=separated,
         never_observed=result.never_observed,
         conflicts=result.conflicts,
         notes=(*engine.notes, *result.notes, *refiner.notes),

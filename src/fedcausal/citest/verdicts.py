@@ -3,12 +3,12 @@
 import math
 from collections.abc import Callable
 from statistics import NormalDist
-from typing import get_args
+from typing import Any, get_args
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.special import log_ndtr
 
+from fedcausal.citest.compilation import compile_kernel, compile_subroutine
 from fedcausal.citest.records import COMPONENT_NAMES, Records
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.graph_document import TestSummary, VerdictName
@@ -18,6 +18,7 @@ from fedcausal.protocol.tester import TestBatch, TestOutcomes, Verdict
 
 # Indexed by `Verdict`.
 _VERDICT_NAMES: tuple[VerdictName, ...] = get_args(VerdictName)
+_FIRST_NONLINEAR_COMPONENT = COMPONENT_NAMES.index("common_nonlinear")
 
 # A test has lost power if its standard error is this many times that of the pair's unconditional test.
 _POWER_LOSS_RATIO = 2.0
@@ -25,10 +26,13 @@ _POWER_LOSS_RATIO = 2.0
 _MAX_EXCUSED_EFFECT = 0.01
 _MAX_EXCUSED_SHARE = 0.2
 _MIN_FLAGGED_HETEROGENEITY = 0.5
-# A verdict is borderline if noise of this many standard deviations would change it.
-_BORDERLINE_Z = 3.0
+# A verdict is borderline if noise of this many standard deviations would change it: a dependent verdict,
+# and any other. Most tests of the second kind have no effect at all, so noise rarely hides one.
+_DEPENDENT_BORDERLINE_Z, _OTHER_BORDERLINE_Z = 3.0, 2.0
 # A site-specific effect is, at the other sites, within this z-score or under this share of its size.
 _NOTABLE_Z, _MAX_SHARE_ELSEWHERE = 3.0, 0.25
+# Beyond this z-score, `math.erfc` would soon underflow, and the asymptotic series is exact to six digits.
+_MAX_EXACT_TAIL_Z = 30.0
 
 
 class ThresholdTester:
@@ -41,88 +45,116 @@ class ThresholdTester:
         thresholds: Thresholds,
     ) -> None:
         self.site_variables = site_variables
-        self._get_records = get_records
+        self.get_records = get_records
         self._thresholds = thresholds
         variable_count = site_variables.shape[1]
         comparison_count = max(variable_count * (variable_count - 1) // 2, 1) * len(COMPONENT_NAMES)
         # Rounding removes any difference between the platforms' logarithms.
-        self.critical_z = round(-NormalDist().inv_cdf(max(thresholds.alpha / comparison_count, 1e-300)), 4)
+        critical_z = round(-NormalDist().inv_cdf(max(thresholds.alpha / comparison_count, 1e-300)), 4)
+        self.critical_z = max(critical_z, 1e-3)
         # For each pair's unconditional test: its standard error, and its effect if dependent, else infinity.
         self._pair_effects = np.zeros((variable_count, variable_count), np.float32)
         self._pair_errors = np.full((variable_count, variable_count), np.nan, np.float32)
 
     def run_tests(self, batch: TestBatch) -> TestOutcomes:
-        return self._judge_records(batch, self._get_records(batch))
+        return self._judge_records(batch, self.get_records(batch))
 
     def summarize_tests(self, batch: TestBatch, dictionary: Dictionary) -> list[TestSummary]:
-        records = self._get_records(batch)
+        records = self.get_records(batch)
         outcomes = self._judge_records(batch, records)
-        log_p = np.minimum(
-            log_ndtr(-records["z_score"].astype(np.float64)) + math.log(len(COMPONENT_NAMES)), 0.0
+        is_heterogeneous = (records["heterogeneity"] > _MIN_FLAGGED_HETEROGENEITY) | (
+            records["has_opposite_signs"] > 0
         )
-        flags = self._find_flags(records, outcomes)
-        return [
-            TestSummary(
-                key,
-                verdict=_VERDICT_NAMES[outcomes.verdict[row]],
-                effect=_round_figure(outcomes.effect[row]),
-                effect_lower=_round_figure(outcomes.effect_lower[row]),
-                effect_upper=_round_figure(outcomes.effect_upper[row]),
-                log_p=_round_figure(log_p[row]),
-                record_count=float(round(float(records["record_count"][row]))),
-                site_count=int(records["site_count"][row]),
-                heterogeneity=_round_figure(records["heterogeneity"][row]),
-                flags=tuple(name for name, is_set in flags.items() if is_set[row]),
+        flags = {
+            "borderline": self.find_borderline(records),
+            "heterogeneous": (outcomes.verdict == Verdict.DEPENDENT) & is_heterogeneous,
+            "site_specific": outcomes.site_specific,
+        }
+        log_p = list(map(_compute_log_p, compute_net_z_scores(records, self._thresholds.min_effect).tolist()))
+        figures = np.array(
+            [
+                outcomes.effect,
+                outcomes.effect_lower,
+                self.compute_upper_bounds(records),
+                log_p,
+                records["heterogeneity"],
+            ]
+        ).T.tolist()
+        rows = zip(
+            list_keys(batch, dictionary.names),
+            outcomes.verdict.tolist(),
+            figures,
+            records["record_count"].round().tolist(),
+            records["site_count"].tolist(),
+            np.array(list(flags.values())).T.tolist(),
+            strict=True,
+        )
+        summaries = []
+        for key, verdict, values, record_count, site_count, is_set in rows:
+            effect, lower, upper, log_p_value, heterogeneity = map(_round_figure, values)
+            summaries.append(
+                TestSummary(
+                    key,
+                    verdict=_VERDICT_NAMES[verdict],
+                    effect=effect,
+                    effect_lower=lower,
+                    effect_upper=upper,
+                    log_p=log_p_value,
+                    record_count=record_count,
+                    site_count=site_count,
+                    heterogeneity=heterogeneity,
+                    flags=tuple(name for name, value in zip(flags, is_set, strict=True) if value),
+                )
             )
-            for row, key in enumerate(list_keys(batch, dictionary.names))
-        ]
+        return summaries
+
+    def compute_upper_bounds(self, records: Records) -> NDArray[np.float32]:
+        """Return the bounds that users see. Unlike those of `TestOutcomes`, they include the misfit."""
+        upper = (
+            records["effect"] + np.float32(self.critical_z) * records["standard_error"] + records["misfit"]
+        )
+        return np.where(records["site_count"] > 0, np.minimum(upper, 1), np.float32(1))
+
+    def find_dependent(self, records: Records) -> NDArray[np.bool_]:
+        return compute_net_z_scores(records, self._thresholds.min_effect) > self.critical_z
+
+    def find_dependent_with_all_sites(self, records: Records) -> NDArray[np.bool_]:
+        """Return which tests would be dependent if no site were left out."""
+        critical_z, z_scores = self.critical_z, records["all_sites_z_score"].astype(np.float64)
+        lower = records["all_sites_effect"] * (1 - critical_z / np.maximum(z_scores, critical_z))
+        return lower > self._thresholds.min_effect
+
+    def find_borderline(self, records: Records) -> NDArray[np.bool_]:
+        """Return which verdicts could differ without the privacy noise, or with another draw of it."""
+        standard_error, noise_share = records["standard_error"], records["noise_share"].clip(0, 1)
+        noise_error = standard_error * np.sqrt(noise_share)
+        excess = records["effect"] - records["misfit"] - self._thresholds.min_effect
+        # Without noise the estimate would move by the noise's deviation, and its margin would shrink.
+        margin = self.critical_z * records["effect"] / np.maximum(records["z_score"], self.critical_z)
+        sampling_margin = self.critical_z * standard_error * np.sqrt(1 - noise_share)
+        is_close = np.where(
+            self.find_dependent(records),
+            excess - _DEPENDENT_BORDERLINE_Z * noise_error < margin,
+            excess + _OTHER_BORDERLINE_Z * noise_error > sampling_margin,
+        )
+        return is_close & (noise_error > 0)
 
     def _judge_records(self, batch: TestBatch, records: Records) -> TestOutcomes:
-        effect, standard_error = records["effect"].copy(), records["standard_error"]
-        lower = self._compute_lower_bounds(records)
-        upper = np.minimum(effect + np.float32(self.critical_z) * standard_error, np.float32(1))
-        is_dependent = lower > self._thresholds.min_effect
-        is_untestable = records["site_count"] == 0
-        upper[is_untestable] = 1
         self._load_pairs(batch)
-        has_lost_power = (standard_error > _POWER_LOSS_RATIO * self._pair_errors[batch.x, batch.y]) & (
-            effect + 2 * standard_error > self._pair_effects[batch.x, batch.y]
+        verdicts, bounds = np.empty(len(batch), np.uint8), np.empty((3, len(batch)), np.float32)
+        flags = np.empty((2, len(batch)), np.bool_)
+        thresholds = self._thresholds
+        _fill_outcomes(
+            np.require(records, requirements="C").view(),
+            batch.x.astype(np.intp) * len(self._pair_errors) + batch.y,
+            self._pair_effects.reshape(-1),
+            self._pair_errors.reshape(-1),
+            (self.critical_z, float(thresholds.min_effect), float(thresholds.max_undetected_effect)),
+            verdicts,
+            bounds,
+            flags,
         )
-        is_blind = self.critical_z * standard_error > self._thresholds.max_undetected_effect
-        verdict = np.full(len(batch), Verdict.INDEPENDENT, np.uint8)
-        verdict[has_lost_power | is_blind | self._find_unexplained(batch, records)] = Verdict.INCONCLUSIVE
-        verdict[is_dependent] = Verdict.DEPENDENT
-        verdict[is_untestable] = Verdict.UNTESTABLE
-        site_specific = (verdict == Verdict.INDEPENDENT) & self._find_single_site_effects(records)
-        return TestOutcomes(
-            verdict,
-            effect,
-            lower,
-            upper,
-            site_specific,
-            records["component"] >= COMPONENT_NAMES.index("common_nonlinear"),
-        )
-
-    def _find_single_site_effects(self, records: Records) -> NDArray[np.bool_]:
-        """Return which tests are dependent with the site that was left out, and show little without it."""
-        lower = _shrink_effects(records["all_sites_effect"], records["all_sites_z_score"], self.critical_z)
-        limits = np.maximum(_NOTABLE_Z * records["standard_error"], _MAX_SHARE_ELSEWHERE * lower)
-        is_absent_elsewhere = records["effect"] - records["misfit"] < limits
-        was_site_excluded = records["all_sites_z_score"] != records["z_score"]
-        return was_site_excluded & is_absent_elsewhere & (lower > self._thresholds.min_effect)
-
-    def _find_unexplained(self, batch: TestBatch, records: Records) -> NDArray[np.bool_]:
-        """Return which tests leave too much of the pair's dependence for misfit to pass as independence."""
-        pair_effects = self._pair_effects[batch.x, batch.y]
-        limits = np.maximum(
-            _MAX_EXCUSED_SHARE * np.where(np.isinf(pair_effects), 0, pair_effects), _MAX_EXCUSED_EFFECT
-        )
-        lower = _shrink_effects(records["effect"], records["z_score"], self.critical_z)
-        return lower > limits + self._thresholds.min_effect
-
-    def _compute_lower_bounds(self, records: Records) -> NDArray[np.float32]:
-        lower = _shrink_effects(records["effect"], records["z_score"], self.critical_z) - records["misfit"]
-        return np.maximum(lower, np.float32(0))
+        return TestOutcomes(verdicts, bounds[0], bounds[1], bounds[2], flags[0], flags[1])
 
     def _load_pairs(self, batch: TestBatch) -> None:
         is_new = np.isnan(self._pair_errors[batch.x, batch.y])
@@ -132,41 +164,86 @@ class ThresholdTester:
         codes = np.unique(batch.x[is_new].astype(np.int64) * variable_count + batch.y[is_new])
         x, y = (indices.astype(np.int16) for indices in np.divmod(codes, variable_count))
         no_variables = np.empty((len(codes), 0), np.int16)
-        records = self._get_records(TestBatch(x, y, no_variables, no_variables))
-        is_dependent = self._compute_lower_bounds(records) > self._thresholds.min_effect
-        self._pair_effects[x, y] = np.where(is_dependent, records["effect"], np.inf)
+        records = self.get_records(TestBatch(x, y, no_variables, no_variables))
+        self._pair_effects[x, y] = np.where(self.find_dependent(records), records["effect"], np.inf)
         self._pair_errors[x, y] = records["standard_error"]
 
-    def _find_flags(self, records: Records, outcomes: TestOutcomes) -> dict[str, NDArray[np.bool_]]:
-        is_dependent = outcomes.verdict == Verdict.DEPENDENT
-        standard_error = records["standard_error"]
-        # Without noise the estimate would move by the noise's deviation, and its margin would shrink.
-        movement = _BORDERLINE_Z * standard_error * np.sqrt(records["noise_share"])
-        sampling_margin = self.critical_z * standard_error * np.sqrt(1 - records["noise_share"].clip(0, 1))
-        excess = records["effect"] - records["misfit"] - self._thresholds.min_effect
-        is_close = np.where(
-            is_dependent,
-            outcomes.effect_lower - self._thresholds.min_effect < movement,
-            excess + movement > sampling_margin,
+
+def compute_net_z_scores(records: Records, min_effect: float) -> NDArray[np.float64]:
+    """Return z-scores against the hypothesis that the effect is at most its misfit plus `min_effect`."""
+    effects = records["effect"].astype(np.float64)
+    excess = np.maximum(effects - records["misfit"] - min_effect, 0)
+    return records["z_score"] * excess / np.maximum(effects, 1e-30)
+
+
+@compile_kernel
+def _fill_outcomes(
+    records: Records,
+    pairs: NDArray[np.intp],
+    pair_effects: NDArray[np.float32],
+    pair_errors: NDArray[np.float32],
+    limits: tuple[float, float, float],
+    verdicts: NDArray[np.uint8],
+    bounds: NDArray[np.float32],
+    flags: NDArray[np.bool_],
+) -> None:
+    """`bounds` gets the effects and their two bounds; `flags` gets site-specific, then nonlinear."""
+    critical_z, min_effect, max_undetected_effect = limits
+    for row in range(len(records)):
+        record: Any = records[row]
+        effect, error = np.float64(record.effect), np.float64(record.standard_error)
+        pair_effect = pair_effects[pairs[row]]
+        shrunk_effect = _shrink_effect(effect, record.z_score, critical_z)
+        lower = max(shrunk_effect - record.misfit, 0.0)
+        has_lost_power = (
+            error > _POWER_LOSS_RATIO * pair_errors[pairs[row]] and effect + 2 * error > pair_effect
         )
-        is_heterogeneous = (records["heterogeneity"] > _MIN_FLAGGED_HETEROGENEITY) | (
-            records["has_opposite_signs"] > 0
-        )
-        return {
-            "borderline": is_close & (movement > 0),
-            "heterogeneous": is_dependent & is_heterogeneous,
-            "site_specific": outcomes.site_specific,
-        }
+        # Misfit may not pass off much of the pair's dependence as independence.
+        excused = max(_MAX_EXCUSED_SHARE * pair_effect if pair_effect < np.inf else 0.0, _MAX_EXCUSED_EFFECT)
+        if record.site_count == 0:
+            verdict = Verdict.UNTESTABLE
+        elif lower > min_effect:
+            verdict = Verdict.DEPENDENT
+        elif (
+            has_lost_power
+            or critical_z * error > max_undetected_effect
+            or shrunk_effect > excused + min_effect
+        ):
+            verdict = Verdict.INCONCLUSIVE
+        else:
+            verdict = Verdict.INDEPENDENT
+        verdicts[row] = verdict.value
+        bounds[0, row], bounds[1, row] = effect, lower
+        bounds[2, row] = min(effect + critical_z * error, 1.0) if record.site_count else 1.0
+        flags[0, row] = verdict == Verdict.INDEPENDENT and _is_site_specific(record, critical_z, min_effect)
+        flags[1, row] = record.component >= _FIRST_NONLINEAR_COMPONENT
 
 
-def _shrink_effects(
-    effects: NDArray[np.float32], z_scores: NDArray[np.float32], critical_z: float
-) -> NDArray[np.float32]:
-    """Return lower bounds: exact for one cell, conservative for more, and 0 exactly at `critical_z`."""
-    critical = np.float32(max(critical_z, 1e-3))
-    return (effects * (1 - critical / np.maximum(z_scores, critical))).astype(np.float32)
+@compile_subroutine
+def _is_site_specific(record: Any, critical_z: float, min_effect: float) -> bool:
+    """Whether a test is dependent with the site that was left out, and shows little without it."""
+    if record.all_sites_z_score == record.z_score:
+        return False
+    lower = _shrink_effect(np.float64(record.all_sites_effect), record.all_sites_z_score, critical_z)
+    limit = max(_NOTABLE_Z * record.standard_error, _MAX_SHARE_ELSEWHERE * lower)
+    return lower > min_effect and record.effect - record.misfit < limit
 
 
-def _round_figure(value: np.floating) -> float:
+@compile_subroutine
+def _shrink_effect(effect: float, z_score: float, critical_z: float) -> float:
+    """Return a lower bound: exact for one cell, conservative for more, and 0 exactly at `critical_z`."""
+    return effect * (1 - critical_z / max(z_score, critical_z))
+
+
+def _compute_log_p(z_score: float) -> float:
+    """Return the logarithm of the normal tail, multiplied by the number of statistics that a test has."""
+    if z_score < _MAX_EXACT_TAIL_Z:
+        log_tail = math.log(math.erfc(z_score / math.sqrt(2)) / 2)
+    else:
+        log_tail = -z_score * z_score / 2 - math.log(z_score * math.sqrt(2 * math.pi)) - z_score**-2
+    return min(log_tail + math.log(len(COMPONENT_NAMES)), 0.0)
+
+
+def _round_figure(value: float) -> float:
     """Keep six significant digits, which also removes differences between the platforms' logarithms."""
     return float(f"{value:.6g}")

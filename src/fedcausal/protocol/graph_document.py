@@ -74,6 +74,8 @@ class Separation(TestKey, frozen=True, omit_defaults=True, gc=False):
 
     effect_upper: float = 0.0
     site_specific: bool = False
+    # Without the privacy noise, or with another draw of it, the pair could have an edge.
+    borderline: bool = False
 
 
 class Conflict(msgspec.Struct, frozen=True):
