@@ -18,7 +18,7 @@ MIN_RECORD_COUNT = 10
 _REQUEST_TYPES: dict[tuple[str, str], Any] = {
     ("GET", messages.STUDY_PATH): None,
     ("GET", messages.LEDGER_PATH): None,
-    ("GET", "/v1/site/leader"): None,
+    ("GET", messages.LEADER_PATH): None,
     ("PUT", messages.OFFER_PATH): messages.Offer,
     ("POST", messages.LEDGER_PATH): messages.SignedLedgerEntry,
     ("POST", messages.WORK_PATH): messages.WorkPoll,

@@ -16,9 +16,11 @@ from checker.promises.decided_tests import list_test_reads
 from checker.promises.disclosure import MIN_RECORD_COUNT
 from checker.wire import FINAL_STATES, Json, canonicalize_key, list_graph_tests
 from fedcausal.evidence.verification import verify_bundle
+from fedcausal.protocol.settings import Thresholds
 
-# The other fields of a summary depend on the thresholds.
-_STATISTICS = ("effect", "log_p", "record_count", "site_count")
+# The other fields of a summary depend on the thresholds, and a read of tests has the default ones.
+_STATISTICS = ("effect", "heterogeneity", "record_count", "site_count")
+_MAX_REQUEST_DELAY = 30.0
 
 
 def check_graphs(observations: Observations, exports: Exports) -> Iterator[str]:
@@ -30,11 +32,13 @@ def check_graphs(observations: Observations, exports: Exports) -> Iterator[str]:
     for search_id, graph in observations.graphs.items():
         yield from _check_roster(observations, search_id, graph)
         yield from _check_snapshots(observations, exports, search_id, graph)
+        has_default_effect = graph["settings"]["thresholds"]["min_effect"] == Thresholds().min_effect
+        names = (*_STATISTICS, "log_p") if has_default_effect else _STATISTICS
         for key, summary in list_graph_tests(graph):
             test = tests.get((graph["roster_version"], canonicalize_key(key)))
             if test is None:
                 yield f"graph {search_id} cites {key}, which is not decided under its roster"
-            elif summary and any(summary[name] != test["summary"][name] for name in _STATISTICS):
+            elif summary and any(summary[name] != test["summary"][name] for name in names):
                 yield f"graph {search_id} cites {summary}, but its roster decided {test['summary']}"
 
 
@@ -145,11 +149,16 @@ def _check_snapshots(
                 if exports.count_records(exports.paths[cohort.cohort_id]) >= MIN_RECORD_COUNT
             ]
             for item, offer in offers
-            # An attempt without a confirmation can take effect at any later time.
-            if item.end >= last_start or not item.is_success
+            if _get_last_effect_time(item) >= last_start
         ]
         if (cohort_ids := [cohort["cohort_id"] for cohort in site["cohorts"]]) not in snapshots:
             yield f"graph {search_id} has cohorts {cohort_ids} of {site['name']}, not its current snapshot"
+
+
+def _get_last_effect_time(exchange: Exchange) -> float:
+    """A request without a response may wait in a paused replica's socket, or behind a partition."""
+    is_settled = exchange.status or exchange.response.startswith(b"Connect")
+    return exchange.end if is_settled else exchange.start + _MAX_REQUEST_DELAY
 
 
 def _check_roster(observations: Observations, search_id: str, graph: Json) -> Iterator[str]:

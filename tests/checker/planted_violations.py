@@ -180,9 +180,6 @@ def leave_out_added_cohort(editor):
     offer = next(offer for item, offer in editor.observations.offers if item.actor == site and offer.cohorts)
     added_id = editor.get_cohort_id(editor.directory.get_addition_paths(editor.plan.growing_sites[0])[0])
     offer = replace(offer, cohorts=(*offer.cohorts, replace(offer.cohorts[0], cohort_id=added_id)))
-    editor.history.exchanges = [
-        item for item in editor.history.exchanges if item.path != messages.OFFER_PATH or item.is_success
-    ]
     editor.append_exchange(site, "PUT", messages.OFFER_PATH, messages.encode_message(offer), 204)
     editor.append_search()
 
