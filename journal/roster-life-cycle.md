@@ -61,3 +61,13 @@ timeout started at each search's request.
 Counting from the site's last contact would exclude, at once, a site that was down for maintenance all day and is just
 starting. So the wait carries over only after it has timed out once, ends with the site's next poll, and still leaves 5 s
 for each search. The state is the leader's alone, so a failover costs one more full timeout.
+
+## Noise decided the quorum
+
+A timeout test hung in 7 of 25 repeated runs. It looked like a search that failed to resume, but the search had paused by its
+own rule: "the available sites hold 80.0% of the records; the quorum is 80.0%". Four of five equal sites sit exactly on both
+default limits, so the noise in the counts decided, and the noise follows the sites' names, which followed the test order.
+Anyone who splits a file into five equal sites for a trial meets the same coin toss.
+
+Rounding the share to whole percent would accept 79.5% of 500 million records, which noise cannot explain. The quorum now
+allows a shortfall of five standard deviations of the default noise, capped at 0.25% for small studies.

@@ -17,6 +17,16 @@ def test_exactly_the_required_share_of_sites_is_a_quorum(site_count, required_co
     assert find_quorum_failure(submitted, build_shares(*[100] * (required_count - 1)), SearchSettings())
 
 
+@pytest.mark.parametrize(
+    ("kept_count", "lost_count", "is_quorum"),
+    [(9_990, 10_060, True), (9_990, 10_200, False), (10**7, 10**7 + 200, False), (100, 105, False)],
+)
+def test_only_a_shortfall_within_the_count_noise_is_allowed(kept_count, lost_count, is_quorum):
+    kept_counts = [kept_count] * 4
+    submitted, remaining = build_shares(*kept_counts, lost_count), build_shares(*kept_counts)
+    assert (find_quorum_failure(submitted, remaining, SearchSettings()) is None) == is_quorum
+
+
 def test_later_sites_and_records_do_not_make_up_for_a_loss():
     submitted = build_shares(100, 100, 100, 100, 200)
     remaining = build_shares(900, 100, 100, 100) | {"joined": SiteShare(5000, frozenset("ab"))}

@@ -7,6 +7,10 @@ from dataclasses import dataclass
 from fedcausal.protocol.settings import SearchSettings
 
 _MAX_LISTED_NAME_COUNT = 10
+# Counts are noisy, and noise must not decide whether four of five equal sites are a quorum. At the default
+# noise plan and quorum, the shortfall has a standard deviation of 8 records times the root of the site count.
+_NOISE_ALLOWANCE = 40
+_MAX_NOISE_ALLOWANCE_FRACTION = 0.0025
 
 
 @dataclass(frozen=True)
@@ -37,7 +41,8 @@ def find_quorum_failure(
     counts = {name: share.record_count or mean_count for name, share in submitted.items()}
     kept_count = sum(min(counts[name], remaining[name].record_count or 0) for name in kept_names)
     total_count = sum(counts.values())
-    if kept_count < _round_up(settings.quorum.record_fraction * total_count):
+    allowance = min(_NOISE_ALLOWANCE * math.sqrt(len(counts)), _MAX_NOISE_ALLOWANCE_FRACTION * total_count)
+    if kept_count + allowance < settings.quorum.record_fraction * total_count:
         return (
             f"the available sites hold {kept_count / total_count:.1%} of the records; "
             f"the quorum is {settings.quorum.record_fraction:.1%}"
