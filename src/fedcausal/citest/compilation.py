@@ -11,3 +11,5 @@ compile_kernel = compile_cached(error_model="numpy", _nrt=False)
 compile_subroutine = njit(
     error_model="numpy", _nrt=False, forceinline=True, no_cpython_wrapper=True, no_cfunc_wrapper=True
 )
+# For a large subroutine with one caller, whose callees would otherwise be optimized once more.
+compile_inline = njit(inline="always")

@@ -10,12 +10,19 @@ from fedcausal.citest.combination import (
     Shape,
     write_record,
 )
-from fedcausal.citest.compilation import compile_kernel, compile_subroutine
+from fedcausal.citest.compilation import compile_inline, compile_kernel, compile_subroutine
 from fedcausal.citest.covariances import Strata
 from fedcausal.citest.lanes import LANE_COUNT
 from fedcausal.citest.misfit import estimate_misfits
-from fedcausal.citest.records import Records
-from fedcausal.citest.schedule import Schedule, Scratch, fetch_and_increment, get_thread_scratch
+from fedcausal.citest.schedule import Schedule, Scratch
+from fedcausal.citest.thread_team import (
+    CALLER,
+    Signals,
+    claim_chunk,
+    finish_chunk,
+    start_batch,
+    wait_for_signal,
+)
 from fedcausal.citest.whitening import factorize_covariances, propagate_errors, whiten_cross_block
 from fedcausal.citest.workspace import (
     COUNT,
@@ -30,70 +37,57 @@ from fedcausal.citest.workspace import (
 from fedcausal.protocol.tester import NO_VARIABLE
 
 
-def run_chunks(
-    strata: Strata, holders: NDArray[np.bool_], records: Records, schedule: Schedule
-) -> tuple[Estimates, Shape]:
-    """Run chunks until none is left. Any number of threads may call this with one schedule.
-
-    Fill the testable `records`, which start as zeros, and return the estimates of the last test, which
-    are valid until the thread's next call. `holders[variable, stratum]` says which strata hold a variable.
-    """
-    scratch = get_thread_scratch(len(strata.sites), schedule.sizes)
-    return scratch.estimates, _run_chunks(strata, holders, records, schedule, scratch)
-
-
 @compile_kernel
-def _run_chunks(
-    strata: Strata, holders: NDArray[np.bool_], records: Records, schedule: Schedule, scratch: Scratch
+def run_chunks(
+    strata: Strata,
+    holders: NDArray[np.bool_],
+    schedule: Schedule,
+    scratch: Scratch,
+    signals: Signals,
+    member: int,
+    chunk_count: int,
+    member_count: int,
 ) -> Shape:
+    """Run chunks as one `member` of a team. `holders[variable, stratum]` says which strata hold a variable.
+
+    The caller shares `chunk_count` chunks among `member_count` members and returns once they are finished,
+    with the shape of its last test in `scratch.estimates`. A helper returns once the team is stopped.
+    """
     shape = Shape(0, 0, 0)
-    chunk = fetch_and_increment(schedule.next_chunk)
-    while chunk < len(schedule.chunks):
-        given_count = schedule.chunks[chunk, 2]
-        rows = schedule.rows[schedule.chunks[chunk, 0] : schedule.chunks[chunk, 1]]
-        job_count = _list_jobs(holders, schedule, rows, given_count, scratch)
-        shape = _run_jobs(strata, rows, given_count, job_count, scratch, records)
-        chunk = fetch_and_increment(schedule.next_chunk)
-    return shape
+    if member == CALLER:
+        start_batch(signals, chunk_count, member_count)
+    while True:
+        chunk = claim_chunk(signals)
+        if chunk >= 0:
+            job_count = _list_jobs(holders, schedule, chunk, scratch.jobs)
+            shape = _run_jobs(strata, schedule, np.int64(schedule.chunks[chunk, 2]), job_count, scratch)
+            finish_chunk(signals)
+        elif not wait_for_signal(signals, member) or member == CALLER:
+            return shape
 
 
 @compile_subroutine
-def _list_jobs(
-    holders: NDArray[np.bool_],
-    schedule: Schedule,
-    rows: NDArray[np.int64],
-    given_count: int,
-    scratch: Scratch,
-) -> int:
-    """Fill `scratch.variables` and `scratch.jobs` for the tests in `rows`, and return the number of jobs."""
-    variables, jobs, job_count = scratch.variables, scratch.jobs, 0
-    for test in range(len(rows)):
-        row = rows[test]
-        for position in range(given_count):
-            variables[test, position] = schedule.z[row, position]
-        variables[test, given_count], variables[test, given_count + 1] = schedule.x[row], schedule.y[row]
+def _list_jobs(holders: NDArray[np.bool_], schedule: Schedule, chunk: int, jobs: NDArray[np.int64]) -> int:
+    """Fill `jobs` with each test and each stratum that holds its variables, and return their number."""
+    job_count = 0
+    for test in range(schedule.chunks[chunk, 0], schedule.chunks[chunk, 1]):
         for stratum in range(holders.shape[1]):
             is_held = True
-            for position in range(given_count + 2):
-                is_held &= holders[variables[test, position], stratum]
+            for position in range(schedule.chunks[chunk, 2] + 2):
+                is_held &= holders[schedule.variables[test, position], stratum]
             for column in range(schedule.restriction.shape[1]):
-                variable = schedule.restriction[row, column]
+                variable = schedule.restriction[test, column]
                 is_held &= variable == NO_VARIABLE or holders[variable, stratum]
             jobs[0, job_count], jobs[1, job_count] = test, stratum
             job_count += is_held
     return job_count
 
 
-@compile_subroutine
+@compile_inline
 def _run_jobs(
-    strata: Strata,
-    rows: NDArray[np.int64],
-    given_count: int,
-    job_count: int,
-    scratch: Scratch,
-    records: Records,
+    strata: Strata, schedule: Schedule, given_count: int, job_count: int, scratch: Scratch
 ) -> Shape:
-    variables, work, estimates = scratch.variables, scratch.work, scratch.estimates
+    variables, work, estimates = schedule.variables, scratch.work, scratch.estimates
     tests, job_strata = scratch.jobs[0, :job_count], scratch.jobs[1, :job_count]
     row_count = main_cell_count = cell_count = 0
     for start in range(0, len(tests), LANE_COUNT):
@@ -117,7 +111,8 @@ def _run_jobs(
             shape = Shape(row_count, main_cell_count, cell_count)
             row_count += _write_estimates(strata, work, given_count, job - start, estimates, shape)
             if row_count and (job + 1 == len(tests) or test != tests[job + 1]):
-                write_record(estimates, Shape(row_count, main_cell_count, cell_count), records, rows[test])
+                shape = Shape(row_count, main_cell_count, cell_count)
+                write_record(estimates, shape, schedule.records, np.int64(schedule.rows[test]))
     return Shape(row_count, main_cell_count, cell_count)
 
 

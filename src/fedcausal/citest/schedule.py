@@ -1,30 +1,28 @@
-"""Divides a batch of moment tests into chunks, which threads take without the interpreter lock."""
+"""Divides a batch of moment tests into chunks, in memory that the kernel's threads share."""
 
-import threading
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-from numba import types
-from numba.extending import intrinsic
 from numpy.typing import NDArray
 
 from fedcausal.citest.combination import Estimates, allocate_estimates
-from fedcausal.citest.compilation import compile_kernel
+from fedcausal.citest.compilation import compile_kernel, compile_subroutine
 from fedcausal.citest.covariances import Strata
+from fedcausal.citest.records import RECORD_DTYPE, Records
 from fedcausal.citest.workspace import Workspace, allocate_workspace
 from fedcausal.protocol.tester import NO_VARIABLE, TestBatch
 
-# Tests times strata in a chunk, which then takes 0.1 to 3 ms. Its last vector of lanes is partly idle.
-_MIN_CHUNK_JOB_COUNT, _MAX_CHUNK_JOB_COUNT = 256, 4096
-_CHUNKS_PER_THREAD = 32
-
-_thread_state = threading.local()
+MAX_SCHEDULED_TEST_COUNT = 1 << 18
+# Tests times strata in a chunk, which then takes 0.05 to 1 ms. Its last vector of lanes is partly idle.
+_MIN_CHUNK_JOB_COUNT, _MAX_CHUNK_JOB_COUNT = 128, 2048
+_CHUNKS_PER_THREAD = 16
 
 
 class Sizes(NamedTuple):
     """Upper bounds over the tests of a batch."""
 
-    position_count: int
+    given_count: int
+    restriction_count: int
     # Features of all conditioners together, of X and of Y.
     given_size: int
     x_size: int
@@ -32,66 +30,59 @@ class Sizes(NamedTuple):
 
 
 class Schedule(NamedTuple):
-    # The columns of the batch.
-    x: NDArray[np.int16]
-    y: NDArray[np.int16]
-    z: NDArray[np.int16]
+    # One row for each test, in ascending order of the number of conditioners: its Z, X and Y; its
+    # restriction; and its row in the batch.
+    variables: NDArray[np.int16]
     restriction: NDArray[np.int16]
-    # The batch's rows, in ascending order of their number of conditioners.
-    rows: NDArray[np.int64]
-    # For each chunk: its start and stop in `rows`, and the number of conditioners of all its tests.
-    chunks: NDArray[np.int64]
-    # One element, which the threads increment.
-    next_chunk: NDArray[np.int64]
-    sizes: Sizes
+    rows: NDArray[np.int32]
+    # For each chunk: its first test, the test after its last, and the number of conditioners of each.
+    chunks: NDArray[np.int32]
+    # In the order of the batch.
+    records: Records
 
 
 class Scratch(NamedTuple):
     """The memory of one thread."""
 
-    # One row for each test of a chunk: its Z, X and Y.
-    variables: NDArray[np.int16]
-    # Shape (2, job): the test's row in `variables`, and a stratum that holds its variables.
+    # Shape (2, job): a test of the schedule, and a stratum that holds its variables.
     jobs: NDArray[np.int64]
     work: Workspace
     estimates: Estimates
 
 
-def create_schedule(strata: Strata, batch: TestBatch, thread_count: int) -> Schedule:
+def measure_batch(strata: Strata, batch: TestBatch) -> Sizes:
     x, y, z, restriction = batch.get_columns()
-    stratum_count = max(len(strata.sites), 1)
-    job_count = len(batch) * stratum_count // (_CHUNKS_PER_THREAD * thread_count)
-    chunk_size = max(min(max(job_count, _MIN_CHUNK_JOB_COUNT), _MAX_CHUNK_JOB_COUNT) // stratum_count, 1)
-    given_counts, histogram = np.empty(len(batch), np.int16), np.zeros(z.shape[1] + 1, np.int64)
-    sizes = _measure_tests(
-        strata.max_feature_counts, strata.target_slot_counts, x, y, z, given_counts, histogram
-    )
-    rows = np.empty(len(batch), np.int64)
-    chunks = np.empty((len(batch) // chunk_size + len(histogram), 3), np.int64)
-    chunk_count = _sort_tests(given_counts, histogram, chunk_size, rows, chunks)
-    # The tests with most conditioners take longest, so they start first.
+    sizes = _measure_tests(strata.max_feature_counts, strata.target_slot_counts, x, y, z)
+    return Sizes(z.shape[1], restriction.shape[1], *sizes)
+
+
+def allocate_schedule(sizes: Sizes) -> Schedule:
+    """Pages that are never written take no memory."""
     return Schedule(
-        x, y, z, restriction, rows, chunks[:chunk_count][::-1].copy(), np.zeros(1, np.int64), sizes
+        np.empty((MAX_SCHEDULED_TEST_COUNT, sizes.given_count + 2), np.int16),
+        np.empty((MAX_SCHEDULED_TEST_COUNT, sizes.restriction_count), np.int16),
+        np.empty(MAX_SCHEDULED_TEST_COUNT, np.int32),
+        np.empty((MAX_SCHEDULED_TEST_COUNT, 3), np.int32),
+        np.empty(MAX_SCHEDULED_TEST_COUNT, RECORD_DTYPE),
     )
 
 
-def get_thread_scratch(stratum_count: int, sizes: Sizes) -> Scratch:
-    """Return the thread's memory, enlarged if necessary. Allocating it would hold the interpreter lock."""
-    required = (stratum_count, *sizes)
-    capacities = getattr(_thread_state, "capacities", (-1,) * len(required))
-    if (enlarged := tuple(map(max, required, capacities))) != capacities:
-        _thread_state.scratch = _allocate_scratch(enlarged[0], Sizes(*enlarged[1:]))
-        _thread_state.capacities = enlarged
-    scratch: Scratch = _thread_state.scratch
-    return scratch
-
-
-def _allocate_scratch(stratum_count: int, sizes: Sizes) -> Scratch:
+def allocate_scratch(stratum_count: int, sizes: Sizes) -> Scratch:
     return Scratch(
-        np.empty((_MAX_CHUNK_JOB_COUNT, sizes.position_count), np.int16),
         np.empty((2, max(_MAX_CHUNK_JOB_COUNT, stratum_count)), np.int64),
-        allocate_workspace(*sizes),
+        allocate_workspace(sizes.given_count + 2, sizes.given_size, sizes.x_size, sizes.y_size),
         allocate_estimates(stratum_count, sizes.x_size * sizes.y_size),
+    )
+
+
+def fill_schedule(schedule: Schedule, batch: TestBatch, stratum_count: int, thread_count: int) -> int:
+    """Return the number of chunks. The batch's records start as zeros."""
+    job_count = len(batch) * stratum_count // (_CHUNKS_PER_THREAD * thread_count)
+    job_count = min(max(job_count, _MIN_CHUNK_JOB_COUNT), _MAX_CHUNK_JOB_COUNT)
+    chunk_size = max(job_count // max(stratum_count, 1), 1)
+    schedule.records[: len(batch)].view(np.uint8).fill(0)
+    return int(
+        _sort_tests(*batch.get_columns(), chunk_size, np.zeros(batch.z.shape[1] + 1, np.int64), schedule)
     )
 
 
@@ -102,58 +93,57 @@ def _measure_tests(
     x: NDArray[np.int16],
     y: NDArray[np.int16],
     z: NDArray[np.int16],
-    given_counts: NDArray[np.int16],
-    histogram: NDArray[np.int64],
-) -> Sizes:
-    """Fill each test's number of conditioners, and the histogram of those numbers.
-
-    Lanes are padded to the most features at each position, so `given_size` adds the maxima of the columns.
-    """
+) -> tuple[int, int, int]:
+    """Lanes are padded to the most features at each position, so the columns' maxima add up."""
     x_size = y_size = given_size = 0
     for row in range(len(x)):
-        given_count = 0
-        for column in range(z.shape[1]):
-            given_count += z[row, column] != NO_VARIABLE
-        given_counts[row] = given_count
-        histogram[given_count] += 1
         x_size, y_size = max(x_size, slot_counts[x[row]]), max(y_size, slot_counts[y[row]])
     for column in range(z.shape[1]):
         column_size = 0
         for row in range(len(x)):
             column_size = max(column_size, feature_counts[z[row, column]] * (z[row, column] != NO_VARIABLE))
         given_size += column_size
-    return Sizes(z.shape[1] + 2, given_size, x_size, y_size)
+    return given_size, x_size, y_size
+
+
+@compile_subroutine
+def _count_conditioners(z: NDArray[np.int16], row: int) -> int:
+    count = 0
+    for column in range(z.shape[1]):
+        count += z[row, column] != NO_VARIABLE
+    return count
 
 
 @compile_kernel
 def _sort_tests(
-    given_counts: NDArray[np.int16],
-    histogram: NDArray[np.int64],
+    x: NDArray[np.int16],
+    y: NDArray[np.int16],
+    z: NDArray[np.int16],
+    restriction: NDArray[np.int16],
     chunk_size: int,
-    rows: NDArray[np.int64],
-    chunks: NDArray[np.int64],
+    offsets: NDArray[np.int64],
+    schedule: Schedule,
 ) -> int:
-    """Fill `rows` and `chunks` by a counting sort, which overwrites `histogram`. Return the chunk count."""
+    """Run a counting sort on the number of conditioners, for which `offsets` starts as zeros."""
+    for row in range(len(x)):
+        offsets[_count_conditioners(z, row)] += 1
     start = chunk_count = 0
-    for given_count in range(len(histogram)):
-        stop = start + histogram[given_count]
-        histogram[given_count] = start
+    for given_count in range(len(offsets)):
+        stop = start + offsets[given_count]
+        offsets[given_count] = start
         while start < stop:
-            chunks[chunk_count, 0], chunks[chunk_count, 2] = start, given_count
-            start = chunks[chunk_count, 1] = min(start + chunk_size, stop)
+            schedule.chunks[chunk_count, 0], schedule.chunks[chunk_count, 2] = start, given_count
+            start = schedule.chunks[chunk_count, 1] = min(start + chunk_size, stop)
             chunk_count += 1
-    for row in range(len(given_counts)):
-        rows[histogram[given_counts[row]]] = row
-        histogram[given_counts[row]] += 1
+    for row in range(len(x)):
+        given_count = _count_conditioners(z, row)
+        test = offsets[given_count]
+        offsets[given_count] += 1
+        schedule.rows[test] = row
+        for column in range(z.shape[1]):
+            schedule.variables[test, column] = z[row, column]
+        schedule.variables[test, given_count], schedule.variables[test, given_count + 1] = x[row], y[row]
+        for column in range(schedule.restriction.shape[1]):
+            is_listed = column < restriction.shape[1]
+            schedule.restriction[test, column] = restriction[row, column] if is_listed else NO_VARIABLE
     return chunk_count
-
-
-@intrinsic
-def fetch_and_increment(typing_context: Any, counter_type: Any) -> Any:
-    """Atomically add 1 to the first element of an int64 array, and return its previous value."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        address = context.make_array(counter_type)(context, builder, arguments[0]).data
-        return builder.atomic_rmw("add", address, context.get_constant(types.int64, 1), "monotonic")
-
-    return types.int64(counter_type), generate_code
