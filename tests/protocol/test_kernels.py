@@ -27,6 +27,28 @@ def compute_value(value):
 
 print(compute_value(10), len(compute_value.stats.cache_misses))
 """
+RAISING_CALLER = """
+import numba
+import numpy as np
+from fedcausal.protocol.kernels import compile_cached
+
+@numba.njit
+def allocate_values(size):
+    if size == 7:
+        raise ValueError("bad size", size)
+    return np.zeros(size)
+
+@compile_cached()
+def count_values(size):
+    return len(allocate_values(size))
+
+for size in (7, -1):
+    try:
+        count_values(size)
+    except ValueError as error:
+        print(error)
+print(len(count_values.stats.cache_misses))
+"""
 
 
 def run_callers(directory, factor, offset, process_count=1):
@@ -55,6 +77,25 @@ def test_cached_kernel_is_loaded_without_importing_the_compiler(tmp_path):
     environment = os.environ | {"PYTHONPATH": os.pathsep.join([str(tmp_path), *sys.path])}
     output = subprocess.check_output([sys.executable, "-B", "-c", code], env=environment)
     assert output.split() == [b"21", b"0", b"False"]
+
+
+def test_new_kernel_links_a_callee_that_was_loaded_from_the_cache(tmp_path):
+    run_callers(tmp_path, 2, 1)
+    code = "import numba; from caller import compute_value; print(numba.njit(lambda x: compute_value(x))(3))"
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join([str(tmp_path), *sys.path])}
+    output = subprocess.check_output([sys.executable, "-B", "-c", code], env=environment)
+    assert output.split() == [b"21", b"0", b"7"]
+
+
+def test_cached_kernel_raises_its_callees_exception(tmp_path):
+    (tmp_path / "raising.py").write_text(RAISING_CALLER)
+    for expected_miss_count in (b"1", b"0"):
+        output = subprocess.check_output([sys.executable, "-B", tmp_path / "raising.py"])
+        assert output.splitlines() == [
+            b"('bad size', 7)",
+            b"negative dimensions not allowed",
+            expected_miss_count,
+        ]
 
 
 def test_failed_compilation_releases_its_lock(tmp_path, monkeypatch):

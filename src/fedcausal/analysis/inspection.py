@@ -79,9 +79,15 @@ class Inspector:
 
     def describe_test(self, key: TestKey) -> TestDescription:
         """Return each contributing site's part in the test, from stored answers."""
-        [(_, batch)] = build_batches([key], self.roster.dictionary)
-        [canonical_key] = list_keys(batch, self.roster.dictionary.names)
-        return self.load_engine().describe_test(canonical_key)
+        return self.describe_tests([key])[key]
+
+    def describe_tests(self, keys: Sequence[TestKey]) -> dict[TestKey, TestDescription]:
+        """Like `describe_test`, with one conversion of all keys."""
+        return {
+            keys[row]: self.load_engine().describe_test(canonical_key)
+            for rows, batch in build_batches(keys, self.roster.dictionary)
+            for row, canonical_key in zip(rows, list_keys(batch, self.roster.dictionary.names), strict=True)
+        }
 
     def _read_batch(self, batch: TestBatch) -> Records:
         return self.decided_tests.find_records(batch)[1]

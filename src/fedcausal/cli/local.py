@@ -11,7 +11,7 @@ from fedcausal.cli.analyst_options import create_output_directory, with_search_s
 from fedcausal.cli.analyst_output import print_line, print_table, print_warning
 from fedcausal.cli.analyst_progress import ProgressDisplay
 from fedcausal.protocol.errors import FedcausalError, InputError
-from fedcausal.protocol.garbage_collection import reduce_collection_frequency
+from fedcausal.protocol.garbage_collection import defer_collection
 
 if TYPE_CHECKING:
     from fedcausal.protocol.graph_document import GraphDocument
@@ -69,7 +69,7 @@ def run_command(
 
 
 @with_search_settings
-@reduce_collection_frequency()
+@defer_collection()
 def reference_command(
     study_directory: StudyArgument,
     output_directory: OutputOption,

@@ -24,6 +24,7 @@ if TYPE_CHECKING:
     from fedcausal.citest.description import SiteEffect, TestDescription
 
 _MAX_ADJUSTED_EFFECT_COUNT = 8
+_ROW_LEVEL_TITLE = "Row-level test"
 
 RowLevelKeys = dict[tuple[str, str], TestKey]
 
@@ -84,15 +85,17 @@ class Evidence:
         reasons = [reason for edge in edges for reason in (edge.source_reason, edge.target_reason) if reason]
         keys = [*deciding_keys, *(TestKey(key.x, key.y) for key in deciding_keys)]
         keys += [key for reason in reasons for key in reason.tests]
-        self._summaries |= {t.summary.key: t.summary for t in inspector.find_tests(keys, thresholds) if t}
-        self._descriptions = {key: inspector.describe_test(key) for key in set(deciding_keys)}
+        self._summaries |= {
+            t.summary.key: t.summary for t in inspector.find_tests(list(set(keys)), thresholds) if t
+        }
+        self._descriptions = inspector.describe_tests(list(set(deciding_keys)))
         descriptions = [self._descriptions[key] for key in list_adjacency_keys(edges)]
         self.stabilities = {entry.test: entry for entry in assess_tests(descriptions, thresholds, inspector)}
 
     def explain_tests(self, title: str, key: TestKey) -> tuple[ExplainedTest, ...]:
         """Return the test and, for comparison, the pair's row-level and unadjusted tests."""
         titles = {key: title}
-        titles.setdefault(self._row_level_keys.get((key.x, key.y), key), "Row-level test")
+        titles.setdefault(self._row_level_keys.get((key.x, key.y), key), _ROW_LEVEL_TITLE)
         if key.given:
             titles[TestKey(key.x, key.y)] = "Before adjustment"
         return tuple(
@@ -115,6 +118,8 @@ class Evidence:
         summary, description = self._summaries[key], self._descriptions.get(key)
         sites = tuple(map(_round_estimate, description.sites if description else ()))
         sentence = wording.describe_test(summary, self._thresholds)
+        if title == _ROW_LEVEL_TITLE and summary.verdict == "independent":
+            sentence += " It could have missed the effect that the other tests show, so the edge stays."
         effects = description.adjusted_effects[:_MAX_ADJUSTED_EFFECT_COUNT] if description else ()
         effect_sentences = tuple(map(wording.describe_adjusted_effect, effects))
         return ExplainedTest(title, wording.describe_key(key), sentence, summary, sites, effect_sentences)

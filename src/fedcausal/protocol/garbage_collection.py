@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 # The default of 700 makes the collector scan a search's facts and findings again and again.
-_YOUNG_OBJECT_THRESHOLD = 100_000
+_YOUNG_OBJECT_THRESHOLD = 1_000_000
 
 
 @contextmanager
@@ -17,3 +17,11 @@ def reduce_collection_frequency() -> Iterator[None]:
         yield
     finally:
         gc.set_threshold(*thresholds)
+
+
+@contextmanager
+def defer_collection() -> Iterator[None]:
+    """For a command whose objects live until the process exits: they are never scanned afterwards."""
+    with reduce_collection_frequency():
+        yield
+        gc.freeze()

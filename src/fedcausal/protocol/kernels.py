@@ -10,9 +10,10 @@ from pathlib import Path
 from types import CodeType
 from typing import IO, Any
 
+import llvmlite.binding as llvm
 import numba
 import numpy as np
-from numba.core.caching import FunctionCache
+from numba.core.caching import CompileResultCacheImpl, FunctionCache
 from numba.core.runtime import rtsys
 
 # After this many seconds, the process that holds a lock counts as paused.
@@ -24,12 +25,36 @@ def compile_cached(**options: object) -> Callable[[Callable[..., Any]], Any]:
     """Return `numba.njit(cache=True, nogil=True, **options)`, with the two guarantees of `_SharedCache`."""
 
     def compile_function(function: Callable[..., Any]) -> Any:
-        kernel = numba.njit(nogil=True, **options)(function)
+        kernel = numba.njit(nogil=True, no_cfunc_wrapper=True, **options)(function)
         kernel._cache = _SharedCache(function, repr(sorted(options.items())))
         kernel._compiler.compile = kernel._cache.release_on_error(kernel._compiler.compile)
         return kernel
 
     return compile_function
+
+
+class _MachineCodeLoader(CompileResultCacheImpl):
+    """Loads what a call needs, in a third of numba's time. The stored form is numba's own."""
+
+    def reduce(self, overload: Any) -> tuple[object, ...]:
+        *parts, environments = super().reduce(overload)
+        # Restoring a callee's environment imports its module, and only object mode reads its constants.
+        return (*parts, tuple(environment for environment in environments if environment.consts))
+
+    def rebuild(self, target_context: Any, payload: tuple[Any, ...]) -> Any:
+        (name, kind, (machine_code, bitcode)), descriptor, *parts = payload
+        symbols = descriptor.llvm_func_name, descriptor.llvm_cpython_wrapper_name
+        target_context.codegen()._engine._defined_symbols.update(symbols)
+        library = name, kind, (machine_code, _get_empty_bitcode())
+        overload = super().rebuild(target_context, (library, descriptor, *parts))
+        # Only the compilation of a caller needs the bitcode.
+        overload.library._get_module_for_linking = cache(lambda: llvm.parse_bitcode(bitcode))
+        return overload
+
+
+@cache
+def _get_empty_bitcode() -> bytes:
+    return llvm.parse_assembly("").as_bitcode()
 
 
 class _SharedCache(FunctionCache):
@@ -38,6 +63,8 @@ class _SharedCache(FunctionCache):
     numba's own cache checks only the file of the kernel itself, so after an upgrade it can run old
     code. It also lets two processes store different signatures under one file name.
     """
+
+    _impl_class = _MachineCodeLoader
 
     def __init__(self, function: Callable[..., Any], options: str) -> None:
         super().__init__(function)
@@ -75,7 +102,12 @@ class _SharedCache(FunctionCache):
         return compile_or_release
 
     def _index_key(self, signature: object, codegen: object) -> tuple[object, ...]:
-        return (*super()._index_key(signature, codegen), self._options, _hash_dependencies(self._py_func))
+        return (
+            *super()._index_key(signature, codegen),
+            self._options,
+            _hash_dependencies(self._py_func),
+            _hash_file(__file__),
+        )
 
     def _acquire_lock(self, mode: int) -> None:
         self._release_lock()
