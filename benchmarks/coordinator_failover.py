@@ -8,7 +8,9 @@ python -m benchmarks.coordinator_failover STUDY [--round-trip-ms 80] [--replicas
 
 import argparse
 import asyncio
+import os
 import statistics
+import tempfile
 import threading
 import time
 from collections import defaultdict
@@ -19,15 +21,20 @@ import msgspec
 from msgspec.structs import replace
 
 from benchmarks.coordinator import replace_cohorts, run_search, submit_search, wait_for_status
-from fedcausal.coordinator.setup import SETTINGS_FILE_NAME, read_replica_settings
+from fedcausal.coordinator.setup import (
+    SETTINGS_FILE_NAME,
+    ReplicaAddress,
+    init_cluster,
+    read_replica_settings,
+)
 from fedcausal.protocol import api
 from fedcausal.protocol.connection import Connection
 from fedcausal.protocol.settings import SearchSettings
-from fedcausal.simulation.local_cluster import create_local_cluster, reserve_port
+from fedcausal.simulation.local_cluster import LocalCluster, reserve_port
 from fedcausal.simulation.local_study import open_study
 from fedcausal.simulation.node import Node
 
-# The proxy listens on the replicas' advertised address, and the replicas on this one.
+# Each replica advertises its own loopback address, where the proxy listens. All listen on this one.
 BIND_HOST = "127.0.0.2"
 
 
@@ -39,7 +46,7 @@ class Network:
         self._tasks = set()
         threading.Thread(target=self._loop.run_forever, daemon=True).start()
 
-    def add_link(self, port, target_port, names):
+    def add_link(self, host, port, target_port, names):
         """Forward `port`. The link carries nothing while one of `names` is isolated."""
 
         async def handle_connection(reader, writer):
@@ -53,7 +60,7 @@ class Network:
                     self._forward(reader, target_writer, names), self._forward(target_reader, writer, names)
                 )
 
-        server = asyncio.start_server(handle_connection, "127.0.0.1", port, backlog=1024)
+        server = asyncio.start_server(handle_connection, host, port, backlog=1024)
         asyncio.run_coroutine_threadsafe(server, self._loop).result()
 
     async def _forward(self, reader, writer, names):
@@ -77,13 +84,27 @@ class Network:
         await reading
 
 
+def create_cluster(options, stack):
+    """Replicas on distinct hosts keep a standby of the running search, as on separate machines."""
+    hosts = [f"127.0.0.{11 + index * (not options.no_standby)}" for index in range(options.replicas)]
+    os.environ["no_proxy"] = ",".join(hosts)
+    directory = options.cluster_directory or Path(stack.enter_context(tempfile.TemporaryDirectory()))
+    addresses = [ReplicaAddress(host, reserve_port(stack), reserve_port(stack)) for host in hosts]
+    study = open_study(options.study)
+    init_cluster(directory, study.dictionary, addresses, list(study.site_paths))
+    return LocalCluster(directory.resolve(), study, 1, options.threads)
+
+
 def route_through_network(cluster, network, stack, thread_count):
     settings = {name: read_replica_settings(node.directory) for name, node in cluster.replicas.items()}
     for name, node in cluster.replicas.items():
-        network.add_link(settings[name].address.api_port, settings[name].address.api_port, {name})
+        address = settings[name].address
+        network.add_link(address.host, address.api_port, address.api_port, {name})
         peer_addresses = {}
         for peer_name, peer in settings.items():
-            network.add_link(port := reserve_port(stack), peer.address.peer_port, {name, peer_name})
+            network.add_link(
+                "127.0.0.1", port := reserve_port(stack), peer.address.peer_port, {name, peer_name}
+            )
             peer_addresses[peer_name] = f"127.0.0.1:{port}"
         content = msgspec.json.encode(replace(settings[name], peer_addresses=peer_addresses))
         (node.directory / SETTINGS_FILE_NAME).write_bytes(content)
@@ -146,14 +167,12 @@ def main():
     parser.add_argument("--faults", nargs="+", default=["kill", "pause", "partition"])
     parser.add_argument("--stages", nargs="+", default=["answers", "tests"])
     parser.add_argument("--test-count", type=int, default=250_000, help="the position of a fault in tests")
+    parser.add_argument("--no-standby", action="store_true", help="put all replicas on one host")
     parser.add_argument("--cluster-directory", type=Path, help="keep the nodes' state and logs here")
     options = parser.parse_args()
     network, results = Network(options.round_trip_ms / 1000), defaultdict(list)
     with ExitStack() as stack:
-        study = open_study(options.study)
-        cluster = stack.enter_context(
-            create_local_cluster(study, 1, options.cluster_directory, options.replicas, options.threads)
-        )
+        cluster = create_cluster(options, stack)
         route_through_network(cluster, network, stack, options.threads)
         stack.enter_context(cluster)
         admin = stack.enter_context(closing(Connection(cluster.read_credential("admin"), retry_timeout=120)))

@@ -69,6 +69,11 @@ class Node:
             else self.store.state.replica_urls.get(leader_id or "")
         )
 
+    def has_remote_leader(self) -> bool:
+        """A standby on the leader's own machine would take memory from the search, and fail with it."""
+        url = self.get_leader_url()
+        return url is not None and httpx.URL(url).host != httpx.URL(self.settings.address.url).host
+
     async def wait_for_takeover(self) -> None:
         """Return at once, unless this replica is elected and does not lead yet."""
 

@@ -51,7 +51,10 @@ class SearchAttempt:
         view = self._services.get_roster_view(self._roster_version)
         task = messages.RunSearch(view, self._status.excluded_sites, self._status.settings)
         try:
-            graph = await self._services.compute_pool.run_task(task, self._handle_call)
+            if standby := self._services.take_standby(self._status):
+                graph = await standby.take_over(self._handle_call)
+            else:
+                graph = await self._services.compute_pool.run_task(task, self._handle_call)
             self._tracker.update_progress(phase="publication", depth=None)
             await self._wait_for_commits()
         except messages.InvalidAnswerError as error:
@@ -62,7 +65,7 @@ class SearchAttempt:
                 commit.add_done_callback(_discard_outcome)
         self._check_departures()
         # Another search may have decided some of the same keys first, and the earliest record wins.
-        expected = (*view.test_segments, *self._new_segments)
+        expected = (*(standby.test_segments if standby else view.test_segments), *self._new_segments)
         actual = self._services.get_roster_view(self._roster_version, len(expected)).test_segments
         return graph if actual == expected else None
 

@@ -78,6 +78,7 @@ async def serve_replica(directory: Path, thread_count: int, bind_host: str | Non
                 stop_requested.wait(),
                 node.store.log.wait_until_stopped(),
                 node.services.keep_spare_worker(),
+                node.services.follow_searches(node.has_remote_leader),
                 node.services.preload_official_graphs(),
             )
         ]

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from contextlib import suppress
 from functools import partial
 
@@ -11,11 +11,12 @@ import msgspec
 from fedcausal.coordinator.answer_index import AnswerIndex
 from fedcausal.coordinator.cache import AsyncCache
 from fedcausal.coordinator.ledgers import Ledgers
+from fedcausal.coordinator.standby import Standby, select_followed_search
 from fedcausal.coordinator.state import SearchRecord
 from fedcausal.coordinator.store import Store
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.pool import CallHandler, WorkerPool
-from fedcausal.protocol.api import PairRequest, TestRequest
+from fedcausal.protocol.api import PairRequest, SearchStatus, TestRequest
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import FedcausalError, NotFoundError
 
@@ -23,6 +24,7 @@ from fedcausal.protocol.errors import FedcausalError, NotFoundError
 _COMPUTE_NICENESS = 5
 _EXPORT_TASK_COUNT = 2
 _WARM_UP_INTERVAL = 0.5
+_FOLLOW_INTERVAL = 0.1
 # Seconds after a publication. A cluster that stops after one search never pays for the preload.
 _PRELOAD_DELAY = 5.0
 _SEGMENT_LOOKUP_COUNT = 8
@@ -50,6 +52,7 @@ class Services:
         # Searches and exports. A short read never queues behind one of these, or behind a bulk read.
         self.compute_pool = WorkerPool(thread_count, _COMPUTE_NICENESS)
         self._interactive_reader, self._bulk_reader = _Reader(), _Reader()
+        self._standby: Standby | None = None
         self._export_slots = asyncio.Semaphore(_EXPORT_TASK_COUNT)
         self._presentations: AsyncCache[Hashable, bytes] = AsyncCache(capacity=128 << 20, get_size=len)
         self._test_results: AsyncCache[str, bytes] = AsyncCache(
@@ -111,6 +114,28 @@ class Services:
             with suppress(OSError):
                 self.compute_pool.start_spare()
             await asyncio.sleep(_WARM_UP_INTERVAL)
+
+    async def follow_searches(self, should_follow: Callable[[], bool]) -> None:
+        """Keep a standby for one running search. One that fails is not started again."""
+        try:
+            while True:
+                await asyncio.sleep(_FOLLOW_INTERVAL)
+                status = select_followed_search(self.store.state)
+                if self._standby and (not self._standby.task.done() or self._standby.matches_search(status)):
+                    continue
+                self._standby = None
+                if status and should_follow():
+                    self._standby = Standby(self.store, self.compute_pool, self.handle_read_call, status)
+        finally:
+            if self._standby:
+                self._standby.task.cancel()
+
+    def take_standby(self, status: SearchStatus) -> Standby | None:
+        standby = self._standby
+        if standby is None or standby.has_failed or not standby.matches_search(status):
+            return None
+        self._standby = None
+        return standby
 
     async def preload_official_graphs(self) -> None:
         """Index each new official graph's tests and explain its edges, ahead of the first read."""

@@ -58,6 +58,8 @@ class RunSearch(Message, frozen=True):
     roster: RosterView
     excluded_sites: tuple[ExcludedSite, ...]
     settings: SearchSettings
+    # Wait for tests with FollowTests instead of computing them, until its reply is empty.
+    is_following: bool = False
 
 
 class FindTests(Message, frozen=True):
@@ -150,6 +152,10 @@ class CommitTests(Message, frozen=True):
     digest: str
 
 
+class FollowTests(Message, frozen=True):
+    """The reply lists the digests of the roster's next test segments. It is empty once the replica leads."""
+
+
 class ShowProgress(Message, frozen=True):
     phase: str
     depth: int
@@ -157,7 +163,7 @@ class ShowProgress(Message, frozen=True):
     edge_count: int
 
 
-Call = LocateSegments | LocateAnswers | CommitTests | ShowProgress
+Call = LocateSegments | LocateAnswers | CommitTests | FollowTests | ShowProgress
 
 
 class Reply(Message, frozen=True):

@@ -14,6 +14,7 @@ from fedcausal.coordinator.answer_segments import decode_answer_segment
 from fedcausal.coordinator.segment_packs import unpack_segments
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.channel import Channel, ReplicaAnswerSource
+from fedcausal.coordinator.workers.following import FollowedTests
 from fedcausal.evidence.bundle import BundleContent, record_search_inputs, write_bundle
 from fedcausal.evidence.explanation import PairExplainer
 from fedcausal.evidence.graph_diff import compare_graphs
@@ -98,7 +99,11 @@ class TaskRunner:
         roster = self._read_roster(task.roster)
         source = ReplicaAnswerSource(self._channel, roster)
         segments = unpack_segments(self._channel.read_segments(task.roster.test_segments))
-        decided_tests = DecidedTests(segments, self._channel.commit_tests)
+        decided_tests = (
+            FollowedTests(segments, self._channel)
+            if task.is_following
+            else DecidedTests(segments, self._channel.commit_tests)
+        )
         return run_analysis(
             roster,
             task.excluded_sites,
