@@ -1,6 +1,7 @@
 import json
 import os
 import select
+import shutil
 import signal
 import socket
 import socketserver
@@ -31,7 +32,7 @@ def run_command(*arguments, user_input=None):
     return CliRunner().invoke(site_app, list(map(str, arguments)), input=user_input, catch_exceptions=False)
 
 
-def write_export(path, first_id=0, row_count=6000, has_mapping=True, **extra_columns):
+def write_export(path, first_id=0, row_count=6000, has_identifiers=True, **extra_columns):
     columns = generate_columns(first_id, row_count)
     columns["grade"] = np.array(["low", "middle", "high"])[columns["grade"]]
     del columns["bmi"]
@@ -39,8 +40,7 @@ def write_export(path, first_id=0, row_count=6000, has_mapping=True, **extra_col
     pyarrow.csv.write_csv(
         pa.table({name: pa.array(values, from_pandas=True) for name, values in columns.items()}), path
     )
-    if has_mapping:
-        path.with_suffix(".mapping.toml").write_text('patient_id = "mrn"\n')
+    path.with_suffix(".mapping.toml").write_text('patient_id = "mrn"\n' if has_identifiers else "")
     return path
 
 
@@ -85,7 +85,7 @@ def test_check_previews_the_release_and_sends_nothing(site, coordinator, tmp_pat
     small_export = write_export(tmp_path / "small.csv", row_count=20)
     assert "too few records" in run_command("snapshot", site.path, small_export).output
     assert (
-        json.loads(run_command("check", site.path, small_export, "--json").output)["noisy_record_count"]
+        json.loads(run_command("check", site.path, small_export, "--json").stdout)["noisy_record_count"]
         is None
     )
 
@@ -104,6 +104,35 @@ def test_refused_export_leaves_the_snapshot_in_place(approved_site, tmp_path):
     assert "6,000 records" in run_command("check", approved_site.path).output
 
 
+@pytest.mark.parametrize("row_count", [0, 500])
+def test_small_export_does_not_delete_the_snapshot(approved_site, tmp_path, row_count):
+    export = write_export(tmp_path / "night.csv", first_id=6000, row_count=row_count)
+    with pytest.raises(InputError, match=f"has {row_count} records and would replace a snapshot of 6,000"):
+        run_command("snapshot", approved_site.path, export)
+    assert "6,000 records" in run_command("check", approved_site.path).output
+    assert (
+        f"has {row_count} records" in run_command("snapshot", approved_site.path, export, "--replace").output
+    )
+
+
+def test_lost_cohort_does_not_block_a_snapshot(approved_site, tmp_path):
+    shutil.rmtree(approved_site.directory.cohorts_directory)
+    export = write_export(tmp_path / "small.csv", row_count=500)
+    assert "has 500 records" in run_command("snapshot", approved_site.path, export).output
+
+
+def test_renamed_export_is_not_read_without_its_mapping(approved_site, tmp_path):
+    export = (tmp_path / "export.csv").rename(tmp_path / "2027.csv")
+    for command in ("check", "snapshot"):
+        with pytest.raises(InputError, match=r"read with the mapping file .*export\.mapping\.toml"):
+            run_command(command, approved_site.path, export)
+    misnamed_path = (tmp_path / "export.mapping.toml").rename(tmp_path / "2027.csv.mapping.toml")
+    with pytest.raises(InputError, match=r"rename it to 2027\.mapping\.toml"):
+        run_command("snapshot", approved_site.path, export)
+    output = run_command("snapshot", approved_site.path, export, "--mapping", misnamed_path).output
+    assert f"Mapping file: {misnamed_path}" in output
+
+
 def test_added_cohort_needs_a_basis_for_being_disjoint(approved_site, tmp_path):
     def add_export(*options, **export):
         path = write_export(tmp_path / f"night-{export['first_id']}.csv", row_count=500, **export)
@@ -113,10 +142,10 @@ def test_added_cohort_needs_a_basis_for_being_disjoint(approved_site, tmp_path):
         with pytest.raises(InputError, match="1 of the cohort's patients"):
             add_export(*options, first_id=5999)
     with pytest.raises(InputError, match="cannot check"):
-        add_export(first_id=7000, has_mapping=False)
+        add_export(first_id=7000, has_identifiers=False)
     for _ in range(2):
         assert "Cohorts in the snapshot: 2" in add_export(first_id=6000)
-    assert "Refreshes remaining: 7" in add_export("--assume-disjoint", first_id=7000, has_mapping=False)
+    assert "Refreshes remaining: 7" in add_export("--assume-disjoint", first_id=7000, has_identifiers=False)
     with pytest.raises(InputError, match="cannot check"):
         add_export(first_id=8000)
     assert len(list(approved_site.directory.cohorts_directory.iterdir())) == 3

@@ -1,6 +1,5 @@
 """The data steward's commands."""
 
-import os
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -84,7 +83,7 @@ def check_data(
         preview = preview_cohort(table, snapshot.dictionary, approval or Approval(table.variable_names))
     else:
         dictionary = _load_dictionary(site_directory, dictionary_path)
-        source = _open_source(data, dictionary, mapping)
+        source, _ = _open_source(directory, data, dictionary, mapping)
         preview = preview_source(directory, source, dictionary, approval or Approval(source.variable_names))
         ignored_columns = source.ignored_columns
     if as_json:
@@ -104,23 +103,31 @@ def freeze_data(
         bool,
         typer.Option("--assume-disjoint", help="With --add: you vouch that no patient is in the snapshot."),
     ] = False,
+    may_shrink: Annotated[
+        bool, typer.Option("--replace", help="Replace the snapshot even by fewer than half as many records.")
+    ] = False,
 ) -> None:
     """Freeze the records that searches read. Without --add, they replace the previous snapshot."""
     from fedcausal.site import snapshots
     from fedcausal.site.directory import SiteDirectory
 
     directory = SiteDirectory(site_directory)
-    if add and dictionary_path:
-        raise InputError("--add uses the snapshot's dictionary, so it does not take --dictionary")
+    if add and (dictionary_path or may_shrink):
+        raise InputError(
+            "--add keeps the snapshot and its dictionary, so it takes no --dictionary or --replace"
+        )
     if assume_disjoint and not add:
         raise InputError("--assume-disjoint applies only with --add")
+    dictionary = (
+        directory.read_snapshot().dictionary if add else _load_dictionary(site_directory, dictionary_path)
+    )
+    source, mapping = _open_source(directory, data, dictionary, mapping)
     if add:
-        source = _open_source(data, directory.read_snapshot().dictionary, mapping)
-        snapshots.add_cohort(site_directory, source, is_known_disjoint=assume_disjoint)
+        snapshots.add_cohort(site_directory, source, mapping_path=mapping, is_known_disjoint=assume_disjoint)
     else:
-        dictionary = _load_dictionary(site_directory, dictionary_path)
-        source = _open_source(data, dictionary, mapping)
-        snapshots.take_snapshot(site_directory, source, dictionary)
+        snapshots.take_snapshot(
+            site_directory, source, dictionary, mapping_path=mapping, may_shrink=may_shrink
+        )
     _print_snapshot(directory)
 
 
@@ -183,9 +190,10 @@ def serve_site(
     ] = None,
 ) -> None:
     """Answer the coordinator's queries until stopped. Connections are outbound only."""
+    from fedcausal.protocol.cores import count_usable_cores
     from fedcausal.site.service import serve_until_signal
 
-    serve_until_signal(site_directory, threads or os.cpu_count() or 1)
+    serve_until_signal(site_directory, threads or count_usable_cores())
 
 
 @site_app.command("ledger")
@@ -247,15 +255,42 @@ def _load_dictionary(site_directory: Path, path: Path | None) -> "Dictionary":
     return read_dictionary(path) if path else fetch_dictionary(site_directory)
 
 
-def _open_source(data: Path, dictionary: "Dictionary", mapping_path: Path | None) -> "Source":
-    from fedcausal.site.data.mapping import read_mapping
+def _open_source(
+    directory: "SiteDirectory", data: Path, dictionary: "Dictionary", mapping_path: Path | None
+) -> tuple["Source", Path | None]:
+    """Also return the mapping file, unless there is none or it is empty."""
+    from fedcausal.site.data.mapping import SiteMapping, read_mapping
     from fedcausal.site.data.similar_columns import describe_similar_columns
     from fedcausal.site.data.source import open_source
 
-    source = open_source(data, dictionary, read_mapping(mapping_path, dictionary) if mapping_path else None)
+    mapping_path = mapping_path or _find_mapping(directory, data)
+    mapping = read_mapping(mapping_path, dictionary) if mapping_path else SiteMapping()
+    source = open_source(data, dictionary, mapping)
+    print_line(f"Mapping file: {mapping_path or 'none'}", stderr=True)
     for warning in describe_similar_columns(source, dictionary):
         print_warning(warning)
-    return source
+    return source, None if mapping == SiteMapping() else mapping_path
+
+
+def _find_mapping(directory: "SiteDirectory", data: Path) -> Path | None:
+    """Without its mapping, an export can be valid and wrong: -99 is a number, and codes are swapped."""
+    from fedcausal.site.data.files import get_export_name
+    from fedcausal.site.data.mapping import MAPPING_SUFFIX
+
+    path, misnamed_path = (
+        data.parent / (name + MAPPING_SUFFIX) for name in (get_export_name(data), data.name)
+    )
+    if path.exists():
+        return path
+    if misnamed_path.exists():
+        raise InputError(f"{misnamed_path} would be ignored; rename it to {path.name}, or pass --mapping")
+    snapshot = directory.read_config().snapshot
+    if snapshot and data.exists() and (previous_path := snapshot.cohorts[-1].mapping_path):
+        raise InputError(
+            f"the last export was read with the mapping file {previous_path}, but {path} does not exist; "
+            "pass --mapping with that file, or with an empty file if this export needs none"
+        )
+    return None
 
 
 def _select_variables(

@@ -54,6 +54,8 @@ class CohortEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Unix time in seconds.
     frozen_at: int
     has_identifiers: bool = False
+    # The mapping file that the export was read with.
+    mapping_path: str | None = None
 
 
 class Snapshot(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

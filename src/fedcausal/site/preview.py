@@ -1,6 +1,5 @@
 """Shows the steward what a search would release from a cohort. Nothing is sent, stored or charged."""
 
-import os
 import secrets
 import tempfile
 from pathlib import Path
@@ -10,6 +9,7 @@ import msgspec
 from fedcausal.citest.marginals import MEDIAN_INDEX, QUANTILE_PROBABILITIES, Marginal, decode_marginals
 from fedcausal.privacy.accounting import CONVERSION_DELTA, convert_rho_to_epsilon
 from fedcausal.privacy.keys import SECRET_BYTE_COUNT, SiteKeys
+from fedcausal.protocol.cores import count_usable_cores
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.queries import CountQuery, MarginalQuery
@@ -107,7 +107,9 @@ def _create_answerer(table: CohortTable, dictionary: Dictionary, approval: Appro
     names = sorted(set(table.variable_names) & set(approval.variable_names))
     cohort = keys.describe_cohort("preview", dictionary, names, approval.noise_plan)
     approved_table = ApprovedTable(table, cohort.variable_names, lambda: None)
-    return CohortAnswerer(approved_table, dictionary, cohort, create_keyed_factory(keys), os.cpu_count() or 1)
+    return CohortAnswerer(
+        approved_table, dictionary, cohort, create_keyed_factory(keys), count_usable_cores()
+    )
 
 
 def _draw_marginals(answerer: CohortAnswerer) -> tuple[int | None, dict[str, Marginal]]:

@@ -5,13 +5,13 @@ import secrets
 import shutil
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from fedcausal.protocol.dictionary import Dictionary
-from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.protocol.site_messages import MAX_COHORT_COUNT
 from fedcausal.site.coordinator_link import CoordinatorLink
 from fedcausal.site.data.cohort import freeze_cohort, open_cohort
@@ -39,14 +39,30 @@ def fetch_dictionary(site_directory: Path) -> Dictionary:
         return link.get_study().dictionary
 
 
-def take_snapshot(site_directory: Path, table: CohortTable, dictionary: Dictionary) -> None:
+def take_snapshot(
+    site_directory: Path,
+    table: CohortTable,
+    dictionary: Dictionary,
+    *,
+    mapping_path: Path | None = None,
+    may_shrink: bool = True,
+) -> None:
     """Replace all cohorts by `table`. Searching it is charged on top of every earlier snapshot."""
     directory = SiteDirectory(site_directory)
     with _change_cohorts(directory):
-        _install_snapshot(directory, Snapshot(dictionary, (_freeze_entry(directory, table),)))
+        entry = _freeze_entry(directory, table, mapping_path)
+        if not may_shrink and (previous := directory.read_config().snapshot):
+            _check_record_count(directory, entry, previous.cohorts)
+        _install_snapshot(directory, Snapshot(dictionary, (entry,)))
 
 
-def add_cohort(site_directory: Path, table: CohortTable, *, is_known_disjoint: bool = False) -> None:
+def add_cohort(
+    site_directory: Path,
+    table: CohortTable,
+    *,
+    mapping_path: Path | None = None,
+    is_known_disjoint: bool = False,
+) -> None:
     """Add patients who are in no cohort of the snapshot. They are charged in parallel with the others.
 
     Identifiers are compared wherever both cohorts have them. Anywhere else, the steward must state
@@ -55,7 +71,7 @@ def add_cohort(site_directory: Path, table: CohortTable, *, is_known_disjoint: b
     directory = SiteDirectory(site_directory)
     with _change_cohorts(directory):
         snapshot = directory.read_snapshot()
-        entry = _freeze_entry(directory, table)
+        entry = _freeze_entry(directory, table, mapping_path)
         # Adding the same records again changes nothing, so a nightly job can be repeated.
         if any(entry.content_digest == cohort.content_digest for cohort in snapshot.cohorts):
             return
@@ -76,11 +92,29 @@ def freeze_records(directory: SiteDirectory, table: CohortTable, path: Path) -> 
     return content_digest
 
 
-def _freeze_entry(directory: SiteDirectory, table: CohortTable) -> CohortEntry:
+def _freeze_entry(directory: SiteDirectory, table: CohortTable, mapping_path: Path | None) -> CohortEntry:
     name = secrets.token_hex(8)
     path = directory.cohorts_directory / name
     content_digest = freeze_records(directory, table, path)
-    return CohortEntry(name, content_digest, int(time.time()), (path / _IDENTIFIERS_FILE_NAME).exists())
+    has_identifiers = (path / _IDENTIFIERS_FILE_NAME).exists()
+    mapping = str(mapping_path.absolute()) if mapping_path else None
+    return CohortEntry(name, content_digest, int(time.time()), has_identifiers, mapping)
+
+
+def _check_record_count(
+    directory: SiteDirectory, entry: CohortEntry, replaced: Sequence[CohortEntry]
+) -> None:
+    """The replaced cohorts are deleted, and their exports may no longer exist."""
+    new_count, old_count = open_cohort(directory.get_cohort_path(entry)).row_count, 0
+    for cohort in replaced:
+        # A lost or damaged cohort has nothing to protect.
+        with suppress(FedcausalError):
+            old_count += open_cohort(directory.get_cohort_path(cohort)).row_count
+    if 2 * new_count < old_count:
+        raise InputError(
+            f"the export has {new_count:,} records and would replace a snapshot of {old_count:,}; "
+            "pass --add if it holds only new patients, or --replace to delete the snapshot's records"
+        )
 
 
 def _check_disjoint(
