@@ -89,3 +89,16 @@ def test_draft_finds_a_header_with_an_unnamed_column_above_decimal_commas(tmp_pa
     (tmp_path / "export.csv").write_text("\n".join(["Laboratory export", ";a;b;c", *rows]))
     result = run_command("dictionary", "draft", tmp_path / "export.csv")
     assert result.stdout.splitlines()[1:] == [f"{name},continuous,,," for name in "abc"]
+
+
+def test_draft_names_no_date_comment_or_rare_value(tmp_path):
+    comments = ["seen"] * 20 + ["reviewed"] * 20 + ["Mr Smith refused", "HIV positive", "moved away"]
+    rows = [
+        f"2024-03-{1 + n % 5:02},{comments[n] if n < len(comments) else ''},{'AB'[n % 2] if n else 'Bombay'}"
+        for n in range(200)
+    ]
+    (tmp_path / "export.csv").write_text("\n".join(["admitted,comment,blood", *rows]))
+    result = run_command("dictionary", "draft", tmp_path / "export.csv")
+    assert result.stdout.splitlines()[1:] == ["blood,categorical,A|B,,"]
+    assert "'admitted' is left out: it holds dates" in result.stderr
+    assert "'comment' is left out: it is free text" in result.stderr and "(Bombay)" in result.stderr

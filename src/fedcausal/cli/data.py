@@ -1,6 +1,5 @@
 """Commands that create study files: `simulate` and `dictionary draft`."""
 
-import os
 from pathlib import Path
 from typing import Annotated
 
@@ -33,6 +32,7 @@ def simulate_command(
     from rich.console import Console
     from rich.progress import Progress
 
+    from fedcausal.protocol.cores import count_usable_cores
     from fedcausal.simulation.synthetic.model import generate_model
     from fedcausal.simulation.synthetic.scenarios import get_scenario
     from fedcausal.simulation.synthetic.study import write_study
@@ -53,7 +53,7 @@ def simulate_command(
                 study,
                 model,
                 site_names=names,
-                process_count=process_count or min(os.cpu_count() or 1, _MAX_DEFAULT_PROCESS_COUNT),
+                process_count=process_count or min(count_usable_cores(), _MAX_DEFAULT_PROCESS_COUNT),
                 report_progress=lambda count: progress.advance(task, count),
             )
         except OSError as error:

@@ -42,7 +42,9 @@ from fedcausal.site.data.source import open_part
 _IDENTIFIER_NAME = re.compile(r"(^|_)(id|uuid|mrn|ssn|name|surname)$|^(patient|subject|person|record)id$")
 _MAX_ORDINAL_LEVEL_COUNT = 10
 _MIN_UNIQUE_ROW_COUNT = 20
-_RARE_LEVEL_ROW_COUNT = 10
+# The dictionary is public, so it names no value of fewer rows.
+_MIN_LEVEL_ROW_COUNT = 10
+_DATE = re.compile(r"[0-9]{1,4}([-/. ])([0-9]{1,2}|[A-Za-z]{3})\1[0-9]{1,4}([ T].*)?")
 
 
 @dataclass
@@ -57,6 +59,14 @@ class _ColumnProfile:
     @property
     def is_complete(self) -> bool:
         return len(self.value_counts) <= MAX_LEVEL_COUNT
+
+    def list_common_texts(self) -> list[str]:
+        """Return the values, most frequent first, that enough rows have in any letter case."""
+        counts: Counter[str] = Counter()
+        for text, count in self.value_counts.items():
+            counts[fold_text(text)] += count
+        texts = (text for text, _ in self.value_counts.most_common())
+        return [text for text in texts if counts[fold_text(text)] >= _MIN_LEVEL_ROW_COUNT]
 
     def add_array(self, array: pa.Array) -> None:
         if array.null_count == len(array) or not self.is_complete:
@@ -144,12 +154,17 @@ def _find_exclusion_reason(profile: _ColumnProfile) -> str:
     is_unique = len(counts) == counts.total() >= _MIN_UNIQUE_ROW_COUNT and all(map(str.isdigit, counts))
     if _IDENTIFIER_NAME.search(fold_column_name(profile.name)) or is_unique:
         return "it looks like an identifier"
-    if not is_numeric and (not profile.is_complete or len(counts) > max(2, counts.total() / 2)):
+    if not is_numeric and 2 * sum(bool(_DATE.fullmatch(text)) for text in counts) > len(counts):
+        return "it holds dates"
+    if not is_numeric and not profile.is_complete:
         return "it has too many distinct texts for levels"
     if not is_numeric and any("|" in text or not text.isprintable() or "\ufffd" in text for text in counts):
         return "a value holds '|', a control character or bytes of another encoding"
     if len(counts) == 1 and fold_text(next(iter(counts))) not in BINARY_SPELLINGS:
         return "it is constant"
+    variable = _draft_variable(profile)
+    if variable.type == "categorical" and len(variable.levels) < max(2, len(set(map(fold_text, counts))) / 2):
+        return f"it is free text, or too few of its values have {_MIN_LEVEL_ROW_COUNT} rows"
     return ""
 
 
@@ -167,8 +182,9 @@ def _draft_variable(profile: _ColumnProfile) -> Variable:
             return Variable(profile.name, "ordinal", tuple(sorted(integers, key=int)))
         return Variable(profile.name, "continuous")
     # Of the spellings that differ in letter case, the most frequent is the level.
-    levels = {fold_text(text): text for text, _ in reversed(counts.most_common())}
-    levels = levels if len(levels) > 1 else {text: text for text in counts}
+    texts = profile.list_common_texts()
+    levels = {fold_text(text): text for text in reversed(texts)}
+    levels = levels if len(levels) > 1 else {text: text for text in texts}
     return Variable(profile.name, "categorical", tuple(levels[key] for key in sorted(levels)))
 
 
@@ -178,12 +194,10 @@ def _list_review_notes(variable: Variable, profile: _ColumnProfile) -> list[str]
         notes.append("is drafted as ordinal; make it categorical if its codes have no order")
     if variable.type == "continuous" and (texts := _list_non_numbers(profile)):
         notes.append(f"has text such as {texts[0]!r}; add it to `codes` or `missing` in the mapping file")
-    rare_levels = [
-        level for level in variable.levels if 0 < profile.value_counts[level] < _RARE_LEVEL_ROW_COUNT
-    ]
-    if rare_levels and variable.type != "binary":
+    rare_texts = sorted(profile.value_counts.keys() - profile.list_common_texts())
+    if rare_texts and variable.type == "categorical":
         notes.append(
-            f"has levels with fewer than {_RARE_LEVEL_ROW_COUNT} rows ({'|'.join(rare_levels)}); "
-            "the dictionary is public, so take its levels from the code list before sharing it"
+            f"lacks values with fewer than {_MIN_LEVEL_ROW_COUNT} rows ({'|'.join(rare_texts)}), because the "
+            "dictionary is public; complete its levels from the code list"
         )
     return notes
