@@ -1,3 +1,4 @@
+import json
 import zipfile
 
 import numpy as np
@@ -9,10 +10,11 @@ from fedcausal.evidence.bundle import BundleReader
 from fedcausal.evidence.signature_checks import list_fingerprints, read_trusted_keys
 from fedcausal.evidence.verification import verify_bundle
 from fedcausal.protocol.credentials import get_public_key
-from fedcausal.protocol.encoding import encode_canonical
+from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.graph_document import encode_graph
 from fedcausal.protocol.queries import CountQuery, MomentQuery
-from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.roster import ExcludedSite, Roster
 from fedcausal.protocol.settings import Thresholds
 from tests.evidence.signed_search import run_small_search, sign_answer
 
@@ -84,6 +86,27 @@ def test_equal_content_gives_equal_bytes(search, tmp_path):
 def test_changed_member_is_named(search, path, changes, expected):
     rewrite_members(search.write_bundle(path), changes)
     assert expected in get_problems(path)["files"]
+
+
+def test_unchecked_content_under_a_new_manifest(search, path, tmp_path):
+    graph = encode_graph(search.graph)[:-1] + b',"conclusion":"smoking is safe"}'
+    (tmp_path / "graph.json").write_bytes(graph)
+    search.write_bundle(path)
+    assert list(get_problems(tmp_path)) == ["copy"]
+    changes = {"report.html": b"forged", "graph.json": graph}
+    with zipfile.ZipFile(path) as archive:
+        manifest = json.loads(archive.read("manifest.json"))
+    manifest["digests"] |= {name: compute_digest(content) for name, content in changes.items()}
+    rewrite_members(path, changes | {"manifest.json": json.dumps(manifest)})
+    problems = get_problems(path)
+    assert "report.html is not part of a bundle" in problems["files"]
+    assert "graph.json is not in canonical form" in problems["roster and settings"]
+
+
+def test_site_of_the_roster_named_as_excluded(search, path):
+    graph = replace(search.graph, excluded_sites=(ExcludedSite("site_01", "timeout"),))
+    problems = get_problems(search.write_bundle(path, graph=graph))
+    assert "site_01 is named as excluded, but is in the roster" in problems["roster and settings"]
 
 
 def test_flipped_bit_is_named(search, path):

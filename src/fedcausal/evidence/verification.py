@@ -1,5 +1,6 @@
 """`fedcausal verify`: from the sites' signatures, through every test, to the published graph."""
 
+import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -27,10 +28,12 @@ from fedcausal.evidence.wording import describe_key, join_names
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import FedcausalError, InputError
-from fedcausal.protocol.graph_document import GraphDocument, decode_graph
+from fedcausal.protocol.graph_document import GraphDocument, encode_graph
 from fedcausal.protocol.roster import TEST_CODE_VERSION
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import list_keys
+
+_MEMBER_NAME = re.compile(r"(graph|roster|settings|keys|search_inputs)\.json|(answers|tests)/[0-9]+\.msgpack")
 
 
 class VerificationReport(msgspec.Struct, frozen=True):
@@ -84,6 +87,11 @@ def _check_members(bundle: BundleReader) -> Check:
     problems += [
         f"{name} is not in the manifest" for name in counts.keys() - {*digests, layout.MANIFEST_NAME}
     ]
+    problems += [
+        f"{name} is not part of a bundle, and no check covers its content"
+        for name in digests
+        if not _MEMBER_NAME.fullmatch(name)
+    ]
     for name, digest in digests.items():
         try:
             if compute_digest(bundle.read_member(name)) != digest:
@@ -129,7 +137,7 @@ class _Verifier:
                 yield build_check(name, "", [str(error)])
 
     def check_graph_copy(self, path: Path) -> Check:
-        is_same = decode_graph(path.read_bytes()) == self._graph
+        is_same = path.read_bytes() == encode_graph(self._graph)
         return build_check(
             "copy", f"{path} is the bundle's graph", [] if is_same else [f"{path} is not the bundle's graph"]
         )
@@ -145,8 +153,20 @@ class _Verifier:
             for name, claim in claims.items()
             if claim != version
         ]
-        if self._bundle.read_member(layout.ROSTER_NAME) != encode_canonical(self._roster):
-            problems.append(f"{layout.ROSTER_NAME} is not in canonical form")
+        # Decoding skips unknown fields, which a reader of the file would take for verified.
+        problems += [
+            f"{name} is not in canonical form"
+            for name, expected in (
+                (layout.ROSTER_NAME, encode_canonical(self._roster)),
+                (layout.GRAPH_NAME, encode_graph(self._graph)),
+            )
+            if self._bundle.read_member(name) != expected
+        ]
+        problems += [
+            f"site {site.name} is named as excluded, but is in the roster"
+            for site in self._graph.excluded_sites
+            if site.name in site_names
+        ]
         if self._settings != self._graph.settings:
             problems.append(f"{layout.SETTINGS_NAME} differs from the settings in {layout.GRAPH_NAME}")
         problems += [
