@@ -26,7 +26,7 @@ def test_from_sign_in_to_a_lost_quorum(browser, tmp_path):
     ):
         for site in cluster.sites.values():
             site.pause()
-        client.submit_search(search_id="first")
+        client.submit_search(search_id="first", knowledge={"tiers": [["sex"], ["age"]]})
         follower = next(node for node in cluster.replicas.values() if node is not cluster.find_leader())
         url = cluster.read_credential().urls[list(cluster.replicas).index(follower.name)]
         with open_page(browser, url) as page:
@@ -63,6 +63,7 @@ def test_from_sign_in_to_a_lost_quorum(browser, tmp_path):
             expect(label).to_have_text("published")
             page.get_by_role("link", name="changes").click()
             expect(page.locator("main")).to_contain_text("The setting min_effect changed")
+            assert client.get_graph().document.settings.knowledge.tiers == (("sex",), ("age",))
 
             for replica in cluster.replicas.values():
                 if replica is not follower:

@@ -5,6 +5,7 @@ from collections import Counter
 import msgspec
 
 from fedcausal.evidence.wording import describe_conflicts
+from fedcausal.graph.formats.bends import compute_bends
 from fedcausal.graph.formats.layout import HUB_DEGREE, compute_layout
 from fedcausal.graph.formats.pairs import format_edge, orient_pair
 from fedcausal.protocol.graph_document import Edge, GraphDocument, MarkName
@@ -36,6 +37,8 @@ class EdgeView(msgspec.Struct, frozen=True):
     source_mark: MarkName
     target_mark: MarkName
     status: str
+    # In the layout of the whole graph; see `compute_bends`.
+    bend: float
     # Of the weakest test.
     effect: float | None
     given: tuple[str, ...]
@@ -71,15 +74,17 @@ class GraphView(msgspec.Struct, frozen=True, kw_only=True):
 
 def build_graph_view(graph: GraphDocument, roster: Roster, publication: Publication | None) -> GraphView:
     site_counts = Counter(name for site in roster.sites for name in site.variable_names)
+    nodes = compute_layout(graph)
+    bends = compute_bends(nodes, [orient_pair(edge) for edge in graph.edges])
     return GraphView(
         publication=publication,
         roster_version=graph.roster_version,
         settings=graph.settings,
         nodes=[
             NodeView(*node, roster.dictionary.get_variable(node.name).type, site_counts[node.name])
-            for node in compute_layout(graph)
+            for node in nodes
         ],
-        edges=[_build_edge_view(edge) for edge in graph.edges],
+        edges=list(map(_build_edge_view, graph.edges, bends)),
         separated_count=len(graph.separated),
         never_observed_count=len(graph.never_observed),
         test_count=graph.test_count,
@@ -95,7 +100,7 @@ def build_graph_view(graph: GraphDocument, roster: Roster, publication: Publicat
     )
 
 
-def _build_edge_view(edge: Edge) -> EdgeView:
+def _build_edge_view(edge: Edge, bend: float) -> EdgeView:
     if test := edge.weakest_test:
-        return EdgeView(*orient_pair(edge), test.effect, test.key.given, test.site_count, edge.flags)
-    return EdgeView(*orient_pair(edge), None, (), 0, edge.flags)
+        return EdgeView(*orient_pair(edge), bend, test.effect, test.key.given, test.site_count, edge.flags)
+    return EdgeView(*orient_pair(edge), bend, None, (), 0, edge.flags)

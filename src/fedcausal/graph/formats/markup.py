@@ -4,6 +4,7 @@ import math
 import re
 from xml.etree.ElementTree import Element, SubElement, indent, tostring
 
+from fedcausal.graph.formats.bends import compute_bends
 from fedcausal.graph.formats.layout import FONT_SIZE, NODE_HEIGHT, Node, compute_layout
 from fedcausal.graph.formats.pairs import format_edge, orient_pair
 from fedcausal.graph.formats.tables import list_edge_rows
@@ -27,10 +28,10 @@ def format_svg(graph: GraphDocument) -> str:
     _set_attributes(root, font_family="system-ui, sans-serif", font_size=FONT_SIZE, style="max-width:100%")
     _add_element(root, "rect", x=-_PADDING, y=-_PADDING, width=width, height=height, fill="white")
     _add_markers(SubElement(root, "defs"))
-    for pair in map(orient_pair, graph.edges):
-        source, target = nodes[pair.source], nodes[pair.target]
-        (x1, y1), (x2, y2) = _find_boundary_point(source, target), _find_boundary_point(target, source)
-        line = _add_element(root, "line", x1=x1, y1=y1, x2=x2, y2=y2, stroke=_EDGE_COLOURS[pair.status])
+    pairs = [orient_pair(edge) for edge in graph.edges]
+    for pair, bend in zip(pairs, compute_bends(list(nodes.values()), pairs), strict=True):
+        curve = _format_curve(nodes[pair.source], nodes[pair.target], bend)
+        line = _add_element(root, "path", d=curve, fill="none", stroke=_EDGE_COLOURS[pair.status])
         for attribute, mark in (("marker-start", pair.source_mark), ("marker-end", pair.target_mark)):
             if mark != "tail":
                 line.set(attribute, f"url(#{pair.status}-{mark})")
@@ -91,9 +92,18 @@ def _add_node(root: Element, node: Node) -> None:
     text.text = node.label
 
 
-def _find_boundary_point(node: Node, other: Node) -> tuple[float, float]:
-    """Return where the line from the centre of `node` to `other` leaves the box of `node`."""
-    dx, dy = other.x - node.x, other.y - node.y
+def _format_curve(source: Node, target: Node, bend: float) -> str:
+    dx, dy = target.x - source.x, target.y - source.y
+    scale = bend / math.hypot(dx, dy)
+    x, y = source.x + dx / 2 - scale * dy, source.y + dy / 2 + scale * dx
+    (x1, y1), (x2, y2) = _find_boundary_point(source, x, y), _find_boundary_point(target, x, y)
+    control = f"Q{x:.1f} {y:.1f} " if bend else "L"
+    return f"M{x1:.1f} {y1:.1f}{control}{x2:.1f} {y2:.1f}"
+
+
+def _find_boundary_point(node: Node, x: float, y: float) -> tuple[float, float]:
+    """Return where the line from the centre of `node` to (x, y) leaves the box of `node`."""
+    dx, dy = x - node.x, y - node.y
     scale = 1 / max(math.fabs(dx) / (node.width / 2 + 1), math.fabs(dy) / (NODE_HEIGHT / 2 + 1))
     return node.x + scale * dx, node.y + scale * dy
 

@@ -111,6 +111,7 @@ class App {
     const getPath = (resource) => getGraphPath(view.publication.search_id, resource);
     let stability = null;
     this.view = view;
+    this.searchesPage.setBase(view);
     this.shell.setSource({
       view,
       explainPair: (x, y) => getJson(getPath("explanation"), { x, y }),

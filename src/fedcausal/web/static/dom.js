@@ -22,8 +22,18 @@ export function createSvgElement(tag, attributes = {}, ...children) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
+const BADGE_MEANINGS = {
+  adjacent: "No tested conditioning set separates the pair",
+  unresolved: "The data cannot settle whether the edge exists",
+  borderline: "Without the privacy noise, the result could differ",
+  heterogeneous: "The size or sign of the effect differs between sites",
+  guided: "Only the most promising conditioning sets were tested",
+  required: "The background knowledge requires the edge",
+};
+
 export function createBadge(text, tone = text) {
-  return createElement("span", { class: "badge", "data-tone": tone }, text.replaceAll("_", " "));
+  const attributes = { class: "badge", "data-tone": tone, title: BADGE_MEANINGS[text] };
+  return createElement("span", attributes, text.replaceAll("_", " "));
 }
 
 export function createButton(label, onclick, className = "button") {

@@ -106,6 +106,8 @@ export function createForestPlot({ site_effects: sites, summary }, minEffect) {
     listTicks(low, high).map((tick) => createPlotText(toX(tick), bottom + 9, String(tick), "middle muted")),
     rows.map((row, index) => createPlotRow(row, getY(index), toX, createMarker(row, getY(index)))),
   );
-  const caption = "Partial correlation by site, with 95% intervals. Yellow: below the minimum effect.";
+  const caption =
+    "Partial correlation by site, with 95% intervals. The combined interval also allows for the number of " +
+    "pairs and for imperfect adjustment. Yellow: below the minimum effect.";
   return createElement("figure", {}, plot, createElement("figcaption", {}, caption));
 }

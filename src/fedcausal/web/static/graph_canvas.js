@@ -40,6 +40,11 @@ function buildCanvasStyle() {
       ...markStyle("source"),
       ...markStyle("target"),
     },
+    "edge.bent": {
+      "curve-style": "unbundled-bezier",
+      "edge-distances": "node-position",
+      "control-point-distances": (edge) => edge.data("edge").bend,
+    },
     "edge[kind = 'unresolved']": { "line-style": "dashed" },
     "edge.faint": { opacity: 0.13 },
     "node.dimmed": { "text-opacity": 0.55, "border-opacity": 0.6 },
@@ -131,8 +136,9 @@ export class GraphCanvas {
     const chosen = this.cy.collection(selection.map((name) => this.getNode(name)));
     const layoutKey = positions ? JSON.stringify([...positions]) : "";
     this.cy.batch(() => {
-      this.cy.elements().removeClass("faint dimmed chosen hovered").addClass("hidden");
+      this.cy.elements().removeClass("faint dimmed chosen hovered bent").addClass("hidden");
       nodes.union(shownEdges).removeClass("hidden");
+      if (!positions) shownEdges.filter((edge) => edge.data("edge").bend).addClass("bent");
       if (fadeHubs) this.hubs.connectedEdges().addClass("faint");
       if (positions && stepCount === 1) shownEdges.addClass("faint");
       if (positions) this.getNode(centre).connectedEdges().removeClass("faint");

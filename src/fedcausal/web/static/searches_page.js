@@ -42,8 +42,11 @@ export class SearchesPage {
     Object.assign(this, { showGraph, refresh });
     this.list = createElement("div");
     this.message = createElement("div");
+    this.form = this.createForm();
+    this.baseText = createParagraph("An empty field takes its default.", "muted");
+    this.baseSettings = {};
     this.element = [
-      createCard("New search", this.createForm(), this.message),
+      createCard("New search", this.baseText, this.form, this.message),
       createCard("Searches", this.list),
     ];
   }
@@ -73,17 +76,29 @@ export class SearchesPage {
     );
   }
 
+  /** The form has no fields for knowledge, variables or the quorum, so a search inherits them. */
+  setBase({ settings, publication }) {
+    this.baseSettings = settings;
+    this.baseText.textContent =
+      `It has the settings of search ${publication.search_id}, with its variables and background ` +
+      "knowledge, except for what you enter here.";
+    for (const input of this.form.querySelectorAll("input")) {
+      input.placeholder = settings[input.name] ?? settings.thresholds[input.name];
+    }
+  }
+
   submit(event) {
     event.preventDefault();
     const form = new FormData(event.target);
-    const getNumber = (name) => (form.get(name) === "" ? undefined : Number(form.get(name)));
-    const thresholds = { alpha: getNumber("alpha"), min_effect: getNumber("min_effect") };
+    const getNumbers = (...names) =>
+      Object.fromEntries(names.filter((name) => form.get(name)).map((name) => [name, Number(form.get(name))]));
     const time = new Date().toISOString().slice(0, 19).replace(/[-:]/g, "").replace("T", "-");
     const searchId = `${time}-${crypto.randomUUID().slice(0, 6)}`;
     this.send("PUT", `searches/${searchId}`, {
+      ...this.baseSettings,
+      ...getNumbers("max_depth"),
       kind: form.get("kind"),
-      max_depth: getNumber("max_depth"),
-      thresholds,
+      thresholds: { ...this.baseSettings.thresholds, ...getNumbers("alpha", "min_effect") },
     });
   }
 

@@ -1,0 +1,15 @@
+import pytest
+
+from fedcausal.graph.formats.bends import compute_bends
+from fedcausal.graph.formats.layout import NODE_HEIGHT, Node
+from fedcausal.graph.formats.pairs import Pair
+
+
+@pytest.mark.parametrize("offset", [-10, 10])
+def test_edge_curves_around_a_node_on_the_shorter_side(offset):
+    nodes = [Node(name, name, x, y, 60) for name, x, y in (("a", 0, 0), ("b", 150, offset), ("c", 300, 0))]
+    pairs = [Pair(*names, "tail", "arrow", "adjacent") for names in ("ab", "ac", "ca")]
+    straight, forward, backward = compute_bends(nodes, pairs)
+    assert straight == 0 and backward == -forward
+    # A quadratic curve reaches half the distance of its control point.
+    assert forward * offset < 0 and abs(forward / 2 - offset) > NODE_HEIGHT / 2
