@@ -6,6 +6,7 @@ import time
 import pyarrow.parquet as pq
 import pytest
 
+from fedcausal.cli.analyst_options import build_settings
 from fedcausal.protocol.errors import InputError
 from fedcausal.simulation.local_cluster import LocalCluster
 from fedcausal.simulation.local_study import open_study
@@ -40,6 +41,21 @@ def test_oversized_file_is_refused_unread(cluster, monkeypatch, command):
         file.truncate(3 << 30)
     result = run_command(*command.split())
     assert result.exit_code != 0 and "large.json" in result.stderr and "larger than" in result.stderr
+
+
+def test_misspelled_variable_of_a_test(cluster):
+    result = run_command("test", "age", "Sex", "-c", cluster.get_credential_path())
+    assert result.exit_code == 5 and "did you mean 'sex'" in result.stderr
+
+
+def test_json_does_not_ignore_the_variable(cluster):
+    result = run_command("graph", "show", "--json", "--variable", "age", "-c", cluster.get_credential_path())
+    assert result.exit_code == 2 and "--variable" in result.stderr
+
+
+def test_suffix_of_a_knowledge_file_in_upper_case(tmp_path):
+    (tmp_path / "TIERS.JSON").write_text('{"tiers": [["age"]]}')
+    assert build_settings(knowledge_file=tmp_path / "TIERS.JSON").knowledge.tiers == (("age",),)
 
 
 def test_second_cluster_up_is_refused(cluster):

@@ -90,3 +90,9 @@ def test_edge_near_the_threshold_is_unstable():
     assert stable.is_stable and not unstable.is_stable
     assert unstable.critical_sites[0] in describe_stability(unstable)[0]
     assert "would not count as dependent" in describe_stability(unstable)[1]
+
+
+def test_borderline_separation_says_so():
+    document = build_document([], extra_variables="ab")
+    document = replace(document, separated=(replace(document.separated[0], borderline=True),))
+    assert "Without the privacy noise" in PairExplainer(document).explain_pair("a", "b").paragraphs[-1]

@@ -142,7 +142,7 @@ def test_variable_without_tests_has_no_edge_and_leaves_the_others_resolved():
     result = run_search(oracle, names)
     assert format_edges(result.edges) == {"a o-o b", "b o-o c"}
     assert result.never_observed == (("a", "d"), ("b", "d"), ("c", "d"))
-    assert result.notes[0].startswith("d has no test")
+    assert result.notes[0] == "Variables without any test, which count as hidden: d."
 
 
 @pytest.mark.parametrize("verdict", [Verdict.INCONCLUSIVE, Verdict.UNTESTABLE])

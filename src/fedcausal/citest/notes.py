@@ -22,17 +22,21 @@ def collect_notes(roster: Roster, strata: Sequence[Stratum], packed: Strata) -> 
     names = roster.dictionary.names
     held_names = {name for site in roster.sites for name in site.variable_names}
     is_usable = (packed.layout["count"] > 0).any(axis=0)
+    unusable_names = {name for name, usable in zip(names, np.ravel(is_usable), strict=True) if not usable}
     notes = [
-        f"Variable {name!r} adds no evidence: at every site it is constant, missing, or too rare to be "
-        "released or seen through the privacy noise."
-        if name in held_names
-        else f"Variable {name!r} adds no evidence: no site of the roster holds it."
-        for name, usable in zip(names, np.ravel(is_usable), strict=True)
-        if not usable
+        f"No evidence on {', '.join(map(repr, sorted(group)))}: {cause}."
+        for group, cause in (
+            (unusable_names - held_names, "not held by any site of the roster"),
+            (
+                unusable_names & held_names,
+                "constant, missing, or too rare for the privacy noise at every site",
+            ),
+        )
+        if group
     ]
-    for group in _find_functional_groups(packed):
+    for indices in _find_functional_groups(packed):
         notes.append(
-            f"Each of the variables {', '.join(repr(names[index]) for index in group)} is, to within the "
+            f"Each of the variables {', '.join(repr(names[index]) for index in indices)} is, to within the "
             "noise, a function of the others. A test of one of them given the others decides nothing."
         )
     if skipped_count := sum(len(site.cohorts) for site in roster.sites) - len(strata):

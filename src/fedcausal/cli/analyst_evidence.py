@@ -48,10 +48,13 @@ def decide_test_command(
     from fedcausal.cli.analyst_source import open_source
     from fedcausal.client import build_test_key
     from fedcausal.evidence import wording
+    from fedcausal.evidence.explanation import check_variables
 
-    source = open_source(graph, credential)
+    source, given = open_source(graph, credential), split_names(",".join(given or []))
+    if roster := source.get_roster():
+        check_variables([x, y, *given], roster.dictionary.names)
     thresholds = source.document.settings.thresholds
-    [test] = source.decide_tests([build_test_key(x, y, split_names(",".join(given or [])))], thresholds)
+    [test] = source.decide_tests([build_test_key(x, y, given)], thresholds)
     if as_json:
         return print_json(test)
     print_line(f"{wording.describe_key(test.key)}: {test.verdict}", style="bold")
@@ -118,10 +121,13 @@ def _print_explanation(explanation: "Explanation") -> None:
         _print_heading("Stability")
         print_line(" ".join(explanation.stability_sentences))
     print_line()
-    print_line(
-        f"Effects are on the scale of a partial correlation. Roster {explanation.roster_version}.",
-        style="dim",
-    )
+    if explanation.tests:
+        print_line(
+            "Effects are on the scale of a partial correlation. A test's interval allows for the number of "
+            "pairs and for imperfect adjustment, so it is wider than a 95% interval.",
+            style="dim",
+        )
+    print_line(f"Roster {explanation.roster_version}", style="dim")
 
 
 def _print_heading(text: str) -> None:

@@ -38,9 +38,11 @@ def show_graph(
     """List a graph's edges, with the weakest test of each."""
     from fedcausal.cli.analyst_source import open_source
     from fedcausal.evidence.explanation import check_variables
-    from fedcausal.evidence.wording import describe_conflicts
+    from fedcausal.evidence.wording import describe_conflicts, format_count
     from fedcausal.graph.formats.pairs import format_edge, orient_pair
 
+    if as_json and variable:
+        raise InputError("--json prints the whole graph.json, so it does not take --variable")
     source = open_source(graph, credential)
     document = source.document
     check_variables([variable] if variable else [], document.variables)
@@ -49,7 +51,8 @@ def show_graph(
     adjacent_count = sum(edge.status == "adjacent" for edge in document.edges)
     print_line(source.title, style="bold")
     print_line(
-        f"Roster {document.roster_version}: {len(document.sites)} sites, {len(document.variables)} variables"
+        f"Roster {document.roster_version}: {format_count(len(document.sites), 'site')}, "
+        f"{len(document.variables)} variables"
     )
     print_line(
         f"Pairs: {adjacent_count:,} adjacent, {len(document.edges) - adjacent_count:,} unresolved, "
@@ -127,6 +130,7 @@ def show_diff(
     """List the pairs that changed, and whether the data, the roster or the settings differ."""
     from fedcausal.cli.analyst_source import open_source
     from fedcausal.evidence.graph_diff import compare_graphs
+    from fedcausal.evidence.wording import format_count
 
     old_source, new_source = open_source(old, credential), open_source(new, credential)
     diff = compare_graphs(
@@ -136,7 +140,9 @@ def show_diff(
         print_json(diff)
     else:
         print_line(
-            f"{len(diff.changes)} pairs changed; {diff.unchanged_edge_count} edges did not", style="bold"
+            f"{format_count(len(diff.changes), 'pair')} changed; "
+            f"{format_count(diff.unchanged_edge_count, 'edge')} did not",
+            style="bold",
         )
         for change in diff.input_changes:
             print_line(f"{change.kind.capitalize()}: {change.description}")

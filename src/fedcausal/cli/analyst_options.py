@@ -119,11 +119,11 @@ def _read_knowledge(path: Path) -> object:
     try:
         return (
             msgspec.json.decode(text, type=Knowledge)
-            if path.suffix == ".json"
+            if path.suffix.lower() == ".json"
             else parse_tetrad_knowledge(text)
         )
     except (msgspec.DecodeError, InputError) as error:
-        raise InputError(f"knowledge file {path} is invalid: {error}") from error
+        raise InputError(f"{path} is invalid: {error}") from error
 
 
 def _read_text(path: Path) -> str:

@@ -57,7 +57,7 @@ _RULE_REASONS = {
 _FLAG_SENTENCES = {
     "heterogeneous": "The size or sign of the effect differs between sites.",
     "site_specific": "One site shows a dependence that the others do not, so it does not count as an edge.",
-    "borderline": "The result is close to the threshold.",
+    "borderline": "Without the privacy noise, the result could differ.",
     "guided": "There were too many conditioning sets to try, so only the most promising were tested.",
     "required": "The background knowledge requires this edge, whatever the tests show.",
 }
@@ -92,8 +92,8 @@ def describe_test(test: TestSummary, thresholds: Thresholds) -> str:
     }[test.verdict]
     return (
         f"The effect has size {test.effect:.3f} (interval {test.effect_lower:.3f} to "
-        f"{test.effect_upper:.3f}; {format_p_value(test.log_p)} for no effect), {conclusion} "
-        f"the minimum effect of {thresholds.min_effect:g}. It rests on about "
+        f"{test.effect_upper:.3f}), {conclusion} the minimum effect of {thresholds.min_effect:g} "
+        f"({format_p_value(test.log_p)}, before correcting for the number of pairs). It rests on about "
         f"{format_count(test.record_count, 'record')} at {format_count(test.site_count, 'site')}."
     )
 
@@ -119,9 +119,10 @@ def describe_separation(separation: Separation) -> list[str]:
     condition = f"After adjusting for {join_names(separation.given)}" if separation.given else "Unadjusted"
     finding = (
         f"{condition}, their association is at most {separation.effect_upper:.3f} on the scale of a "
-        "partial correlation, so the graph has no edge between them."
+        "partial correlation, so the graph has no edge between them. A weaker relation is not ruled out."
     )
-    return [finding, *describe_flags(["site_specific"] if separation.site_specific else [])]
+    flags = [flag for flag in ("borderline", "site_specific") if getattr(separation, flag)]
+    return [finding, *describe_flags(flags)]
 
 
 def describe_edge(edge: Edge, algorithm: str) -> list[str]:

@@ -19,11 +19,8 @@ _MAX_SUSPECT_COUNT = 20_000
 def describe_untested_variables(
     names: Sequence[str], skeleton: Skeleton, variables: NDArray[np.intp]
 ) -> Iterator[str]:
-    for variable in variables[~skeleton.is_observed[variables].any(axis=1)]:
-        yield (
-            f"{names[variable]} has no test: at every site it is absent, constant or recorded too rarely "
-            "together with any other variable of the search."
-        )
+    if untested := variables[~skeleton.is_observed[variables].any(axis=1)].tolist():
+        yield f"Variables without any test, which count as hidden: {', '.join(names[v] for v in untested)}."
 
 
 def describe_fixed_variables(names: Sequence[str], skeleton: Skeleton) -> Iterator[str]:
@@ -75,10 +72,11 @@ def describe_bounds(skeleton: Skeleton, is_guided: NDArray[np.bool_]) -> Iterato
     degrees = skeleton.is_adjacent.sum(axis=1)
     x, y = skeleton.list_edges()
     limited_count = int((np.maximum(degrees[x], degrees[y]) - 1 > skeleton.max_depth).sum())
-    yield (
-        f"No conditioning set has more than {skeleton.max_depth} variables (max_depth). "
-        f"{limited_count} of {len(x)} edges have an end with more other neighbours than that."
-    )
+    if limited_count:
+        yield (
+            f"No conditioning set has more than {skeleton.max_depth} variables (max_depth). "
+            f"{limited_count} of {len(x)} edges have an end with more other neighbours than that."
+        )
     if is_guided[x, y].any():
         yield (
             f"For {int(is_guided[x, y].sum())} edges, flagged guided, only subsets of the most promising "
