@@ -5,16 +5,22 @@ groups:
       - alert: FedcausalNoLeader
         expr: max(fedcausal_is_leader) == 0 or absent(fedcausal_is_leader)
         for: 1m
+        annotations: {summary: "No replica leads, so searches cannot proceed."}
       - alert: FedcausalDegraded
-        expr: fedcausal_is_degraded == 1
+        expr: max(fedcausal_is_degraded) == 1
         for: 15m
+        annotations: {summary: "A replica is down or data awaits repair. Run `fedcausal cluster status`."}
       - alert: FedcausalSearchPaused
         expr: max(fedcausal_searches{state="paused"}) > 0
         for: 30m
+        annotations: {summary: "A search is paused. Run `fedcausal search status` for the cause."}
+      - alert: FedcausalSearchFailed
+        expr: max(fedcausal_searches{state="failed"}) > max(fedcausal_searches{state="failed"} offset 12h)
+        annotations: {summary: "A search failed in the last 12 hours. Run `fedcausal search list`."}
       - alert: FedcausalSiteOffline
         expr: max by (site) (fedcausal_site_is_online) == 0
         for: 1h
+        annotations: {summary: "Site {{ $labels.site }} is not polling."}
       - alert: FedcausalDiskLow
         expr: fedcausal_disk_free_bytes < 20e9
-      - alert: FedcausalSiteNearQuota
-        expr: fedcausal_site_stored_bytes > ignoring(site) group_left 0.8 * fedcausal_site_quota_bytes
+        annotations: {summary: "{{ $labels.instance }} has less than 20 GB free."}
