@@ -10,7 +10,7 @@ from fedcausal.coordinator.operations import archive_searches
 from fedcausal.evidence.verification import verify_bundle
 from fedcausal.protocol import api
 from fedcausal.protocol.dictionary import Dictionary, Variable
-from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError
+from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.graph_document import TestKey, decode_graph
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.web import endpoints
@@ -158,6 +158,24 @@ def test_tests_are_read_by_key_and_decided_once(cluster, published):
         )
     with pytest.raises(InputError, match="absent"):
         call(api.FIND_TESTS, api.TestRequest((TestKey("absent", NAMES[0]),)))
+
+
+def test_leader_needs_a_quorum_only_to_report_a_test_as_undecided(cluster, published, monkeypatch):
+    async def fail_barrier(timeout):
+        raise UnavailableError("no quorum")
+
+    graph, connection = published[1], cluster.connect_to("replica-1")
+    decided_key, undecided_key = graph.edges[0].weakest_test.key, TestKey(NAMES[0], NAMES[2], NAMES[3:])
+    monkeypatch.setattr(cluster.nodes["replica-1"].store.log, "read_barrier", fail_barrier)
+    request = api.TestRequest((decided_key,))
+    [test] = api.FIND_TESTS.call(connection, request, roster_version=graph.roster_version)
+    assert test.summary == graph.edges[0].weakest_test
+    for keys, version in (((decided_key, undecided_key), graph.roster_version), ((decided_key,), "unknown")):
+        with pytest.raises(UnavailableError, match="no quorum"):
+            api.FIND_TESTS.call(connection, api.TestRequest(keys), roster_version=version)
+    monkeypatch.undo()
+    with pytest.raises(NotFoundError):
+        api.FIND_TESTS.call(connection, request, roster_version="unknown")
 
 
 def test_graph_is_presented_and_its_evidence_verifies(cluster, published, tmp_path):

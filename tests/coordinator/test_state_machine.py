@@ -165,6 +165,8 @@ def test_only_evidence_of_earlier_graphs_and_snapshots_is_packed(replica):
     )
     replica.start_search("third", "a")
     assert packing.list_cold_rosters(replica.state) == []
+    with pytest.raises(ConflictError, match="a search is running"):
+        replica.commit(searches.PackTests("a", ("tests-a",), "pack"), "pack")
     with pytest.raises(ConflictError):
         replica.commit(sites.PackAnswers("site", "a", ("answers-a",), "merged"), "merged")
 

@@ -117,6 +117,8 @@ class PackTests(Command, frozen=True):
         start, stop = roster.pack_count, roster.pack_count + len(self.replaced_digests)
         if tuple(roster.test_segments[start:stop]) != self.replaced_digests:
             raise ConflictError(f"the test segments of roster {self.roster_version} have changed")
+        if any(item.status.roster_version == self.roster_version for item in state.iterate_active_searches()):
+            raise ConflictError(f"a search is running under roster {self.roster_version}")
         if stop > state.find_pack_limit(self.roster_version):
             raise ConflictError(f"a graph rests on only some of segments {start} to {stop - 1}")
         roster.test_segments[start:stop] = [self.digest]

@@ -60,6 +60,8 @@ class Consistency(Enum):
     LEADER = "leader"
     # Any replica serves it, after catching up with a quorum.
     QUORUM = "quorum"
+    # Like QUORUM, but the leader leaves `confirm_quorum` to the handler, whose result may be final anyway.
+    QUORUM_ON_DEMAND = "quorum_on_demand"
     # Like QUORUM, but without a quorum the replica's own state is used.
     PREFER_QUORUM = "prefer_quorum"
     # The replica's own state is used.
@@ -74,7 +76,7 @@ class Priority(Enum):
     BULK = "bulk"
 
 
-@dataclass(frozen=True)
+@dataclass
 class Context:
     node: Node
     # The caller's identity; empty for an endpoint that needs none.
@@ -87,6 +89,10 @@ class Context:
     @property
     def state(self) -> State:
         return self.node.store.state
+
+    async def confirm_quorum(self) -> None:
+        await self.node.store.log.read_barrier(_QUORUM_TIMEOUT)
+        self.has_quorum = True
 
     async def commit(self, command: Command, segment: bytes | None = None) -> None:
         await self.node.get_leader().writer.commit(command, segment)
@@ -232,6 +238,8 @@ async def _build_context(
     if consistency is Consistency.LEADER:
         await node.wait_for_takeover()
         node.get_leader()
+    if consistency is Consistency.QUORUM_ON_DEMAND and not node.is_leading:
+        consistency = Consistency.QUORUM
     is_current = consistency is Consistency.LEADER
     if consistency is Consistency.PREFER_QUORUM:
         is_current = await has_quorum(node)

@@ -3,6 +3,7 @@
 import asyncio
 from itertools import islice
 
+import msgspec
 from msgspec.structs import replace
 
 from fedcausal.coordinator.commands import searches as commands
@@ -19,6 +20,7 @@ from fedcausal.search.validation import check_settings
 router = Router()
 
 _MAX_TEST_REQUEST_BYTES = 8 << 20
+_UNDECIDED = msgspec.Raw(b"null")
 
 
 def _describe_search(state: State, search: SearchRecord) -> api.SearchStatus:
@@ -97,10 +99,17 @@ async def list_tests(context: Context, request: api.TestPageRequest) -> bytes:
     return await services.run_read_task(messages.ListTests(view, request), request.limit)
 
 
-@router.serve(api.FIND_TESTS, Consistency.QUORUM, _MAX_TEST_REQUEST_BYTES, Priority.INTERACTIVE)
+@router.serve(api.FIND_TESTS, Consistency.QUORUM_ON_DEMAND, _MAX_TEST_REQUEST_BYTES, Priority.INTERACTIVE)
 async def find_tests(context: Context, request: api.TestRequest) -> bytes:
-    services = context.node.services
-    return await services.find_tests(services.get_roster_view(context.path["roster_version"]), request)
+    """A decided test never changes, so only "undecided" needs a quorum."""
+    services, roster_version = context.node.services, context.path["roster_version"]
+    if not context.has_quorum:
+        if roster_version in context.state.rosters:
+            tests = await services.find_tests(services.get_roster_view(roster_version), request)
+            if _UNDECIDED not in msgspec.json.decode(tests, type=list[msgspec.Raw]):
+                return tests
+        await context.confirm_quorum()
+    return await services.find_tests(services.get_roster_view(roster_version), request)
 
 
 @router.serve(api.DECIDE_TESTS, Consistency.LEADER, _MAX_TEST_REQUEST_BYTES)
