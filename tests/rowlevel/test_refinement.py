@@ -11,6 +11,7 @@ from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.rowlevel_queries import ROW_LEVEL_RHO_SHARE, RowLevelQuery
 from fedcausal.protocol.settings import Knowledge, SearchSettings
 from fedcausal.protocol.tester import Method, TestOutcomes, Verdict
+from fedcausal.search import ordering
 from fedcausal.search.engine import search_graph
 from fedcausal.search.refinement import SkeletonRefiner
 from fedcausal.simulation.accuracy import score_graph
@@ -57,16 +58,16 @@ def test_discrete_network_is_recovered(network, first_search):
     graph = first_search[0].graph
     assert sum(separation.method == "row_level" for separation in graph.separated) >= 5
     assert score_graph(graph, build_truth(network)).adjacency.f1 >= 0.95
-    assert any("row-level tests removed" in note for note in graph.notes)
+    assert any("Edges that they removed" in note for note in graph.notes)
 
 
-def test_search_fits_two_round_trips_and_its_share_of_the_budget(network, first_search):
+def test_search_fits_three_round_trips_and_its_share_of_the_budget(network, first_search):
     result, round_trips = first_search
     cohorts = {site.name: site.cohorts[0] for site in result.inspector.roster.sites}
     spending = Counter()
     for key in set.union(*round_trips):
         spending[key.site] += get_query_rho(cohorts[key.site], network.dictionary, key.query)
-    assert len(round_trips) == 2
+    assert 2 <= len(round_trips) <= 3
     assert 0 < max(spending.values()) <= ROW_LEVEL_RHO_SHARE * NoisePlan().search_rho * (1 + 1e-9)
 
 
@@ -140,10 +141,37 @@ def test_only_a_test_with_power_removes_an_edge(effect, margin, is_removed):
         np.zeros(4, bool),
     )
     tester = BiasedOracle(oracle, (names.index("x"), names.index("y")), effect, margin)
-    edges = search_graph(tester, names, SearchSettings(), None, refiner.refine_skeleton).edges
+    edges = search_graph(tester, names, SearchSettings(), None, refiner).edges
     assert {edge.source + edge.target for edge in edges} == {"ax", "ay", "bx", "by"} | (
         set() if is_removed else {"xy"}
     )
+
+
+class InconclusiveOracle:
+    """Every moment test that would separate `pair` is inconclusive, with a large effect."""
+
+    def __init__(self, oracle, pair):
+        self.oracle, self.site_variables, self.pair = oracle, oracle.site_variables, pair
+
+    def run_tests(self, batch):
+        outcomes = self.oracle.run_tests(batch)
+        is_edited = (batch.x == self.pair[0]) & (batch.y == self.pair[1]) & (batch.method == Method.MOMENT)
+        is_edited &= outcomes.verdict == Verdict.INDEPENDENT
+        verdict = np.where(is_edited, Verdict.INCONCLUSIVE, outcomes.verdict).astype(np.uint8)
+        effect = np.where(is_edited, np.float32(0.5), outcomes.effect)
+        return TestOutcomes(verdict, effect, outcomes.effect_lower, effect, outcomes.site_specific)
+
+
+def test_unresolved_pair_of_a_large_search_is_tested_given_its_parents(monkeypatch):
+    monkeypatch.setattr(ordering, "MAX_VARIABLE_COUNT", 0)
+    oracle, names = create_oracle("a>x a>y b>x b>y")
+    tester = InconclusiveOracle(oracle, (names.index("x"), names.index("y")))
+    dictionary = build_dictionary(create_variable(name, "binary") for name in names)
+    refiner = SkeletonRefiner(dictionary, oracle.site_variables, np.zeros(4, bool))
+    assert search_graph(tester, names, SearchSettings()).edges[-1].status == "unresolved"
+    separation = search_graph(tester, names, SearchSettings(), None, refiner).separated[-1]
+    assert (separation.x, separation.y, separation.given) == ("x", "y", ("a", "b"))
+    assert separation.method == "row_level"
 
 
 def test_edge_whose_effect_nearly_cancels_between_strata_is_restored():
@@ -153,4 +181,4 @@ def test_edge_whose_effect_nearly_cancels_between_strata_is_restored():
     y = generator.random(len(a)) < 0.3 + 0.3 * a + np.where(a, 0.1035, -0.0965) * x
     result, pairs = search_columns({"a": a, "x": x, "y": y}, ["binary"] * 3)
     assert pairs == {"ax", "ay", "xy"}
-    assert any("restored 1" in note for note in result.graph.notes)
+    assert any("Edges that they restored: 1." in note for note in result.graph.notes)

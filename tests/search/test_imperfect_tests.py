@@ -1,15 +1,18 @@
 """The search with tests that are weak, cancelled, undefined or contradictory."""
 
 from dataclasses import dataclass, field, replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from fedcausal.graph.marks import MarkedGraph, find_ancestral_violations
+from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import list_keys
 from fedcausal.protocol.tester import Method, Verdict, create_batch, pad_sets
 from fedcausal.search.engine import search_graph
+from fedcausal.search.refinement import SkeletonRefiner
 from fedcausal.search.report import MARK_NAMES
 from tests.search.cases import (
     create_names,
@@ -96,10 +99,37 @@ def test_edge_that_a_common_effect_cancels_is_restored():
     assert edges["a", "c"].target_mark == edges["b", "c"].target_mark == "arrow"
 
 
-def test_weak_edge_that_persists_given_the_parents_is_restored():
+# The path through c cancels the effect of b on e. Only sets that hold b separate a from e.
+CANCELLED_PARENT_EFFECTS = {"ac": 1.0, "bc": 1.0, "bd": 0.5, "be": 0.25, "ce": -0.25}
+
+
+def test_edge_that_only_a_cancelled_parent_separates_is_not_adjacent():
+    result = search_linear_model("abcde", CANCELLED_PARENT_EFFECTS)
+    statuses = {edge.source + edge.target: edge.status for edge in result.edges}
+    assert statuses == {"ac": "adjacent", "bc": "adjacent", "bd": "adjacent", "ce": "adjacent"} | {
+        "ae": "unresolved"
+    }
+
+
+def test_causal_order_removes_an_edge_that_only_a_cancelled_parent_separates():
+    names = list("abcde")
+    tester = create_gaussian_tester(create_weights(names, CANCELLED_PARENT_EFFECTS))
+    dictionary = build_dictionary(Variable(name, "continuous") for name in names)
+    refiner = SkeletonRefiner(dictionary, tester.site_variables, np.zeros(5, bool))
+    separated = search_graph(tester, names, SearchSettings(), refiner=refiner).separated
+    assert [test.given for test in separated if test.x + test.y == "ae"] == [("b", "c")]
+
+
+def test_restored_edge_completes_the_separating_set_of_another_pair():
+    effects = {"ac": -0.5, "ae": 0.5, "bc": 0.5, "bd": 1.0, "be": -0.5, "cd": -0.25}
+    assert {edge.source + edge.target for edge in search_linear_model("abcde", effects).edges} == set(effects)
+
+
+@pytest.mark.parametrize("scale", [0.05, 0.1, 0.2])
+def test_weak_edge_that_persists_given_the_parents_is_restored(scale):
     """The effect of a on b is under twice the margin, and vanishes given their common effect c."""
-    effects = {"ab": 0.01, "ac": 0.1, "bc": 0.1, "dc": 0.3, "ec": 0.3, "fa": 0.2, "gb": 0.2}
-    result = search_linear_model("abcdefg", effects, margin=0.006)
+    effects = {"ab": scale**2, "ac": scale, "bc": scale, "dc": 0.3, "ec": 0.3, "fa": 0.2, "gb": 0.2}
+    result = search_linear_model("abcdefg", effects, margin=0.6 * scale**2)
     edges = {"".join(sorted(edge.source + edge.target)): edge for edge in result.edges}
     assert set(edges) == {"".join(sorted(pair)) for pair in effects}
     assert edges["ab"].status == "unresolved"
@@ -263,6 +293,9 @@ def test_pair_that_a_row_level_test_separates_is_oriented_without_its_moment_tes
         batch = create_batch([0], [2], pad_sets([()]), method=Method.ROW_LEVEL)
         skeleton.record_outcomes(batch, skeleton.run_tests(batch, "refinement"))
 
-    result = search_graph(tester, names, SearchSettings(), refine_skeleton=refine_skeleton)
+    refiner = SimpleNamespace(
+        refine_skeleton=refine_skeleton, retest_edges=lambda *_: 0, is_discrete=np.zeros(3, bool)
+    )
+    result = search_graph(tester, names, SearchSettings(), refiner=refiner)
     assert format_edges(result.edges) == {"a o-> b", "b <-o c"}
     assert [test.method for test in result.edges[0].target_reason.tests] == ["row_level", "moment", "moment"]

@@ -42,7 +42,7 @@ def build_graph(
     roster, engine = inspector.roster, inspector.load_engine()
     tester = ThresholdTester(engine.site_variables, inspector.decide_batch, settings.thresholds)
     refiner = SkeletonRefiner(roster.dictionary, engine.site_variables, engine.is_incomplete)
-    result = search_graph(tester, roster.dictionary.names, settings, report_progress, refiner.refine_skeleton)
+    result = search_graph(tester, roster.dictionary.names, settings, report_progress, refiner)
     edges = _attach_weakest_tests(result, inspector, settings)
     edges, separated = flag_pairs(tester, roster.dictionary.names, edges, result.separated)
     return GraphDocument(

@@ -4,7 +4,7 @@ Conditioning on a common effect adds a dependence that can cancel an edge. A tru
 separates without its members that are no ancestors of the pair. See journal/search-cancellation.md.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,12 +15,11 @@ from fedcausal.search.candidates import CandidateRanker, create_subset_batch
 from fedcausal.search.runner import sort_sets
 from fedcausal.search.skeleton import Skeleton
 
-# The pair's smallest effect given ancestors must exceed the separating test's upper bound by this factor.
+# An effect above this multiple of the separating test's upper bound must persist given every subset of the
+# possible ancestors. Some subset cancels most weaker effects, so those must persist given the parents.
 MIN_EFFECT_FACTOR = 2.0
-# Above this effect a chance cancellation is rarer than a wrong set of parents.
-MAX_WEAK_EFFECT = 0.012
-# Every variation of the parents must leave this share of a weak effect.
-_MIN_STABLE_SHARE = 0.6
+# A variation of the parents explains a weak effect if it leaves under this share of it, or of its own margin.
+_MIN_STABLE_SHARE, _CLEAR_MARGIN_SHARE = 0.6, 0.7
 _CANDIDATE_COUNT = 8
 _PHASE = "possible_d_sep"
 
@@ -55,11 +54,13 @@ def restore_cancelled_pairs(ranker: CandidateRanker, possible_parents: Sequence[
     _restore_pairs(skeleton, batch)
 
 
-def restore_weak_pairs(skeleton: Skeleton, possible_parents: Sequence[int]) -> int:
-    """Restore the pairs that keep a weak effect given their parents, and return their number.
+def restore_weak_pairs(
+    skeleton: Skeleton, possible_parents: Sequence[int], is_discrete: NDArray[np.bool_]
+) -> int:
+    """Restore the pairs that are dependent given their parents, and return their number.
 
     The parents of both ends separate a pair that has no edge and no hidden cause, whereas many other sets
-    can cancel a weak effect. See journal/null-rates-and-weak-effects.md.
+    can cancel a weak effect. An effect is weak if the separating test could hardly have seen it.
     """
     is_possible_parent = unpack_rows(possible_parents, skeleton.variable_count)
     is_parent = is_possible_parent & ~is_possible_parent.T
@@ -68,27 +69,55 @@ def restore_weak_pairs(skeleton: Skeleton, possible_parents: Sequence[int]) -> i
     x, y = _list_restorable_pairs(skeleton)
     batch = _create_union_batch(skeleton, x, y, parents[x], parents[y])
     outcomes = skeleton.run_tests(batch, _PHASE)
-    is_weak = (outcomes.verdict == Verdict.DEPENDENT) & (outcomes.effect < MAX_WEAK_EFFECT)
-    batch, effects = batch.select_rows(is_weak), outcomes.effect[is_weak]
+    is_weak = outcomes.verdict == Verdict.DEPENDENT
+    is_weak &= outcomes.effect <= MIN_EFFECT_FACTOR * skeleton.weakest.effect_upper[batch.x, batch.y]
+    # Discrete parents interact freely, which leaves such effects. Row-level tables have checked these pairs.
+    is_weak &= ~(
+        np.append(is_discrete, True)[np.column_stack((batch.x, batch.y, batch.z))].all(axis=1)
+        & (batch.z[:, 1:] != NO_VARIABLE).any(axis=1)
+    )
+    effects = np.zeros_like(skeleton.marginal_effect)
+    effects[batch.x, batch.y] = outcomes.effect
+    batch = batch.select_rows(is_weak)
 
-    # A mark can be wrong or a circle, so each possible parent in turn is removed from the set or added to it.
-    rows, members = np.nonzero(is_possible_parent[batch.x] | is_possible_parent[batch.y])
+    is_explained = np.zeros_like(skeleton.is_adjacent)
+    for variation in _vary_parents(skeleton, batch, parents, possible_parents):
+        outcomes = skeleton.run_tests(variation, _PHASE)
+        limits = np.maximum(
+            _MIN_STABLE_SHARE * effects[variation.x, variation.y],
+            _CLEAR_MARGIN_SHARE * (outcomes.effect_upper - outcomes.effect),
+        )
+        rows = (outcomes.verdict == Verdict.INDEPENDENT) & (outcomes.effect_lower == 0)
+        rows &= outcomes.effect < limits
+        is_explained[variation.x[rows], variation.y[rows]] = True
+    batch = batch.select_rows(~is_explained[batch.x, batch.y])
+    _restore_pairs(skeleton, batch)
+    return len(batch)
+
+
+def _vary_parents(
+    skeleton: Skeleton, batch: TestBatch, parents: NDArray[np.int16], possible_parents: Sequence[int]
+) -> Iterator[TestBatch]:
+    """Yield the tests that would replace those of `batch` if one mark were wrong or a circle."""
+    x, y = batch.x, batch.y
+    yield _create_union_batch(skeleton, x, y, parents[x])
+    yield _create_union_batch(skeleton, x, y, parents[y])
+
+    known, count = skeleton.weakest.given[x, y], skeleton.variable_count
+    ends = [1 << a | 1 << b for a, b in zip(x.tolist(), y.tolist(), strict=True)]
+    is_ancestor = unpack_rows([find_reachable(possible_parents, pair) for pair in ends], count)
+    known = np.where(np.take_along_axis(is_ancestor, known, axis=1), known, NO_VARIABLE)
+    yield _create_union_batch(skeleton, x, y, batch.z, known)
+
+    is_possible_parent = unpack_rows(possible_parents, count)
+    is_varied = is_possible_parent[x] | is_possible_parent[y]
+    rows, columns = np.nonzero(known != NO_VARIABLE)
+    is_varied[rows, known[rows, columns]] = True
+    rows, members = np.nonzero(is_varied)
     is_removed = batch.z[rows] == members[:, np.newaxis]
     kept = np.where(is_removed, NO_VARIABLE, batch.z[rows])
     added = np.where(is_removed.any(axis=1), NO_VARIABLE, members)[:, np.newaxis]
-    smallest = np.ones_like(skeleton.marginal_effect)
-    for variation in (
-        _create_union_batch(skeleton, batch.x, batch.y, parents[batch.x]),
-        _create_union_batch(skeleton, batch.x, batch.y, parents[batch.y]),
-        _create_union_batch(skeleton, batch.x[rows], batch.y[rows], kept, added),
-    ):
-        outcomes = skeleton.run_tests(variation, _PHASE)
-        remaining = np.where(outcomes.verdict == Verdict.INDEPENDENT, 0, outcomes.effect)
-        remaining[outcomes.verdict == Verdict.UNTESTABLE] = 1
-        np.minimum.at(smallest, (variation.x, variation.y), remaining)
-    batch = batch.select_rows(smallest[batch.x, batch.y] > _MIN_STABLE_SHARE * effects)
-    _restore_pairs(skeleton, batch)
-    return len(batch)
+    yield _create_union_batch(skeleton, x[rows], y[rows], kept, added)
 
 
 def _list_restorable_pairs(skeleton: Skeleton) -> tuple[NDArray[np.intp], NDArray[np.intp]]:

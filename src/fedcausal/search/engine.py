@@ -1,6 +1,6 @@
 """The causal search: a deterministic function of its settings and of the outcomes of its tests."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 
 import numpy as np
@@ -17,6 +17,7 @@ from fedcausal.search.candidates import CandidateRanker
 from fedcausal.search.facts import Fact, FactKind
 from fedcausal.search.knowledge import IndexedKnowledge
 from fedcausal.search.orientation import Orientation, OrientationProblem
+from fedcausal.search.refinement import SkeletonRefiner
 from fedcausal.search.report import Reporter
 from fedcausal.search.resolution import EdgeResolver, Obstacle
 from fedcausal.search.result import ProgressCallback, SearchResult
@@ -40,11 +41,11 @@ def search_graph(
     variable_names: Sequence[str],
     settings: SearchSettings,
     report_progress: ProgressCallback | None = None,
-    refine_skeleton: Callable[[Skeleton], None] | None = None,
+    refiner: SkeletonRefiner | None = None,
 ) -> SearchResult:
     """Run the search. `variable_names` is the whole dictionary, in ascending order.
 
-    `refine_skeleton` may remove and restore pairs after the moment tests, before any edge is oriented.
+    Without `refiner`, the search asks for no row-level test.
     """
     check_settings(settings, variable_names)
     search = _Search(
@@ -53,11 +54,11 @@ def search_graph(
     search.find_skeleton()
     if settings.algorithm == "iod":
         iod.search_all_subsets(search.skeleton, search.variables)
-    if refine_skeleton is not None:
+    if refiner is not None:
         if settings.algorithm != "iod":
             search.order_variables()
-        refine_skeleton(search.skeleton)
-    result = search.create_result(*search.resolve_edges())
+        refiner.refine_skeleton(search.skeleton)
+    result = search.create_result(*search.resolve_edges(refiner))
     if settings.algorithm == "iod":
         graphs = iod.find_consistent_graphs(search.skeleton, search.variables, search.knowledge)
         return iod.add_consistent_graphs(result, graphs, variable_names)
@@ -94,7 +95,7 @@ class _Search:
                 self.skeleton, self.variables.tolist(), self.knowledge.may_precede
             )
 
-    def resolve_edges(self) -> tuple[Orientation, dict[Pair, Obstacle]]:
+    def resolve_edges(self, refiner: SkeletonRefiner | None) -> tuple[Orientation, dict[Pair, Obstacle]]:
         """Orient the edges, and test the separators that the marks leave possible."""
         orientation, resolver = self._orient_edges()
         for remaining_count in reversed(range(MAX_SEPARATOR_ROUND_COUNT)):
@@ -105,10 +106,19 @@ class _Search:
             if np.array_equal(self.skeleton.is_adjacent, was_adjacent):
                 break
             orientation, resolver = self._orient_edges()
-        if restore_weak_pairs(self.skeleton, resolver.finder.possible_parents):
+        is_discrete = refiner.is_discrete if refiner else np.zeros(len(self._names), np.bool_)
+        if restore_weak_pairs(self.skeleton, resolver.finder.possible_parents, is_discrete):
             orientation, resolver = self._orient_edges()
+        ordering.contest_unneeded_edges(self.skeleton)
         contest_edges(self._ranker, self.skeleton.is_observed & ~self._was_searched)
         obstacles = resolver.find_obstacles()
+        if refiner is not None:
+            was_adjacent = self.skeleton.is_adjacent.copy()
+            pairs = [pair for pair, obstacle in obstacles.items() if obstacle.verdict is not None]
+            if refiner.retest_edges(self.skeleton, pairs, resolver.finder.possible_parents):
+                if not np.array_equal(self.skeleton.is_adjacent, was_adjacent):
+                    orientation, resolver = self._orient_edges()
+                obstacles = resolver.find_obstacles()
         if not self._allow_confounding:
             adjacent = (pair for pair in list_pairs(self.skeleton.is_adjacent) if pair not in obstacles)
             orientation, _ = self._orient_edges(Fact(FactKind.UNCONFOUNDED, pair) for pair in adjacent)

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.graph.bitsets import create_bitset, find_reachable, list_members, pack_rows, unpack_rows
-from fedcausal.protocol.tester import NO_VARIABLE, Verdict, create_batch
+from fedcausal.protocol.tester import NO_VARIABLE, TestBatch, TestOutcomes, Verdict, create_batch
 from fedcausal.search.facts import Fact, FactKind, IndexKey
 from fedcausal.search.runner import create_moment_batch, sort_sets
 from fedcausal.search.skeleton import Skeleton, list_pairs
@@ -223,14 +223,22 @@ def restore_ordered_pairs(skeleton: Skeleton, is_incomplete: NDArray[np.bool_]) 
             skeleton.cancelled[x, y] = weakest.get_key(x, y)
             skeleton.restore_pairs(batch, outcomes, protect=False)
     # The order's parents include a cancelled one, which no subset of the neighbours holds.
-    pairs = list_pairs(skeleton.is_adjacent & ~is_edge)
+    skeleton.record_outcomes(*_test_unneeded_edges(skeleton))
+
+
+def contest_unneeded_edges(skeleton: Skeleton) -> None:
+    """Leave unresolved each edge that ancestors under the order separate, whatever the marks say."""
+    if skeleton.ordered_parents:
+        skeleton.contest_pairs(*_test_unneeded_edges(skeleton))
+
+
+def _test_unneeded_edges(skeleton: Skeleton) -> tuple[TestBatch, TestOutcomes]:
+    is_edge = unpack_rows(skeleton.ordered_parents, skeleton.variable_count)
+    pairs = list_pairs(skeleton.is_adjacent & ~(is_edge | is_edge.T))
     batch = create_moment_batch(
-        [key for pair in pairs for key in _list_ancestral_tests(skeleton, parents, *pair)]
+        [key for pair in pairs for key in _list_ancestral_tests(skeleton, skeleton.ordered_parents, *pair)]
     )
-    outcomes = skeleton.run_tests(batch, _PHASE)
-    skeleton.record_outcomes(batch, outcomes)
-    # An independent test that was not confirmed leaves its edge unresolved, whatever the marks will be.
-    skeleton.contest_pairs(batch, outcomes)
+    return batch, skeleton.run_tests(batch, _PHASE)
 
 
 def is_contradicted_by_order(skeleton: Skeleton, fact: Fact) -> bool:

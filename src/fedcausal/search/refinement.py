@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
-from itertools import compress
+from itertools import chain, compress, zip_longest
 from typing import Any
 
 import numpy as np
@@ -19,14 +19,17 @@ from fedcausal.protocol.rowlevel_queries import (
 from fedcausal.protocol.tester import Method, TestBatch, Verdict
 from fedcausal.search.facts import IndexKey
 from fedcausal.search.ordering import restore_ordered_pairs
+from fedcausal.search.parent_candidates import propose_parent_tests
 from fedcausal.search.refinement_candidates import MAX_SUSPECT_EFFECT, PHASE, TestProposer
 from fedcausal.search.runner import create_moment_batch
-from fedcausal.search.skeleton import Skeleton
+from fedcausal.search.skeleton import Pair, Skeleton, list_pairs
 
 # The share of a site's allowance that may be used once the first round has chosen its restorations, and
-# its removals. The second round starts from a skeleton with fewer false edges, and may use the rest.
+# its removals. The second round starts from a skeleton with fewer false edges. The third knows the marks.
 RESTORATION_SHARE = 0.2
-FIRST_ROUND_SHARE = 0.65
+FIRST_ROUND_SHARE, SECOND_ROUND_SHARE = 0.65, 0.85
+# The third round tests each edge given this many sets, before it tries further sets for unresolved ones.
+_FIRST_SET_COUNT = 3
 # The share of the least allowance that the first round may use for the parents under a causal order.
 ORDERED_SHARE = 0.5
 # To remove an edge, this share of the margin of a test's interval must exclude the effect of the moments.
@@ -53,7 +56,20 @@ class SkeletonRefiner:
         self._allowances = np.array([get_allowance(count) for count in site_variables.sum(axis=1)])
         self._costs = np.zeros(len(site_variables), np.int64)
         self._tested: set[IndexKey] = set()
-        self.notes: tuple[str, ...] = ()
+        self._removed_count = self._skipped_count = 0
+        self._restored_pairs: list[Pair] = []
+        self.is_discrete = np.array([variable.is_discrete for variable in dictionary.variables], np.bool_)
+
+    @property
+    def notes(self) -> tuple[str, ...]:
+        counts = {
+            "Row-level tests": len(self._tested),
+            "Edges that they removed": self._removed_count,
+            "Edges that they restored": len(self._restored_pairs),
+            "Less promising tests beyond a site's privacy allowance or a query's limits": self._skipped_count,
+        }
+        note = " ".join(f"{label}: {count}." for label, count in counts.items() if count)
+        return (note,) if note else ()
 
     def refine_skeleton(self, skeleton: Skeleton) -> None:
         """Remove and restore edges, in two round trips."""
@@ -77,32 +93,71 @@ class SkeletonRefiner:
         proposer = self._create_proposer(skeleton)
         proposals = [key for key in proposer.propose_removals() if key not in self._tested]
         proposals.sort(key=lambda key: bool(was_adjacent[key.x, key.y]))
-        removals = self._reserve_tests(proposals, self._allowances)
+        removals = self._reserve_tests(proposals, SECOND_ROUND_SHARE * self._allowances)
         spare_keys = [*proposer.propose_ordered_tests(), *proposer.propose_spare_tests()]
-        self._apply_removals(skeleton, [*removals, *self._reserve_spare_tests(spare_keys, 1.0)])
+        self._apply_removals(
+            skeleton, [*removals, *self._reserve_spare_tests(spare_keys, SECOND_ROUND_SHARE)]
+        )
         is_restored = skeleton.is_adjacent & ~was_adjacent
         skeleton.is_protected |= is_restored
         for x, y in skeleton.cancelled:
             skeleton.is_protected[[x, y], [y, x]] = skeleton.is_adjacent[x, y]
 
-        removed_count = np.triu(was_adjacent & ~skeleton.is_adjacent).sum()
-        self.notes = (
-            f"{len(self._tested)} row-level tests removed {removed_count} edges and restored "
-            f"{np.triu(is_restored).sum()}. {len(proposals) - len(removals)} less promising tests were not "
-            "run, because they exceed a site's privacy allowance for one search or the limits of a query.",
+        self._removed_count = len(list_pairs(was_adjacent & ~skeleton.is_adjacent))
+        self._restored_pairs = list_pairs(is_restored)
+        self._skipped_count = len(proposals) - len(removals)
+
+    def retest_edges(
+        self, skeleton: Skeleton, unresolved_pairs: Sequence[Pair], possible_parents: Sequence[int]
+    ) -> int:
+        """Test doubtful edges given the parents that the marks allow, in one round trip.
+
+        Return the number of tests.
+        """
+        doubtful_pairs = sorted({*unresolved_pairs, *self._restored_pairs})
+        is_suspect = (
+            skeleton.is_adjacent & ~skeleton.is_protected & np.outer(self.is_discrete, self.is_discrete)
         )
+        is_suspect &= skeleton.weakest.effect < MAX_SUSPECT_EFFECT
+        pairs = [*doubtful_pairs, *sorted(set(list_pairs(is_suspect)).difference(doubtful_pairs))]
+        proposals = propose_parent_tests(skeleton, pairs, possible_parents, self._is_table, self._is_complete)
+        ranks = list(zip_longest(*proposals[: len(doubtful_pairs)]))
+        tables = [
+            key
+            for keys in proposals[len(doubtful_pairs) :]
+            for key in keys[:_FIRST_SET_COUNT]
+            if self._is_table(key) and key not in self._tested
+        ]
+        tables = self._create_proposer(skeleton).rank_removals(tables)
+        ordered = chain(*ranks[:_FIRST_SET_COUNT], tables, *ranks[_FIRST_SET_COUNT:])
+        keys = self._reserve_tests([key for key in ordered if key is not None], self._allowances)
+
+        for x, y in doubtful_pairs:
+            skeleton.is_protected[[x, y], [y, x]] = False
+        # Many of these edges are weak, so only a test that could have seen their effect may remove one.
+        batch = _create_row_level_batch(keys)
+        effects = skeleton.run_tests(create_moment_batch(keys), PHASE).effect
+        outcomes = skeleton.run_tests(batch, PHASE)
+        is_usable = outcomes.effect_upper < np.maximum(effects, skeleton.weakest.effect[batch.x, batch.y])
+        was_adjacent = skeleton.is_adjacent.copy()
+        self._apply_removals(
+            skeleton, list(compress(keys, is_usable | (outcomes.verdict == Verdict.DEPENDENT)))
+        )
+        self._removed_count += len(list_pairs(was_adjacent & ~skeleton.is_adjacent))
+        return len(keys)
+
+    def _is_table(self, key: IndexKey) -> bool:
+        return is_table_query(self._dictionary, self._create_query(key))
+
+    def _is_complete(self, key: IndexKey) -> bool:
+        return not self._is_incomplete[[key.x, key.y, *key.given]].any()
 
     def _apply_removals(self, skeleton: Skeleton, keys: Sequence[IndexKey]) -> None:
-        is_table = [is_table_query(self._dictionary, self._create_query(key)) for key in keys]
-        is_complete = [not self._is_incomplete[[key.x, key.y, *key.given]].any() for key in keys]
-        _remove_edges(skeleton, keys, np.array(is_table, np.bool_), np.array(is_complete, np.bool_))
+        is_table = np.array([self._is_table(key) for key in keys], np.bool_)
+        _remove_edges(skeleton, keys, is_table, np.array([self._is_complete(key) for key in keys], np.bool_))
 
     def _create_proposer(self, skeleton: Skeleton) -> TestProposer:
-        return TestProposer(
-            skeleton,
-            self._is_incomplete,
-            lambda key: is_table_query(self._dictionary, self._create_query(key)),
-        )
+        return TestProposer(skeleton, self._is_incomplete, self._is_table)
 
     def _create_query(self, key: IndexKey) -> RowLevelQuery:
         names = self._dictionary.names

@@ -7,7 +7,7 @@ sets are estimates of those parents. See journal/row-level-selection.md.
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,7 +29,7 @@ MAX_TABLE_SCORE, MAX_INTERACTION_SCORE, MAX_INCOMPLETE_SCORE, MAX_ADDITIVE_SCORE
 # A regression may restore a pair only if its separating test had at least this effect.
 _MIN_EXCUSED_EFFECT = 0.012
 # A marginal effect below this says little about how much dependence a variable carries.
-_MIN_RELEVANT_EFFECT = 0.02
+MIN_RELEVANT_EFFECT = 0.02
 # Each further test of the same edge is this many times less promising.
 _RANK_PENALTY = 2.5
 
@@ -78,9 +78,14 @@ class TestProposer:
             for given in dict.fromkeys(self._list_sets(x, y))
             if given and (x, y) not in skeleton.cancelled
         ]
+        return self.rank_removals(keys)
+
+    def rank_removals(self, keys: Sequence[IndexKey]) -> list[IndexKey]:
+        """Return the `keys` whose moment effect an error of the moments can explain, the likeliest first."""
+        skeleton = self._skeleton
         outcomes = skeleton.run_tests(create_moment_batch(keys), PHASE)
         weights = {
-            key[:2]: max(float(skeleton.weakest.effect[key.x, key.y]), _MIN_RELEVANT_EFFECT) for key in keys
+            key[:2]: max(float(skeleton.weakest.effect[key.x, key.y]), MIN_RELEVANT_EFFECT) for key in keys
         }
         # An error of the moments is a fraction of the dependence that runs through the conditioners. A
         # row-level test is noisier than the moment test, so the latter's margin must be within the effect.
@@ -223,7 +228,7 @@ class TestProposer:
             )
             for end in (key.x, key.y)
         )
-        return math.sqrt(x_square * y_square) + _MIN_RELEVANT_EFFECT
+        return math.sqrt(x_square * y_square) + MIN_RELEVANT_EFFECT
 
     def _list_sets(self, x: int, y: int) -> Iterator[tuple[int, ...]]:
         for end, other in ((x, y), (y, x)):
@@ -262,6 +267,6 @@ class TestProposer:
         neighbors = neighbors[
             parent_votes > child_votes if vote_ratio is None else parent_votes >= vote_ratio * child_votes
         ]
-        relevance = skeleton.marginal_effect[neighbors] + np.float32(_MIN_RELEVANT_EFFECT)
+        relevance = skeleton.marginal_effect[neighbors] + np.float32(MIN_RELEVANT_EFFECT)
         scores = skeleton.weakest.effect[end, neighbors] * relevance.T
         return neighbors[np.argsort(-scores, kind="stable")]
