@@ -1,6 +1,11 @@
-"""The default number of threads."""
+"""How threads share the cores."""
 
 import os
+import threading
+
+# Held around a loop of short NumPy calls. Each call releases the interpreter lock, and threads that pass it
+# back and forth are several times slower than threads that take turns. See journal/pooled-speed.md.
+SHORT_CALL_LOCK = threading.RLock()
 
 
 def count_usable_cores() -> int:

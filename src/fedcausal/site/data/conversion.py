@@ -304,6 +304,12 @@ def _describe_number_error(error: NumberError, array: pa.Array, row_index: int) 
 Converter = LevelConverter | NumberConverter
 
 
+def needs_parsing(converter: Converter, array: pa.Array) -> bool:
+    """Return whether the conversion hashes or parses every cell, which takes long enough to share cores."""
+    is_encoded = isinstance(converter, LevelConverter) and pa.types.is_dictionary(array.type)
+    return is_text_type(array.type) and not is_encoded
+
+
 def create_converter(variable: Variable, mapping: VariableMapping, number_format: NumberFormat) -> Converter:
     if variable.is_discrete:
         return LevelConverter(variable, mapping)

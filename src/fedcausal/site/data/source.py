@@ -3,6 +3,7 @@
 import tempfile
 import threading
 from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass
 from functools import cache, partial
 from pathlib import Path
@@ -11,12 +12,13 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from fedcausal.protocol.cores import SHORT_CALL_LOCK
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.text_values import NumberFormat, infer_number_format
 from fedcausal.site.data.blocks import DEFAULT_THREAD_COUNT, BlockReader, group_into_blocks
 from fedcausal.site.data.cohort import FrozenTable, write_records
 from fedcausal.site.data.columns import ColumnMatcher
-from fedcausal.site.data.conversion import Converter, InvalidValueError, create_converter
+from fedcausal.site.data.conversion import Converter, InvalidValueError, create_converter, needs_parsing
 from fedcausal.site.data.errors import DataError
 from fedcausal.site.data.files import (
     COMPRESSION_SUFFIXES,
@@ -70,6 +72,13 @@ class MatchedPart:
             )
             for index in column_indices
         ]
+
+    def describe_error(self, error: InvalidValueError, rows: RowRange, name: str) -> DataError:
+        column_index = self.variable_columns[name]
+        row_index = None if error.row_index is None else rows.start + error.row_index
+        variable = "" if self.column_names[column_index] == name else f" (variable {name!r})"
+        message = f"{self.describe_cell(row_index, column_index)}{variable}: {error.detail}"
+        return DataError(message, f"the column of variable {name!r} has {error.cause}")
 
     def describe_cell(self, row_index: int | None, column_index: int) -> str:
         row = "" if row_index is None else f", {self.part.describe_row(row_index)}"
@@ -163,15 +172,14 @@ class Source:
     def _convert_rows(self, matched: MatchedPart, rows: RowRange, names: Sequence[str]) -> list[Column]:
         column_indices = [matched.variable_columns[name] for name in names]
         arrays = matched.read_arrays(rows, column_indices)
+        converters = [self._get_converter(name, matched.number_format) for name in names]
         columns = []
-        for name, column_index, array in zip(names, column_indices, arrays, strict=True):
-            try:
-                columns.append(self._get_converter(name, matched.number_format).convert(array))
-            except InvalidValueError as error:
-                row_index = None if error.row_index is None else rows.start + error.row_index
-                variable = "" if matched.column_names[column_index] == name else f" (variable {name!r})"
-                message = f"{matched.describe_cell(row_index, column_index)}{variable}: {error.detail}"
-                raise DataError(message, f"the column of variable {name!r} has {error.cause}") from None
+        with nullcontext() if any(map(needs_parsing, converters, arrays)) else SHORT_CALL_LOCK:
+            for name, converter, array in zip(names, converters, arrays, strict=True):
+                try:
+                    columns.append(converter.convert(array))
+                except InvalidValueError as error:
+                    raise matched.describe_error(error, rows, name) from None
         return columns
 
     def _get_indexed_table(self) -> CohortTable:

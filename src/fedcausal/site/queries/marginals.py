@@ -20,6 +20,7 @@ from fedcausal.citest.marginals import (
     fit_grid,
 )
 from fedcausal.privacy.interface import Mechanism
+from fedcausal.protocol.cores import SHORT_CALL_LOCK
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.kernels import compile_cached
@@ -144,15 +145,19 @@ def compute_marginal_answer(
     thread_count: int,
 ) -> Arrays:
     estimators = [_Estimator(variable, mechanism, 1 / len(variables)) for variable in variables]
-    for estimator, counts in zip(estimators, _count_values(table, estimators, thread_count), strict=True):
-        if estimator.variable.is_discrete:
-            estimator.add_levels(counts)
-        else:
-            estimator.add_magnitudes(counts, count_answer)
+    histograms = _count_values(table, estimators, thread_count)
+    with SHORT_CALL_LOCK:
+        for estimator, counts in zip(estimators, histograms, strict=True):
+            if estimator.variable.is_discrete:
+                estimator.add_levels(counts)
+            else:
+                estimator.add_magnitudes(counts, count_answer)
     while pending := [estimator for estimator in estimators if estimator.grid]:
-        for estimator, counts in zip(pending, _count_values(table, pending, thread_count), strict=True):
-            if estimator.grid:
-                estimator.add_cells(counts, estimator.grid)
+        histograms = _count_values(table, pending, thread_count)
+        with SHORT_CALL_LOCK:
+            for estimator, counts in zip(pending, histograms, strict=True):
+                if estimator.grid:
+                    estimator.add_cells(counts, estimator.grid)
     marginals: dict[str, Marginal] = {}
     for is_discrete in (True, False):
         if group := [estimator for estimator in estimators if estimator.variable.is_discrete == is_discrete]:

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from fedcausal.citest.features import FEATURE_UNIT, build_feature_maps
 from fedcausal.citest.marginals import decode_marginals
 from fedcausal.privacy.interface import Mechanism
+from fedcausal.protocol.cores import SHORT_CALL_LOCK
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.site.queries.gram import FeatureReader, get_norm_bin_edges
@@ -39,8 +40,9 @@ def compute_moment_answer(
 ) -> Arrays:
     marginals = decode_marginals(variables, marginal_answer)
     noise_factor = float(marginal_answer["noise_factor"][0])
-    feature_maps = build_feature_maps(marginals, noise_factor)
-    reader = FeatureReader(table, variables, feature_maps)
+    with SHORT_CALL_LOCK:
+        feature_maps = build_feature_maps(marginals, noise_factor)
+        reader = FeatureReader(table, variables, feature_maps)
     gram, deviation = np.zeros(1, np.float32), 0.0
     if reader.feature_count > 1:
         count_unit = max(FEATURE_UNIT**2, *(feature_map.count_unit for feature_map in feature_maps))

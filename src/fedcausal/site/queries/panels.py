@@ -43,14 +43,19 @@ def allocate_tiles(panel_count: int) -> NDArray[np.int64]:
     return np.zeros((panel_count * (panel_count + 1) // 2, PANEL_WIDTH, PANEL_WIDTH), np.int64)
 
 
+@compile_cached()
 def pack_triangle(tiles: NDArray[np.int64], feature_count: int) -> NDArray[np.int64]:
     """Return the lower triangle of the matrix, row by row."""
-    rows = []
-    for feature in range(feature_count):
-        panel, row = divmod(feature, PANEL_WIDTH)
-        first_tile = panel * (panel + 1) // 2
-        rows.append(tiles[first_tile : first_tile + panel + 1, row].ravel()[: feature + 1])
-    return np.concatenate(rows)
+    triangle = np.empty(feature_count * (feature_count + 1) // 2, np.int64)
+    position = 0
+    for row in range(feature_count):
+        first_tile = row // PANEL_WIDTH * (row // PANEL_WIDTH + 1) // 2
+        for column in range(row + 1):
+            triangle[position] = tiles[
+                first_tile + column // PANEL_WIDTH, row % PANEL_WIDTH, column % PANEL_WIDTH
+            ]
+            position += 1
+    return triangle
 
 
 @compile_cached(_nrt=False)
