@@ -3,7 +3,9 @@
 python -m benchmarks.moment_coverage [--scenarios NAME...] [--rows 10000 ...] [--graphs 4] [--processes 4]
 
 The studies are those of `benchmarks.moment_null`. The population's effect is that of the same test on
-other records, 3 million a site, with no privacy noise and no missing values.
+other records, 3 million a site, with no privacy noise and no missing values. A cell is the percentage
+for the test's interval, then for the sites' 95% intervals. In parentheses is the percentage of intervals
+within 0.01 of the effect.
 """
 
 import argparse
@@ -23,28 +25,33 @@ from fedcausal.simulation.synthetic.truth import build_truth
 POPULATION_ROW_COUNT = 3_000_000
 
 
-def summarize_direct_effects(model, noise_seed):
-    engine = build_engine(model, noise_seed)
-    batch = build_batch(list_alternative_keys(build_truth(model)), model.dictionary)
+def describe_direct_effects(model, noise_seed):
+    """Return the effects by key, and by key and site, each with its interval."""
+    engine, keys = build_engine(model, noise_seed), list_alternative_keys(build_truth(model))
     tester = ThresholdTester(engine.site_variables, engine.compute_records, Thresholds())
-    return tester.summarize_tests(batch, model.dictionary)
+    tests = tester.summarize_tests(build_batch(keys, model.dictionary), model.dictionary)
+    return (
+        {test.key: test for test in tests if test.site_count},
+        {(test.key, site.site): site for test in tests for site in engine.describe_test(test.key).sites},
+    )
 
 
-def count_misses(row_counts, name, seed):
-    """Return, for each size: the effects below their intervals, those above them, and all tested effects."""
+def count_covered(estimates, population):
+    """Return how many intervals hold the effect, how many are within 0.01 of it, and how many there are."""
+    distances = [
+        max(item.effect_lower - population[key].effect, population[key].effect - item.effect_upper)
+        for key, item in estimates.items()
+        if key in population
+    ]
+    return sum(value <= 0 for value in distances), sum(value <= 0.01 for value in distances), len(distances)
+
+
+def measure_graph(row_counts, name, seed):
     model = generate_study_model(name, POPULATION_ROW_COUNT, seed)
     sites = [replace(site, random_missing_rates=[0.0] * len(model.traits)) for site in model.sites]
-    population = summarize_direct_effects(replace(model, seed=seed + 1, sites=sites, panels=[]), None)
-    counts = []
-    for row_count in row_counts:
-        tests = summarize_direct_effects(generate_study_model(name, row_count, seed), seed)
-        outcomes = [
-            (expected.effect < test.effect_lower, expected.effect > test.effect_upper, True)
-            for test, expected in zip(tests, population, strict=True)
-            if test.site_count and expected.site_count
-        ]
-        counts.append(np.sum(outcomes, axis=0))
-    return counts
+    population = describe_direct_effects(replace(model, seed=seed + 1, sites=sites, panels=[]), None)
+    studies = (describe_direct_effects(generate_study_model(name, rows, seed), seed) for rows in row_counts)
+    return [list(map(count_covered, study, population)) for study in studies]
 
 
 def main():
@@ -64,13 +71,11 @@ def main():
     ]
     print("| Scenario | " + " | ".join(f"{rows:,}" for rows in arguments.rows) + " |")
     with ProcessPoolExecutor(arguments.processes) as pool:
-        results = pool.map(partial(count_misses, arguments.rows), *zip(*jobs, strict=True))
+        results = pool.map(partial(measure_graph, arguments.rows), *zip(*jobs, strict=True))
         for name in arguments.scenarios:
             totals = np.sum(list(itertools.islice(results, arguments.graphs)), axis=0)
-            cells = [
-                f"{1 - (below + above) / count:.1%} ({below} below, {above} above, of {count})"
-                for below, above, count in totals
-            ]
+            shares = 100 * totals[:, :, :2] / totals[:, :, 2:]
+            cells = ["{:.0f} ({:.0f}) / {:.0f} ({:.0f})".format(*share.ravel()) for share in shares]
             print(f"| {name} | {' | '.join(cells)} |", flush=True)
 
 

@@ -110,7 +110,10 @@ def test_site_effects_match_partial_correlations_of_the_raw_values(mixed_sites, 
         assert site.effect == pytest.approx(
             -precision[0, 1] / np.sqrt(precision[0, 0] * precision[1, 1]), abs=1e-3
         )
-        assert site.effect_upper - site.effect == pytest.approx(1.96 / np.sqrt(len(columns["x"])), rel=0.01)
+        assert 0 < site.misfit < 0.02
+        assert site.effect_upper - site.effect - site.misfit == pytest.approx(
+            1.96 / np.sqrt(len(columns["x"])), rel=0.01
+        )
         assert site.record_count == len(columns["x"])
         assert 0 < site.effect_lower_without_site < 0.08 < site.effect_upper_without_site + 0.01
 
@@ -124,7 +127,9 @@ def test_standard_error_covers_sampling_error_and_noise(missing_share):
 
     effects = Study(sites).engine.describe_test(TestKey("x", "y", ("z",))).sites
 
-    z_scores = np.array([1.96 * site.effect / (site.effect_upper - site.effect) for site in effects])
+    z_scores = np.array(
+        [1.96 * site.effect / (site.effect_upper - site.effect - site.misfit) for site in effects]
+    )
     assert len(z_scores) > 150
     assert abs(z_scores.mean()) < 0.3
     assert (0.5 if missing_share else 0.85) < z_scores.std() < 1.12
@@ -167,3 +172,16 @@ def test_chi_square_conversion_matches_scipy(degrees_of_freedom, z_score):
     statistic = stats.chi2.isf(stats.norm.sf(z_score), degrees_of_freedom)
 
     assert convert_chi_square_to_z(statistic, float(degrees_of_freedom)) == pytest.approx(z_score, abs=0.03)
+
+
+def test_noisy_rare_levels_do_not_inflate_an_effect():
+    rng = np.random.default_rng(4)
+    level = rng.choice(12, 300_000, p=[0.48, 0.48, *[0.004] * 10])
+    columns = {"level": level, "y": (level == 0) + rng.normal(size=len(level))}
+    expected = np.corrcoef(level == 0, columns["y"])[0, 1]
+
+    study = Study([columns], [declare_discrete("level", 12)])
+
+    summary = study.summarize_test("level", "y")
+    assert summary.effect_lower < expected < summary.effect_upper
+    assert study.engine.describe_test(summary.key).sites[0].effect == pytest.approx(expected, abs=0.01)

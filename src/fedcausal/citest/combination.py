@@ -28,6 +28,7 @@ _VARIANCE_TOLERANCE = 0.25
 _OUTLIER_RATIO = 0.5
 # No site is left out if a second one credibly shows this share of its effect.
 _SECOND_SITE_RATIO = 0.1
+_TINY = 1e-100
 
 
 class Estimates(NamedTuple):
@@ -41,7 +42,8 @@ class Estimates(NamedTuple):
     noise_shares: NDArray[np.float64]
     record_counts: NDArray[np.float64]
     sites: NDArray[np.int64]
-    # Shape (row, group, 3): chi-square, degrees of freedom and mean precision. Filled by `write_record`.
+    # Shape (row, group, 4): chi-square, degrees of freedom, mean precision, and the mean precision weighted
+    # by the cells' chi-squares. Filled by `write_record`.
     sums: NDArray[np.float64]
 
 
@@ -69,7 +71,7 @@ def allocate_estimates(row_count: int, cell_count: int) -> Estimates:
         np.empty(row_count),
         np.empty(row_count),
         np.empty(row_count, np.int64),
-        np.empty((row_count, 2, 3)),
+        np.empty((row_count, 2, 4)),
     )
 
 
@@ -132,24 +134,26 @@ def write_record(estimates: Estimates, shape: Shape, records: Records, index: in
 
 
 @compile_subroutine
-def _get_cell_range(shape: Shape, group: int) -> tuple[int, int]:
+def get_cell_range(shape: Shape, group: int) -> tuple[int, int]:
     return (0, shape.main_cell_count) if group == MAIN_GROUP else (shape.main_cell_count, shape.cell_count)
 
 
 @compile_subroutine
 def _sum_rows(estimates: Estimates, shape: Shape) -> None:
     for group in range(2):
-        start, stop = _get_cell_range(shape, group)
+        start, stop = get_cell_range(shape, group)
         for row in range(shape.row_count):
-            chi_square = count = total_precision = 0.0
+            chi_square = count = total_precision = weighted_precision = 0.0
             for cell in range(start, stop):
                 precision, effect = estimates.precisions[row, cell], estimates.effects[row, cell]
                 chi_square += precision * effect * effect
+                weighted_precision += precision * effect * effect * precision
                 count += precision > 0
                 total_precision += precision
             estimates.sums[row, group, 0] = chi_square
             estimates.sums[row, group, 1] = count
             estimates.sums[row, group, 2] = total_precision / max(count, 1.0)
+            estimates.sums[row, group, 3] = weighted_precision / max(chi_square, _TINY)
 
 
 @compile_kernel
@@ -178,8 +182,8 @@ def _compute_common_statistic(
     estimates: Estimates, shape: Shape, group: int, excluded_site: int
 ) -> Statistic:
     """Test the precision-weighted mean of each cell."""
-    start, stop = _get_cell_range(shape, group)
-    chi_square = count = total_precision = 0.0
+    start, stop = get_cell_range(shape, group)
+    chi_square = count = total_precision = weighted_precision = 0.0
     for cell in range(start, stop):
         weighted_sum = precision = 0.0
         for row in range(shape.row_count):
@@ -188,6 +192,7 @@ def _compute_common_statistic(
                 weighted_sum += estimates.precisions[row, cell] * estimates.effects[row, cell]
         if precision > 0:
             chi_square += weighted_sum * weighted_sum / precision
+            weighted_precision += weighted_sum * weighted_sum
             count += 1
             total_precision += precision
     if count == 0:
@@ -199,10 +204,20 @@ def _compute_common_statistic(
             misfit += estimates.sums[row, group, 2] * estimates.misfits[row, group]
     variance = count / total_precision
     net_chi_square = chi_square - _VARIANCE_TOLERANCE * (count - 1)
-    effect = math.sqrt(max(net_chi_square - (count - 1), 0.0) * variance)
+    effect = convert_excess_to_effect(net_chi_square - (count - 1), chi_square, weighted_precision)
     z_score = convert_chi_square_to_z(net_chi_square, count)
     standard_error = math.sqrt(variance * math.sqrt(count))
     return Statistic(effect, z_score, standard_error, misfit / weight, chi_square, count, 2 * group)
+
+
+@compile_subroutine
+def convert_excess_to_effect(excess: float, chi_square: float, weighted_precision: float) -> float:
+    """Return the effect of a chi-square's `excess`, at the precision of the cells that hold the effect.
+
+    `weighted_precision` sums each cell's precision times its chi-square. At the plain mean of the
+    precisions, noisy cells without any effect, such as those of rare levels, would inflate the result.
+    """
+    return math.sqrt(max(excess, 0.0) * chi_square / max(weighted_precision, _TINY))
 
 
 @compile_subroutine
@@ -213,7 +228,7 @@ def _compute_sign_free_statistic(
 
     The null distribution is the shifted and scaled chi-square with the same three cumulants.
     """
-    excess = second = third = weight = misfit = 0.0
+    excess = second = third = weight = effect_weight = misfit = 0.0
     row_count = 0
     for row in range(shape.row_count):
         count, precision = estimates.sums[row, group, 1], estimates.sums[row, group, 2]
@@ -222,6 +237,7 @@ def _compute_sign_free_statistic(
             second += precision * precision * count
             third += precision * precision * precision * count
             weight += precision * precision
+            effect_weight += precision * estimates.sums[row, group, 3]
             misfit += precision * precision * estimates.misfits[row, group] * estimates.misfits[row, group]
             row_count += 1
     if row_count < 2 or excess <= 0:
@@ -229,7 +245,7 @@ def _compute_sign_free_statistic(
     count = second * (second / third) * (second / third)
     chi_square = excess * second / third + count
     z_score = convert_chi_square_to_z(chi_square, count)
-    effect, standard_error = math.sqrt(excess / weight), math.sqrt(math.sqrt(second) / weight)
+    effect, standard_error = math.sqrt(excess / effect_weight), math.sqrt(math.sqrt(second) / weight)
     return Statistic(
         effect, z_score, standard_error, math.sqrt(misfit / weight), chi_square, count, 2 * group + 1
     )
@@ -295,7 +311,7 @@ def _is_contradicted(estimates: Estimates, shape: Shape, group: int, site: int) 
 
     A cell that only `site` has, such as that of a level that is rare elsewhere, carries no weight.
     """
-    start, stop = _get_cell_range(shape, group)
+    start, stop = get_cell_range(shape, group)
     product = variance = squared_norm = 0.0
     for cell in range(start, stop):
         own_sum = own_precision = other_sum = other_precision = 0.0

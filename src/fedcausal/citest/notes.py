@@ -45,7 +45,7 @@ def collect_notes(roster: Roster, strata: Sequence[Stratum], packed: Strata) -> 
 
 
 def _describe_noise(packed: Strata) -> list[str]:
-    rows = (packed.layout["count"] > 0).any(axis=1)
+    rows = (packed.layout["count"] > 0).any(axis=1) & (packed.record_counts > 0)
     if not rows.any():
         return ["No variable has usable data at this privacy budget, so the graph says nothing."]
     counts, noise = packed.record_counts[rows], packed.noise_deviations[rows] / packed.record_counts[rows]

@@ -137,13 +137,18 @@ def correct_selection(
         return
     is_complete = view.own_counts > _MIN_ANCHOR_SHARE * view.record_count
     is_complete[list(sizes)] = False
+    marginals = decode_marginals(variables, marginal_answer)
+    # A faulty site's moments can hold a variable that its marginals suppress.
+    is_complete &= [
+        bool(item.level_counts.any() if item.variable.is_discrete else item.observed_count)
+        for item in marginals
+    ]
     groups = _group_variables(view, list(sizes))
     anchor_lists = [
         _select_anchors(view, np.max([sizes[member] for member in members], axis=0) * is_complete)
         for members in groups
     ]
     anchors = sorted({anchor for anchor_list in anchor_lists for anchor in anchor_list})
-    marginals = decode_marginals(variables, marginal_answer)
     feature_maps = build_feature_maps(marginals, float(marginal_answer["noise_factor"][0]), anchors)
     distributions = {
         anchor: FeatureDistribution(marginals[anchor], feature_map, view.get_slots(anchor))
