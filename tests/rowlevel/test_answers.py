@@ -4,7 +4,6 @@ import os
 import subprocess
 import sys
 
-import numba
 import numpy as np
 import pytest
 
@@ -18,12 +17,6 @@ from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.simulation.exact_mechanism import ExactMechanism
 from fedcausal.site.queries.executor import compute_answers, validate_query
 from fedcausal.site.queries.rowlevel.executor import compute_row_level_answers
-from fedcausal.site.queries.rowlevel.products import (
-    MAX_MAGNITUDE,
-    TILE_ROW_COUNT,
-    add_banded_gram,
-    add_cross_products,
-)
 from tests.rowlevel.harness import answer_queries, create_table, create_variable, draw_response
 
 TYPES = {
@@ -84,22 +77,6 @@ def test_answer_does_not_depend_on_the_instruction_set(tmp_path):
         [sys.executable, "-c", code], env=environment, check=True, capture_output=True, text=True
     )
     assert output.stdout.strip() == compute_answer_digest()
-
-
-@numba.njit
-def sum_grams(columns, band_stops, dense, banded):
-    add_cross_products(columns, columns, dense)
-    add_banded_gram(columns, band_stops, banded)
-
-
-def test_gram_is_exact_at_the_largest_magnitudes():
-    columns = np.random.default_rng(3).choice(np.int16([-MAX_MAGNITUDE, MAX_MAGNITUDE]), (11, TILE_ROW_COUNT))
-    # Columns 1 to 8 form a band: each overlaps only its neighbors.
-    columns[1:9] *= np.abs(np.arange(TILE_ROW_COUNT) % 8 + 0.5 - np.arange(8)[:, None]) < 1
-    dense, banded = np.zeros((2, 11, 11), np.int64)
-    sum_grams(columns, np.array([1, *[9] * 8, 10, 11]), dense, banded)
-    expected = np.triu(columns.astype(np.int64) @ columns.astype(np.int64).T)
-    assert (np.triu(dense) == expected).all() and (np.triu(banded) == expected).all()
 
 
 class ScriptedMechanism:

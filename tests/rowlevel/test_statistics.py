@@ -6,9 +6,20 @@ from scipy.stats import chi2_contingency
 
 from fedcausal.citest.rowlevel.correlations import compute_table_correlations
 from fedcausal.protocol.dictionary import build_dictionary
+from fedcausal.protocol.queries import CountQuery, MarginalQuery
+from fedcausal.protocol.roster import Cohort, NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.site.queries.executor import compute_answers
 from tests.rowlevel import statsmodels_comparison as comparison
-from tests.rowlevel.harness import LEVEL_COUNTS, PAIR_QUERY, create_variable, run_test, simulate_pair
+from tests.rowlevel.harness import (
+    LEVEL_COUNTS,
+    PAIR_QUERY,
+    create_mechanism_factory,
+    create_table,
+    create_variable,
+    run_test,
+    simulate_pair,
+)
 
 CONTINUOUS, BINARY = ("continuous", "continuous"), ("binary", "binary")
 
@@ -36,13 +47,20 @@ def test_odds_ratio_matches_logistic_regression():
     assert_agreement(comparison.compare_logistic_odds_ratio(3, 50_000), 0.04)
 
 
+def test_odds_ratio_of_rare_outcomes_matches_logistic_regression():
+    """The standard error of each odds ratio is 10%."""
+    rows = [comparison.compare_logistic_odds_ratio(seed, 50_000, "rare")[0] for seed in range(6)]
+    assert_agreement(rows, 0.06)
+    assert abs(np.mean([np.log(actual / expected) for _, actual, expected in rows])) < 0.025
+
+
 def test_table_odds_ratio_matches_mantel_haenszel():
     assert_agreement(comparison.compare_stratified_table(4, 50_000), 1e-4)
 
 
 def test_stratified_cells_sum_to_pearsons_chi_square():
     counts = np.random.default_rng(5).integers(50, 500, (3, 4, 5))
-    result = compute_table_correlations({"counts": counts, "noise_deviation": np.zeros(1)}, is_pooled=False)
+    result = compute_table_correlations(counts[None].astype(float), np.zeros(1), is_pooled=False)
     expected = sum(chi2_contingency(counts[:, :, stratum]).statistic for stratum in range(5))
     assert (result.effects**2 / result.sampling_variances).sum() == pytest.approx(expected)
 
@@ -80,14 +98,19 @@ def test_logistic_fit_of_rare_outcomes_with_strong_risk_factors_converges():
 
 
 @pytest.mark.parametrize(
-    ("types", "shape"), [(CONTINUOUS, "linear"), (BINARY, "linear"), (BINARY, "discrete")]
+    ("types", "shape"),
+    [(CONTINUOUS, "linear"), (("binary", "continuous"), "linear"), (BINARY, "linear"), (BINARY, "discrete")],
 )
 def test_intervals_cover_the_noise(types, shape):
-    dictionary, sites = simulate_pair(8, types, shape, 2, 30_000, slope=0.4)
+    """With this many small sites, a bias of 2% would exceed the standard error."""
+    dictionary, sites = simulate_pair(8, types, shape, 8, 30_000, slope=0.4)
     exact = run_test(dictionary, sites, PAIR_QUERY)[1][0]
-    noisy = [run_test(dictionary, sites, PAIR_QUERY, noise_seed=seed)[1][0] for seed in range(1, 41)]
-    assert len({effect.estimate for effect in noisy}) == 40
-    assert sum(effect.lower < exact.estimate < effect.upper for effect in noisy) >= 36
+    noisy = [run_test(dictionary, sites, PAIR_QUERY, noise_seed=seed)[1][0] for seed in range(1, 31)]
+    errors = np.array(
+        [(effect.estimate - exact.estimate) / (effect.upper - effect.lower) * 3.92 for effect in noisy]
+    )
+    assert len(set(errors)) == 30
+    assert abs(errors.mean()) < 0.75 and np.sqrt(np.mean(errors**2)) < 1.3
 
 
 def test_swapping_x_and_y_gives_the_same_test():
@@ -161,3 +184,21 @@ def test_variables_with_dozens_of_levels():
     )
     assert null["site_count"] == 1 and not is_dependent(null)
     assert is_dependent(alternative)
+
+
+def test_noise_does_not_pull_the_outer_quantiles_inward():
+    """They set the scale of the normal scores, in which slopes are reported."""
+    dictionary, generator = (
+        build_dictionary(create_variable(name, "continuous") for name in "abcd"),
+        np.random.default_rng(16),
+    )
+    table = create_table(dictionary, {name: generator.normal(size=30_000) for name in "abcd"})
+    cohort, queries = Cohort("cohort", dictionary.names, NoisePlan()), [CountQuery(), MarginalQuery()]
+    answers = [
+        compute_answers(table, dictionary, cohort, queries, None, create_mechanism_factory(dictionary, seed))[
+            1
+        ]
+        for seed in range(10)
+    ]
+    first, last = np.mean([answer["quantiles"][:, [1, -2]] for answer in answers], axis=(0, 1))
+    assert (last - first) / 2 == pytest.approx(2.326, abs=0.06)

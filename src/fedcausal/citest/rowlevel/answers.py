@@ -25,15 +25,19 @@ def create_empty_regression_answer(x: Variable, y: Variable) -> dict[str, NDArra
         "record_count": (1,),
         # Of the residual features of x, then of y. A feature that fails the count gate has zeros.
         "covariance": (x_count + y_count, x_count + y_count),
-        # For the block of x with y: the deviation of the noise, and the bias that the models may leave.
+        # For the block of x with y: the deviation of the noise, an estimate of the bias that the
+        # models' ridge leaves, and a bound on the bias that their finite splines leave.
         "product_deviations": (x_count, y_count),
-        "product_misfits": (x_count, y_count),
+        "ridge_misfits": (x_count, y_count),
+        "spline_misfits": (x_count, y_count),
         # The deviation of the noise in the block of x, and in the block of y.
         "variance_deviations": (2,),
         # The mean of |features of x|**2 * |features of y|**2, and the deviation of its noise.
         "fourth_moment": (2,),
         # For x and y: what a residual feature of 1 is, in normal scores or as a probability.
         "residual_units": (2,),
+        # For a binary pair: the mean of p (1 - p) q (1 - q) over the fitted probabilities, and its deviation.
+        "variance_product": (2 if bin_count else 0,),
         "reference_odds": (2 if bin_count else 0,),
         "probability_counts": (bin_count, bin_count),
     }

@@ -1,6 +1,7 @@
-"""One cohort's row-level answer as partial correlations, which are aligned across cohorts."""
+"""The cohorts' row-level answers as partial correlations. The first axis of every array is the cohort."""
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -26,107 +27,128 @@ class Correlations(NamedTuple):
     noise_variances: Matrix
     # The bias that the regression's ridge and finite splines may leave.
     misfits: Matrix
-    record_count: float
+    record_counts: Matrix
 
 
-def compute_whitener(covariance: Matrix, noise_deviation: float) -> Matrix:
+def stack_answers(answers: Sequence[Arrays], name: str) -> Matrix:
+    return np.array([answer[name] for answer in answers], np.float64)
+
+
+def compute_whiteners(covariances: Matrix, noise_deviations: Matrix) -> Matrix:
     """Return rows of weights that give uncorrelated features of variance 1, by Gram-Schmidt in order.
 
     The row of a feature without usable variance is zero.
     """
-    whitener = np.zeros_like(covariance)
-    for feature in range(len(covariance)):
-        weights = -np.einsum("ij,j,ik->k", whitener, covariance[feature], whitener)
-        weights[feature] += 1
-        variance = np.einsum("i,ij,j", weights, covariance, weights)
-        floor = max(_MIN_VARIANCE, _MIN_RELATIVE_VARIANCE * covariance[feature, feature])
-        if variance > floor + _NOISE_MARGIN * noise_deviation * np.einsum("i,i", weights, weights):
-            whitener[feature] = weights / math.sqrt(variance)
-    return whitener
+    whiteners = np.zeros_like(covariances)
+    floors = np.maximum(_MIN_VARIANCE, _MIN_RELATIVE_VARIANCE * covariances.diagonal(axis1=1, axis2=2))
+    for feature in range(covariances.shape[1]):
+        weights = -np.einsum(
+            "ci,cik->ck", np.einsum("cij,cj->ci", whiteners, covariances[:, feature]), whiteners
+        )
+        weights[:, feature] += 1
+        variances = np.einsum("ci,cij,cj->c", weights, covariances, weights)
+        noise = _NOISE_MARGIN * noise_deviations * np.einsum("ci,ci->c", weights, weights)
+        variances[variances <= floors[:, feature] + noise] = np.inf
+        whiteners[:, feature] = weights / np.sqrt(variances)[:, None]
+    return whiteners
 
 
 def _transform(x_weights: Matrix, cells: Matrix, y_weights: Matrix) -> Matrix:
-    return np.einsum("aj,bj->ab", np.einsum("ai,ij->aj", x_weights, cells), y_weights)
+    return np.einsum("...aj,...bj->...ab", np.einsum("...ai,...ij->...aj", x_weights, cells), y_weights)
 
 
-def compute_regression_correlations(answer: Arrays) -> Correlations:
-    record_count, covariance = max(float(answer["record_count"][0]), 1.0), answer["covariance"]
-    x_count = len(answer["product_deviations"])
+def compute_regression_correlations(answers: Sequence[Arrays]) -> Correlations:
+    record_counts = np.maximum(stack_answers(answers, "record_count")[:, 0], 1.0)
+    covariances, deviations = (
+        stack_answers(answers, "covariance"),
+        stack_answers(answers, "variance_deviations"),
+    )
+    x_count = len(answers[0]["product_deviations"])
     x, y = slice(x_count), slice(x_count, None)
-    x_weights = compute_whitener(covariance[x, x], answer["variance_deviations"][0])
-    y_weights = compute_whitener(covariance[y, y], answer["variance_deviations"][1])
+    x_weights = compute_whiteners(covariances[:, x, x], deviations[:, 0])
+    y_weights = compute_whiteners(covariances[:, y, y], deviations[:, 1])
     # Residual variances that rise and fall together, as for two rare conditions with the same risk
     # factors, inflate the variance of the residuals' product.
-    fourth_moment, fourth_deviation = answer["fourth_moment"]
-    variance_product = np.trace(covariance[x, x]) * np.trace(covariance[y, y])
-    inflation = (fourth_moment - 2 * fourth_deviation) / variance_product if variance_product > 0 else 1.0
+    # For rare outcomes the fourth moment counts the joint cases, so a weight from it would bias the effect.
+    name = "variance_product" if len(answers[0]["variance_product"]) else "fourth_moment"
+    fourth_moments, fourth_deviations = stack_answers(answers, name).T
+    products = np.einsum("cii->c", covariances[:, x, x]) * np.einsum("cii->c", covariances[:, y, y])
+    inflations = np.maximum(
+        (fourth_moments - 2 * fourth_deviations) / np.where(products > 0, products, np.inf), 1
+    )
+    is_present = x_weights[:, :, None].any(axis=3) & y_weights[:, None].any(axis=3)
+    misfits = stack_answers(answers, "ridge_misfits") + stack_answers(answers, "spline_misfits")
     return Correlations(
-        _transform(x_weights, covariance[x, y], y_weights),
-        np.outer(x_weights.any(axis=1), y_weights.any(axis=1)) * (max(inflation, 1.0) / record_count),
-        _transform(x_weights**2, answer["product_deviations"] ** 2, y_weights**2),
-        _transform(x_weights, answer["product_misfits"], y_weights),
-        record_count,
+        _transform(x_weights, covariances[:, x, y], y_weights),
+        is_present * (inflations / record_counts)[:, None, None],
+        _transform(x_weights**2, stack_answers(answers, "product_deviations") ** 2, y_weights**2),
+        _transform(x_weights, misfits, y_weights),
+        record_counts,
     )
 
 
-def get_strata(answer: Arrays) -> tuple[Matrix, float]:
-    """Return a table answer's counts with the axes (stratum, x, y), and the deviation of their noise.
+def get_strata(answers: Sequence[Arrays]) -> tuple[Matrix, Matrix]:
+    """Return the counts of table answers with the axes (cohort, x, y, stratum), and their noise deviations.
 
     A stratum whose total is within the noise has zeros.
     """
-    counts, deviation = answer["counts"], float(answer["noise_deviation"][0])
-    x_count, y_count = counts.shape[:2]
-    strata = counts.reshape(x_count, y_count, -1).transpose(2, 0, 1).astype(np.float64)
-    is_usable = strata.sum(axis=(1, 2)) > max(_NOISE_MARGIN * deviation * math.sqrt(x_count * y_count), 1.0)
-    return strata * is_usable[:, None, None], deviation
+    counts, deviations = stack_answers(answers, "counts"), stack_answers(answers, "noise_deviation")[:, 0]
+    strata = counts.reshape(*counts.shape[:3], -1)
+    limits = np.maximum(_NOISE_MARGIN * deviations * math.sqrt(strata.shape[1] * strata.shape[2]), 1.0)
+    return strata * (np.einsum("cijs->cs", strata) > limits[:, None])[:, None, None], deviations
 
 
-def _compute_pooled_scores(margins: Matrix, deviation: float) -> Matrix:
-    """Return scores (stratum, feature, level): centered in each stratum, and whitened over all strata."""
-    totals = margins.sum(axis=1)
-    record_count = max(totals.sum(), 1.0)
-    centered = np.eye(margins.shape[1]) - (margins / np.maximum(totals, 1)[:, None])[:, :, None]
-    covariance = np.einsum("sil,sjl->ij", centered * margins[:, None, :], centered) / record_count
-    whitener = compute_whitener(covariance, deviation * math.sqrt(np.count_nonzero(totals)) / record_count)
-    return np.einsum("ai,sil->sal", whitener[:-1], centered) * (totals > 0)[:, None, None]
+def _compute_pooled_scores(margins: Matrix, totals: Matrix, deviations: Matrix) -> Matrix:
+    """Return scores (cohort, feature, level, stratum), centered in each stratum and whitened over all."""
+    record_counts, shares = np.maximum(totals.sum(axis=1), 1.0), margins / np.maximum(totals, 1)[:, None]
+    covariances = np.eye(margins.shape[1]) * margins.sum(axis=2)[:, None] - np.einsum(
+        "cis,cjs->cij", shares, margins
+    )
+    noise_deviations = deviations * np.sqrt((totals > 0).sum(axis=1)) / record_counts
+    whiteners = compute_whiteners(covariances / record_counts[:, None, None], noise_deviations)[:, :-1]
+    means = np.einsum("cai,cis->cas", whiteners, shares)
+    return (whiteners[..., None] - means[:, :, None]) * (totals > 0)[:, None, None]
 
 
-def _compute_stratum_scores(margins: Matrix, deviation: float) -> Matrix:
-    """Return scores (stratum, feature, level) that contrast each level with the later ones in a stratum."""
-    level_count = margins.shape[1]
+def _compute_stratum_scores(margins: Matrix, totals: Matrix, deviations: Matrix) -> Matrix:
+    """Return scores (cohort, feature, level, stratum) that contrast each level with the later ones."""
+    level_count, limits = margins.shape[1], _NOISE_MARGIN * deviations[:, None, None]
     own, later = margins[:, :-1], np.cumsum(margins[:, :0:-1], axis=1)[:, ::-1]
-    later_floor = _NOISE_MARGIN * deviation * np.sqrt(np.arange(level_count - 1, 0, -1))
-    is_usable = (own > max(_NOISE_MARGIN * deviation, 5)) & (later > np.maximum(later_floor, 5))
-    own, later = np.where(is_usable, own, 1), np.where(is_usable, later, 1)
-    is_own, is_later = np.eye(level_count)[:-1], np.triu(np.ones((level_count, level_count)), 1)[:-1]
-    scale = is_usable * np.sqrt(margins.sum(axis=1)[:, None] / (1 / own + 1 / later))
-    return (is_own / own[:, :, None] - is_later / later[:, :, None]) * scale[:, :, None]
+    later_limits = limits * np.sqrt(np.arange(level_count - 1, 0, -1))[:, None]
+    is_usable = (own > np.maximum(limits, 5)) & (later > np.maximum(later_limits, 5))
+    own, later = 1 / np.where(is_usable, own, 1), 1 / np.where(is_usable, later, 1)
+    scales = is_usable * np.sqrt(totals[:, None] / (own + later))
+    offsets = (np.arange(level_count) - np.arange(level_count - 1)[:, None])[:, :, None]
+    return (offsets == 0) * (own * scales)[:, :, None] - (offsets > 0) * (later * scales)[:, :, None]
 
 
-def compute_table_correlations(answer: Arrays, *, is_pooled: bool) -> Correlations:
-    """Return the correlations averaged over the strata, or else one set for each stratum.
+def compute_table_correlations(strata: Matrix, deviations: Matrix, *, is_pooled: bool) -> Correlations:
+    """Return the correlations averaged over the strata of `get_strata`, or else one set for each stratum.
 
-    Without noise, `record_count` times the sum of their squares is about the generalized
+    Without noise, a record count times the sum of their squares is about the generalized
     Cochran-Mantel-Haenszel statistic in the first case, and is Pearson's chi-square in the second.
     """
-    strata, deviation = get_strata(answer)
-    x_margins, y_margins, totals = strata.sum(axis=2), strata.sum(axis=1), strata.sum(axis=(1, 2))
-    record_count, totals = max(float(totals.sum()), 1.0), np.maximum(totals, 1)[:, None, None]
+    x_margins, y_margins = np.einsum("cijs->cis", strata), np.einsum("cijs->cjs", strata)
+    totals = np.einsum("cis->cs", x_margins)
     compute_scores = _compute_pooled_scores if is_pooled else _compute_stratum_scores
-    x_scores = compute_scores(x_margins, deviation * math.sqrt(strata.shape[2]))
-    y_scores = compute_scores(y_margins, deviation * math.sqrt(strata.shape[1]))
-    sums = np.einsum("saj,sbj->sab", np.einsum("sai,sij->saj", x_scores, strata), y_scores)
-    x_squares = np.einsum("sai,si->sa", x_scores**2, np.maximum(x_margins, 0))
-    y_squares = np.einsum("sbj,sj->sb", y_scores**2, np.maximum(y_margins, 0))
-    sampling = np.einsum("sa,sb->sab", x_squares, y_squares) / totals
-    noise = np.einsum("sa,sb->sab", (x_scores**2).sum(axis=2), (y_scores**2).sum(axis=2)) * deviation**2
-    if is_pooled:
-        sums, sampling, noise = sums.sum(axis=0), sampling.sum(axis=0), noise.sum(axis=0)
-    squared_scale = 1 / (record_count * (record_count if is_pooled else totals))
+    x_scores = compute_scores(x_margins, totals, deviations * math.sqrt(strata.shape[2]))
+    y_scores = compute_scores(y_margins, totals, deviations * math.sqrt(strata.shape[1]))
+    record_counts, totals = np.maximum(totals.sum(axis=1), 1.0), np.maximum(totals, 1)
+    cells = "cab" if is_pooled else "csab"
+    sums = np.einsum(f"cajs,cbjs->{cells}", np.einsum("cais,cijs->cajs", x_scores, strata), y_scores)
+    x_squares, y_squares = x_scores**2, y_scores**2
+    x_sums = np.einsum("cais,cis->cas", x_squares, np.maximum(x_margins, 0) / totals[:, None])
+    y_sums = np.einsum("cbjs,cjs->cbs", y_squares, np.maximum(y_margins, 0))
+    sampling = np.einsum(f"cas,cbs->{cells}", x_sums, y_sums)
+    x_norms = np.einsum("cais->cas", x_squares) * (deviations**2)[:, None, None]
+    noise = np.einsum(f"cas,cbs->{cells}", x_norms, np.einsum("cbjs->cbs", y_squares))
+    squared_scales = (1 / (record_counts**2 if is_pooled else record_counts[:, None] * totals))[
+        ..., None, None
+    ]
     return Correlations(
-        sums * np.sqrt(squared_scale),
-        sampling * squared_scale,
-        noise * squared_scale,
+        sums * np.sqrt(squared_scales),
+        sampling * squared_scales,
+        noise * squared_scales,
         np.zeros_like(sums),
-        record_count,
+        record_counts,
     )

@@ -16,6 +16,7 @@ from fedcausal.citest.rowlevel.correlations import (
     Matrix,
     compute_regression_correlations,
     compute_table_correlations,
+    get_strata,
 )
 from fedcausal.citest.rowlevel.effects import estimate_effects
 from fedcausal.citest.strata import Stratum
@@ -101,17 +102,18 @@ def combine_answers(
     if not answers:
         return RowLevelTest([], np.zeros(1, RECORD_DTYPE)[0], allocate_estimates(0, 1), Shape(0, 1, 1))
     if is_table_query(dictionary, query):
+        tables = get_strata(answers)
         candidates = [
-            [compute_table_correlations(answer, is_pooled=is_pooled) for answer in answers]
+            compute_table_correlations(*tables, is_pooled=is_pooled)
             for is_pooled in ((True, False) if query.given else (True,))
         ]
-        groups = [np.zeros(strata[0].effects.shape, np.int64) for strata in candidates]
+        groups = [np.zeros(strata.effects.shape[1:], np.int64) for strata in candidates]
     else:
-        candidates = [[compute_regression_correlations(answer) for answer in answers]]
+        candidates = [compute_regression_correlations(answers)]
         # The second feature of a continuous variable, its residual's magnitude, is in the nonlinear group.
         x_ranks, y_ranks = (
             np.arange(count) * (not dictionary.get_variable(name).is_discrete)
-            for name, count in zip((query.x, query.y), candidates[0][0].effects.shape, strict=True)
+            for name, count in zip((query.x, query.y), candidates[0].effects.shape[1:], strict=True)
         )
         groups = [np.add.outer(x_ranks, y_ranks)]
     tests = [
@@ -128,13 +130,15 @@ def _rate_record(record: np.void) -> float:
 
 
 def _combine_correlations(
-    strata: Sequence[Correlations], cell_groups: NDArray[np.int64], site_indices: Sequence[int]
+    strata: Correlations, cell_groups: NDArray[np.int64], site_indices: Sequence[int]
 ) -> tuple[np.void, Estimates, Shape]:
     """Combine the cells of groups 0 (main) and 1 (nonlinear). Cells of any other group are left out."""
     cells = np.concatenate([np.flatnonzero(cell_groups == group) for group in range(2)])
     main_count = int(np.count_nonzero(cell_groups == 0))
-    *matrices, record_counts = map(np.array, zip(*strata, strict=True))
-    effects, sampling, noise, misfits = (matrix.reshape(len(strata), -1)[:, cells] for matrix in matrices)
+    *matrices, record_counts = strata
+    effects, sampling, noise, misfits = (
+        matrix.reshape(len(record_counts), -1)[:, cells] for matrix in matrices
+    )
     variances = np.where(sampling > 0, sampling + noise, np.inf)
     group_misfits = [
         _pool_misfits(misfits[:, group], 1 / variances[:, group])
@@ -144,7 +148,7 @@ def _combine_correlations(
         effects,
         variances,
         noise,
-        np.tile(group_misfits, (len(strata), 1)),
+        np.tile(group_misfits, (len(record_counts), 1)),
         record_counts,
         np.array(site_indices),
         main_count,

@@ -205,6 +205,11 @@ def _locate_quantiles(counts: NDArray[np.int64], total: int, deviation: float) -
     """Return the position of each quantile in a noisy histogram, where bin i spans i to i + 1."""
     significant = np.where(counts > 3.5 * deviation, counts, 0)
     if significant.sum() >= 0.85 * total:
+        # A tail that tapers off goes on below the noise. Dropping it would pull every outer quantile inward.
+        first, last = np.flatnonzero(significant)[[0, -1]]
+        for edge, tail in ((first, slice(max(first - 2, 0), first)), (last, slice(last + 1, last + 3))):
+            if counts[edge] < min(25 * deviation, total / 20):
+                significant[tail] = counts[tail].clip(0)
         cumulative = np.append(0, np.cumsum(significant)) / significant.sum()
     else:
         # The values are spread over many bins: constrain the sum, then make the cumulative counts monotone.

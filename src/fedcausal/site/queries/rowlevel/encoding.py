@@ -9,53 +9,44 @@ from numpy.typing import NDArray
 from fedcausal.citest.marginals import MEDIAN_INDEX, QUANTILE_PROBABILITIES, Marginal
 from fedcausal.site.queries.rowlevel.lanes import (
     LANE_COUNT,
-    broadcast_float,
+    PAIR_FACTOR,
+    add_wrapped,
+    apply_mask,
+    broadcast_pair,
+    broadcast_short,
+    convert_to_shorts,
     load_lanes,
-    round_lanes,
+    mask_nan,
+    multiply_high,
+    select_larger_signed,
+    select_smaller_short,
+    select_smaller_signed,
     store_lanes,
+    subtract_saturated,
+    subtract_wrapped,
 )
-from fedcausal.site.queries.rowlevel.products import Codes, compile_kernel
-from fedcausal.site.queries.rowlevel.tiles import MISSING, Floats, clamp_lanes
+from fedcausal.site.queries.rowlevel.products import TILE_ROW_COUNT, Codes, compile_kernel, compile_leaf
+from fedcausal.site.queries.rowlevel.tiles import FEATURE_UNIT, MISSING, Floats, Indices, clamp_lanes
 from fedcausal.site.table import BLOCK_ROW_COUNT, MISSING_CODE, CohortTable
 
-# The code of a normal score of 1, and the largest score.
-SCORE_UNIT = 512
-MAX_SCORE = 4.0
+# The largest normal score, and the code of a score of 1.
+MAX_SCORE = 4
+SCORE_UNIT = FEATURE_UNIT // MAX_SCORE
 
 # The standard normal quantiles at QUANTILE_PROBABILITIES, between the extreme scores.
 _KNOT_SCORES = (-MAX_SCORE, -3.09, -2.326, -1.645, -0.994, -0.524, 0.0)
-_LOWER_HEIGHTS = [upper - lower for lower, upper in itertools.pairwise(_KNOT_SCORES)]
-_SEGMENT_HEIGHTS = _LOWER_HEIGHTS + _LOWER_HEIGHTS[::-1]
+_LOWER_HEIGHTS = [round(SCORE_UNIT * b) - round(SCORE_UNIT * a) for a, b in itertools.pairwise(_KNOT_SCORES)]
+_SEGMENT_HEIGHTS = np.array(_LOWER_HEIGHTS + _LOWER_HEIGHTS[::-1])
+_SEGMENT_COUNT = len(_SEGMENT_HEIGHTS)
 # The rise of the score just above a value that several quantiles share, such as 0 or a detection limit.
-_TIE_HEIGHT = 0.5
+_TIE_HEIGHT = SCORE_UNIT // 2
+# The steps of a grid, and the fewest of them for each code.
+_STEP_COUNT, _MIN_STEPS_PER_CODE = 65535, 2
 # Columns for one call of a kernel. With one a call, threads spend most of their time handing over the GIL.
-_GROUP_SIZE = 16
+_GROUP_SIZE = 8
 # The bytes of codes that are kept for later passes. The blocks beyond are read and encoded again.
 _MAX_CACHE_SIZE = 256 << 20
 _MAX_FLOAT = float(np.finfo(np.float32).max)
-
-
-def _build_score_ramps(marginal: Marginal) -> tuple[int, list[tuple[float, float, int]]]:
-    """Return the score that is linear between the noisy quantiles, and 0 at the median.
-
-    It is a base plus clamp((value - start) * slope, 0, height) for each row (start, slope, height).
-    """
-    quantiles = (
-        marginal.get_quantiles(QUANTILE_PROBABILITIES) if marginal.zero_count else marginal.quantiles
-    ).tolist()
-    tail_ratio = _SEGMENT_HEIGHTS[0] / _SEGMENT_HEIGHTS[1]
-    first = quantiles[0] - tail_ratio * (quantiles[1] - quantiles[0])
-    last = quantiles[-1] + tail_ratio * (quantiles[-1] - quantiles[-2])
-    base, ramps, follows_tie = 0, [], False
-    for (start, stop), score_height in zip(
-        itertools.pairwise([first, *quantiles, last]), _SEGMENT_HEIGHTS, strict=True
-    ):
-        is_tie = stop <= start
-        height = round(SCORE_UNIT * (_TIE_HEIGHT * (not follows_tie) if is_tie else score_height))
-        base -= height * (start < quantiles[MEDIAN_INDEX])
-        ramps.append((start, height / max(stop - start, 1e-30), height))
-        follows_tie = is_tie
-    return base, ramps
 
 
 class BlockEncoder:
@@ -63,19 +54,20 @@ class BlockEncoder:
 
     def __init__(self, table: CohortTable, marginals: Sequence[Marginal]) -> None:
         self._table = table
-        self._variables = [marginal.variable for marginal in marginals]
-        self._bases = np.zeros(len(marginals), np.float32)
-        ramps = np.zeros((len(marginals), len(_SEGMENT_HEIGHTS), 3))
+        self._names = [marginal.variable.name for marginal in marginals]
+        self._is_discrete = [marginal.variable.is_discrete for marginal in marginals]
+        self._quantiles = np.zeros((len(marginals), len(QUANTILE_PROBABILITIES)))
         for row, marginal in enumerate(marginals):
-            if not marginal.variable.is_discrete:
-                self._bases[row], ramps[row] = _build_score_ramps(marginal)
-        self._ramps = ramps.clip(-_MAX_FLOAT, _MAX_FLOAT).astype(np.float32)
+            if marginal.zero_count:
+                self._quantiles[row] = marginal.get_quantiles(QUANTILE_PROBABILITIES)
+            elif not self._is_discrete[row]:
+                self._quantiles[row] = marginal.quantiles
         self._cached_block_count = _MAX_CACHE_SIZE // (2 * max(len(marginals), 1) * BLOCK_ROW_COUNT)
         # For a block index, the rows that are filled and the codes.
         self._cache: dict[int, tuple[set[int], Codes]] = {}
 
     def read_codes(self, block_index: int, rows: Sequence[int]) -> Codes:
-        """Return the block's codes. Only `rows` are filled, and MISSING pads them to whole vectors."""
+        """Return the block's codes. Only `rows` are filled, and MISSING pads them to whole tiles."""
         cached = self._cache.get(block_index)
         if cached and cached[0].issuperset(rows):
             return cached[1]
@@ -85,45 +77,110 @@ class BlockEncoder:
         return codes
 
     def _encode_block(self, block_index: int, rows: Sequence[int]) -> Codes:
-        names = [self._variables[row].name for row in rows]
-        columns = dict(zip(rows, self._table.read_block(block_index, names), strict=True))
-        width = -(-len(columns[rows[0]]) // LANE_COUNT) * LANE_COUNT
-        codes = np.empty((len(self._variables), width), np.int16)
+        columns = self._table.read_block(block_index, [self._names[row] for row in rows])
+        codes = np.empty((len(self._names), -(-len(columns[0]) // TILE_ROW_COUNT) * TILE_ROW_COUNT), np.int16)
         for is_discrete in (False, True):
-            selected = [row for row in rows if self._variables[row].is_discrete == is_discrete]
+            selected = [index for index, row in enumerate(rows) if self._is_discrete[row] == is_discrete]
             for start in range(0, len(selected), _GROUP_SIZE):
                 group = selected[start : start + _GROUP_SIZE]
-                values = tuple(columns[row] for row in (group * _GROUP_SIZE)[:_GROUP_SIZE])
+                values = (tuple([columns[index] for index in group]) * _GROUP_SIZE)[:_GROUP_SIZE]
+                group_rows = np.array([rows[index] for index in group])
                 if is_discrete:
-                    _encode_levels(values, np.array(group), codes)
+                    _encode_levels(values, group_rows, codes)
                 else:
-                    _encode_scores(values, np.array(group), self._bases, self._ramps, codes)
+                    _encode_scores(values, group_rows, self._quantiles, codes)
         return codes
 
 
 @compile_kernel
 def _encode_scores(
-    columns: tuple[Floats, ...], rows: NDArray[np.int64], bases: Floats, ramps: Floats, codes: Codes
+    columns: tuple[Floats, ...], rows: Indices, quantiles: NDArray[np.float64], codes: Codes
 ) -> None:
-    tail, limit = np.full(LANE_COUNT, np.nan, np.float32), MAX_SCORE * SCORE_UNIT
+    """Write the score that is linear between the noisy quantiles, and 0 at the median."""
+    knots, heights = np.empty(_SEGMENT_COUNT + 1), np.empty(_SEGMENT_COUNT, np.int64)
+    grids, ramps = np.empty((_SEGMENT_COUNT, 3), np.float32), np.empty((_SEGMENT_COUNT, 3), np.uint32)
+    tail = np.empty(TILE_ROW_COUNT, np.float32)
     for index, code_row in enumerate(rows):
-        source, ramp = columns[index], ramps[code_row]
-        tail_start = len(source) - len(source) % LANE_COUNT
-        for row in range(tail_start, len(source)):
-            tail[row - tail_start] = source[row]
-        for row in range(0, len(source), LANE_COUNT):
-            values = load_lanes(source, row) if row < tail_start else load_lanes(tail, 0)
-            scores = broadcast_float(bases[code_row])
-            for segment in range(len(ramp)):
-                scores += clamp_lanes((values - ramp[segment, 0]) * ramp[segment, 1], 0, ramp[segment, 2])
-            scores = round_lanes(clamp_lanes(scores, -limit, limit))
-            # NaN alone differs from itself.
-            is_observed = values == values
-            store_lanes(codes, (code_row, row), (scores - MISSING) * is_observed + MISSING)
+        base = _fill_segments(quantiles[code_row], knots, heights)
+        grid_count = _fill_ramps(knots, heights, grids, ramps)
+        source, target = columns[index], codes[code_row]
+        stop = len(source) - len(source) % TILE_ROW_COUNT
+        _apply_ramps(source, grids[:grid_count], ramps, base, target[:stop])
+        for row in range(len(target) - stop):
+            tail[row] = source[stop + row] if stop + row < len(source) else np.nan
+        _apply_ramps(tail, grids[:grid_count], ramps, base, target[stop:])
+
+
+@compile_leaf
+def _fill_segments(quantiles: NDArray[np.float64], knots: NDArray[np.float64], heights: Indices) -> int:
+    """Write the values between segments and each segment's rise in codes. Return the lowest code."""
+    tail_ratio, base = _SEGMENT_HEIGHTS[0] / _SEGMENT_HEIGHTS[1], 0
+    for index in range(len(quantiles)):
+        knots[index + 1] = quantiles[index]
+    knots[0] = max(quantiles[0] - tail_ratio * (quantiles[1] - quantiles[0]), -_MAX_FLOAT)
+    knots[-1] = min(quantiles[-1] + tail_ratio * (quantiles[-1] - quantiles[-2]), _MAX_FLOAT)
+    for segment in range(_SEGMENT_COUNT):
+        follows_tie = segment > 0 and knots[segment] <= knots[segment - 1]
+        is_tie = knots[segment + 1] <= knots[segment]
+        heights[segment] = _TIE_HEIGHT * (not follows_tie) if is_tie else _SEGMENT_HEIGHTS[segment]
+        base -= heights[segment] * (knots[segment] < quantiles[MEDIAN_INDEX])
+    return base
+
+
+@compile_leaf
+def _fill_ramps(
+    knots: NDArray[np.float64], heights: Indices, grids: Floats, ramps: NDArray[np.uint32]
+) -> int:
+    """Put consecutive segments on 16-bit grids, as few as resolve them. Return the number of grids.
+
+    A grid is (start, steps for each unit, the end of its segments). A ramp is (first step, width, slope).
+    """
+    first = grid_count = 0
+    while first < _SEGMENT_COUNT:
+        stop, max_span = first, np.inf
+        while stop < _SEGMENT_COUNT:
+            if heights[stop]:
+                width = knots[stop + 1] - knots[stop]
+                max_span = min(max_span, width * _STEP_COUNT / (_MIN_STEPS_PER_CODE * heights[stop] + 2))
+            if stop > first and not knots[stop + 1] - knots[first] < max_span:
+                break
+            stop += 1
+        span = knots[stop] - knots[first]
+        scale = min(_STEP_COUNT / max(span, 1e-33), _MAX_FLOAT)
+        grids[grid_count, 0], grids[grid_count, 1], grids[grid_count, 2] = knots[first], scale, stop
+        for segment in range(first, stop):
+            left = np.int64((knots[segment] - knots[first]) / span * _STEP_COUNT) if span > 0 else 0
+            right = (
+                np.int64((knots[segment + 1] - knots[first]) / span * _STEP_COUNT)
+                if span > 0
+                else _STEP_COUNT
+            )
+            steps = max(right - left, 1)
+            ramps[segment, 0], ramps[segment, 1] = left * PAIR_FACTOR, steps * PAIR_FACTOR
+            ramps[segment, 2] = min(-(-(heights[segment] << 16) // steps), 65535) * PAIR_FACTOR
+        first, grid_count = stop, grid_count + 1
+    return grid_count
+
+
+@compile_leaf
+def _apply_ramps(source: Floats, grids: Floats, ramps: NDArray[np.uint32], base: int, target: Codes) -> None:
+    for row in range(0, len(target), LANE_COUNT):
+        values, scores, first = load_lanes(source, row), broadcast_short(base), np.uint64(0)
+        for grid in range(len(grids)):
+            steps = convert_to_shorts(clamp_lanes((values - grids[grid, 0]) * grids[grid, 1], 0, _STEP_COUNT))
+            stop = np.uint64(np.int32(grids[grid, 2]))
+            for segment in range(first, stop):
+                offsets = subtract_saturated(steps, broadcast_pair(ramps[segment, 0]))
+                offsets = select_smaller_short(offsets, broadcast_pair(ramps[segment, 1]))
+                scores = add_wrapped(scores, multiply_high(offsets, broadcast_pair(ramps[segment, 2])))
+            first = stop
+        scores = select_smaller_signed(select_larger_signed(scores, -FEATURE_UNIT), FEATURE_UNIT)
+        changes = apply_mask(subtract_wrapped(MISSING, scores), mask_nan(values))
+        store_lanes(target, row, add_wrapped(scores, changes))
 
 
 @compile_kernel
-def _encode_levels(columns: tuple[NDArray[np.uint8], ...], rows: NDArray[np.int64], codes: Codes) -> None:
+def _encode_levels(columns: tuple[NDArray[np.uint8], ...], rows: Indices, codes: Codes) -> None:
     for index, code_row in enumerate(rows):
         source, target = columns[index], codes[code_row]
         for row in range(len(source)):

@@ -1,177 +1,202 @@
-"""The passes of a regression query over one block of codes. Every result is an exact integer sum."""
+"""One pass of a regression query over one block of codes. Every result is an exact integer sum."""
+
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedcausal.citest.rowlevel.answers import PROBABILITY_BIN_COUNT
 from fedcausal.site.queries.rowlevel.lanes import (
     LANE_COUNT,
-    broadcast_float,
+    add_wrapped,
+    apply_mask,
+    broadcast_short,
+    convert_to_floats,
     load_lanes,
-    round_lanes,
+    load_shorts,
+    mask_equal,
+    multiply_high,
     store_lanes,
     sum_lanes,
 )
 from fedcausal.site.queries.rowlevel.products import (
+    BLOCK_SIZE,
     TILE_ROW_COUNT,
+    Blocks,
     Codes,
     Sums,
-    add_banded_gram,
-    add_cross_products,
+    add_products,
     allocate_columns,
     compile_kernel,
     compile_leaf,
 )
 from fedcausal.site.queries.rowlevel.residuals import (
     GAUSSIAN,
-    RESPONSE_UNIT,
+    LOGIT,
+    NORM_STEP,
+    RESIDUAL_UNIT,
     Fit,
+    fill_continuous_residuals,
+    fill_discrete_residuals,
+    fill_information_weights,
     fill_means,
-    fill_residuals,
-    weight_design,
 )
 from fedcausal.site.queries.rowlevel.tiles import (
+    FAMILY,
+    LEVEL_COUNT,
+    START,
+    STOP,
+    WEIGHT_UNIT,
     Floats,
+    Indices,
     Layout,
     Tile,
     clamp_lanes,
-    create_tile,
     fill_tile,
-    mask_design,
+    scale_columns,
 )
 
+# The first pass sums products with the features, and the later ones with their residuals.
+MOMENT_PASS, NEWTON_PASS, PRODUCT_PASS = range(3)
+# A record counts with the square of its weight, in this unit.
+COUNT_UNIT = WEIGHT_UNIT**2 >> 16
+# The integer that represents 1 in the product of two variances, each at most 1/4.
+VARIANCE_PRODUCT_UNIT = 2**24
+
+
+class PassPlan(NamedTuple):
+    kind: int
+    # The products of the tile's columns, and those of an information matrix.
+    blocks: Blocks
+    information_blocks: Blocks
+    information_count: int
+    total_count: int
+
+
+@compile_kernel
+def sum_block(
+    codes: Codes, code_rows: Indices, layout: Layout, fit: Fit, plan: PassPlan
+) -> tuple[Sums, Sums]:
+    """Return the sums of the products that `plan` lists, in blocks, and the pass's other totals.
+
+    A Newton pass appends the blocks of 4 times the information matrix of each logistic feature.
+    The totals of a moment pass are the number of records, and their counts for each level of x and of y.
+    Those of a product pass are the sum of |x residual features|**2 * |y residual features|**2 divided by
+    RESIDUAL_UNIT**2, and for a binary pair what `_count_probabilities` adds.
+    """
+    block_count, feature_count = len(plan.blocks), len(layout.feature_levels)
+    sums = np.zeros(
+        (block_count + plan.information_count * len(plan.information_blocks), BLOCK_SIZE), np.int64
+    )
+    totals = np.zeros(plan.total_count, np.int64)
+    tile = Tile(
+        allocate_columns(layout.basis_size + feature_count + 2, np.int16),
+        allocate_columns(len(layout.factors), np.int16),
+        allocate_columns(np.int64(1), np.int16),
+    )
+    means, norms = allocate_columns(feature_count + 1, np.float32), allocate_columns(np.int64(2), np.int16)
+    scratch = allocate_columns(1 + (layout.basis_size if plan.information_count else 0), np.int16)
+    _sum_tiles(codes, code_rows, layout, fit, plan, tile, means, norms, scratch, sums, totals)
+    return sums, totals
+
 
 @compile_leaf
-def _count_levels(tile: Tile, level_counts: Sums, counts: Sums) -> None:
-    totals, offset = broadcast_float(0), 1
-    for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
-        totals += load_lanes(tile.weights, row)
-    counts[0] += sum_lanes(totals)
-    for variable in range(2):
-        for level in range(level_counts[variable]):
-            totals = broadcast_float(0)
+def _sum_tiles(
+    codes: Codes,
+    code_rows: Indices,
+    layout: Layout,
+    fit: Fit,
+    plan: PassPlan,
+    tile: Tile,
+    means: Floats,
+    norms: Codes,
+    scratch: Codes,
+    sums: Sums,
+    totals: Sums,
+) -> None:
+    weights, basis_size = tile.weights[0], layout.basis_size
+    # The columns that must be scaled. Without reduced weights, only products can be nonzero at a weight of 0,
+    # and that does not matter where they are multiplied by residuals.
+    first = 0 if layout.weighted_norm else len(layout.knots)
+    if layout.weighted_norm:
+        stop = basis_size + (len(layout.feature_levels) if plan.kind == MOMENT_PASS else 0)
+    else:
+        stop = basis_size - 1 if plan.kind == MOMENT_PASS else first
+    for start in range(0, codes.shape[1], TILE_ROW_COUNT):
+        fill_tile(codes, code_rows, start, layout, tile)
+        if plan.kind == MOMENT_PASS:
+            _count_levels(codes, code_rows, start, layout.responses, weights, totals)
+        else:
+            _fill_residuals(layout, fit, plan.kind == PRODUCT_PASS, tile, means, norms)
+        if plan.information_count:
+            _add_information(layout, plan.information_blocks, tile, means, scratch, sums[len(plan.blocks) :])
+        if plan.kind == PRODUCT_PASS:
             for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
-                totals += load_lanes(tile.weights, row) * (load_lanes(tile.codes, (variable, row)) == level)
-            counts[offset + level] += sum_lanes(totals)
-        offset += level_counts[variable]
+                products = convert_to_floats(load_shorts(norms, (0, row))) * (NORM_STEP / RESIDUAL_UNIT) ** 2
+                totals[0] += sum_lanes(products * convert_to_floats(load_shorts(norms, (1, row))))
+            if len(totals) > 1:
+                _count_probabilities(means, fit.odds, weights, totals[1:])
+        scale_columns(tile.columns[first:stop], weights, tile.columns[first:stop])
+        add_products(tile.columns, plan.blocks, sums)
 
 
 @compile_leaf
-def _fill_responses(tile: Tile, responses: Codes, squares: Sums) -> None:
-    for feature in range(len(responses)):
-        # A lane adds 8 squares of at most 2**20, which is exact in float32.
-        totals = broadcast_float(0)
+def _count_levels(
+    codes: Codes, code_rows: Indices, start: int, responses: Indices, weights: Codes, counts: Sums
+) -> None:
+    x_count = responses[0, LEVEL_COUNT]
+    for index in range(len(counts)):
+        source = codes[code_rows[np.int64(index > x_count)]]
+        level, totals = index - 1 - x_count * (index > x_count), broadcast_short(0)
         for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
-            values = load_lanes(tile.features, (feature, row)) * RESPONSE_UNIT
-            values = round_lanes(values * load_lanes(tile.weights, row))
-            store_lanes(responses, (feature, row), values)
-            totals += values * values
-        squares[feature] += sum_lanes(totals)
-
-
-@compile_kernel
-def sum_moments(codes: Codes, layout: Layout, feature_count: int, level_counts: Sums) -> tuple[Sums, ...]:
-    """Return the number of records followed by their counts for each level of x and of y, the design's
-    Gram matrix, the responses' products with the design, and the responses' sums of squares."""
-    tile, column_count = create_tile(codes, layout), len(layout.band_stops)
-    counts = np.zeros(1 + level_counts.sum(), np.int64)
-    gram = np.zeros((column_count, column_count), np.int64)
-    cross_products = np.zeros((feature_count, column_count), np.int64)
-    squares = np.zeros(feature_count, np.int64)
-    responses, start = allocate_columns(feature_count, np.int16), np.int64(0)
-    while start < codes.shape[1]:
-        start = fill_tile(codes, layout, start, tile)
-        mask_design(tile.design, tile.weights)
-        _fill_responses(tile, responses, squares)
-        _count_levels(tile, level_counts, counts)
-        add_banded_gram(tile.design, layout.band_stops, gram)
-        add_cross_products(responses, tile.design, cross_products)
-    return counts, gram, cross_products, squares
-
-
-@compile_kernel
-def sum_newton_terms(
-    codes: Codes, layout: Layout, fit: Fit, max_squared_norms: Sums, logistic_features: NDArray[np.int64]
-) -> tuple[Sums, ...]:
-    """Return each feature's score, and 4 times the information matrix of each of `logistic_features`."""
-    tile, (feature_count, column_count) = create_tile(codes, layout), fit.coefficients.shape[:2]
-    scores = np.zeros((feature_count, column_count), np.int64)
-    information = np.zeros((len(logistic_features), column_count, column_count), np.int64)
-    means, squared_norms = (
-        allocate_columns(feature_count, np.float32),
-        allocate_columns(np.int64(2), np.float32),
-    )
-    residuals, weighted_design = (
-        allocate_columns(feature_count, np.int16),
-        allocate_columns(column_count, np.int16),
-    )
-    start = np.int64(0)
-    while start < codes.shape[1]:
-        start = fill_tile(codes, layout, start, tile)
-        fill_means(fit, tile.design, means)
-        for response in range(2):
-            group = residuals[fit.offsets[response] : fit.offsets[response + 1]]
-            fill_residuals(
-                fit, response, tile, means, max_squared_norms[response], group, squared_norms[response]
-            )
-        add_cross_products(residuals, tile.design, scores)
-        for index, feature in enumerate(logistic_features):
-            weight_design(tile.design, tile.weights, means[feature], weighted_design)
-            add_banded_gram(weighted_design, layout.band_stops, information[index])
-    return scores, information
+            values = multiply_high(load_shorts(weights, row), load_shorts(weights, row))
+            if index:
+                values = apply_mask(values, mask_equal(load_shorts(source, start + row), level))
+            totals = add_wrapped(totals, values)
+        counts[index] += sum_lanes(convert_to_floats(totals))
 
 
 @compile_leaf
-def _count_probabilities(means: Floats, reference_odds: Floats, weights: Floats, counts: Sums) -> None:
-    """Count each record in the bin of its two fitted probabilities. Overwrites `means`."""
+def _fill_residuals(
+    layout: Layout, fit: Fit, has_magnitudes: bool, tile: Tile, means: Floats, norms: Codes
+) -> None:
+    x_family, y_family = layout.responses[0, FAMILY], layout.responses[1, FAMILY]
+    if min(x_family, y_family) == GAUSSIAN:
+        fill_continuous_residuals(layout, fit, has_magnitudes, tile, norms)
+    if max(x_family, y_family) > GAUSSIAN:
+        fill_means(layout, fit, tile.columns, means)
+    for response in range(2):
+        if layout.responses[response, FAMILY] != GAUSSIAN:
+            fill_discrete_residuals(layout, response, tile, means, norms[response])
+
+
+@compile_leaf
+def _add_information(
+    layout: Layout, blocks: Blocks, tile: Tile, means: Floats, scratch: Codes, sums: Sums
+) -> None:
+    weights, columns, offset = scratch[0], scratch[1:], 0
+    for response in range(2):
+        fields = layout.responses[response]
+        for feature in range(fields[START], fields[STOP] if fields[FAMILY] >= LOGIT else 0):
+            fill_information_weights(tile.weights[0], means[feature], weights)
+            scale_columns(tile.columns[: layout.basis_size], weights, columns)
+            add_products(columns, blocks, sums[offset:])
+            offset += len(blocks)
+
+
+@compile_leaf
+def _count_probabilities(means: Floats, odds: Floats, weights: Codes, counts: Sums) -> None:
+    """Sum p (1 - p) q (1 - q), then count each record in the bin of its p and q. Overwrites `means`."""
+    for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
+        p, q, row_weights = load_lanes(means, (0, row)), load_lanes(means, (1, row)), load_lanes(weights, row)
+        values = (
+            p * (1 - p) * q * (1 - q) * row_weights * row_weights * (VARIANCE_PRODUCT_UNIT / WEIGHT_UNIT**2)
+        )
+        counts[0] += sum_lanes(clamp_lanes(values, 0, VARIANCE_PRODUCT_UNIT // 16))
     for response in range(2):
         for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
             values = load_lanes(means, (response, row))
-            positions = PROBABILITY_BIN_COUNT * values / (values + reference_odds[response] * (1 - values))
+            positions = PROBABILITY_BIN_COUNT * values / (values + odds[response] * (1 - values))
             store_lanes(means, (response, row), clamp_lanes(positions, 0, PROBABILITY_BIN_COUNT - 1))
     for row in range(TILE_ROW_COUNT):
-        counts[np.uint32(means[0, row]), np.uint32(means[1, row])] += np.int32(weights[row])
-
-
-@compile_kernel
-def sum_residual_products(
-    codes: Codes, layout: Layout, fit: Fit, max_squared_norms: Sums, reference_odds: Floats
-) -> tuple[Sums, ...]:
-    """Return the residual features' Gram matrix, their products with the design, the sum of
-    |x features|**2 * |y features|**2 / RESPONSE_UNIT**2, and a binary pair's counts of fitted probabilities.
-
-    A Gaussian response has the magnitude of its residual as a second residual feature.
-    `reference_odds` is empty unless both responses are binary.
-    """
-    tile, (feature_count, column_count) = create_tile(codes, layout), fit.coefficients.shape[:2]
-    x_count = fit.offsets[1] + (fit.families[0] == GAUSSIAN)
-    total_count = x_count + feature_count - fit.offsets[1] + (fit.families[1] == GAUSSIAN)
-    gram = np.zeros((total_count, total_count), np.int64)
-    scores = np.zeros((total_count, column_count), np.int64)
-    fourth_moment = np.zeros(1, np.int64)
-    probability_counts = np.zeros((PROBABILITY_BIN_COUNT, PROBABILITY_BIN_COUNT), np.int64)
-    means, squared_norms = (
-        allocate_columns(feature_count, np.float32),
-        allocate_columns(np.int64(2), np.float32),
-    )
-    features, start = allocate_columns(total_count, np.int16), np.int64(0)
-    while start < codes.shape[1]:
-        start = fill_tile(codes, layout, start, tile)
-        fill_means(fit, tile.design, means)
-        for response in range(2):
-            group = features[x_count:] if response else features[:x_count]
-            fill_residuals(
-                fit, response, tile, means, max_squared_norms[response], group, squared_norms[response]
-            )
-        add_cross_products(features, features, gram)
-        add_cross_products(features, tile.design, scores)
-        x_norms, y_norms, total = squared_norms[0], squared_norms[1], np.int64(0)
-        for row in range(TILE_ROW_COUNT):
-            product = np.uint64(np.uint32(np.int32(x_norms[row]))) * np.uint64(
-                np.uint32(np.int32(y_norms[row]))
-            )
-            total += np.int64(product // np.uint64(RESPONSE_UNIT**2))
-        fourth_moment[0] += total
-        if len(reference_odds):
-            _count_probabilities(means, reference_odds, tile.weights, probability_counts)
-    return gram, scores, fourth_moment, probability_counts
+        index = np.uint32(means[0, row]) * np.uint32(PROBABILITY_BIN_COUNT) + np.uint32(means[1, row])
+        counts[1 + index] += np.int64(weights[row]) * weights[row] >> 16

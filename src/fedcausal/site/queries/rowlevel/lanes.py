@@ -9,11 +9,17 @@ from collections.abc import Callable
 from typing import Any
 
 from llvmlite import ir
-from numba.core import cgutils, types
+from numba.core import cgutils, config, types
+from numba.core.codegen import get_host_cpu_features
 from numba.core.typing.templates import AbstractTemplate, infer_global
 from numba.extending import intrinsic, lower_builtin, models, register_model
 
-LANE_COUNT = 64
+_CPU_FEATURES = get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
+# The int16 values of one register. Wider vectors would spill the 16 registers of AVX2. No sum depends on it.
+REGISTER_LANE_COUNT = 32 if "+avx512bw" in _CPU_FEATURES else 16
+LANE_COUNT = 2 * REGISTER_LANE_COUNT
+# Repeats a uint16 in both halves of a uint32.
+PAIR_FACTOR = 0x10001
 
 # The annotation of a value of either type.
 Lanes = Any
@@ -32,7 +38,7 @@ class _LanesModel(models.PrimitiveModel):
         super().__init__(manager, lanes_type, ir.VectorType(element_type, LANE_COUNT))
 
 
-FLOAT_LANES, _SHORT_LANES = _LanesType(types.float32), _LanesType(types.uint16)
+FLOAT_LANES, SHORT_LANES = _LanesType(types.float32), _LanesType(types.uint16)
 _FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
 _SHORTS, _INTEGERS = (ir.VectorType(ir.IntType(width), LANE_COUNT) for width in (16, 32))
 
@@ -116,6 +122,10 @@ def _multiply_high(extend: Callable[..., Any]) -> Callable[..., Any]:
     return generate
 
 
+def _create_mask(compare: Callable[..., Any], comparison: str) -> Callable[..., Any]:
+    return lambda builder, a, b: builder.sext(compare(builder, comparison, a, b), _SHORTS)
+
+
 def _negate_negatives(builder: Any, values: Any) -> Any:
     zeros = ir.Constant(_SHORTS, None)
     return builder.select(builder.icmp_signed("<", values, zeros), builder.sub(zeros, values), values)
@@ -128,7 +138,6 @@ _define_operator(operator.mul, ir.IRBuilder.fmul)
 _define_operator(operator.truediv, ir.IRBuilder.fdiv)
 # A comparison gives 1.0 or 0.0 in each lane.
 _define_operator(operator.le, _compare_lanes("<="))
-_define_operator(operator.eq, _compare_lanes("=="))
 
 broadcast_float = _create_unary(lambda builder, values: values, FLOAT_LANES, FLOAT_LANES)
 round_lanes = _create_unary(_call_llvm("rint", _FLOATS), FLOAT_LANES, FLOAT_LANES)
@@ -140,20 +149,45 @@ select_larger = _create_binary(_select_first(">"), FLOAT_LANES)
 # The lanes must be integers whose sum fits int32.
 sum_lanes = _create_unary(_add_lanes, FLOAT_LANES, types.int32)
 
-broadcast_short = _create_unary(lambda builder, values: values, _SHORT_LANES, _SHORT_LANES)
+broadcast_short = _create_unary(lambda builder, values: values, SHORT_LANES, SHORT_LANES)
+# The lanes must be within the range of int16 or of uint16. Fractions are truncated.
+convert_to_shorts = _create_unary(_truncate_floats, FLOAT_LANES, SHORT_LANES)
 convert_to_floats = _create_unary(
-    lambda builder, values: builder.uitofp(values, _FLOATS), _SHORT_LANES, FLOAT_LANES
+    lambda builder, values: builder.uitofp(values, _FLOATS), SHORT_LANES, FLOAT_LANES
 )
-add_saturated = _create_binary(_call_llvm("uadd.sat", _SHORTS), _SHORT_LANES)
-subtract_saturated = _create_binary(_call_llvm("usub.sat", _SHORTS), _SHORT_LANES)
-select_smaller_short = _create_binary(_call_llvm("umin", _SHORTS), _SHORT_LANES)
+add_saturated = _create_binary(_call_llvm("uadd.sat", _SHORTS), SHORT_LANES)
+subtract_saturated = _create_binary(_call_llvm("usub.sat", _SHORTS), SHORT_LANES)
+select_smaller_short = _create_binary(_call_llvm("umin", _SHORTS), SHORT_LANES)
 # The lower and the upper 16 bits of a product.
-multiply_low = _create_binary(ir.IRBuilder.mul, _SHORT_LANES)
-multiply_high = _create_binary(_multiply_high(ir.IRBuilder.zext), _SHORT_LANES)
-# These three also serve lanes that hold int16 in two's complement.
-add_wrapped = _create_binary(ir.IRBuilder.add, _SHORT_LANES)
-multiply_high_signed = _create_binary(_multiply_high(ir.IRBuilder.sext), _SHORT_LANES)
-compute_short_magnitudes = _create_unary(_negate_negatives, _SHORT_LANES, _SHORT_LANES)
+multiply_low = _create_binary(ir.IRBuilder.mul, SHORT_LANES)
+multiply_high = _create_binary(_multiply_high(ir.IRBuilder.zext), SHORT_LANES)
+# A mask is 0xFFFF where its condition holds, and 0 elsewhere.
+mask_at_most = _create_binary(_create_mask(ir.IRBuilder.icmp_unsigned, "<="), SHORT_LANES)
+mask_equal = _create_binary(_create_mask(ir.IRBuilder.icmp_unsigned, "=="), SHORT_LANES)
+mask_nan = _create_unary(
+    lambda builder, values: builder.sext(builder.fcmp_unordered("uno", values, values), _SHORTS),
+    FLOAT_LANES,
+    SHORT_LANES,
+)
+apply_mask = _create_binary(ir.IRBuilder.and_, SHORT_LANES)
+# The rest serve lanes that hold int16 in two's complement.
+subtract_wrapped = _create_binary(ir.IRBuilder.sub, SHORT_LANES)
+shift_right_signed = _create_binary(ir.IRBuilder.ashr, SHORT_LANES)
+select_smaller_signed = _create_binary(_call_llvm("smin", _SHORTS), SHORT_LANES)
+select_larger_signed = _create_binary(_call_llvm("smax", _SHORTS), SHORT_LANES)
+add_wrapped = _create_binary(ir.IRBuilder.add, SHORT_LANES)
+multiply_high_signed = _create_binary(_multiply_high(ir.IRBuilder.sext), SHORT_LANES)
+compute_short_magnitudes = _create_unary(_negate_negatives, SHORT_LANES, SHORT_LANES)
+
+
+@intrinsic
+def broadcast_pair(typing_context: Any, pair: Any) -> Any:
+    """Like `broadcast_short` for a uint32 with the value in both halves, which costs x86 only a load."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.bitcast(broadcast_value(builder, arguments[0], LANE_COUNT // 2), _SHORTS)
+
+    return SHORT_LANES(types.uint32), generate_code
 
 
 def _get_pointer(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
@@ -191,7 +225,7 @@ def load_shorts(typing_context: Any, array: Any, index: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         return builder.load(_get_pointer(context, builder, signature, arguments), align=1)
 
-    return (_SHORT_LANES(array, index), generate_code) if _is_supported(array) else None
+    return (SHORT_LANES(array, index), generate_code) if _is_supported(array) else None
 
 
 @intrinsic
@@ -205,16 +239,3 @@ def store_lanes(typing_context: Any, array: Any, index: Any, values: Any) -> Any
         builder.store(stored, _get_pointer(context, builder, signature, arguments), align=1)
 
     return (types.void(array, index, values), generate_code) if _is_supported(array) else None
-
-
-@intrinsic
-def mask_lanes(typing_context: Any, array: Any, index: Any, weights: Any) -> Any:
-    """Zero each of the `LANE_COUNT` elements from `index` on whose weight is 0."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        pointer = _get_pointer(context, builder, signature, arguments)
-        values = builder.load(pointer, align=1)
-        is_zero = builder.fcmp_ordered("==", arguments[2], ir.Constant(_FLOATS, None))
-        builder.store(builder.select(is_zero, ir.Constant(values.type, None), values), pointer, align=1)
-
-    return (types.void(array, index, FLOAT_LANES), generate_code) if _is_supported(array) else None

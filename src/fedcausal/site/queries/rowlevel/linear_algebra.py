@@ -1,6 +1,6 @@
 """Linear algebra whose results have the same bits on any machine.
 
-Coefficients shape the sums of a query's later stages, so they may not come from BLAS or LAPACK,
+Coefficients shape the sums of a query's later passes, so they may not come from BLAS or LAPACK,
 whose results depend on the processor and the library version.
 """
 
@@ -9,7 +9,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.protocol.kernels import compile_cached
+from fedcausal.site.queries.rowlevel.products import compile_leaf
 
 Matrix = NDArray[np.float64]
 
@@ -18,62 +18,72 @@ _RIDGE_PER_NOISE_NORM = 2.5
 _MIN_RELATIVE_RIDGE = 1e-4
 
 
-@compile_cached()
-def multiply_rows(left: Matrix, right: Matrix) -> Matrix:
-    """Return left @ right.T."""
-    product = np.zeros((len(left), len(right)))
-    for first in range(len(left)):
-        for second in range(len(right)):
-            for index in range(left.shape[1]):
-                product[first, second] += left[first, index] * right[second, index]
-    return product
+@compile_leaf
+def multiply_vectors(left: Matrix, right: Matrix) -> float:
+    """Return the dot product over the length of `left`."""
+    total = 0.0
+    for index in range(len(left)):
+        total += left[index] * right[index]
+    return total
 
 
-@compile_cached()
-def _factorize(upper: Matrix, ridge: float, factor: Matrix) -> bool:
-    """Write the Cholesky factor of `upper` + ridge * I. Return whether every pivot exceeds ridge / 8."""
-    for row in range(len(upper)):
-        for column in range(row + 1):
-            value = upper[column, row] + (ridge if row == column else 0.0)
-            for index in range(column):
-                value -= factor[row, index] * factor[column, index]
-            if row == column and not value > ridge / 8:
-                return False
-            factor[row, column] = np.sqrt(value) if row == column else value / factor[column, column]
+@compile_leaf
+def _add_multiple(target: Matrix, factor: float, source: Matrix) -> None:
+    for index in range(len(target)):
+        target[index] += factor * source[index]
+
+
+@compile_leaf
+def _try_inversion(gram: Matrix, ridge: float, inverse: Matrix) -> bool:
+    """Invert by Gauss-Jordan elimination in place. Return whether every pivot exceeds ridge / 8."""
+    for row in range(len(inverse)):
+        for column in range(len(inverse)):
+            inverse[row, column] = gram[row, column]
+        inverse[row, row] += ridge
+    for index in range(len(inverse)):
+        pivot_row, pivot = inverse[index], inverse[index, index]
+        if not pivot > ridge / 8:
+            return False
+        pivot_row[index] = 1
+        for column in range(len(inverse)):
+            pivot_row[column] *= 1 / pivot
+        for row in range(len(inverse)):
+            if row != index:
+                factor = inverse[row, index]
+                _add_multiple(inverse[row], -factor, pivot_row)
+                inverse[row, index] = -factor / pivot
     return True
 
 
-@compile_cached()
-def _substitute(factor: Matrix, right_sides: Matrix) -> Matrix:
-    solutions = right_sides.copy()
-    for index in range(len(solutions)):
-        solution = solutions[index]
-        for row in range(len(factor)):
-            for column in range(row):
-                solution[row] -= factor[row, column] * solution[column]
-            solution[row] /= factor[row, row]
-        for row in range(len(factor) - 1, -1, -1):
-            solution[row] /= factor[row, row]
-            for column in range(row):
-                solution[column] -= factor[row, column] * solution[row]
-    return solutions
+@compile_leaf
+def invert_gram(gram: Matrix, noise_deviation: float, inverse: Matrix) -> float:
+    """Invert the leading block of `gram`, whose entries have independent noise, with a ridge. Return that."""
+    ridge = max(_RIDGE_PER_NOISE_NORM * 2 * noise_deviation * math.sqrt(len(inverse)), _MIN_RELATIVE_RIDGE)
+    for index in range(len(inverse)):
+        ridge = max(ridge, _MIN_RELATIVE_RIDGE * gram[index, index])
+    while not _try_inversion(gram, ridge, inverse):
+        ridge *= 1.5
+    return ridge
 
 
-class RidgeSolver:
-    """Solves with a Gram matrix, given as its upper triangle, whose entries have independent noise."""
+@compile_leaf
+def solve_ridge(
+    inverse: Matrix, ridge: float, right_side: Matrix, solution: Matrix, correction: Matrix
+) -> None:
+    """Write the ridge solution plus the first-order `correction` of its shrinkage."""
+    solution, correction = solution[: len(inverse)], correction[: len(inverse)]
+    solution[:] = correction[:] = 0
+    for index in range(len(inverse)):
+        _add_multiple(solution, right_side[index], inverse[index])
+    for index in range(len(inverse)):
+        _add_multiple(correction, ridge * solution[index], inverse[index])
+    _add_multiple(solution, 1.0, correction)
 
-    def __init__(self, upper: Matrix, noise_deviation: float) -> None:
-        noise_norm = 2 * noise_deviation * math.sqrt(len(upper))
-        self.ridge = max(_RIDGE_PER_NOISE_NORM * noise_norm, _MIN_RELATIVE_RIDGE * max(upper.max(), 1.0))
-        self._factor = np.zeros_like(upper)
-        while not _factorize(upper, self.ridge, self._factor):
-            self.ridge *= 1.5
 
-    def solve_in_parts(self, right_sides: Matrix) -> tuple[Matrix, Matrix]:
-        """Return the ridge solution for each row, and the first-order correction of its shrinkage."""
-        shrunken = _substitute(self._factor, right_sides)
-        return shrunken, self.ridge * _substitute(self._factor, shrunken)
-
-    def solve(self, right_sides: Matrix) -> Matrix:
-        shrunken, correction = self.solve_in_parts(right_sides)
-        return shrunken + correction
+@compile_leaf
+def compute_solver_trace(inverse: Matrix, ridge: float) -> float:
+    """Return the trace of the matrix that `solve_ridge` applies."""
+    total = 0.0
+    for index in range(len(inverse)):
+        total += inverse[index, index] + ridge * multiply_vectors(inverse[index], inverse[index])
+    return total

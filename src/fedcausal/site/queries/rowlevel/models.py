@@ -1,111 +1,278 @@
-"""The regression of one response on the design. It sees only noisy sums, so it costs no privacy."""
+"""The regressions of x and y on the design. They see only noisy sums, so they cost no privacy.
+
+A continuous response has a linear model; a discrete one a logistic, cumulative-logit or multinomial one.
+"""
 
 import math
-from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.citest.arithmetic import compute_logarithm
-from fedcausal.citest.rowlevel.responses import RESIDUAL_CLIP, get_ordinal_splits
-from fedcausal.site.queries.rowlevel.design import Response
+from fedcausal.citest.rowlevel.responses import RESIDUAL_CLIP
+from fedcausal.site.queries.rowlevel.design import DESIGN_UNIT, INTERCEPT_VALUE, Design
 from fedcausal.site.queries.rowlevel.encoding import MAX_SCORE
-from fedcausal.site.queries.rowlevel.linear_algebra import Matrix, RidgeSolver, multiply_rows
-from fedcausal.site.queries.rowlevel.noisy_sums import NoisySums
-from fedcausal.site.queries.rowlevel.residuals import GAUSSIAN, LOGIT, SOFTMAX
-from fedcausal.site.queries.rowlevel.tiles import INTERCEPT_VALUE
+from fedcausal.site.queries.rowlevel.linear_algebra import Matrix, invert_gram, multiply_vectors, solve_ridge
+from fedcausal.site.queries.rowlevel.products import (
+    MAX_MAGNITUDE,
+    Sums,
+    compile_kernel,
+    compile_leaf,
+    compile_subroutine,
+)
+from fedcausal.site.queries.rowlevel.releases import (
+    COUNTS,
+    GRAM,
+    INFORMATION,
+    RESPONSES,
+    Entries,
+    NoisySums,
+    spread_sums,
+)
+from fedcausal.site.queries.rowlevel.residuals import GAUSSIAN, LOGIT, RESIDUAL_UNIT, SOFTMAX, Fit
+from fedcausal.site.queries.rowlevel.tiles import (
+    FAMILY,
+    FEATURE_UNIT,
+    INDICATOR_UNIT,
+    LEVEL_COUNT,
+    START,
+    STOP,
+    Indices,
+    Layout,
+)
 
 # The largest change in one step, as the root mean square of the log odds.
 # Without this bound Newton's method diverges for a rare outcome with strong risk factors.
 _MAX_PREDICTOR_STEP = 1.2
+# The error of the first step grows with its size times |1 - 2 p|. Above this, two more steps are too few.
+_MAX_SKEWED_STEP = 0.6
+# How much of its nonlinear terms such a step keeps. See journal/row-level-statistic.md.
+_NONLINEAR_SHARE = 0.4
 # The range of a continuous response's residual standard deviation, in normal scores.
 _MIN_RESIDUAL_DEVIATION, _MAX_RESIDUAL_DEVIATION = 0.1, 1.2
 
-
-class ResponseModel:
-    """Linear regression for a continuous response; logistic, cumulative-logit or multinomial otherwise."""
-
-    def __init__(self, response: Response, gram: NoisySums, solver: RidgeSolver) -> None:
-        self.response = response
-        self._column_sums = gram.values[0] / INTERCEPT_VALUE
-        self._gram, self._solver = gram.values, solver
-        self.coefficients = np.zeros((response.feature_count, len(gram.values)))
-        # The residual, in the units of the features, at which the kernels clip.
-        self.residual_range = 1.0
-        # For a logistic model, the overall odds of each feature.
-        self.odds = np.empty(0)
-        # Whether the latest step exceeded `_MAX_PREDICTOR_STEP`.
-        self.is_step_limited = False
-
-    def start_continuous_fit(self, products: NoisySums, square_sum: float, record_count: float) -> None:
-        mean = float(products.values[0, 0]) / (INTERCEPT_VALUE * record_count)
-        centered = products.values - mean * self._column_sums
-        self.coefficients = self._solver.solve(centered)
-        explained = multiply_rows(self.coefficients, centered)[0, 0] + record_count * mean * mean
-        # The noise in `explained` must not make the clipping range too narrow.
-        noise = 2 * products.deviation * math.sqrt(multiply_rows(self.coefficients, self.coefficients)[0, 0])
-        deviation = MAX_SCORE * math.sqrt(max(square_sum - explained, noise) / record_count)
-        deviation = min(max(deviation, _MIN_RESIDUAL_DEVIATION), _MAX_RESIDUAL_DEVIATION)
-        self.residual_range = RESIDUAL_CLIP * deviation / MAX_SCORE
-        self.coefficients[0, 0] += mean / INTERCEPT_VALUE
-
-    def start_discrete_fit(self, products: NoisySums, level_counts: NoisySums) -> None:
-        """Fit least squares, which for a logistic model is the first Newton step from the intercept alone."""
-        counts = np.maximum(level_counts.values, level_counts.deviation).astype(np.int64) + 1
-        is_cumulative = self.response.family == LOGIT
-        splits = get_ordinal_splits(len(counts))
-        means = (
-            np.array([counts[split:].sum() for split in splits] if is_cumulative else counts) / counts.sum()
-        )
-        slopes, intercepts = self._solver.solve(products.values - means[:, None] * self._column_sums), means
-        if self.response.is_logistic:
-            references = 1 - means if is_cumulative else np.ones_like(means)
-            self.odds = means / references
-            intercepts = np.array([compute_logarithm(odds) for odds in self.odds])
-            slopes = self._limit_steps(slopes / (means * references)[:, None])
-        self.coefficients = slopes
-        self.coefficients[:, 0] += intercepts / INTERCEPT_VALUE
-
-    def take_linear_step(self, scores: Matrix) -> None:
-        """Correct the error that the ridge and the Gram matrix's noise left, and move to a Huber fit."""
-        self.coefficients += self._solver.solve(scores) * self.residual_range
-
-    def take_logistic_step(self, scores: Matrix, solvers: Sequence[RidgeSolver]) -> None:
-        """Take a Newton step. `solvers` hold 4 times each feature's information matrix."""
-        steps = 4 * np.concatenate(
-            [solver.solve(score[None]) for solver, score in zip(solvers, scores, strict=True)]
-        )
-        if self.response.family == SOFTMAX:
-            # The step of multiclass LogitBoost, which needs only the information's diagonal blocks.
-            steps *= 1 - 1 / self.response.feature_count
-        self.coefficients += self._limit_steps(steps)
-
-    def _limit_steps(self, steps: Matrix) -> Matrix:
-        record_count = max(self._column_sums[0] / INTERCEPT_VALUE, 1.0)
-        mean_squares = np.diag(multiply_rows(multiply_rows(steps, self._gram), steps)) / record_count
-        limit = _MAX_PREDICTOR_STEP * _MAX_PREDICTOR_STEP
-        self.is_step_limited = bool((mean_squares > limit).any())
-        return steps * np.sqrt(limit / np.maximum(mean_squares, limit))[:, None]
+# The fields of `Models.scalars`.
+RECORD_COUNT, GRAM_DEVIATION, RIDGE = range(3)
 
 
-def measure_details(model: ResponseModel, detail_weights: Matrix, variances: Matrix) -> Matrix:
-    """Return the finest detail of the fitted splines: one row for each residual feature, in its units.
+class Models(NamedTuple):
+    """The state of one query. `start_models` and `take_step` write to it and to the query's `Fit`."""
 
-    `variances` are those of the residual features. The magnitude of a residual has no spline.
-    """
-    values = np.zeros((len(variances), len(detail_weights)))
-    values[: len(model.coefficients)] = multiply_rows(model.coefficients, detail_weights)
-    # The mean slope of the inverse logit is the residual's variance.
-    return values * (
-        variances.clip(0, 0.25)[:, None] if model.response.is_logistic else 1 / model.residual_range
+    # One row for each feature.
+    coefficients: Matrix
+    # The noisy Gram matrix of the design, and its inverse with the ridge.
+    gram: Matrix
+    inverse: Matrix
+    scalars: Matrix
+
+
+def allocate_models(design: Design) -> tuple[Models, Fit]:
+    (column_count, basis_size), feature_count = design.transform.shape, len(design.layout.feature_levels)
+    models = Models(
+        np.zeros((feature_count, column_count)),
+        np.empty((column_count, column_count)),
+        np.empty((column_count, column_count)),
+        np.empty(3),
     )
+    fit = Fit(
+        np.zeros(((feature_count + 1) // 2, (basis_size + 1) // 2, 2, 2), np.int16),
+        np.zeros(feature_count + 1, np.float32),
+        np.zeros(((basis_size + feature_count + 1) // 2, 2, 2), np.int16),
+        np.zeros(1, np.int32),
+        np.zeros(2, np.float32),
+        np.zeros(feature_count, np.float32),
+    )
+    return models, fit
 
 
-def gate_features(response: Response, level_gate: NDArray[np.bool_]) -> NDArray[np.bool_]:
-    """Return which residual features may be released: those with a level that passes on either side."""
-    if response.family == GAUSSIAN:
-        return np.ones(2, np.bool_)
-    if response.family == LOGIT:
-        splits = get_ordinal_splits(len(level_gate))
-        return np.array([level_gate[:split].any() and level_gate[split:].any() for split in splits], np.bool_)
-    return level_gate & (np.count_nonzero(level_gate) > 1)
+@compile_kernel
+def start_models(
+    values: Sums,
+    deviation: float,
+    entries: Entries,
+    layout: Layout,
+    transform: Indices,
+    is_linear: NDArray[np.bool_],
+    models: Models,
+    fit: Fit,
+) -> bool:
+    """Fit by least squares, which for a logistic model is the first Newton step from the intercept alone.
+
+    Return whether the fit will converge slowly.
+    """
+    feature_count, column_count = models.coefficients.shape
+    sums = spread_sums(values, deviation, entries, np.int64(1), column_count + feature_count)
+    matrix, scratch = sums.matrices[0], np.empty((2, column_count))
+    for row in range(column_count):
+        for column in range(column_count):
+            models.gram[row, column] = matrix[row, column]
+    models.scalars[RECORD_COUNT], models.scalars[GRAM_DEVIATION] = sums.totals[0], sums.deviations[GRAM]
+    models.scalars[RIDGE] = invert_gram(matrix, sums.deviations[GRAM], models.inverse)
+    is_slow, level_counts = False, sums.totals[1:]
+    for response in range(2):
+        fields = layout.responses[response]
+        fit.residual_ranges[response] = 1
+        for feature in range(fields[START], fields[STOP]):
+            coefficients, products = models.coefficients[feature], matrix[column_count + feature]
+            if fields[FAMILY] == GAUSSIAN:
+                mean = products[0] / (INTERCEPT_VALUE * sums.totals[0])
+            else:
+                level, level_range = layout.feature_levels[feature]
+                own_counts = level_counts[: fields[LEVEL_COUNT]]
+                mean = _sum_counts(own_counts[level : level + level_range + 1], sums.deviations[COUNTS])
+                mean /= _sum_counts(own_counts, sums.deviations[COUNTS])
+            for column in range(column_count):
+                scratch[0, column] = products[column] - mean * matrix[0, column] / INTERCEPT_VALUE
+            solve_ridge(models.inverse, models.scalars[RIDGE], scratch[0], coefficients, scratch[1])
+            if fields[FAMILY] == GAUSSIAN:
+                square_sum = products[column_count + feature] - sums.totals[0] * mean * mean
+                fit.residual_ranges[response] = _choose_range(coefficients, scratch[0], square_sum, sums)
+            elif fields[FAMILY] >= LOGIT:
+                reference = 1 - mean if fields[FAMILY] == LOGIT else 1.0
+                fit.odds[feature] = mean / reference
+                scale = 1 / (mean * reference)
+                if scale * _measure_step(coefficients, models) * abs(1 - 2 * mean) > _MAX_SKEWED_STEP:
+                    _damp_nonlinear_terms(coefficients, scratch[0], is_linear, models)
+                    is_slow = True
+                is_slow |= _scale_step(coefficients, scale, models)
+                mean = compute_logarithm(mean / reference)
+            coefficients[0] += mean / INTERCEPT_VALUE
+        level_counts = level_counts[fields[LEVEL_COUNT] :]
+    _pack_coefficients(models.coefficients, layout, transform, fit)
+    return is_slow
+
+
+@compile_kernel
+def take_step(
+    values: Sums,
+    deviation: float,
+    entries: Entries,
+    layout: Layout,
+    transform: Indices,
+    models: Models,
+    fit: Fit,
+) -> None:
+    """Take a Newton step. For a linear model, that corrects the error that the ridge and the Gram matrix's
+    noise left, and moves to a Huber fit."""
+    feature_count, column_count = models.coefficients.shape
+    matrix_count = 1 + np.int64(entries.indices[-1, 0])
+    sums = spread_sums(values, deviation, entries, matrix_count, column_count + feature_count)
+    scratch, inverse = np.empty((2, column_count)), np.empty((column_count, column_count))
+    step, matrix_index = scratch[0], 0
+    for response in range(2):
+        fields = layout.responses[response]
+        for feature in range(fields[START], fields[STOP]):
+            scores, scale = (
+                sums.matrices[0, column_count + feature],
+                np.float64(fit.residual_ranges[response]),
+            )
+            if fields[FAMILY] >= LOGIT:
+                matrix_index += 1
+                ridge = invert_gram(sums.matrices[matrix_index], sums.deviations[INFORMATION], inverse)
+                solve_ridge(inverse, ridge, scores, step, scratch[1])
+                # The step of multiclass LogitBoost needs only the information's diagonal blocks.
+                _scale_step(step, 4 - 4 / fields[LEVEL_COUNT] if fields[FAMILY] == SOFTMAX else 4.0, models)
+            else:
+                solve_ridge(models.inverse, models.scalars[RIDGE], scores, step, scratch[1])
+            for column in range(column_count):
+                models.coefficients[feature, column] += scale * step[column]
+    _pack_coefficients(models.coefficients, layout, transform, fit)
+
+
+@compile_leaf
+def _sum_counts(counts: Matrix, deviation: float) -> float:
+    total = 0.0
+    for count in counts:
+        total += max(count, deviation) + 1
+    return total
+
+
+@compile_leaf
+def _choose_range(coefficients: Matrix, products: Matrix, square_sum: float, sums: NoisySums) -> float:
+    """Return where to clip a continuous residual. `products` and `square_sum` are centered."""
+    # The noise in the explained part must not make the range too narrow.
+    noise = 2 * sums.deviations[RESPONSES] * math.sqrt(multiply_vectors(coefficients, coefficients))
+    variance = max(square_sum - multiply_vectors(coefficients, products), noise) / sums.totals[0]
+    deviation = min(max(MAX_SCORE * math.sqrt(variance), _MIN_RESIDUAL_DEVIATION), _MAX_RESIDUAL_DEVIATION)
+    return RESIDUAL_CLIP * deviation / MAX_SCORE
+
+
+@compile_leaf
+def _measure_step(step: Matrix, models: Models) -> float:
+    """Return the root mean square of the change in the linear predictor."""
+    square_sum, record_count = 0.0, max(models.gram[0, 0] / INTERCEPT_VALUE**2, 1.0)
+    for column in range(len(step)):
+        square_sum += step[column] * multiply_vectors(step, models.gram[column])
+    return math.sqrt(max(square_sum, 0.0) / record_count)
+
+
+@compile_leaf
+def _scale_step(step: Matrix, scale: float, models: Models) -> bool:
+    """Multiply `step` by `scale`, or by less to stay within _MAX_PREDICTOR_STEP. Return whether by less."""
+    excess = scale * _measure_step(step, models) / _MAX_PREDICTOR_STEP
+    for column in range(len(step)):
+        step[column] *= scale / max(excess, 1.0)
+    return excess > 1
+
+
+@compile_subroutine
+def _damp_nonlinear_terms(
+    step: Matrix, products: Matrix, is_linear: NDArray[np.bool_], models: Models
+) -> None:
+    """Move the least-squares `step` towards the fit of the linear terms alone.
+
+    For a rare outcome, least squares fit exp(predictor). Its curvature would give the riskiest records log
+    odds that are far too high, and Newton's method lowers those by only 1 in each step.
+    """
+    size = len(step)
+    gram, inverse, vectors = np.zeros((size, size)), np.empty((size, size)), np.zeros((3, size))
+    for row in range(size):
+        vectors[0, row] = products[row] * is_linear[row]
+        for column in range(size):
+            gram[row, column] = models.gram[row, column] * (is_linear[row] and is_linear[column])
+    ridge = invert_gram(gram, models.scalars[GRAM_DEVIATION], inverse)
+    solve_ridge(inverse, ridge, vectors[0], vectors[1], vectors[2])
+    for column in range(size):
+        step[column] = vectors[1, column] + _NONLINEAR_SHARE * (step[column] - vectors[1, column])
+
+
+@compile_leaf
+def _choose_unit(coefficients: Matrix) -> float:
+    """Return the smallest unit in which each coefficient fits int16, and no combination overflows int32."""
+    largest = total = 1e-20
+    for value in coefficients:
+        largest, total = max(largest, abs(value)), total + abs(value)
+    return max(largest / (2**15 - 4), total * (MAX_MAGNITUDE + 1) / 2**31)
+
+
+@compile_subroutine
+def _pack_coefficients(coefficients: Matrix, layout: Layout, transform: Indices, fit: Fit) -> None:
+    """Write the coefficients of the tile's columns as int16."""
+    feature_count, basis_size = len(coefficients), layout.basis_size
+    values, shift = np.zeros((feature_count, basis_size + feature_count)), 20
+    for feature in range(feature_count):
+        response, own = int(feature >= layout.responses[1, START]), values[feature]
+        for row in range(len(transform)):
+            for column in range(basis_size):
+                own[column] += coefficients[feature, row] * (1 / DESIGN_UNIT) * transform[row, column]
+        if layout.responses[response, FAMILY] == GAUSSIAN:
+            own[basis_size + feature] = -1 / FEATURE_UNIT
+            for column in range(len(own)):
+                own[column] *= -RESIDUAL_UNIT / np.float64(fit.residual_ranges[response])
+            while shift > 0 and _choose_unit(own) * (1 << shift) > 1:
+                shift -= 1
+        else:
+            fit.coefficient_units[feature] = unit = _choose_unit(own)
+            for column in range(basis_size):
+                fit.coefficients[feature // 2, column // 2, feature % 2, column % 2] = np.rint(
+                    own[column] / unit
+                )
+    fit.residual_shift[0] = shift
+    for response in range(2):
+        own = values[layout.responses[response, START]]
+        # Shifting rounds down, which half a unit on the constant column makes up for.
+        own[basis_size - 1] += 0.5 / INDICATOR_UNIT
+        for column in range(len(own) if layout.responses[response, FAMILY] == GAUSSIAN else 0):
+            value = min(max(own[column] * (1 << shift), -(2**15) + 1), 2**15 - 1)
+            fit.residual_coefficients[column // 2, response, column % 2] = np.rint(value)

@@ -2,8 +2,9 @@
 
 import itertools
 import threading
-from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Generator, Mapping, Sequence
+from concurrent.futures import Executor, ThreadPoolExecutor
+from contextlib import nullcontext
 from typing import NamedTuple
 
 from fedcausal.protocol.encoding import Arrays
@@ -30,10 +31,9 @@ def run_procedures(
     """Return each procedure's answer. One pass serves the next stage of every unfinished procedure."""
     answers: dict[int, Arrays] = {}
     stages = {index: next(procedure) for index, procedure in enumerate(procedures)}
-    with ThreadPoolExecutor(thread_count) as executor:
-        map_tasks = executor.map if thread_count > 1 else map
+    with ThreadPoolExecutor(thread_count) if thread_count > 1 else nullcontext() as executor:
         while stages:
-            totals = _run_pass(stages, read_codes, block_count, map_tasks, thread_count)
+            totals = _run_pass(stages, read_codes, block_count, executor, thread_count)
             stages = {}
             for index, sums in sorted(totals.items()):
                 try:
@@ -47,14 +47,14 @@ def _run_pass(
     stages: Mapping[int, Stage],
     read_codes: BlockReader,
     block_count: int,
-    map_tasks: Callable[..., Iterable[None]],
+    executor: Executor | None,
     thread_count: int,
 ) -> dict[int, tuple[Sums, ...]]:
     totals: dict[int, tuple[Sums, ...]] = {}
     lock = threading.Lock()
 
-    def add_block(block_index: int, indices: list[int]) -> None:
-        codes = read_codes(block_index, sorted({row for index in indices for row in stages[index].code_rows}))
+    def add_block(block_index: int, indices: list[int], rows: list[int]) -> None:
+        codes = read_codes(block_index, rows)
         for index in indices:
             sums = stages[index].sum_block(codes)
             with lock:
@@ -64,6 +64,14 @@ def _run_pass(
 
     # A cohort with few blocks is also split by query, so that every thread has work.
     group_count = min(-(-thread_count // block_count), len(stages))
-    groups = [list(stages)[start::group_count] for start in range(group_count)]
-    list(map_tasks(add_block, *zip(*itertools.product(range(block_count), groups), strict=True)))
+    tasks = []
+    for start in range(group_count):
+        indices = list(stages)[start::group_count]
+        rows = sorted({row for index in indices for row in stages[index].code_rows})
+        tasks += [(block_index, indices, rows) for block_index in range(block_count)]
+    list(
+        executor.map(add_block, *zip(*tasks, strict=True))
+        if executor
+        else itertools.starmap(add_block, tasks)
+    )
     return totals

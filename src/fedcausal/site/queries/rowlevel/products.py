@@ -1,6 +1,7 @@
 """Exact sums of products of int16 columns, at the speed of the processor's paired multiply-add."""
 
 import itertools
+from collections.abc import Sequence
 from typing import Any
 
 import numba
@@ -11,20 +12,27 @@ from numba.extending import intrinsic
 from numpy.typing import NDArray
 
 from fedcausal.protocol.kernels import compile_cached
-from fedcausal.site.queries.rowlevel.lanes import FLOAT_LANES, LANE_COUNT, broadcast_value
+from fedcausal.site.queries.rowlevel.lanes import (
+    FLOAT_LANES,
+    LANE_COUNT,
+    REGISTER_LANE_COUNT,
+    SHORT_LANES,
+    broadcast_value,
+)
 
 Codes = NDArray[np.int16]
 Sums = NDArray[np.int64]
+# Column indices of products, with the axes (block, left or right, product of the block).
+Blocks = NDArray[np.int32]
 
-# The length of every column. A tile of 40 columns fits the first-level cache.
+# The length of every column. A tile of 30 columns fits the first-level cache.
 TILE_ROW_COUNT = 512
 # The largest magnitude whose products, summed over a tile, fit int32.
 MAX_MAGNITUDE = 2047
 
-# The int16 values of one 512-bit register.
-_STEP_ROW_COUNT = 32
-# One call of `_multiply_columns` covers this many left and right columns.
+# A block is either a rectangle of this many left and right columns, or the squares of as many columns.
 _LEFT_COUNT, _RIGHT_COUNT = 2, 4
+BLOCK_SIZE = _LEFT_COUNT * _RIGHT_COUNT
 
 compile_kernel = compile_cached(error_model="numpy")
 # For functions that only kernels call. Omitting the Python entry point saves compilation time.
@@ -33,113 +41,177 @@ compile_subroutine = numba.njit(error_model="numpy", no_cpython_wrapper=True, no
 compile_leaf = numba.njit(error_model="numpy", no_cpython_wrapper=True, no_cfunc_wrapper=True, _nrt=False)
 compile_inline = numba.njit(inline="always")
 
-
-def _split_lanes(builder: Any, first: Any, second: Any) -> list[Any]:
-    """Return the even lanes and the odd lanes of the concatenation of two vectors."""
-    count = first.type.count
-    mask_type = ir.VectorType(ir.IntType(32), count)
-    return [
-        builder.shuffle_vector(first, second, ir.Constant(mask_type, list(range(start, 2 * count, 2))))
-        for start in range(2)
-    ]
+_INT32, _INT64 = ir.IntType(32), ir.IntType(64)
+_NARROW, _WIDE = (ir.VectorType(ir.IntType(width), REGISTER_LANE_COUNT) for width in (16, 32))
+_ZERO_TOTALS = ir.Constant(ir.VectorType(_INT32, REGISTER_LANE_COUNT // 2), None)
+# The rows in the two results of interleaving two registers, which x86 does within groups of 8 lanes.
+_INTERLEAVED_ROWS = [[row for row in range(REGISTER_LANE_COUNT) if row // 4 % 2 == half] for half in (0, 1)]
 
 
-def _multiply_pairs(builder: Any, first: Any, second: Any) -> Any:
-    """Return the sums of adjacent products. This portable code compiles to pmaddwd or vpdpwssd on x86."""
-    products, count = builder.mul(first, second), first.type.count
-    mask_type = ir.VectorType(ir.IntType(32), count // 2)
-    masks = (ir.Constant(mask_type, list(range(start, count, 2))) for start in range(2))
-    return builder.add(*(builder.shuffle_vector(products, products, mask) for mask in masks))
+def plan_blocks(is_needed: NDArray[np.bool_]) -> Blocks:
+    """Return blocks that cover the products that the upper triangular `is_needed` marks."""
+    squares = np.flatnonzero(is_needed.diagonal())
+    candidates = []
+    for matrix, uses_squares in itertools.product((is_needed, is_needed.T), (False, True)):
+        remaining = matrix & ~np.diag(matrix.diagonal() & uses_squares)
+        blocks = []
+        for left in _split_columns(np.flatnonzero(remaining.any(axis=1)), _LEFT_COUNT):
+            for right in _split_columns(np.flatnonzero(remaining[left].any(axis=0)), _RIGHT_COUNT):
+                blocks.append([column for column in left for _ in right] + right * _LEFT_COUNT)
+        candidates.append(
+            blocks + [group * 2 for group in _split_columns(squares, BLOCK_SIZE) if uses_squares]
+        )
+    return np.array(min(candidates, key=len), np.int32).reshape(-1, 2, BLOCK_SIZE)
 
 
-@intrinsic
-def _multiply_columns(
-    typing_context: Any, left: Any, left_indices: Any, right: Any, right_indices: Any
-) -> Any:
-    """Return the dot products of the selected columns of `left` and `right`, in row-major order."""
+def _split_columns(columns: NDArray[np.intp], size: int) -> list[list[int]]:
+    """Return groups of `size` columns. The last column pads the last group."""
+    padded = columns.tolist() + columns[-1:].tolist() * (-len(columns) % size)
+    return [padded[start : start + size] for start in range(0, len(padded), size)]
 
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        int32, int64 = ir.IntType(32), ir.IntType(64)
-        narrow, wide = ir.VectorType(ir.IntType(16), _STEP_ROW_COUNT), ir.VectorType(int32, _STEP_ROW_COUNT)
-        step_count, pointers = TILE_ROW_COUNT // _STEP_ROW_COUNT, []
-        for array_type, array, indices in ((left, *arguments[:2]), (right, *arguments[2:])):
-            data = builder.bitcast(
-                context.make_array(array_type)(context, builder, array).data, narrow.as_pointer()
-            )
-            for index in cgutils.unpack_tuple(builder, indices):
-                pointers.append(builder.gep(data, [builder.mul(index, int64(step_count))]))
-        zeros = ir.Constant(ir.VectorType(int32, _STEP_ROW_COUNT // 2), None)
-        slots = [cgutils.alloca_once_value(builder, zeros) for _ in range(_LEFT_COUNT * _RIGHT_COUNT)]
-        with cgutils.for_range(builder, int64(step_count)) as loop:
-            values = [
-                builder.sext(builder.load(builder.gep(pointer, [loop.index]), align=2), wide)
-                for pointer in pointers
-            ]
-            pairs = itertools.product(values[:_LEFT_COUNT], values[_LEFT_COUNT:])
-            for slot, pair in zip(slots, pairs, strict=True):
-                builder.store(builder.add(builder.load(slot), _multiply_pairs(builder, *pair)), slot)
+
+def _shuffle(builder: Any, first: Any, second: Any, order: Sequence[int]) -> Any:
+    return builder.shuffle_vector(first, second, ir.Constant(ir.VectorType(_INT32, len(order)), list(order)))
+
+
+def _add_neighbors(builder: Any, first: Any, second: Any) -> Any:
+    """Return the sums of adjacent lanes of the concatenation of two vectors."""
+    return builder.add(*(_shuffle(builder, first, second, range(i, 2 * first.type.count, 2)) for i in (0, 1)))
+
+
+def _add_paired_products(builder: Any, slot: Any, first: Any, second: Any) -> None:
+    """Add the sums of adjacent products to `slot`. This portable code becomes pmaddwd or vpdpwssd on x86."""
+    products = builder.mul(builder.sext(first, _WIDE), builder.sext(second, _WIDE))
+    halves = (_shuffle(builder, products, products, range(i, REGISTER_LANE_COUNT, 2)) for i in (0, 1))
+    builder.store(builder.add(builder.load(slot), builder.add(*halves)), slot)
+
+
+def _get_data(context: Any, builder: Any, signature: Any, arguments: Any, index: int) -> Any:
+    return context.make_array(signature.args[index])(context, builder, arguments[index]).data
+
+
+def _create_block_adder(pairs: Sequence[tuple[int, int]]) -> Any:
+    """Return a function that adds one block's products. `pairs` are positions in the flattened block."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        columns, block, sums = (_get_data(context, builder, signature, arguments, i) for i in range(3))
+        pointers = {}
+        for position in sorted(set(itertools.chain(*pairs))):
+            column = builder.sext(builder.load(builder.gep(block, [_INT64(position)])), _INT64)
+            pointer = builder.gep(columns, [builder.mul(column, _INT64(TILE_ROW_COUNT))])
+            pointers[position] = builder.bitcast(pointer, _NARROW.as_pointer())
+        slots = [cgutils.alloca_once_value(builder, _ZERO_TOTALS) for _ in pairs]
+        with cgutils.for_range(builder, _INT64(TILE_ROW_COUNT // REGISTER_LANE_COUNT)) as loop:
+            values = {
+                position: builder.load(builder.gep(pointer, [loop.index]), align=2)
+                for position, pointer in pointers.items()
+            }
+            for slot, (left, right) in zip(slots, pairs, strict=True):
+                _add_paired_products(builder, slot, values[left], values[right])
         # One tree reduces all accumulators. Each level halves the lanes that an accumulator occupies.
         totals = [builder.load(slot) for slot in slots]
         while len(totals) > 1:
-            totals = [
-                builder.add(*_split_lanes(builder, *totals[start : start + 2]))
-                for start in range(0, len(totals), 2)
-            ]
-        total = builder.add(*_split_lanes(builder, totals[0], totals[0]))
-        results = [builder.extract_element(total, int32(index)) for index in range(len(slots))]
-        return context.make_tuple(builder, signature.return_type, results)
+            totals = [_add_neighbors(builder, *totals[i : i + 2]) for i in range(0, len(totals), 2)]
+        (total,) = totals
+        if total.type.count > BLOCK_SIZE:
+            total = _shuffle(builder, _add_neighbors(builder, total, total), total, range(BLOCK_SIZE))
+        sum_type = ir.VectorType(_INT64, BLOCK_SIZE)
+        target = builder.bitcast(sums, sum_type.as_pointer())
+        builder.store(
+            builder.add(builder.load(target, align=8), builder.sext(total, sum_type)), target, align=8
+        )
 
-    result_type = numba.types.UniTuple(numba.int32, _LEFT_COUNT * _RIGHT_COUNT)
-    return result_type(left, left_indices, right, right_indices), generate_code
+    return intrinsic(
+        lambda typing_context, columns, block, sums: (numba.void(columns, block, sums), generate_code)
+    )
 
 
-def pack_coefficients(coefficients: NDArray[np.float64]) -> tuple[NDArray[np.int16], NDArray[np.float32]]:
-    """Return each row as the int16 `coefficients` of `combine_columns`, and the value of their unit.
+_add_rectangle = _create_block_adder(
+    [(i - i % _RIGHT_COUNT, BLOCK_SIZE + i % _RIGHT_COUNT) for i in range(BLOCK_SIZE)]
+)
+_add_squares = _create_block_adder([(i, i) for i in range(BLOCK_SIZE)])
 
-    The largest coefficient of a row becomes 2**15 - 1.
-    """
-    units = np.maximum(np.abs(coefficients).max(axis=1), 1e-20) / (2**15 - 1)
-    packed = np.zeros((*coefficients.shape, 4), np.int16)
-    packed[..., 0] = packed[..., 3] = np.rint(coefficients / units[:, None])
-    return packed, units.astype(np.float32)
+
+@compile_leaf
+def add_products(columns: Codes, blocks: Blocks, sums: Sums) -> None:
+    """Add to `sums[b, i]` the dot product of the columns `blocks[b, 0, i]` and `blocks[b, 1, i]`."""
+    for index in range(len(blocks)):
+        left, right = blocks[index, 0], blocks[index, 1]
+        # A block of squares meets this condition only if all of its columns are the same.
+        if left[0] == left[_RIGHT_COUNT - 1] and right[0] == right[_RIGHT_COUNT]:
+            _add_rectangle(columns, blocks[index], sums[index])
+        else:
+            _add_squares(columns, blocks[index], sums[index])
+
+
+def _generate_combinations(context: Any, builder: Any, signature: Any, arguments: Any) -> list[list[Any]]:
+    """Return for each of two combinations four vectors of int32, with the rows of _INTERLEAVED_ROWS twice."""
+    data = builder.gep(_get_data(context, builder, signature, arguments, 0), [arguments[1]])
+    array = context.make_array(signature.args[2])(context, builder, arguments[2])
+    pairs = builder.bitcast(array.data, _INT32.as_pointer())
+    slots = [[cgutils.alloca_once_value(builder, _ZERO_TOTALS) for _ in range(4)] for _ in range(2)]
+    with cgutils.for_range(builder, builder.extract_value(array.shape, 0)) as loop:
+        start = builder.gep(data, [builder.mul(loop.index, _INT64(2 * TILE_ROW_COUNT))])
+        own_pairs = builder.gep(pairs, [builder.mul(loop.index, _INT64(2))])
+        factors = [builder.load(builder.gep(own_pairs, [_INT64(i)]), align=2) for i in (0, 1)]
+        factors = [
+            builder.bitcast(broadcast_value(builder, i, REGISTER_LANE_COUNT // 2), _NARROW) for i in factors
+        ]
+        for register in (0, 1):
+            offsets = (register * REGISTER_LANE_COUNT + column * TILE_ROW_COUNT for column in (0, 1))
+            pointers = (builder.gep(start, [_INT64(offset)]) for offset in offsets)
+            first, second = (
+                builder.load(builder.bitcast(i, _NARROW.as_pointer()), align=2) for i in pointers
+            )
+            for half, rows in enumerate(_INTERLEAVED_ROWS):
+                order = [row + column * REGISTER_LANE_COUNT for row in rows for column in (0, 1)]
+                values = _shuffle(builder, first, second, order)
+                for own_slots, factor in zip(slots, factors, strict=True):
+                    _add_paired_products(builder, own_slots[2 * register + half], values, factor)
+    return [[builder.load(slot) for slot in own_slots] for own_slots in slots]
+
+
+def _restore_row_order(builder: Any, vectors: Sequence[Any]) -> Any:
+    order = np.argsort(_INTERLEAVED_ROWS, axis=None).tolist()
+    low, high = (_shuffle(builder, vectors[start], vectors[start + 1], order) for start in (0, 2))
+    return _shuffle(builder, low, high, range(LANE_COUNT))
 
 
 @intrinsic
-def combine_columns(typing_context: Any, columns: Any, row: Any, coefficients: Any) -> Any:
-    """Return a linear combination of `columns`, as float32 lanes for the records from `row` on.
+def combine_to_floats(typing_context: Any, columns: Any, row: Any, coefficients: Any) -> Any:
+    """Return two linear combinations of `columns`, for the records from `row` on.
 
-    `coefficients` holds (c, 0, 0, c) for each column: a paired multiply-add with the first pair gives the
-    even rows, and with the second the odd rows. The sum is exact while it fits int32.
+    `coefficients` is int16 with the axes (pair of columns, combination, column of the pair).
+    A sum is exact while it fits int32.
     """
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        int32, int64 = ir.IntType(32), ir.IntType(64)
-        narrow, wide = ir.VectorType(ir.IntType(16), LANE_COUNT), ir.VectorType(int32, LANE_COUNT)
-        array = context.make_array(columns)(context, builder, arguments[0])
-        pairs = context.make_array(coefficients)(context, builder, arguments[2]).data
-        pairs = builder.bitcast(pairs, int32.as_pointer())
-        zeros = ir.Constant(ir.VectorType(int32, LANE_COUNT // 2), None)
-        slots = [cgutils.alloca_once_value(builder, zeros) for _ in range(2)]
-        with cgutils.for_range(builder, builder.extract_value(array.shape, 0)) as loop:
-            offset = builder.add(builder.mul(loop.index, int64(TILE_ROW_COUNT)), arguments[1])
-            pointer = builder.bitcast(builder.gep(array.data, [offset]), narrow.as_pointer())
-            values = builder.sext(builder.load(pointer, align=2), wide)
-            for parity, slot in enumerate(slots):
-                pair = builder.load(
-                    builder.gep(pairs, [builder.add(builder.shl(loop.index, int64(1)), int64(parity))]),
-                    align=2,
-                )
-                factors = builder.sext(
-                    builder.bitcast(broadcast_value(builder, pair, LANE_COUNT // 2), narrow), wide
-                )
-                builder.store(
-                    builder.add(builder.load(slot), _multiply_pairs(builder, values, factors)), slot
-                )
-        order = [index // 2 + index % 2 * (LANE_COUNT // 2) for index in range(LANE_COUNT)]
-        totals = builder.shuffle_vector(*map(builder.load, slots), ir.Constant(wide, order))
-        return builder.sitofp(totals, context.get_value_type(FLOAT_LANES))
+        results = [
+            builder.sitofp(_restore_row_order(builder, vectors), context.get_value_type(FLOAT_LANES))
+            for vectors in _generate_combinations(context, builder, signature, arguments)
+        ]
+        return context.make_tuple(builder, signature.return_type, results)
 
-    return FLOAT_LANES(columns, numba.int64, coefficients), generate_code
+    return numba.types.UniTuple(FLOAT_LANES, 2)(columns, numba.int64, coefficients), generate_code
+
+
+@intrinsic
+def combine_to_shorts(typing_context: Any, columns: Any, row: Any, coefficients: Any, shift: Any) -> Any:
+    """Like `combine_to_floats`, but shift right by `shift` bits and saturate to int16."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        shifts, results = broadcast_value(builder, arguments[3], REGISTER_LANE_COUNT // 2), []
+        for vectors in _generate_combinations(context, builder, signature, arguments):
+            values = _restore_row_order(builder, [builder.ashr(vector, shifts) for vector in vectors])
+            for comparison, limit in (("<", 2**15 - 1), (">", -(2**15))):
+                limits = ir.Constant(values.type, [limit] * LANE_COUNT)
+                values = builder.select(builder.icmp_signed(comparison, values, limits), values, limits)
+            results.append(builder.trunc(values, context.get_value_type(SHORT_LANES)))
+        return context.make_tuple(builder, signature.return_type, results)
+
+    return numba.types.UniTuple(SHORT_LANES, 2)(
+        columns, numba.int64, coefficients, numba.int32
+    ), generate_code
 
 
 @compile_subroutine
@@ -148,36 +220,3 @@ def allocate_columns(column_count: int, dtype: Any) -> NDArray[Any]:
     buffer = np.zeros(column_count * TILE_ROW_COUNT + 32, dtype)
     start = -np.int64(buffer.ctypes.data) % 64 // buffer.itemsize
     return buffer[start : start + column_count * TILE_ROW_COUNT].reshape(column_count, TILE_ROW_COUNT)
-
-
-@compile_leaf
-def _add_products(left: Codes, right: Codes, band_stops: Sums, sums: Sums) -> None:
-    """Add left @ right.T. If `band_stops` is not empty, only the upper triangle is complete."""
-    last_row, last = len(left) - 1, len(right) - 1
-    for row in range(0, len(left), _LEFT_COUNT):
-        column = row if len(band_stops) else 0
-        while column <= last:
-            columns = column, min(column + 1, last), min(column + 2, last), min(column + 3, last)
-            totals = _multiply_columns(left, (row, min(row + 1, last_row)), right, columns)
-            for row_offset in range(_LEFT_COUNT):
-                for offset in range(_RIGHT_COUNT):
-                    if row + row_offset <= last_row and column + offset <= last:
-                        position = np.uint64(row + row_offset), np.uint64(column + offset)
-                        sums[position] += totals[row_offset * _RIGHT_COUNT + offset]
-            column += _RIGHT_COUNT
-            if len(band_stops):
-                column = max(column, band_stops[row])
-
-
-@compile_inline
-def add_banded_gram(columns: Codes, band_stops: Sums, sums: Sums) -> None:
-    """Add the Gram matrix of `columns`. Only the upper triangle of `sums` is valid.
-
-    Column j has no overlap with the columns from j + 2 up to `band_stops[j]`, which never decreases.
-    """
-    _add_products(columns, columns, band_stops, sums)
-
-
-@compile_inline
-def add_cross_products(left: Codes, right: Codes, sums: Sums) -> None:
-    _add_products(left, right, sums[0][:0], sums)

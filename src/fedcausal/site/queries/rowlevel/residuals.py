@@ -8,39 +8,71 @@ from numpy.typing import NDArray
 from fedcausal.citest.rowlevel.responses import RESIDUAL_CLIP
 from fedcausal.site.queries.rowlevel.lanes import (
     LANE_COUNT,
+    Lanes,
+    add_wrapped,
     broadcast_float,
-    compute_magnitudes,
+    compute_short_magnitudes,
     compute_square_roots,
+    convert_to_shorts,
     load_lanes,
-    mask_lanes,
+    load_shorts,
+    multiply_high,
+    multiply_high_signed,
+    multiply_low,
     round_lanes,
-    select_smaller,
+    select_larger_signed,
+    select_smaller_short,
+    select_smaller_signed,
     store_lanes,
+    subtract_wrapped,
 )
-from fedcausal.site.queries.rowlevel.products import TILE_ROW_COUNT, Codes, combine_columns, compile_leaf
-from fedcausal.site.queries.rowlevel.tiles import Floats, Tile, clamp_lanes
+from fedcausal.site.queries.rowlevel.products import (
+    TILE_ROW_COUNT,
+    Codes,
+    combine_to_floats,
+    combine_to_shorts,
+    compile_inline,
+    compile_leaf,
+)
+from fedcausal.site.queries.rowlevel.tiles import (
+    FAMILY,
+    FEATURE_UNIT,
+    MAX_SQUARED_NORM,
+    START,
+    STOP,
+    WEIGHT_UNIT,
+    Floats,
+    Layout,
+    Tile,
+    apply_weights,
+    clamp_lanes,
+)
 
-# The integer that represents a feature of 1, a residual probability of 1, and a clipped continuous residual.
-RESPONSE_UNIT = 1024
-# The magnitude of a continuous residual is clipped and centered at these numbers of standard deviations.
-MAGNITUDE_CLIP = 1.7
-MAGNITUDE_CENTER = 0.8
-_MAGNITUDE_UNIT = RESPONSE_UNIT / RESIDUAL_CLIP
+# The integer that represents a residual probability of 1, and a clipped continuous residual.
+RESIDUAL_UNIT = 1024
+# The magnitude of a continuous residual is clipped at 1.7 standard deviations and centered at 0.8.
+MAGNITUDE_CLIP = round(1.7 * RESIDUAL_UNIT / RESIDUAL_CLIP)
+MAGNITUDE_CENTER = round(0.8 * RESIDUAL_UNIT / RESIDUAL_CLIP)
+# The squared norm of a record's residual features is stored in multiples of this, as uint16.
+NORM_STEP = 64
 
 # Model families. A response has one linear predictor for each of its features.
 GAUSSIAN, LINEAR_PROBABILITY, LOGIT, SOFTMAX = range(4)
 
 
 class Fit(NamedTuple):
-    """The models of x and y. Response r owns the features from `offsets[r]` to `offsets[r + 1]`."""
+    """The models of x and y, as the kernels evaluate them."""
 
-    families: NDArray[np.int64]
-    offsets: NDArray[np.int64]
-    # For integer design columns, as `pack_coefficients` returns them: one row for each feature.
+    # For each pair of features, as `combine_to_floats` takes them, and for each feature their unit.
     coefficients: Codes
     coefficient_units: Floats
-    # For each response, the factor applied to its residuals before they are clipped to [-1, 1].
-    residual_scales: Floats
+    # The residuals of continuous x and y, from the basis and the features, as `combine_to_shorts` takes them.
+    residual_coefficients: Codes
+    residual_shift: NDArray[np.int32]
+    # For each response, the residual at which it is clipped, in the units of its features.
+    residual_ranges: Floats
+    # For each feature of a logistic model, its overall odds.
+    odds: Floats
 
 
 @compile_leaf
@@ -59,15 +91,19 @@ def _exponentiate_rows(values: Floats, start: int, stop: int, sign: float) -> No
 
 
 @compile_leaf
-def fill_means(fit: Fit, design: Codes, means: Floats) -> None:
+def fill_means(layout: Layout, fit: Fit, columns: Codes, means: Floats) -> None:
     """Write each feature's fitted mean."""
-    for feature in range(len(means)):
-        coefficients, unit = fit.coefficients[feature], fit.coefficient_units[feature]
+    for pair in range(len(fit.coefficients)):
+        coefficients = fit.coefficients[pair]
+        first_unit, second_unit = fit.coefficient_units[2 * pair], fit.coefficient_units[2 * pair + 1]
         for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
-            store_lanes(means, (feature, row), unit * combine_columns(design, row, coefficients))
+            first, second = combine_to_floats(columns, row, coefficients)
+            store_lanes(means, (2 * pair, row), first_unit * first)
+            store_lanes(means, (2 * pair + 1, row), second_unit * second)
     for response in range(2):
-        family, start, stop = fit.families[response], fit.offsets[response], fit.offsets[response + 1]
-        if family not in (LOGIT, SOFTMAX):
+        fields = layout.responses[response]
+        family, start, stop = fields[FAMILY], fields[START], fields[STOP]
+        if family < LOGIT:
             continue
         _exponentiate_rows(means, start, stop, -1.0 if family == LOGIT else 1.0)
         for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
@@ -79,47 +115,79 @@ def fill_means(fit: Fit, design: Codes, means: Floats) -> None:
                 store_lanes(means, (feature, row), 1 / (1 + values) if family == LOGIT else values / totals)
 
 
-@compile_leaf
-def fill_residuals(
-    fit: Fit,
-    response: int,
-    tile: Tile,
-    means: Floats,
-    max_squared_norm: int,
-    residuals: Codes,
-    squared_norms: Floats,
+@compile_inline
+def _store_residuals(
+    values: Lanes, weights: Lanes, row: int, residuals: Codes, magnitudes: Codes, norms: Codes
 ) -> None:
-    """Write one response's residuals, each at most RESPONSE_UNIT in magnitude, and their `squared_norms`.
+    values = select_smaller_signed(select_larger_signed(values, -RESIDUAL_UNIT), RESIDUAL_UNIT)
+    weighted = apply_weights(values, weights)
+    store_lanes(residuals, row, weighted)
+    if len(magnitudes):
+        values = select_smaller_short(compute_short_magnitudes(values), MAGNITUDE_CLIP)
+        values = apply_weights(subtract_wrapped(values, MAGNITUDE_CENTER), weights)
+        store_lanes(magnitudes, row, values)
+        # (32 * value)**2 / 2**16 is value**2 / NORM_STEP.
+        first, second = multiply_low(compute_short_magnitudes(weighted), 32), multiply_low(values, 32)
+        store_lanes(
+            norms, row, add_wrapped(multiply_high(first, first), multiply_high_signed(second, second))
+        )
 
-    If `residuals` has one more column than the response has features, it gets the magnitude of the residual.
-    A record that exceeds `max_squared_norm`, which is below 2**24, gets zeros.
+
+@compile_leaf
+def fill_continuous_residuals(
+    layout: Layout, fit: Fit, has_magnitudes: bool, tile: Tile, norms: Codes
+) -> None:
+    """Replace each continuous feature with its weighted residual, of at most RESIDUAL_UNIT in magnitude.
+
+    If `has_magnitudes`, also write the second residual feature, and the squared `norms` of both.
     """
-    start, stop = fit.offsets[response], fit.offsets[response + 1]
+    columns, responses, shift = tile.columns, layout.responses, fit.residual_shift[0]
+    x, y = columns[layout.basis_size], columns[layout.basis_size + responses[1, START]]
+    length = TILE_ROW_COUNT * has_magnitudes
+    x_magnitudes, y_magnitudes = columns[len(columns) - 2][:length], columns[len(columns) - 1][:length]
+    is_x_continuous, is_y_continuous = responses[0, FAMILY] == GAUSSIAN, responses[1, FAMILY] == GAUSSIAN
     for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
-        weights, norms, values = load_lanes(tile.weights, row), broadcast_float(0), broadcast_float(0)
+        x_values, y_values = combine_to_shorts(columns, row, fit.residual_coefficients, shift)
+        weights = load_shorts(tile.weights, (0, row))
+        if is_x_continuous:
+            _store_residuals(x_values, weights, row, x, x_magnitudes, norms[0])
+        if is_y_continuous:
+            _store_residuals(y_values, weights, row, y, y_magnitudes, norms[1])
+
+
+@compile_leaf
+def fill_discrete_residuals(
+    layout: Layout, response: int, tile: Tile, means: Floats, squared_norms: Codes
+) -> None:
+    """Replace the response's features with their weighted residuals, and write the `squared_norms` of those.
+
+    A record that exceeds the response's bound on that norm, which is below 2**24, gets zeros.
+    """
+    fields, features = layout.responses[response], tile.columns[layout.basis_size :]
+    start, stop, max_squared_norm = fields[START], fields[STOP], fields[MAX_SQUARED_NORM]
+    for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
+        weights, norms = (
+            load_lanes(tile.weights, (0, row)) * (RESIDUAL_UNIT / WEIGHT_UNIT),
+            broadcast_float(0),
+        )
         for feature in range(start, stop):
-            values = load_lanes(tile.features, (feature, row)) - load_lanes(means, (feature, row))
-            values = clamp_lanes(values * fit.residual_scales[response], -1, 1)
-            values = round_lanes(values * RESPONSE_UNIT * weights)
-            store_lanes(residuals, (feature - start, row), values)
-            norms += values * values
-        if len(residuals) > stop - start:
-            values = select_smaller(compute_magnitudes(values), _MAGNITUDE_UNIT * MAGNITUDE_CLIP)
-            values = round_lanes((values - _MAGNITUDE_UNIT * MAGNITUDE_CENTER) * weights)
-            store_lanes(residuals, (stop - start, row), values)
+            values = load_lanes(features, (feature, row)) * (1 / FEATURE_UNIT) - load_lanes(
+                means, (feature, row)
+            )
+            values = round_lanes(clamp_lanes(values, -1, 1) * weights)
+            store_lanes(features, (feature, row), values)
             norms += values * values
         is_within_bound = norms <= max_squared_norm
-        store_lanes(squared_norms, row, norms * is_within_bound)
-        for column in range(len(residuals)):
-            mask_lanes(residuals, (column, row), is_within_bound)
+        store_lanes(squared_norms, row, convert_to_shorts(norms * is_within_bound * (1 / NORM_STEP) + 0.5))
+        # A logistic model's residuals are within the bound by construction.
+        for feature in range(start, start if fields[FAMILY] == LOGIT else stop):
+            store_lanes(features, (feature, row), load_lanes(features, (feature, row)) * is_within_bound)
 
 
 @compile_leaf
-def weight_design(design: Codes, weights: Floats, probabilities: Floats, weighted_design: Codes) -> None:
-    """Multiply each design row by its weight and by sqrt(4 p (1 - p)), which is at most 1."""
+def fill_information_weights(weights: Codes, probabilities: Floats, information_weights: Codes) -> None:
+    """Multiply each weight by sqrt(4 p (1 - p)), which is at most 1."""
     for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
         means = load_lanes(probabilities, row)
-        factors = load_lanes(weights, row) * compute_square_roots(clamp_lanes(4 * means * (1 - means), 0, 1))
-        for column in range(len(design)):
-            values = round_lanes(factors * load_lanes(design, (column, row)))
-            store_lanes(weighted_design, (column, row), values)
+        factors = compute_square_roots(clamp_lanes(4 * means * (1 - means), 0, 1))
+        store_lanes(information_weights, row, load_lanes(weights, row) * factors)

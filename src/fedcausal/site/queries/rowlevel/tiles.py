@@ -1,4 +1,4 @@
-"""Turns the complete records of a block into tiles of design columns.
+"""Turns the records of a block into tiles of basis columns, of which the design is an integer combination.
 
 Each value comes from integer and IEEE float32 operations on one record, in a fixed order, and is rounded
 to an integer before it is summed. Nothing uses fastmath, BLAS or libm, so sums are the same for any
@@ -15,88 +15,97 @@ from fedcausal.site.queries.rowlevel.lanes import (
     Lanes,
     add_saturated,
     add_wrapped,
-    broadcast_float,
+    apply_mask,
+    broadcast_pair,
     broadcast_short,
     compute_short_magnitudes,
+    compute_square_roots,
     convert_to_floats,
-    load_lanes,
+    convert_to_shorts,
     load_shorts,
-    mask_lanes,
+    mask_at_most,
+    mask_equal,
     multiply_high,
     multiply_high_signed,
     multiply_low,
     select_larger,
+    select_larger_signed,
     select_smaller,
     select_smaller_short,
+    select_smaller_signed,
+    shift_right_signed,
     store_lanes,
     subtract_saturated,
+    subtract_wrapped,
 )
 from fedcausal.site.queries.rowlevel.products import (
+    MAX_MAGNITUDE,
     TILE_ROW_COUNT,
     Codes,
-    allocate_columns,
     compile_inline,
+    compile_kernel,
     compile_leaf,
-    compile_subroutine,
 )
 
 Floats = NDArray[np.float32]
+Indices = NDArray[np.int64]
 
 # The code of a missing value in a block of codes.
 MISSING = -32768
-# The integer that represents 1 in a design column.
-DESIGN_UNIT = 256
-# The value of design column 0.
-INTERCEPT_VALUE = 0.5
-# A hat takes the position (code + POSITION_OFFSET) * POSITION_UNIT, which fits uint16.
-POSITION_OFFSET, POSITION_UNIT = 2560, 4
-# The integer that represents 1 in a factor. A factor's magnitude is below 5.6.
-FACTOR_UNIT = 4096
-# A product column is this multiple of the product of three factors.
-PRODUCT_SCALE = 0.25
-# Squared norms are bounded in multiples of this, which fit uint16.
-_NORM_UNIT = 256
+# The code of the largest normal score, and the integer that represents a feature of 1.
+FEATURE_UNIT = 2040
+# The value of the constant basis column, and of an indicator.
+INDICATOR_UNIT = 252
+# The integers that represent 1 in a factor, whose magnitude is below 5.6, and in a product of factors.
+FACTOR_UNIT, PRODUCT_UNIT = 2048, 64
+# The integer that represents a weight of 1.
+WEIGHT_UNIT = 8192
+# The integer that represents 1 in the squared norm of a design row. A line adds at most
+# (LINE_NORM_GAIN * code)**2 / 2**16 to it, and a product column (PRODUCT_NORM_GAIN * value)**2 / 2**16.
+NORM_UNIT, LINE_NORM_GAIN, PRODUCT_NORM_GAIN = 1024, 7, 32
+# From this sum on, a term may have saturated.
+_MAX_NORM = 65000
 
 
 class Layout(NamedTuple):
-    """How a record's codes become features and design columns.
+    """How a record's codes become columns.
 
-    A shape (a, b, c, d, lower, upper) is the function clamp(min(a * code + b, c * code + d), lower, upper).
-    A hat (left, rise, right, fall, gain) is gain * min((position - left) * rise, (right - position) * fall),
-    with each product shifted right by 16 bits, between the positions left and right. Elsewhere it is 0.
-    The design has an intercept, the hats of each conditioner, and products.
+    The basis has the columns of each conditioner, the products, and a constant. A continuous conditioner has
+    max(code - knot, 0) for each of its knots, then max(-code - knot, 0). A discrete one has an indicator
+    for each level but the first. The features of x and y follow the basis.
     """
 
-    # For each variable of the query, its row in the block of codes.
-    code_rows: NDArray[np.int64]
-    # The features of x, then those of y.
-    feature_variables: NDArray[np.int64]
-    feature_shapes: Floats
-    hats: NDArray[np.uint16]
-    # Conditioner i owns the hats from `hat_offsets[i]` to `hat_offsets[i + 1]`. Only neighbors overlap.
-    hat_offsets: NDArray[np.int64]
-    # A factor is a hat, then an offset that is added modulo 2**16, then the index of its variable.
+    # For each conditioner: its first column, its number of columns, and whether it is continuous.
+    conditioners: Indices
+    # For each column of a conditioner, its knot or level, times PAIR_FACTOR.
+    knots: NDArray[np.uint32]
+    # Rows (variable, center, limit, gain, offset): offset + gain * min(|code - center|, limit) modulo 2**16.
     factors: NDArray[np.uint16]
-    # For each product column, the indices of three factors.
-    product_factors: NDArray[np.int64]
-    # For each design column, as `add_banded_gram` takes them.
-    band_stops: NDArray[np.int64]
-    # A record whose design row has a larger squared norm is left out of every sum.
-    max_squared_norm: int
+    # For each product column, the indices of three factors. The third is -1 if there are two.
+    product_factors: Indices
+    # For each feature, the first level at which it is 1, and the number of further levels.
+    feature_levels: NDArray[np.uint16]
+    # For x and y, a row with the fields that `residuals` names.
+    responses: Indices
+    basis_size: int
+    # A record has the full weight if its lines and products add at most this to its squared norm.
+    norm_limit: int
+    # Any other record has the weight sqrt(weighted_norm / (fixed_norm + what they add)), in NORM_UNIT.
+    # If `weighted_norm` is 0, it is left out, and no column needs to be scaled.
+    weighted_norm: float
+    fixed_norm: float
+
+
+# The fields of a row of `Layout.responses`. Its features are those from START to STOP.
+FAMILY, START, STOP, LEVEL_COUNT, MAX_SQUARED_NORM = range(5)
 
 
 class Tile(NamedTuple):
-    # One row for each variable of the query.
-    codes: Codes
-    features: Floats
+    # The basis, the features or their residuals, and the magnitudes of continuous residuals.
+    columns: Codes
     factors: Codes
-    design: Codes
-    # 1 for a record that counts, 0 for padding and for a record that is left out.
-    weights: Floats
-    # The rows of the block that the tile holds.
-    indices: NDArray[np.int32]
-    # For each row of the block.
-    is_complete: NDArray[np.uint8]
+    # One row. Padding and incomplete records have the weight 0.
+    weights: Codes
 
 
 @compile_inline
@@ -105,133 +114,134 @@ def clamp_lanes(values: Lanes, lower: float, upper: float) -> Lanes:
     return select_smaller(select_larger(values, lower), upper)
 
 
-@compile_inline
-def _load_positions(codes: Codes, variable: int, row: int) -> Lanes:
-    return multiply_low(add_wrapped(load_shorts(codes, (variable, row)), POSITION_OFFSET), POSITION_UNIT)
-
-
-@compile_inline
-def _evaluate_hat(hats: NDArray[np.uint16], index: int | np.uint64, positions: Lanes) -> Lanes:
-    rising = multiply_high(subtract_saturated(positions, hats[index, 0]), hats[index, 1])
-    falling = multiply_high(subtract_saturated(hats[index, 2], positions), hats[index, 3])
-    return multiply_low(select_smaller_short(rising, falling), hats[index, 4])
-
-
-@compile_inline
-def _add_squares(squared_norms: Lanes, magnitudes: Lanes) -> Lanes:
-    """Add more than magnitudes**2 / _NORM_UNIT, or saturate."""
-    scaled = multiply_low(select_smaller_short(magnitudes, 4095), 16)
-    return add_saturated(squared_norms, add_wrapped(multiply_high(scaled, scaled), 1))
-
-
-@compile_subroutine
-def create_tile(codes: Codes, layout: Layout) -> Tile:
+@compile_kernel
+def select_complete_rows(codes: Codes, code_rows: Indices) -> Codes:
+    """Return the codes of the records that have all of `code_rows`, in those rows' order, with padding."""
     is_complete = np.ones(codes.shape[1], np.uint8)
-    for code_row in layout.code_rows:
+    for code_row in code_rows:
         column = codes[code_row]
         for row in range(len(column)):
             is_complete[row] &= column[row] != MISSING
-    return Tile(
-        allocate_columns(len(layout.code_rows), np.int16),
-        allocate_columns(len(layout.feature_variables), np.float32),
-        allocate_columns(len(layout.factors), np.int16),
-        allocate_columns(len(layout.band_stops), np.int16),
-        allocate_columns(np.int64(1), np.float32)[0],
-        np.empty(TILE_ROW_COUNT, np.int32),
-        is_complete,
-    )
+    indices, count = np.empty(len(is_complete) + 1, np.uint32), np.uint64(0)
+    for row in range(len(is_complete)):
+        indices[count] = row
+        count += np.uint64(is_complete[row])
+    selected = np.empty((len(code_rows), -(-np.int64(count) // TILE_ROW_COUNT) * TILE_ROW_COUNT), np.int16)
+    for variable, code_row in enumerate(code_rows):
+        source, target = codes[code_row], selected[variable]
+        for index in range(count):
+            target[index] = source[indices[index]]
+        for index in range(count, np.uint64(len(target))):
+            target[index] = MISSING
+    return selected
 
 
 @compile_leaf
-def fill_tile(codes: Codes, layout: Layout, start: int, tile: Tile) -> int:
-    """Fill the tile with the next complete rows from row `start`, and return the row to continue from.
+def fill_tile(codes: Codes, code_rows: Indices, start: int, layout: Layout, tile: Tile) -> None:
+    """Fill the tile from row `start` of the block, without applying the weights.
 
-    A row that exceeds `layout.max_squared_norm` gets the weight 0. Its design values stay, and may be large.
+    A record of weight 0 has zeros in all columns but the products.
     """
-    stop = _gather_rows(codes, layout, start, tile)
-    for feature in range(len(tile.features)):
-        a, b, c, d, lower, upper = layout.feature_shapes[feature]
+    columns, factors, knots, conditioners = tile.columns, tile.factors, layout.knots, layout.conditioners
+    for factor in range(len(layout.factors)):
+        variable, center, limit, gain, offset = layout.factors[factor]
+        source = codes[code_rows[variable]]
         for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
-            source = load_lanes(tile.codes, (layout.feature_variables[feature], row))
-            values = clamp_lanes(select_smaller(a * source + b, c * source + d), lower, upper)
-            store_lanes(tile.features, (feature, row), values)
-    for factor in range(len(tile.factors)):
+            values = compute_short_magnitudes(subtract_wrapped(load_shorts(source, start + row), center))
+            values = add_wrapped(multiply_low(select_smaller_short(values, limit), gain), offset)
+            store_lanes(factors, (factor, row), values)
+    _fill_products_and_weights(codes, code_rows, start, layout, tile)
+    constants = columns[layout.basis_size - 1]
+    for conditioner in range(len(conditioners)):
+        first, count, is_continuous = conditioners[conditioner]
+        source = codes[code_rows[2 + conditioner]]
         for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
-            positions = _load_positions(tile.codes, np.int64(layout.factors[factor, 6]), row)
-            values = add_wrapped(_evaluate_hat(layout.factors, factor, positions), layout.factors[factor, 5])
-            store_lanes(tile.factors, (factor, row), values)
-    _fill_design(layout, tile)
-    return stop
+            values = apply_mask(load_shorts(source, start + row), _mask_counted(constants, row))
+            if is_continuous:
+                above = select_larger_signed(values, 0)
+                below, half = subtract_wrapped(above, values), count >> 1
+                for column in range(np.uint64(first), np.uint64(first + half)):
+                    knot = broadcast_pair(knots[column])
+                    store_lanes(columns, (np.int64(column), row), subtract_saturated(above, knot))
+                    store_lanes(columns, (np.int64(column) + half, row), subtract_saturated(below, knot))
+            else:
+                for column in range(np.uint64(first), np.uint64(first + count)):
+                    indicators = apply_mask(mask_equal(values, broadcast_pair(knots[column])), INDICATOR_UNIT)
+                    store_lanes(columns, (np.int64(column), row), indicators)
+    for response in range(2):
+        source, fields = codes[code_rows[response]], layout.responses[response]
+        for feature in range(fields[START], fields[STOP]):
+            level, level_range = layout.feature_levels[feature]
+            target, is_discrete = columns[layout.basis_size + feature], fields[LEVEL_COUNT] > 0
+            for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
+                values = load_shorts(source, start + row)
+                if is_discrete:
+                    is_set = mask_at_most(subtract_wrapped(values, level), level_range)
+                    values = apply_mask(is_set, FEATURE_UNIT)
+                store_lanes(target, row, apply_mask(values, _mask_counted(constants, row)))
+
+
+@compile_inline
+def _mask_counted(constants: Codes, row: int) -> Lanes:
+    return mask_equal(load_shorts(constants, row), INDICATOR_UNIT)
 
 
 @compile_leaf
-def _fill_design(layout: Layout, tile: Tile) -> None:
-    design, factors, offsets, intercept = (
-        tile.design,
-        tile.factors,
-        layout.hat_offsets,
-        INTERCEPT_VALUE * DESIGN_UNIT,
-    )
+def _fill_products_and_weights(
+    codes: Codes, code_rows: Indices, start: int, layout: Layout, tile: Tile
+) -> None:
+    columns, factors, product_factors = tile.columns, tile.factors, layout.product_factors
+    norms, constants = tile.weights[0], columns[layout.basis_size - 1]
+    # First the weights' row holds the squared norms. An incomplete record's norm is the largest.
+    x, y = codes[code_rows[0]], codes[code_rows[1]]
     for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
-        store_lanes(design, (0, row), broadcast_short(intercept))
-        squared_norms = broadcast_short(intercept * intercept / _NORM_UNIT)
-        for conditioner in range(len(offsets) - 1):
-            positions = _load_positions(tile.codes, 2 + conditioner, row)
-            # Sums of every second hat. At most one term of each is not 0, and more would overstate the norm.
-            sums, other_sums = broadcast_short(0), broadcast_short(0)
-            for index in range(np.uint64(offsets[conditioner]), np.uint64(offsets[conditioner + 1])):
-                values = _evaluate_hat(layout.hats, index, positions)
-                store_lanes(design, (1 + np.int64(index), row), values)
-                sums, other_sums = other_sums, add_saturated(sums, values)
-            squared_norms = _add_squares(_add_squares(squared_norms, sums), other_sums)
-        for product in range(len(layout.product_factors)):
-            first, second, third = layout.product_factors[product]
+        smaller = select_smaller_signed(load_shorts(x, start + row), load_shorts(y, start + row))
+        store_lanes(norms, row, mask_equal(smaller, MISSING))
+    for conditioner in range(len(layout.conditioners)):
+        source = codes[code_rows[2 + conditioner]]
+        gain = LINE_NORM_GAIN * layout.conditioners[conditioner, 2]
+        for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
+            values = load_shorts(source, start + row)
+            lines = multiply_low(values, gain)
+            terms = add_saturated(multiply_high_signed(lines, lines), mask_equal(values, MISSING))
+            store_lanes(norms, row, add_saturated(load_shorts(norms, row), terms))
+    for product in range(len(product_factors)):
+        first, second, third = product_factors[product]
+        target = columns[len(layout.knots) + product]
+        for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
             values = multiply_high_signed(
                 load_shorts(factors, (first, row)), load_shorts(factors, (second, row))
             )
-            # The units are 256, then 1024, and finally PRODUCT_SCALE * DESIGN_UNIT.
-            values = multiply_high_signed(multiply_low(values, 4), load_shorts(factors, (third, row)))
-            store_lanes(design, (1 + len(layout.hats) + product, row), values)
-            squared_norms = _add_squares(squared_norms, compute_short_magnitudes(values))
-        is_within_bound = convert_to_floats(squared_norms) <= layout.max_squared_norm // _NORM_UNIT
-        store_lanes(tile.weights, row, load_lanes(tile.weights, row) * is_within_bound)
+            if third >= 0:
+                doubled = multiply_low(load_shorts(factors, (third, row)), 2)
+                values = multiply_high_signed(multiply_low(values, 16), doubled)
+            store_lanes(target, row, values)
+            values = select_smaller_short(compute_short_magnitudes(values), MAX_MAGNITUDE)
+            values = multiply_low(values, PRODUCT_NORM_GAIN)
+            store_lanes(norms, row, add_saturated(load_shorts(norms, row), multiply_high(values, values)))
+    for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
+        values = load_shorts(norms, row)
+        is_counted = mask_at_most(values, layout.norm_limit)
+        weights = apply_mask(is_counted, WEIGHT_UNIT)
+        if layout.weighted_norm:
+            ratios = layout.weighted_norm / (convert_to_floats(values) + layout.fixed_norm)
+            reduced = convert_to_shorts(WEIGHT_UNIT * compute_square_roots(select_smaller(ratios, 1)))
+            is_counted = mask_at_most(values, _MAX_NORM)
+            weights = apply_mask(select_larger_signed(weights, reduced), is_counted)
+        store_lanes(norms, row, weights)
+        store_lanes(constants, row, apply_mask(is_counted, broadcast_short(INDICATOR_UNIT)))
+
+
+@compile_inline
+def apply_weights(values: Lanes, weights: Lanes) -> Lanes:
+    """Multiply and round. A value whose weight is not 0 must be within MAX_MAGNITUDE."""
+    doubled = multiply_high_signed(multiply_low(values, 2**17 // WEIGHT_UNIT), weights)
+    return shift_right_signed(add_wrapped(doubled, 1), 1)
 
 
 @compile_leaf
-def mask_design(design: Codes, weights: Floats) -> None:
-    """Zero the design rows of weight 0."""
-    for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
-        row_weights = load_lanes(weights, row)
-        for column in range(len(design)):
-            mask_lanes(design, (column, row), row_weights)
-
-
-@compile_leaf
-def _gather_rows(codes: Codes, layout: Layout, start: int, tile: Tile) -> int:
-    is_complete, indices = tile.is_complete, tile.indices
-    stop, complete_count = min(start + TILE_ROW_COUNT, len(is_complete)), np.int32(0)
-    flags = is_complete[start:stop]
-    for row in range(len(flags)):
-        complete_count = np.int32(complete_count + flags[row])
-    count = len(flags)
-    if complete_count == count:
-        for variable, code_row in enumerate(layout.code_rows):
-            source, target = codes[code_row][start:stop], tile.codes[variable]
-            for row in range(count):
-                target[row] = source[row]
-    else:
-        count, stop = 0, start
-        while count < TILE_ROW_COUNT and stop < len(is_complete):
-            indices[np.uint32(count)] = stop
-            count += is_complete[np.uint32(stop)]
-            stop += 1
-        for variable, code_row in enumerate(layout.code_rows):
-            source, target = codes[code_row], tile.codes[variable]
-            for row in range(count):
-                target[row] = source[np.uint32(indices[row])]
-    weights = tile.weights
-    for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
-        store_lanes(weights, row, broadcast_float(1))
-    for row in range(count, TILE_ROW_COUNT):
-        weights[row] = 0
-    return stop
+def scale_columns(columns: Codes, weights: Codes, scaled_columns: Codes) -> None:
+    for column in range(len(columns)):
+        for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
+            values = apply_weights(load_shorts(columns, (column, row)), load_shorts(weights, row))
+            store_lanes(scaled_columns, (column, row), values)
