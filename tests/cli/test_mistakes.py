@@ -86,3 +86,11 @@ def test_misspelled_column_is_reported(tmp_path):
     result = run_command("reference", study, "--output", tmp_path / "results", "--no-report")
     [warning] = [line for line in result.stderr.splitlines() if line.startswith("Warning")]
     assert "site site_01: variable 'age' has no column, and column 'agee' is ignored" in warning
+
+
+def test_truth_without_a_variable_of_the_study_is_reported(tmp_path):
+    study = create_study(tmp_path / "study", site_count=2, row_count=20_000)
+    (study / "truth.json").write_text((study / "truth.json").read_text().replace('"age"', '"years"'))
+    result = run_command("reference", study, "--output", tmp_path / "results", "--no-report")
+    assert "truth.json has no variable 'age'" in result.stderr
+    assert (tmp_path / "results" / "graph.json").exists()

@@ -124,7 +124,7 @@ def build_strata(
         min_count = max(strata[index].cohort.noise_plan.min_record_count, MIN_SIGNAL_TO_NOISE * deviation)
         answer, variable_indices = answers[index], indices[index]
         mean_shifts = np.zeros((len(variable_indices), len(answer["slots"])), np.float32)
-        convert_gram(np.array(answer["gram"]), deviation, min_count, packed, index, mean_shifts)
+        convert_gram(np.array(answer["gram"]), deviation, float(min_count), packed, index, mean_shifts)
         if answer["mask_kinds"].any():
             variables = [dictionary.variables[item] for item in variable_indices]
             with correction_lock:

@@ -269,7 +269,10 @@ def _print_accuracy(graph: "GraphDocument", truth_path: Path) -> None:
     from fedcausal.simulation.accuracy import score_graph
     from fedcausal.simulation.synthetic.truth import read_truth
 
-    accuracy = score_graph(graph, read_truth(truth_path))
+    truth = read_truth(truth_path)
+    if unknown_names := sorted(set(graph.variables) - set(truth.variables)):
+        raise InputError(f"{truth_path} has no variable {unknown_names[0]!r}")
+    accuracy = score_graph(graph, truth)
     score, marks = accuracy.adjacency, accuracy.marks
     print_line(
         f"Against the truth: adjacency F1 {score.f1:.3f} ({score.correct_count} correct, "

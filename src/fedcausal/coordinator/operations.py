@@ -10,10 +10,11 @@ from msgspec.structs import replace
 from fedcausal.coordinator import setup
 from fedcausal.protocol import api
 from fedcausal.protocol.connection import Connection, Credential, read_credential, write_credential
-from fedcausal.protocol.credentials import Role, create_token, hash_token
+from fedcausal.protocol.credentials import create_token, hash_token
 from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.files import sync_directory, write_atomically
 from fedcausal.protocol.graph_document import encode_graph
+from fedcausal.protocol.roles import Role
 
 DEFAULT_API_PORT = 7443
 _PAGE_SIZE = 1000

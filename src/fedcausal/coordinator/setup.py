@@ -14,11 +14,12 @@ from fedcausal.coordinator.state_machine import encode_state
 from fedcausal.protocol import credentials
 from fedcausal.protocol.api import check_name
 from fedcausal.protocol.connection import Credential, write_credential
-from fedcausal.protocol.credentials import KeyPair, Role
+from fedcausal.protocol.credentials import KeyPair
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import write_atomically
+from fedcausal.protocol.roles import Role
 from fedcausal.replication.administration import initialize_replica
 from fedcausal.replication.interface import ReplicaConfig
 

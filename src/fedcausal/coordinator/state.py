@@ -5,8 +5,8 @@ from collections.abc import Iterator
 import msgspec
 
 from fedcausal.protocol.api import FINAL_SEARCH_STATES, Schedule, SearchStatus
-from fedcausal.protocol.credentials import Role
 from fedcausal.protocol.errors import NotFoundError
+from fedcausal.protocol.roles import Role
 
 STATE_FORMAT_VERSION = 1
 

@@ -11,10 +11,10 @@ from urllib.parse import quote
 import msgspec
 from msgspec import Meta
 
-from fedcausal.protocol.credentials import Role
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument, TestKey, TestSummary
+from fedcausal.protocol.roles import Role
 from fedcausal.protocol.roster import Cohort, ExcludedSite, Roster
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.protocol.site_messages import LedgerPage

@@ -10,7 +10,7 @@ from pathlib import Path
 import httpx
 import msgspec
 
-from fedcausal.protocol.credentials import Role, create_client_context
+from fedcausal.protocol.credentials import create_client_context
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.errors import (
     AuthorizationError,
@@ -19,6 +19,7 @@ from fedcausal.protocol.errors import (
     UnavailableError,
 )
 from fedcausal.protocol.files import read_input, write_atomically
+from fedcausal.protocol.roles import Role
 
 CREDENTIAL_FORMAT_VERSION = 1
 

@@ -4,7 +4,6 @@ import datetime
 import ipaddress
 import secrets
 import ssl
-from typing import Literal
 
 import msgspec
 from cryptography import x509
@@ -14,8 +13,6 @@ from cryptography.hazmat.primitives.asymmetric import ec, ed25519
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from fedcausal.protocol.encoding import compute_digest
-
-Role = Literal["site", "analyst", "admin"]
 
 # Every replica certificate has this DNS name, beside the replica's own host names.
 REPLICA_DNS_NAME = "coordinator.fedcausal.internal"

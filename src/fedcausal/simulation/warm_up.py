@@ -1,4 +1,4 @@
-"""Compiles the row-level and layout kernels while the nodes compile those that they need earlier.
+"""Compiles the kernels of a search's later phases while the nodes compile those that they need earlier.
 
 numba compiles one kernel at a time in a process, so this runs in its own. See journal/end-to-end-speed.md.
 """
@@ -6,11 +6,15 @@ numba compiles one kernel at a time in a process, so this runs in its own. See j
 import numpy as np
 
 from fedcausal.graph.formats.component_layout import draw_component
+from fedcausal.graph.oracle import SeparationOracle
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from fedcausal.simulation.reference import PooledSites
+from fedcausal.protocol.settings import SearchSettings
+from fedcausal.search.engine import search_graph
+from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.site.table import MemoryTable
+from fedcausal.web.report import render_report
 
 _ROW_COUNT = 50_000
 _NODE_COUNT = 100
@@ -19,11 +23,17 @@ _DICTIONARY = Dictionary(
 )
 
 
-def answer_sample_query() -> None:
-    values = np.random.default_rng(0).standard_normal((3, _ROW_COUNT), np.float32)
-    table = MemoryTable({"a": (values[0] > 0).astype(np.uint8), "b": values[1], "c": values[2]})
-    sites = PooledSites(_DICTIONARY, {"site": table}, thread_count=1)
-    sites.get_answers([AnswerKey("site", "cohort", RowLevelQuery("a", "b", ("c",)))])
+def create_sample_sites() -> PooledSites:
+    a, b, c = np.random.default_rng(0).standard_normal((3, _ROW_COUNT), np.float32)
+    table = MemoryTable({"a": (a > 0).astype(np.uint8), "b": b, "c": a + b + c})
+    return PooledSites(_DICTIONARY, {"site": table}, thread_count=1)
+
+
+def search_sample_oracle() -> None:
+    """Needs no test kernel, which a coordinator's worker is compiling."""
+    dag = np.eye(6, k=1, dtype=bool)
+    dag[0, 2] = dag[1, 4] = True
+    search_graph(SeparationOracle(dag, np.ones((1, len(dag)), bool)), list("abcdef"), SearchSettings())
 
 
 def draw_sample_graph() -> None:
@@ -32,5 +42,9 @@ def draw_sample_graph() -> None:
 
 
 if __name__ == "__main__":
-    answer_sample_query()
+    sites = create_sample_sites()
+    sites.get_answers([AnswerKey("site", "cohort", RowLevelQuery("a", "b", ("c",)))])
+    search_sample_oracle()
     draw_sample_graph()
+    result = run_reference(sites)
+    render_report(result.graph, result.inspector.roster, result.inspector)

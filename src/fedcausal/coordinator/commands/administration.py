@@ -4,8 +4,8 @@ from collections import defaultdict
 
 from fedcausal.coordinator.commands.base import Command
 from fedcausal.coordinator.state import Identity, SiteState, State
-from fedcausal.protocol.credentials import Role
 from fedcausal.protocol.errors import InputError, NotFoundError
+from fedcausal.protocol.roles import Role
 
 
 class InviteIdentity(Command, frozen=True):

@@ -18,7 +18,7 @@ from fedcausal.coordinator.state import State
 from fedcausal.protocol import site_messages
 from fedcausal.protocol.api import Endpoint, check_name
 from fedcausal.protocol.connection import LEADER_HEADER
-from fedcausal.protocol.credentials import Role, hash_token
+from fedcausal.protocol.credentials import hash_token
 from fedcausal.protocol.errors import (
     AuthorizationError,
     FedcausalError,
@@ -26,6 +26,7 @@ from fedcausal.protocol.errors import (
     NotFoundError,
     UnavailableError,
 )
+from fedcausal.protocol.roles import Role
 
 DEFAULT_MAX_BODY_BYTES = 512 << 10
 # Bounds the memory of one site's request bodies. A site sends at most three at once.
