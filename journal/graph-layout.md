@@ -31,6 +31,22 @@ times are rough. The constants were chosen on another graph of the same scenario
 - **Clearing.** In one screenshot the selected edge ran behind a third variable and read as a chain through it. A few random
   local moves remove a third of such cases here, and 3 of 4 on a 25-variable graph.
 
+## Edges behind a box, at 30 to 100 variables
+
+A 30-variable report still showed `a <-> b` running behind two other variables, as if it were a chain through them. Stress
+leaves a cramped core, and one long tail sets the zoom. Means over ten random graphs with two hubs (four at 100 variables), on
+other seeds than those that chose the constants; every edge counts, also a hub's.
+
+| Edges behind a box / crossings / label px | 30 variables | 50 | 100 |
+|---|---|---|---|
+| Before | 5.0 / 34 / 12.5 | 23.8 / 129 / 11.2 | 79 / 709 / 9.6 |
+| Curved edges alone (`bends.py`) | 1.9 / 34 / 12.5 | 10.7 / 129 / 11.2 | 52 / 709 / 9.6 |
+| Even spread from 20 variables, with more area, alone | 4.0 / 39 / 14.3 | 12.0 / 107 / 10.9 | 63 / 704 / 8.5 |
+| **Both** | **0.5** / 39 / 14.3 | **1.9** / 107 / 10.9 | **30** / 704 / 8.5 |
+
+Crossings are those of the chords. At 300 variables the curves take 18 ms and cut the count from 252 to 180. On the tuning
+seeds, longer edges (160 px) removed as many but shrank the labels by a fifth, and ten times more clearing rounds gained little.
+
 ## Wrong guesses
 
 - Long hub edges for every graph: on 30 variables they raised the crossings from 29 to 53. They now start at 60 variables.

@@ -23,14 +23,15 @@ _SUBSPACE_SIZE, _SUBSPACE_ITERATION_COUNT = 12, 12
 # In a large graph, an edge's length grows with the square root of its larger degree beyond this one.
 _HUB_EDGE_DEGREE = 5
 _MAX_CLEARED_NODE_COUNT = 500
-_MIN_LARGE_NODE_COUNT = 60
+_MIN_SPREAD_NODE_COUNT, _MIN_LARGE_NODE_COUNT = 20, 60
 _SPREAD_ROUND_COUNT = 12
 # An assignment takes cubic time, so larger graphs get fewer rounds.
 _FULL_SPREAD_NODE_COUNT = 500
 # The least bid of each auction, as a multiple of the area for one node.
 _AUCTION_INCREMENTS = (4.0, 0.5, 0.06, 0.01)
-# The area of a spread drawing, as a multiple of the area of its boxes with their margins.
-_SPREAD_AREA_RATIO = 2.0
+# The area of a spread drawing, as a multiple of the area of its boxes with their margins. It falls
+# between these node counts, where the labels would become too small.
+_SPREAD_NODE_COUNTS, _SPREAD_AREA_RATIOS = (50, 150), (3.5, 2.0)
 
 
 def draw_component(adjacency: NDArray[np.bool_], sizes: Points) -> Points:
@@ -43,7 +44,7 @@ def draw_component(adjacency: NDArray[np.bool_], sizes: Points) -> Points:
     np.fill_diagonal(distances, 0)
     shorten_paths(distances)
     positions = _minimize_stress(distances) * [ASPECT_RATIO, 1.0]
-    if is_large:
+    if len(positions) >= _MIN_SPREAD_NODE_COUNT:
         positions = _spread_evenly(positions, adjacency / lengths**4, sizes)
     positions = _remove_overlaps(np.ascontiguousarray(positions), sizes)
     if len(positions) <= _MAX_CLEARED_NODE_COUNT:
@@ -81,7 +82,8 @@ def _spread_evenly(positions: Points, attractions: NDArray[np.float64], sizes: P
 
     Each round moves every node toward its neighbours and solves the assignment again.
     """
-    height = np.sqrt(_SPREAD_AREA_RATIO * sizes.prod(axis=1).sum() / ASPECT_RATIO)
+    area_ratio = np.interp(len(positions), _SPREAD_NODE_COUNTS, _SPREAD_AREA_RATIOS)
+    height = np.sqrt(area_ratio * sizes.prod(axis=1).sum() / ASPECT_RATIO)
     # A Fibonacci lattice. Unlike a grid, it has no rows along which edges would overlap.
     indices = np.arange(len(positions))
     lattice = np.column_stack([indices * (np.sqrt(5) - 1) / 2 % 1, indices / len(indices)]) - 0.5
