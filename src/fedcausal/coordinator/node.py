@@ -8,11 +8,11 @@ from pathlib import Path
 import httpx
 
 from fedcausal.coordinator.leader import Leader
-from fedcausal.coordinator.read_priority import ReadPriority
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.setup import read_replica_settings
 from fedcausal.coordinator.storage_quota import StorageQuota, compute_quota
 from fedcausal.coordinator.store import ChangeSignal, Store
+from fedcausal.coordinator.write_pacing import WritePacer
 from fedcausal.protocol.credentials import create_client_context
 from fedcausal.replication.interface import Leadership, NotLeaderError
 from fedcausal.replication.replica import Replica
@@ -29,7 +29,7 @@ class Node:
         self.log_config = self.settings.build_log_config(directory, bind_host)
         self.store = Store(lambda state_machine: Replica(self.log_config, state_machine))
         self.services = Services(self.store, thread_count)
-        self.read_priority = ReadPriority()
+        self.write_pacer = WritePacer()
         # Requests in progress with a large body, by site.
         self.upload_counts: Counter[str] = Counter()
         volume = self.log_config.data_directory if self.log_config.data_directory.exists() else directory
@@ -97,5 +97,6 @@ class Node:
             self._leader = None
         if self._leader is None and leadership.term is not None:
             logger.info("leadership started", extra={"term": leadership.term})
+            self.write_pacer.record_takeover()
             self._leader = Leader(self.services, leadership.term, self.site_quota)
         self.leadership_changes.notify()

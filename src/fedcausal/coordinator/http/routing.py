@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager
 from dataclasses import dataclass
 from enum import Enum
 from typing import Any, TypeVar
@@ -133,19 +133,16 @@ class Router:
 
 
 async def handle_request(node: Node, operation: Operation, request: Request) -> Response:
-    with node.read_priority.track_read() if operation.priority is Priority.INTERACTIVE else nullcontext():
-        return await _run_operation(node, operation, request)
-
-
-async def _run_operation(node: Node, operation: Operation, request: Request) -> Response:
     endpoint = operation.endpoint
     try:
         if _should_forward(node, operation, request):
             return await _forward_request(node, operation, request)
         context = await _build_context(node, endpoint.role, operation.consistency, request)
+        if operation.priority is Priority.INTERACTIVE:
+            node.write_pacer.record_read()
         if operation.priority is Priority.BULK:
             with _limit_uploads(context):
-                await node.read_priority.admit_write()
+                await node.write_pacer.admit_write()
                 result = await _call_handler(operation, context, request)
         else:
             result = await _call_handler(operation, context, request)

@@ -64,7 +64,7 @@ async def poll_work(context: Context, poll: messages.WorkPoll) -> messages.WorkU
     update = await context.node.get_leader().site_service.poll_work(context.caller, poll)
     if update.batches:
         # A search wakes the polls of all sites at once.
-        await context.node.read_priority.admit_write()
+        await context.node.write_pacer.admit_write()
     return update
 
 
