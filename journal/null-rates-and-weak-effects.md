@@ -127,3 +127,52 @@ On seeds 203 to 206, `weak_effects` has 0.978 and `discrete_network` 0.976.
 **Our mistake: `discrete_network` was not among the tuning studies.** The test given the parents restores 3 false edges in each
 of its studies. The likely cause is that arbitrary probability tables have strong interactions, so that an additive test given the true
 parents leaves a weak effect. Confirming each such restoration with a row-level table should remove them, and was not built.
+
+## The rates at 10 million rows were mostly one graph
+
+The column for 10 million rows had one graph for each scenario, and nulls of one graph share their mechanisms. On 8 more graphs each,
+with no change to the test, `rare_levels` had 1 rejection in 787 nulls and `small_sites` none. The benchmark now uses 12 graphs in every cell.
+`missing_panels` was a real miss, and `missing-values.md` describes its correction.
+
+All four rejections behind the 1.7% and 2.4% have the same cause, which is neither rare levels nor small sites. A categorical variable with
+the causes `age` and `sex` is a parent of one end. Its levels pass on a large interaction of the two, while their additive effects nearly
+cancel. The misfit reads the additive effects, and was 0.0003 to 0.005 against effects of 0.005 to 0.013.
+
+We did not widen the allowance. By a rough estimate, a term that covers these keys adds 0.004 or more to every test in which one end has
+two causes. That is half of the effects in `weak_effects`.
+
+## The p-value
+
+`log_p` tested for no effect at all, while the verdict allowed for the misfit and `min_effect`. Percentage of true nulls with p < 0.01:
+
+| Studies (tuning seeds) | No effect | Effect at most the misfit | **At most the misfit plus `min_effect`** |
+|---|---|---|---|
+| `combined`, 100,000 rows a site | 4.7 | 0.6 | 0.4 |
+| `missing_panels`, 10 million | 50.1 | 1.1 | 0.1 |
+| `rare_levels`, 10 million | 9.5 | 0.8 | 0.1 |
+| `heteroscedastic`, 10 million | 26.8 | 3.2 | 0.7 |
+
+The middle column would keep `log_p` free of thresholds. We chose the last: it is calibrated in all 17 sets that we tried, and a test is
+dependent exactly when its p-value is under `alpha` divided by the number of pairs.
+
+## Intervals
+
+`benchmarks.moment_coverage` found a bias that no verdict had shown. The effect of several cells was their chi-square divided by their mean
+precision. Noisy cells, such as those of rare levels or cubic features, lower that mean and hold none of the effect, so the effect was up to
+15% too large. It now uses the precision of the cells that hold the chi-square. Percentage of intervals that hold the effect, at a million rows a site:
+
+| Scenario | Before | After |
+|---|---|---|
+| `many_levels` | 74 | 100 |
+| `rare_levels` | 65 | 94 |
+| `u_shaped` | 76 | 100 |
+| `slope_shift` | 68 | 68 |
+
+In 42 searches that changed one edge. The last row has another cause: where effects differ between sites, the effect is their mean weighted by
+precision, and privacy noise changes the weights. The sites' own intervals cover 93% there. Adding the misfit to the sites' intervals
+raised their coverage from 72% to 94% in `missing_panels`.
+
+## A lower limit on excused effects
+
+With the selection bias corrected, we tried again to let the misfit excuse less of a pair's unconditional effect. False and missed edges in
+42 studies: 25 and 34 at a fifth, 35 and 28 at a tenth, 42 and 25 at a twentieth. It stays at a fifth.
