@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
+from operator import attrgetter
 
 import numpy as np
 from msgspec.structs import replace
@@ -34,7 +35,7 @@ def flag_pairs(
     indices = {name: index for index, name in enumerate(names)}
     batch = _build_separating_batch(separations, indices)
     records = np.zeros(len(batch), RECORD_DTYPE)
-    methods = np.array([METHOD_NAMES.index(item.method) for item in separations])
+    methods = np.fromiter(map(METHOD_NAMES.index, map(attrgetter("method"), separations)), np.uint8)
     for method in Method:
         if len(rows := np.flatnonzero(methods == method)):
             part = batch.select_rows(rows)
@@ -50,7 +51,16 @@ def flag_pairs(
     return (
         tuple(_flag_exposed_edge(edge, exposed_names) for edge in edges),
         tuple(
-            replace(item, effect_upper=upper, site_specific=is_site_specific, borderline=is_borderline)
+            Separation(
+                item.x,
+                item.y,
+                item.given,
+                item.restriction,
+                item.method,
+                upper,
+                is_site_specific,
+                is_borderline,
+            )
             for item, upper, is_site_specific, is_borderline in zip(
                 separations, *(column.tolist() for column in columns), strict=True
             )

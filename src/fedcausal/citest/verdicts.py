@@ -157,11 +157,12 @@ class ThresholdTester:
         return TestOutcomes(verdicts, bounds[0], bounds[1], bounds[2], flags[0], flags[1])
 
     def _load_pairs(self, batch: TestBatch) -> None:
-        is_new = np.isnan(self._pair_errors[batch.x, batch.y])
-        if not is_new.any():
-            return
         variable_count = len(self._pair_errors)
-        codes = np.unique(batch.x[is_new].astype(np.int64) * variable_count + batch.y[is_new])
+        codes = batch.x.astype(np.intp) * variable_count + batch.y
+        codes = np.sort(codes[np.isnan(self._pair_errors.take(codes))])
+        if not len(codes):
+            return
+        codes = codes[np.diff(codes, prepend=-1) > 0]
         x, y = (indices.astype(np.int16) for indices in np.divmod(codes, variable_count))
         no_variables = np.empty((len(codes), 0), np.int16)
         records = self.get_records(TestBatch(x, y, no_variables, no_variables))

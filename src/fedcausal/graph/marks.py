@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Iterable, Iterator
 from enum import IntEnum
+from itertools import chain, compress
 
 from fedcausal.graph.bitsets import unite_reachable
 
@@ -17,6 +18,9 @@ class Mark(IntEnum):
     TAIL = 3
 
 
+# For each mark, the table that translates its byte to 1 and any other to 0.
+_SELECTORS = {mark: bytes(value == mark for value in range(256)) for mark in Mark}
+
 # (a, b) is the end at b of the edge between a and b.
 End = tuple[int, int]
 
@@ -28,10 +32,15 @@ class MarkedGraph:
         self.marks: list[dict[int, Mark]] = [{} for _ in range(node_count)]
         for a, b in pairs:
             self.marks[a][b] = self.marks[b][a] = Mark.CIRCLE
+        self._ends = [(a, b) for a, row in enumerate(self.marks) for b in row]
         self._common_neighbors: dict[End, list[int]] = {}
 
     def iterate_ends(self, mark: Mark) -> Iterator[End]:
-        return ((a, b) for a, row in enumerate(self.marks) for b, found in row.items() if found is mark)
+        return compress(self._ends, self.pack_marks().translate(_SELECTORS[mark]))
+
+    def pack_marks(self) -> bytes:
+        """Return one byte for each end, in the order of `marks`."""
+        return bytes(chain.from_iterable(map(dict.values, self.marks)))
 
     def list_common_neighbors(self, a: int, b: int) -> list[int]:
         """The result is cached, because only marks change. The caller must not modify it."""
@@ -64,7 +73,10 @@ class MarkedGraph:
         return self._unite_over_descendants(own)
 
     def _unite_over_descendants(self, bitsets: list[int]) -> list[int]:
-        return unite_reachable(list(map(self.list_descendant_neighbors, range(len(self.marks)))), bitsets)
+        children: list[list[int]] = [[] for _ in self.marks]
+        for child, parent in self.iterate_ends(Mark.TAIL):
+            children[parent].append(child)
+        return unite_reachable(children, bitsets)
 
     def find_tail_path(self, start: int, stop: int) -> list[int]:
         """Return a shortest path with a tail at the start of each edge. One must exist."""
@@ -92,10 +104,10 @@ def find_ancestral_violations(graph: MarkedGraph) -> Iterator[tuple[End, ...]]:
     These are a directed or almost directed cycle, and an arrowhead into an undirected edge.
     """
     descendants = graph.find_descendants()
-    undirected = [
-        sorted(c for c, mark in row.items() if mark is graph.marks[c][b] is Mark.TAIL)
-        for b, row in enumerate(graph.marks)
-    ]
+    undirected: list[list[int]] = [[] for _ in descendants]
+    for c, b in graph.iterate_ends(Mark.TAIL):
+        if graph.marks[b][c] is graph.marks[c][b]:
+            undirected[b].append(c)
     for a, b in graph.iterate_ends(Mark.ARROW):
         if descendants[b] >> a & 1:
             yield ((a, b), *list_tail_ends(graph.find_tail_path(b, a)))

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
+from itertools import chain
 from typing import Protocol
 
 import numpy as np
@@ -91,9 +92,12 @@ class Tester(Protocol):
 
 def pad_sets(sets: Sequence[Collection[int]]) -> NDArray[np.int16]:
     """Lay out sets of variables like `TestBatch.z`."""
-    width = max(map(len, sets), default=0)
-    rows = [sorted(members) + [NO_VARIABLE] * (width - len(members)) for members in sets]
-    return np.array(rows, np.int16).reshape(len(sets), width)
+    sizes = np.fromiter(map(len, sets), np.intp, len(sets))
+    rows = np.full((len(sets), sizes.max(initial=0)), NO_VARIABLE, np.int16)
+    rows[np.arange(rows.shape[1]) < sizes[:, np.newaxis]] = np.fromiter(chain.from_iterable(sets), np.int16)
+    # As an unsigned number, NO_VARIABLE sorts last.
+    rows.view(np.uint16).sort(axis=1)
+    return rows
 
 
 def create_batch(

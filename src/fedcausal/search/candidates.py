@@ -103,7 +103,9 @@ def _rank_candidates(
     """A separator is close to one end (its weakest effect is large) and associated with the other."""
     width = ranked.shape[1]
     for row in range(len(fixed)):
-        x, y, count = fixed[row, 0], fixed[row, 1], 0
+        x, y = np.uint64(fixed[row, 0]), np.uint64(fixed[row, 1])
+        # `threshold` is the lowest score in the row, once that is full.
+        count, threshold = 0, np.float32(-np.inf)
         for word in range(pools.shape[1]):
             candidates = np.uint64(0)
             for column in range(pool_rows.shape[1]):
@@ -113,7 +115,8 @@ def _rank_candidates(
                 if fixed[row, column] >> 6 == word:
                     candidates &= ~(np.uint64(1) << np.uint64(fixed[row, column] & 63))
             while candidates:
-                z = 64 * word + np.int64(trailing_zeros(candidates))
+                # An unsigned index needs no check for a negative value.
+                z = np.uint64(64 * word) + trailing_zeros(candidates)
                 candidates &= candidates - np.uint64(1)
                 shared_sites = common_sites[row, 0] & site_words[z, 0]
                 for site_word in range(1, site_words.shape[1]):
@@ -123,14 +126,15 @@ def _rank_candidates(
                 score = max(
                     weakest_effect[x, z] * marginal_effect[y, z], marginal_effect[x, z] * weakest_effect[y, z]
                 )
-                index = min(count, width)
                 count += 1
-                while index > 0 and scores[index - 1] < score:
-                    if index < width:
+                if score > threshold and width:
+                    index = min(count, width) - 1
+                    while index > 0 and scores[index - 1] < score:
                         scores[index], ranked[row, index] = scores[index - 1], ranked[row, index - 1]
-                    index -= 1
-                if index < width:
+                        index -= 1
                     scores[index], ranked[row, index] = score, z
+                    if count >= width:
+                        threshold = scores[width - 1]
         counts[row] = count
 
 

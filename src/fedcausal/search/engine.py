@@ -14,7 +14,7 @@ from fedcausal.search.adjacency import find_adjacencies
 from fedcausal.search.blankets import contest_edges
 from fedcausal.search.cancellation import restore_cancelled_pairs, restore_weak_pairs
 from fedcausal.search.candidates import CandidateRanker
-from fedcausal.search.facts import Fact, FactKind
+from fedcausal.search.facts import Fact, FactKind, stack_triples
 from fedcausal.search.knowledge import IndexedKnowledge
 from fedcausal.search.orientation import Orientation, OrientationProblem
 from fedcausal.search.refinement import SkeletonRefiner
@@ -133,12 +133,15 @@ class _Search:
         skeleton = self.skeleton
         triples = np.concatenate((list_unshielded_triples(skeleton), list_margin_triples(skeleton)))
         facts = decide_triples(self._ranker, triples)
-        facts = [fact for fact in facts if not ordering.is_contradicted_by_order(skeleton, fact)]
+        if skeleton.ordered_parents:
+            facts = [fact for fact in facts if not ordering.is_contradicted_by_order(skeleton, fact)]
         # A margin triple adds a separated pair, which carries marks but is not published as an edge.
         is_linked = skeleton.is_adjacent.copy()
-        x, middle = np.array([fact.variables[:2] for fact in facts], np.intp).reshape(-1, 2).T
+        x, middle, _ = stack_triples([fact.variables for fact in facts])
         is_linked[x, middle] = is_linked[middle, x] = True
-        pairs = sorted(list_pairs(is_linked), key=lambda pair: -skeleton.marginal_effect[pair])
+        x, y = np.nonzero(np.triu(is_linked))
+        order = np.argsort(-skeleton.marginal_effect[x, y], kind="stable")
+        pairs = list(zip(x[order].tolist(), y[order].tolist(), strict=True))
         problem = OrientationProblem(
             pairs=pairs,
             facts=[*facts, *assumptions],

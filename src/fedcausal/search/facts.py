@@ -1,7 +1,12 @@
 """What the tests say about ancestry, and the marks that follow. Both hold in every margin of the graph."""
 
+from collections.abc import Sequence
 from enum import StrEnum
+from itertools import chain
 from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.graph.marks import End, Mark
 from fedcausal.protocol.tester import Method
@@ -47,3 +52,8 @@ class Inference(NamedTuple):
     variables: tuple[int, ...]
     premises: tuple[End, ...] = ()
     facts: tuple[Fact, ...] = ()
+
+
+def stack_triples(triples: Sequence[tuple[int, ...]]) -> NDArray[np.intp]:
+    """Return shape (3, count)."""
+    return np.fromiter(chain.from_iterable(triples), np.intp, 3 * len(triples)).reshape(-1, 3).T

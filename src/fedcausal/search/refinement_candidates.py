@@ -17,6 +17,7 @@ from fedcausal.protocol.tester import Verdict
 from fedcausal.search.facts import IndexKey
 from fedcausal.search.runner import create_moment_batch, unpad_sets
 from fedcausal.search.skeleton import Skeleton, list_pairs
+from fedcausal.search.triples import list_unshielded_triples
 
 PHASE = "refinement"
 MAX_PARENT_COUNT = 4
@@ -39,19 +40,18 @@ def count_arrowhead_votes(skeleton: Skeleton) -> NDArray[np.float64]:
 
     A triple counts with the strength of its weaker edge, so that false edges, which are weak, count little.
     """
-    strengths, is_separated = skeleton.weakest.effect.astype(np.float64), skeleton.find_separated()
-    votes = np.zeros(is_separated.shape)
-    for middle in range(skeleton.variable_count):
-        ends = skeleton.get_neighbors(middle)
-        pairs = np.ix_(ends, ends)
-        is_separator = (skeleton.weakest.given[pairs] == middle).any(axis=2)
-        weights = np.minimum.outer(strengths[ends, middle], strengths[ends, middle]) * is_separated[pairs]
-        collider_votes = (weights * ~is_separator).max(axis=1, initial=0)
-        votes[ends, middle] += collider_votes
-        # A non-collider with an arrowhead from one end passes it on to the other.
-        passed_on = np.minimum(weights * is_separator, collider_votes[:, None]).max(axis=0, initial=0)
-        votes[middle, ends] += 0.5 * passed_on * (collider_votes < passed_on)
-    return votes
+    triples = list_unshielded_triples(skeleton)
+    end, middle, other = np.concatenate((triples, triples[:, ::-1])).T
+    strengths = skeleton.weakest.effect.astype(np.float64)
+    weights = np.minimum(strengths[end, middle], strengths[other, middle])
+    is_separator = np.tile(
+        (skeleton.weakest.given[triples[:, 0], triples[:, 2]] == triples[:, 1:2]).any(axis=1), 2
+    )
+    collider_votes, passed_on = np.zeros((2, *strengths.shape))
+    np.maximum.at(collider_votes, (end, middle), weights * ~is_separator)
+    # A non-collider with an arrowhead from one end passes it on to the other.
+    np.maximum.at(passed_on, (middle, other), np.minimum(weights * is_separator, collider_votes[end, middle]))
+    return collider_votes + 0.5 * passed_on * (passed_on > collider_votes.T)
 
 
 class TestProposer:
@@ -61,10 +61,10 @@ class TestProposer:
         self, skeleton: Skeleton, is_incomplete: NDArray[np.bool_], is_table: Callable[[IndexKey], bool]
     ) -> None:
         self._skeleton = skeleton
-        self._is_incomplete = is_incomplete
+        self._incomplete_variables = set(np.flatnonzero(is_incomplete).tolist())
         self._is_table = is_table
         self._votes = count_arrowhead_votes(skeleton)
-        self._rankings: dict[tuple[int, float | None], NDArray[np.int16]] = {}
+        self._likely_parents: dict[float | None, list[list[int]]] = {}
 
     def propose_removals(self) -> list[IndexKey]:
         """Return tests that may remove an edge, the most promising first."""
@@ -218,7 +218,7 @@ class TestProposer:
         )
 
     def _has_missing_values(self, key: IndexKey) -> bool:
-        return bool(self._is_incomplete[[key.x, key.y, *key.given]].any())
+        return not self._incomplete_variables.isdisjoint((key.x, key.y, *key.given))
 
     def _measure_paths(self, key: IndexKey) -> float:
         """Return roughly how much dependence between x and y the conditioners can carry."""
@@ -245,28 +245,33 @@ class TestProposer:
         A neighbor qualifies with `vote_ratio` times as many votes for being a parent as for being a
         child, or with a majority of the votes if `vote_ratio` is None.
         """
-        if (end, vote_ratio) not in self._rankings:
-            self._rankings[end, vote_ratio] = self._rank_parents(end, vote_ratio)
-        variable_sites = self._skeleton.runner.coverage.variable_sites
-        sites = variable_sites[end] & variable_sites[other]
-        max_count = min(MAX_PARENT_COUNT, self._skeleton.max_depth)
+        skeleton, coverage = self._skeleton, self._skeleton.runner.coverage
+        max_count = min(MAX_PARENT_COUNT, skeleton.max_depth)
+        neighbors = [node for node in self._list_likely_parents(vote_ratio)[end] if node != other]
+        if len(neighbors) <= max_count and coverage.get_sites((end, other, *neighbors)):
+            return tuple(neighbors)
+        candidates = np.array(neighbors, np.intp)
+        relevance = skeleton.marginal_effect[other].take(candidates) + np.float32(MIN_RELEVANT_EFFECT)
+        scores = skeleton.weakest.effect[end].take(candidates) * relevance
+        sites = coverage.get_sites((end, other))
         parents: list[int] = []
-        for neighbor in self._rankings[end, vote_ratio][other].tolist():
+        for neighbor in candidates[np.argsort(-scores, kind="stable")].tolist():
             if len(parents) == max_count:
                 break
-            if neighbor != other and sites & variable_sites[neighbor]:
-                sites &= variable_sites[neighbor]
+            if common_sites := sites & coverage.get_sites((neighbor,)):
+                sites = common_sites
                 parents.append(neighbor)
         return tuple(sorted(parents))
 
-    def _rank_parents(self, end: int, vote_ratio: float | None) -> NDArray[np.int16]:
-        """Return the neighbors that qualify, in one order for each other variable."""
-        skeleton = self._skeleton
-        neighbors = skeleton.get_neighbors(end).astype(np.int16)
-        parent_votes, child_votes = self._votes[neighbors, end], self._votes[end, neighbors]
-        neighbors = neighbors[
-            parent_votes > child_votes if vote_ratio is None else parent_votes >= vote_ratio * child_votes
-        ]
-        relevance = skeleton.marginal_effect[neighbors] + np.float32(MIN_RELEVANT_EFFECT)
-        scores = skeleton.weakest.effect[end, neighbors] * relevance.T
-        return neighbors[np.argsort(-scores, kind="stable")]
+    def _list_likely_parents(self, vote_ratio: float | None) -> list[list[int]]:
+        """Return for each variable the neighbors that qualify under `vote_ratio`, in ascending order."""
+        if vote_ratio not in self._likely_parents:
+            ends, neighbors = np.nonzero(self._skeleton.is_adjacent)
+            parent_votes, child_votes = self._votes[neighbors, ends], self._votes[ends, neighbors]
+            qualifies = (
+                parent_votes > child_votes if vote_ratio is None else parent_votes >= vote_ratio * child_votes
+            )
+            lists = self._likely_parents[vote_ratio] = [[] for _ in self._votes]
+            for end, neighbor in zip(ends[qualifies].tolist(), neighbors[qualifies].tolist(), strict=True):
+                lists[end].append(neighbor)
+        return self._likely_parents[vote_ratio]

@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import repeat
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -38,7 +40,8 @@ _OBSTACLE_TEMPLATES = {
 
 def name_key(key: IndexKey, names: Sequence[str]) -> TestKey:
     given, restriction = (
-        tuple(names[variable] for variable in part) for part in (key.given, key.restriction)
+        tuple(map(names.__getitem__, key.given)),
+        tuple(map(names.__getitem__, key.restriction)),
     )
     return TestKey(
         names[min(key.x, key.y)], names[max(key.x, key.y)], given, restriction, _METHOD_NAMES[key.method]
@@ -52,7 +55,7 @@ class Reporter:
     orientation: Orientation
 
     def get_names(self, variables: Iterable[int]) -> tuple[str, ...]:
-        return tuple(self.names[variable] for variable in variables)
+        return tuple(map(self.names.__getitem__, variables))
 
     def _list_tests(self, facts: Iterable[Fact]) -> tuple[TestKey, ...]:
         keys = (key for fact in facts for key in list_fact_tests(self.skeleton, fact))
@@ -103,18 +106,18 @@ class Reporter:
         )
 
     def list_separations(self) -> tuple[Separation, ...]:
-        names, weakest = self.names, self.skeleton.weakest
-        pairs = np.nonzero(np.triu(self.skeleton.find_separated()))
-        arrays: tuple[NDArray, ...] = (weakest.method, weakest.effect_upper, weakest.site_specific)
-        columns = (*pairs, *(array[pairs] for array in arrays))
+        weakest, pairs = self.skeleton.weakest, np.nonzero(np.triu(self.skeleton.find_separated()))
         sets = unpad_sets(weakest.given[pairs])
         named_sets = {given: self.get_names(given) for given in set(sets)}
-        return tuple(
-            Separation(names[x], names[y], named_sets[given], (), _METHOD_NAMES[method], upper, site_specific)
-            for given, x, y, method, upper, site_specific in zip(
-                sets, *(column.tolist() for column in columns), strict=True
-            )
+        columns: tuple[Iterable[Any], ...] = (
+            *(map(self.names.__getitem__, ends.tolist()) for ends in pairs),
+            map(named_sets.__getitem__, sets),
+            repeat(()),
+            map(_METHOD_NAMES.__getitem__, weakest.method[pairs].tolist()),
+            weakest.effect_upper[pairs].tolist(),
+            weakest.site_specific[pairs].tolist(),
         )
+        return tuple(map(Separation, *columns))
 
     def list_never_observed(self, variables: NDArray[np.intp]) -> tuple[tuple[str, str], ...]:
         is_known = (self.skeleton.is_observed | self.skeleton.is_adjacent)[np.ix_(variables, variables)]

@@ -189,11 +189,14 @@ class _Walks:
     If a is an ancestor of b, and b not of a, then a is an ancestor of every node on them.
     """
 
-    def __init__(self, facts: FactIndex, a: int, b: int, is_allowed: Callable[[int, int], bool]) -> None:
+    def __init__(
+        self, facts: FactIndex, a: int, b: int, is_allowed: Callable[[int, int], bool], goals: int = 0
+    ) -> None:
+        """The search ends once it arrives at a node of the bitset `goals`."""
         self._previous: dict[End, End | None] = {(a, b): None}
         # The first step that arrives at each node.
         self.arrivals: dict[int, End] = {b: (a, b)}
-        queue = deque([(a, b)])
+        queue = deque([] if goals >> b & 1 else [(a, b)])
         while queue:
             step = queue.popleft()
             for node in facts.get_continuations(*step):
@@ -201,6 +204,8 @@ class _Walks:
                 if following not in self._previous and is_allowed(*following):
                     self._previous[following] = step
                     self.arrivals.setdefault(node, following)
+                    if goals >> node & 1:
+                        return
                     queue.append(following)
 
     def has_step(self, step: End) -> bool:
@@ -273,7 +278,7 @@ def apply_rule_9(state: RuleInput) -> Iterator[Inference]:
         reached = _select_steps(state, closure.arrivals, a)
         for c in (c for c in graph.marks[a] if (a, c) in cycle_ends):
             b = next(b for b in facts.get_continuations(c, a) if reached.get(b, 0) >> c & 1)
-            walks = _Walks(facts, a, b, graph.is_possibly_directed)
+            walks = _Walks(facts, a, b, graph.is_possibly_directed, 1 << c)
             walk = walks.get_walk(walks.arrivals[c])
             yield Inference("R9", (c, a), TAIL, walk, (), facts.list_walk_facts((c, *walk)))
 
@@ -318,9 +323,9 @@ def _trace_ancestor(
     state: RuleInput, a: int, b: int, c: int
 ) -> tuple[Path, tuple[End, ...], tuple[Fact, ...]]:
     """Return the shortest walk from a through b to an ancestor of c, the tails from there, and its facts."""
-    walks = _Walks(state.facts, a, b, state.graph.is_possibly_directed)
-    steps = (step for node, step in walks.arrivals.items() if state.descendants[node] >> c & 1)
-    walk = walks.get_walk(next(steps))
+    ancestors = create_bitset(node for node, nodes in enumerate(state.descendants) if nodes >> c & 1)
+    walks = _Walks(state.facts, a, b, state.graph.is_possibly_directed, ancestors)
+    walk = walks.get_walk(next(reversed(walks.arrivals.values())))
     return walk, list_tail_ends(state.graph.find_tail_path(walk[-1], c)), state.facts.list_walk_facts(walk)
 
 
@@ -359,7 +364,7 @@ def apply_descendant_rule(state: RuleInput) -> Iterator[Inference]:
             arrivals = closure.get_bitset(closure.arrivals, b, d)
             a = next((a for a in sources if arrivals >> a & 1), None)
             if a is not None:
-                walks = _Walks(state.facts, b, d, graph.is_possibly_directed)
+                walks = _Walks(state.facts, b, d, graph.is_possibly_directed, 1 << a)
                 walk = walks.get_walk(walks.arrivals[a])
                 yield Inference(
                     "descendant", (d, b), ARROW, walk, ((a, b),), state.facts.list_walk_facts(walk)

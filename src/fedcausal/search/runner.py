@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from functools import reduce
+from itertools import repeat
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,12 +29,8 @@ _OUTCOME_TYPES = (np.uint8, np.float32, np.float32, np.float32, np.bool_, np.boo
 
 
 def create_moment_batch(keys: Sequence[IndexKey]) -> TestBatch:
-    return create_batch(
-        [key.x for key in keys],
-        [key.y for key in keys],
-        pad_sets([key.given for key in keys]),
-        pad_sets([key.restriction for key in keys]),
-    )
+    x, y, given, restriction, _ = zip(*keys, strict=True) if keys else ((),) * len(IndexKey._fields)
+    return create_batch(x, y, pad_sets(given), pad_sets(restriction))
 
 
 def sort_sets(sets: NDArray[np.integer]) -> NDArray[np.int16]:
@@ -47,9 +44,13 @@ def unpad_set(row: NDArray[np.int16]) -> tuple[int, ...]:
 
 
 def unpad_sets(sets: NDArray[np.integer]) -> list[tuple[int, ...]]:
-    # Reading by column creates no list for each row, which would keep the garbage collector busy.
-    sizes = (sets != NO_VARIABLE).sum(axis=1).tolist()
-    return [row[1 : row[0] + 1] for row in zip(sizes, *sets.T.tolist(), strict=True)]
+    sizes = (sets != NO_VARIABLE).sum(axis=1)
+    # Each size has an iterator over its sets, so no Python code runs for a row.
+    iterators = [
+        zip(*sets[sizes == size, :size].T.tolist(), strict=True) if size else repeat(())
+        for size in range(sets.shape[1] + 1)
+    ]
+    return list(map(next, map(iterators.__getitem__, sizes.tolist())))
 
 
 class SiteCoverage:
@@ -57,7 +58,7 @@ class SiteCoverage:
 
     def __init__(self, site_variables: NDArray[np.bool_]) -> None:
         # For each variable, the bitset of the sites that hold it.
-        self.variable_sites = pack_rows(site_variables.T)
+        self._variable_sites = pack_rows(site_variables.T)
         self._site_variables = pack_rows(site_variables)
         # The same for a kernel. The last row serves NO_VARIABLE.
         self.site_words = pack_words(np.vstack((site_variables.T, np.ones(len(site_variables), np.bool_))))
@@ -66,7 +67,7 @@ class SiteCoverage:
         """Return the bitset of the sites that hold all `variables`, which must not be empty."""
         sites = -1
         for variable in variables:
-            sites &= self.variable_sites[variable]
+            sites &= self._variable_sites[variable]
         return sites
 
     def is_held_together(self, variables: int) -> bool:
@@ -115,9 +116,11 @@ class TestRunner:
             return TestOutcomes(
                 *(column[stored_count + 1 :][: len(batch)].copy() for column in self._columns)
             )
-        elements = np.zeros(len(batch), np.intp)
-        elements[is_observed] = positions + 1
-        return TestOutcomes(*(column.take(elements) for column in self._columns))
+        positions += 1
+        if observed is not batch:
+            positions, observed_positions = np.zeros(len(batch), np.intp), positions
+            positions[is_observed] = observed_positions
+        return TestOutcomes(*(column.take(positions, mode="clip") for column in self._columns))
 
     def _store_outcomes(self, start: int, outcomes: TestOutcomes) -> None:
         stop = start + len(outcomes.verdict)

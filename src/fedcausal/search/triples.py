@@ -6,7 +6,8 @@ do not decide yields no fact, and so no mark.
 """
 
 from collections.abc import Sequence
-from itertools import combinations, compress, pairwise
+from functools import partial
+from itertools import combinations, compress, pairwise, repeat
 
 import numpy as np
 from numpy.typing import NDArray
@@ -50,8 +51,9 @@ def list_margin_triples(skeleton: Skeleton) -> NDArray[np.intp]:
     """
     coverage, is_separated = skeleton.runner.coverage, skeleton.find_separated()
     middles, x = np.nonzero(is_separated & (skeleton.weakest.given[:, :, :1] != NO_VARIABLE).any(axis=2))
-    order = np.lexsort((-skeleton.marginal_effect[middles, x], middles))
-    middles, x = middles[order], x[order]
+    # Sort by middle, descending effect and x. The bits of a non-negative float rise with its value.
+    effect_bits = np.abs(skeleton.marginal_effect[middles, x]).view(np.int32).astype(np.intp)
+    x = np.sort((middles << 47) + (~effect_bits << 16) + x) & 0xFFFF
     sites = coverage.find_common_sites(create_batch(middles, x, skeleton.weakest.given[middles, x]))
     starts = middles.searchsorted(np.arange(skeleton.variable_count + 1))
     edges = np.ascontiguousarray(np.argwhere(skeleton.is_adjacent))
@@ -110,14 +112,15 @@ def decide_triples(ranker: CandidateRanker, triples: NDArray[np.intp], adopt_set
     )
     rows = np.flatnonzero(gaps > -np.inf)
     credibility = np.abs(votes.lead[rows]) * gaps[rows]
-    kinds = [FactKind.NONCOLLIDER if member else FactKind.COLLIDER for member in is_member[rows].tolist()]
+    kinds = map((FactKind.COLLIDER, FactKind.NONCOLLIDER).__getitem__, is_member[rows].tolist())
     columns = (
-        unpad_sets(triples[rows]),
+        zip(*triples[rows].T.tolist(), strict=True),
         credibility.tolist(),
         unpad_sets(votes.given[rows]),
         is_indirect[rows].tolist(),
     )
-    return list(map(Fact, kinds, *columns))
+    # Unlike `Fact` itself, this constructor runs no Python code.
+    return list(map(partial(tuple.__new__, Fact), zip(kinds, *columns, repeat(()), strict=False)))
 
 
 def _compare_directly(

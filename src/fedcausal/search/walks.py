@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from fedcausal.graph.bitsets import convert_to_bitset, convert_to_words, pack_words
 from fedcausal.graph.marks import Mark, MarkedGraph
 from fedcausal.protocol.kernels import compile_cached
+from fedcausal.search.facts import stack_triples
 
 Words = NDArray[np.uint64]
 
@@ -44,7 +45,7 @@ class StepGraph:
         return self._forks
 
     def _list_forks(self, triples: Sequence[tuple[int, ...]]) -> NDArray[np.intp]:
-        a, b, c = np.fromiter(chain.from_iterable(triples), np.intp).reshape(-1, 3).T
+        a, b, c = stack_triples(triples)
         forks = np.array((self.indices[b, a], self.indices[b, c]), np.intp)
         return np.hstack((forks, forks[::-1]))
 
@@ -54,9 +55,7 @@ class WalkClosure:
 
     def __init__(self, steps: StepGraph) -> None:
         self._steps = steps
-        self._stop_marks = np.frombuffer(
-            bytes(chain.from_iterable(map(dict.values, steps.graph.marks))), np.uint8
-        )
+        self._stop_marks = np.frombuffer(steps.graph.pack_marks(), np.uint8)
         self._start_marks = self._stop_marks[steps.reversals]
         self._is_allowed = (self._stop_marks != Mark.TAIL) & (self._start_marks != Mark.ARROW)
         forks = steps.get_forks()
