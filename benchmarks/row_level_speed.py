@@ -3,13 +3,22 @@
 python -m benchmarks.row_level_speed test [--repeats 3] [--peer]
 python -m benchmarks.row_level_speed batch [--rows 10000000] [--threads 8]
 
-`test` counts the CPU time of all sites and of combining them, with noise. Like the peer's figure it has no
-file reading or network; the marginal answers, which all tests share, are computed beforehand.
-`--peer` needs uv.
+`test` counts the CPU time of all sites and of combining them, with noise, as the median of 5 calls:
+
+- "alone": each site answers one query, and so encodes the four columns for it.
+- "first of its shape": each site also builds the plan for these variable types, which holds no data.
+- "in a batch": the mean over a batch of six queries on the same columns, for as many pairs.
+
+Like the peer's figure, these have no file reading, network, imports or loading of compiled code. Each side's
+set-up is left out too: the peer's clients, and the marginal answers that all tests of a search share.
+`--peer` needs uv. It runs python-fedci with its default thread pools and with one thread.
 """
 
 import argparse
+import itertools
 import json
+import os
+import statistics
 import subprocess
 import tempfile
 import time
@@ -24,6 +33,7 @@ from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.simulation.synthetic.study import write_parquet
 from fedcausal.site.data.cohort import freeze_cohort, open_cohort
 from fedcausal.site.queries.rowlevel.executor import compute_row_level_answers
+from fedcausal.site.queries.rowlevel.regression import plan_regression
 from tests.rowlevel.harness import (
     PAIR_QUERY,
     answer_queries,
@@ -52,38 +62,62 @@ def prepare_cohort(dictionary, table, seed, thread_count=1):
 
 
 def time_peer(dictionary, tables):
+    """Return the CPU seconds with the default thread pools, and with one thread."""
+    one_thread = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "POLARS_MAX_THREADS"), "1")
     with tempfile.TemporaryDirectory() as study:
         Path(study, "sites").mkdir()
         for index, table in enumerate(tables):
             write_parquet(Path(study, "sites", f"site_{index}.parquet"), table, dictionary)
         script = Path(__file__).with_name("peers") / "run_fedci.py"
-        output = subprocess.run(
-            ["uv", "run", "--quiet", script, study, *PAIR_QUERY.variable_names],
-            check=True,
-            capture_output=True,
-        )
-    return json.loads(output.stdout)["cpu_seconds"]
+        command = ["uv", "run", "--quiet", script, study, *PAIR_QUERY.variable_names]
+        outputs = [subprocess.check_output(command, env=os.environ | extra) for extra in ({}, one_thread)]
+    return [json.loads(output)["cpu_seconds"] for output in outputs]
+
+
+def time_tests(dictionary, cohorts, queries, builds_plans=False):
+    """Return the median CPU seconds for one of `queries`."""
+    durations = []
+    for _ in range(5):
+        start, answers = time.process_time(), []
+        for answer_batch in cohorts:
+            if builds_plans:
+                plan_regression.cache_clear()
+            answers.append(answer_batch(queries))
+        for query, own_answers in zip(queries, zip(*answers, strict=True), strict=True):
+            combine_answers(dictionary, query, list(own_answers), range(len(cohorts)))
+        durations.append((time.process_time() - start) / len(queries))
+    return statistics.median(durations)
 
 
 def time_single_tests(options):
+    names = PAIR_QUERY.variable_names
+    batch = [
+        RowLevelQuery(*pair, tuple(name for name in names if name not in pair))
+        for pair in itertools.combinations(names, 2)
+    ]
     for types, shape in PAIR_CASES:
         dictionary, sites = simulate_pair(options.seed, types, shape, 40, 100_000)
         tables = [create_table(dictionary, columns) for columns in sites]
         cohorts = [
             prepare_cohort(dictionary, table, (options.seed, index)) for index, table in enumerate(tables)
         ]
-        combine_answers(dictionary, PAIR_QUERY, cohorts[0]([PAIR_QUERY]), [0])
+        time_tests(dictionary, cohorts[:1], batch)
         for _ in range(options.repeats):
-            start = time.process_time()
-            answers = [answer_batch([PAIR_QUERY])[0] for answer_batch in cohorts]
-            combine_answers(dictionary, PAIR_QUERY, answers, range(len(answers)))
-            seconds = time.process_time() - start
-            line = f"{', '.join(types)}, {shape} conditioners: {seconds:.3f} s CPU"
+            seconds = {
+                "alone": time_tests(dictionary, cohorts, [PAIR_QUERY]),
+                "first of its shape": time_tests(dictionary, cohorts, [PAIR_QUERY], builds_plans=True),
+                "in a batch": time_tests(dictionary, cohorts, batch),
+            }
+            figures = ", ".join(f"{label} {1000 * value:.1f} ms" for label, value in seconds.items())
+            print(f"{', '.join(types)}, {shape} conditioners: {figures}", flush=True)
             # The peer's discrete models need more memory or time than a benchmark can give them.
             if options.peer and types[0] == "continuous":
                 peer_seconds = time_peer(dictionary, tables)
-                line += f"; python-fedci {peer_seconds:.2f} s, {peer_seconds / seconds:.0f} times as long"
-            print(line, flush=True)
+                ratios = ", ".join(f"{min(peer_seconds) / value:.0f}" for value in seconds.values())
+                print(
+                    "  python-fedci {:.2f} s, on one thread {:.2f} s;".format(*peer_seconds),
+                    f"ratios {ratios}",
+                )
 
 
 def time_batch(options):

@@ -207,9 +207,10 @@ def _locate_quantiles(counts: NDArray[np.int64], total: int, deviation: float) -
     if significant.sum() >= 0.85 * total:
         # A tail that tapers off goes on below the noise. Dropping it would pull every outer quantile inward.
         first, last = np.flatnonzero(significant)[[0, -1]]
-        for edge, tail in ((first, slice(max(first - 2, 0), first)), (last, slice(last + 1, last + 3))):
-            if counts[edge] < min(25 * deviation, total / 20):
-                significant[tail] = counts[tail].clip(0)
+        for outward in (slice(first, None, -1), slice(last, None)):
+            tail = counts[outward][: 1 + len(counts) // 16]
+            if tail[0] < min(12 * deviation, total / 20):
+                significant[outward][: len(tail)] = tail * np.logical_and.accumulate(tail > 0)
         cumulative = np.append(0, np.cumsum(significant)) / significant.sum()
     else:
         # The values are spread over many bins: constrain the sum, then make the cumulative counts monotone.
