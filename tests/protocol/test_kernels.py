@@ -111,3 +111,13 @@ def test_failed_compilation_releases_its_lock(tmp_path, monkeypatch):
     with lock_path.open("ab") as lock_file:
         # Raises BlockingIOError while the lock is held.
         fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_kernel_runs_without_a_writable_cache_directory(tmp_path):
+    (tmp_path / "callee.py").write_text(CALLEE.format(factor=2, offset=1))
+    (tmp_path / "caller.py").write_text(CALLER)
+    # A file in place of each directory stops root too.
+    blocked_path = tmp_path / "__pycache__"
+    blocked_path.touch()
+    environment = os.environ | dict.fromkeys(("HOME", "XDG_CACHE_HOME", "NUMBA_CACHE_DIR"), str(blocked_path))
+    assert subprocess.check_output([sys.executable, tmp_path / "caller.py"], env=environment) == b"21 1\n"

@@ -26,7 +26,11 @@ def compile_cached(**options: object) -> Callable[[Callable[..., Any]], Any]:
 
     def compile_function(function: Callable[..., Any]) -> Any:
         kernel = numba.njit(nogil=True, no_cfunc_wrapper=True, **options)(function)
-        kernel._cache = _SharedCache(function, repr(sorted(options.items())))
+        try:
+            kernel._cache = _SharedCache(function, repr(sorted(options.items())))
+        except RuntimeError:
+            # No cache directory is writable, as for a system user without a home: each process compiles.
+            return kernel
         kernel._compiler.compile = kernel._cache.release_on_error(kernel._compiler.compile)
         return kernel
 
