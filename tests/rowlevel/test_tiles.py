@@ -122,7 +122,7 @@ def test_sums_over_the_basis_give_the_exact_sums_over_the_design(
     counts = [squares.sum(), *(squares[codes[0] == level].sum() for level in range(len(x_levels)))]
     layout, release, gram = plan.design.layout, plan.moments, design @ design.T
     column_count, entries = len(plan.design.transform), release.entries
-    assert not gram[:column_count, :column_count][~plan.design.overlaps].any()
+    assert not np.triu(gram[:column_count, :column_count])[~plan.design.overlaps].any()
     expected = [
         counts[column] if matrix < 0 else gram[row, column] for matrix, row, column in entries.indices
     ]

@@ -11,6 +11,7 @@ fewer and cheaper columns, and an integer matrix turns one into the other exactl
 import itertools
 import math
 from collections.abc import Sequence
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
@@ -90,7 +91,7 @@ class Design(NamedTuple):
     responses: tuple[Response, ...]
     # One row for each design column: its multiples of the basis columns. Column 0 is the intercept.
     transform: Indices
-    # Which pairs of design columns can be nonzero in the same record.
+    # Which pairs of design columns can be nonzero in the same record, as an upper triangle.
     overlaps: NDArray[np.bool_]
     # The intercept, the indicators and the lines.
     is_linear: NDArray[np.bool_]
@@ -178,6 +179,7 @@ def _build_indicators(shares: _Shares) -> _MainEffect:
     return _MainEffect(list(range(1, len(shares))), transform, int(gains.max()) * INDICATOR_UNIT)
 
 
+@cache
 def _build_spline(hat_limit: int) -> _MainEffect:
     fitting = (widths for widths in _SEGMENT_WIDTHS if 2 * len(widths) + 1 <= hat_limit)
     widths = max(fitting, key=len, default=_SEGMENT_WIDTHS[0])
@@ -241,11 +243,13 @@ def _build_transform(effects: Sequence[_MainEffect], product_count: int) -> Indi
 
 def _find_overlaps(effects: Sequence[_MainEffect], column_count: int, is_weighted: bool) -> NDArray[np.bool_]:
     """Rounding a weighted basis makes all hats of a spline overlap."""
-    overlaps, start = np.ones((column_count, column_count), np.bool_), 1
+    distances, start = np.arange(column_count) - np.arange(column_count)[:, None], 1
+    overlaps = distances >= 0
     for effect in effects:
-        columns = np.arange(start, start := start + len(effect.transform))
-        distance = (len(columns) if is_weighted else 1) if effect.widths else 0
-        overlaps[np.ix_(columns, columns)] = np.abs(columns - columns[:, None]) <= distance
+        own = slice(start, start := start + len(effect.transform))
+        overlaps[own, own] &= distances[own, own] <= (
+            (column_count if is_weighted else 1) if effect.widths else 0
+        )
     return overlaps
 
 

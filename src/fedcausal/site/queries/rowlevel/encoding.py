@@ -18,6 +18,7 @@ from fedcausal.site.queries.rowlevel.lanes import (
     load_lanes,
     mask_nan,
     multiply_high,
+    prefetch_memory,
     select_larger_signed,
     select_smaller_short,
     select_smaller_signed,
@@ -46,6 +47,8 @@ _STEP_COUNT, _MIN_STEPS_PER_CODE = 65535, 2
 _GROUP_SIZE = 8
 # The bytes of codes that are kept for later passes. The blocks beyond are read and encoded again.
 _MAX_CACHE_SIZE = 256 << 20
+# In float32 values: a cache line, and how far ahead to load, since the hardware stops at the end of a page.
+_LINE_VALUE_COUNT, _PREFETCH_DISTANCE = 16, 512
 _MAX_FLOAT = float(np.finfo(np.float32).max)
 
 
@@ -165,6 +168,8 @@ def _fill_ramps(
 @compile_leaf
 def _apply_ramps(source: Floats, grids: Floats, ramps: NDArray[np.uint32], base: int, target: Codes) -> None:
     for row in range(0, len(target), LANE_COUNT):
+        for offset in range(0, LANE_COUNT, _LINE_VALUE_COUNT):
+            prefetch_memory(source, row + offset + _PREFETCH_DISTANCE)
         values, scores, first = load_lanes(source, row), broadcast_short(base), np.uint64(0)
         for grid in range(len(grids)):
             steps = convert_to_shorts(clamp_lanes((values - grids[grid, 0]) * grids[grid, 1], 0, _STEP_COUNT))

@@ -38,6 +38,7 @@ from fedcausal.site.queries.rowlevel.residuals import (
     fill_continuous_residuals,
     fill_discrete_residuals,
     fill_information_weights,
+    fill_magnitudes,
     fill_means,
 )
 from fedcausal.site.queries.rowlevel.tiles import (
@@ -161,12 +162,19 @@ def _fill_residuals(
 ) -> None:
     x_family, y_family = layout.responses[0, FAMILY], layout.responses[1, FAMILY]
     if min(x_family, y_family) == GAUSSIAN:
-        fill_continuous_residuals(layout, fit, has_magnitudes, tile, norms)
+        fill_continuous_residuals(layout, fit, tile.columns)
     if max(x_family, y_family) > GAUSSIAN:
         fill_means(layout, fit, tile.columns, means)
     for response in range(2):
         if layout.responses[response, FAMILY] != GAUSSIAN:
             fill_discrete_residuals(layout, response, tile, means, norms[response])
+            continue
+        column, is_weighted = layout.basis_size + layout.responses[response, START], layout.weighted_norm > 0
+        if has_magnitudes:
+            magnitudes = tile.columns[len(tile.columns) - 2 + response]
+            fill_magnitudes(tile.columns[column], tile.weights[0], is_weighted, magnitudes, norms[response])
+        residuals = tile.columns[column : column + is_weighted]
+        scale_columns(residuals, tile.weights[0], residuals)
 
 
 @compile_leaf

@@ -190,6 +190,19 @@ def broadcast_pair(typing_context: Any, pair: Any) -> Any:
     return SHORT_LANES(types.uint32), generate_code
 
 
+@intrinsic
+def prefetch_memory(typing_context: Any, array: Any, index: Any) -> Any:
+    """Start loading the cache line of an element. `index` may be out of bounds."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        pointer = builder.bitcast(_get_pointer(context, builder, signature, arguments), cgutils.voidptr_t)
+        function_type = ir.FunctionType(ir.VoidType(), [pointer.type, *[cgutils.int32_t] * 3])
+        function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
+        builder.call(function, [pointer, *map(cgutils.int32_t, (0, 3, 1))])
+
+    return types.void(array, index), generate_code
+
+
 def _get_pointer(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
     """Return a vector pointer to arguments[0][arguments[1]]. The index is an integer or a tuple."""
     array_type, index_type = signature.args[:2]

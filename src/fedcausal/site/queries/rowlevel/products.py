@@ -48,26 +48,54 @@ _ZERO_TOTALS = ir.Constant(ir.VectorType(_INT32, REGISTER_LANE_COUNT // 2), None
 _INTERLEAVED_ROWS = [[row for row in range(REGISTER_LANE_COUNT) if row // 4 % 2 == half] for half in (0, 1)]
 
 
+@compile_kernel
 def plan_blocks(is_needed: NDArray[np.bool_]) -> Blocks:
     """Return blocks that cover the products that the upper triangular `is_needed` marks."""
-    squares = np.flatnonzero(is_needed.diagonal())
-    candidates = []
-    for matrix, uses_squares in itertools.product((is_needed, is_needed.T), (False, True)):
-        remaining = matrix & ~np.diag(matrix.diagonal() & uses_squares)
-        blocks = []
-        for left in _split_columns(np.flatnonzero(remaining.any(axis=1)), _LEFT_COUNT):
-            for right in _split_columns(np.flatnonzero(remaining[left].any(axis=0)), _RIGHT_COUNT):
-                blocks.append([column for column in left for _ in right] + right * _LEFT_COUNT)
-        candidates.append(
-            blocks + [group * 2 for group in _split_columns(squares, BLOCK_SIZE) if uses_squares]
-        )
-    return np.array(min(candidates, key=len), np.int32).reshape(-1, 2, BLOCK_SIZE)
+    size = len(is_needed)
+    blocks = np.empty((size * size // BLOCK_SIZE + size + 1, 2, BLOCK_SIZE), np.int32)
+    columns, best_count, best_option = np.empty(size, np.int32), len(blocks), 0
+    for option in range(4):
+        count = _fill_blocks(is_needed, option & 1, option >> 1, columns, blocks)
+        if count < best_count:
+            best_count, best_option = count, option
+    return blocks[: _fill_blocks(is_needed, best_option & 1, best_option >> 1, columns, blocks)]
 
 
-def _split_columns(columns: NDArray[np.intp], size: int) -> list[list[int]]:
-    """Return groups of `size` columns. The last column pads the last group."""
-    padded = columns.tolist() + columns[-1:].tolist() * (-len(columns) % size)
-    return [padded[start : start + size] for start in range(0, len(padded), size)]
+@compile_leaf
+def _fill_blocks(
+    is_needed: NDArray[np.bool_], is_transposed: int, uses_squares: int, columns: Blocks, blocks: Blocks
+) -> int:
+    """Return the number of blocks. The last of the `columns` that are needed pads a block."""
+    size, block_count, first = len(is_needed), 0, 0
+    while first < size:
+        second, count = min(first + 1, size - 1), 0
+        is_first_needed = False
+        for column in range(size):
+            is_column_needed = False
+            for row in (first, second):
+                if is_needed[(column, row) if is_transposed else (row, column)] and not (
+                    uses_squares and row == column
+                ):
+                    is_column_needed, is_first_needed = True, is_first_needed or row == first
+            columns[count] = column
+            count += is_column_needed
+        for start in range(0, count if is_first_needed else 0, _RIGHT_COUNT):
+            for index in range(BLOCK_SIZE):
+                blocks[block_count, 0, index] = first if index < _RIGHT_COUNT else second
+                blocks[block_count, 1, index] = columns[min(start + index % _RIGHT_COUNT, count - 1)]
+            block_count += 1
+        first += _LEFT_COUNT if is_first_needed else 1
+    count = 0
+    for column in range(size * uses_squares):
+        columns[count] = column
+        count += is_needed[column, column]
+    for start in range(0, count, BLOCK_SIZE):
+        for index in range(BLOCK_SIZE):
+            blocks[block_count, 0, index] = blocks[block_count, 1, index] = columns[
+                min(start + index, count - 1)
+            ]
+        block_count += 1
+    return block_count
 
 
 def _shuffle(builder: Any, first: Any, second: Any, order: Sequence[int]) -> Any:

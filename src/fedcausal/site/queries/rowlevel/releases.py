@@ -9,6 +9,7 @@ features and residuals (`Response`), whatever the coefficients are. A sum of out
 an L2 sensitivity of |u| |v|.
 """
 
+import itertools
 import math
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -100,14 +101,17 @@ class _Part(NamedTuple):
 
 
 def _select_entries(rows: Sequence[int], columns: Sequence[int]) -> NDArray[np.int32]:
-    """Return the entries of matrix 0 that are in its upper triangle."""
-    entries = [(0, row, column) for row in rows for column in columns if row <= column or row not in columns]
-    return np.array(entries, np.int32).reshape(-1, 3)
+    """Return a block of matrix 0, or its upper triangle if it is on the diagonal."""
+    entries = np.zeros((len(rows), len(columns), 3), np.int32)
+    entries[..., 1], entries[..., 2] = np.array(rows)[:, None], columns
+    return entries[entries[..., 1] <= entries[..., 2]] if rows == columns else entries.reshape(-1, 3)
 
 
 def _select_grams(design: Design, matrices: range) -> NDArray[np.int32]:
-    is_selected = np.triu(design.overlaps) & (np.arange(matrices.stop) >= matrices.start)[:, None, None]
-    return np.argwhere(is_selected).astype(np.int32)
+    rows, columns = design.overlaps.nonzero()
+    entries = np.empty((len(matrices), len(rows), 3), np.int32)
+    entries[..., 0], entries[..., 1], entries[..., 2] = np.array(matrices)[:, None], rows, columns
+    return entries.reshape(-1, 3)
 
 
 def _select_totals(start: int, stop: int) -> NDArray[np.int32]:
@@ -116,7 +120,7 @@ def _select_totals(start: int, stop: int) -> NDArray[np.int32]:
 
 def _mark_basis_products(layout: Layout) -> NDArray[np.bool_]:
     """Return which products of basis columns the kernels sum. `_complete_splines` derives the other ones."""
-    is_needed = np.triu(np.ones((layout.basis_size, layout.basis_size), np.bool_))
+    is_needed = np.arange(layout.basis_size)[:, None] <= np.arange(layout.basis_size)
     for start, count, is_continuous in layout.conditioners.tolist():
         # Columns of different groups are never nonzero together.
         groups = np.arange(count) // (count // 2 if is_continuous and layout.weighted_norm else 1)
@@ -124,18 +128,22 @@ def _mark_basis_products(layout: Layout) -> NDArray[np.bool_]:
     return is_needed
 
 
-def _plan_pass(design: Design, kind: int, parts: Sequence[_Part]) -> PassPlan:
-    layout, column_count = design.layout, len(design.transform)
-    indices = np.concatenate([part.indices for part in parts])
-    size, basis_size = layout.basis_size + len(layout.feature_levels) + 2, layout.basis_size
-    is_needed = np.zeros((size, size), np.bool_)
-    rows, columns = np.sort(indices[indices[:, 0] == 0, 1:]).T + (basis_size - column_count)
-    is_needed[:basis_size, columns[(rows < basis_size) & (columns >= basis_size)]] = True
-    is_needed[rows[rows >= basis_size], columns[rows >= basis_size]] = True
-    basis_products, information_count = _mark_basis_products(layout), int(indices[:, 0].max())
+def _plan_pass(design: Design, kind: int, indices: NDArray[np.int32]) -> PassPlan:
+    layout, (column_count, basis_size) = design.layout, design.transform.shape
+    size, information_count = basis_size + len(layout.feature_levels) + 2, int(indices[:, 0].max())
+    is_needed, information_blocks = np.zeros((size, size), np.bool_), np.empty((0, 2, BLOCK_SIZE), np.int32)
+    # Products with a design column take those with the whole basis.
+    is_needed[:basis_size, basis_size : size - 2] = True
+    features = indices[(indices[:, 0] == 0) & (indices[:, 1] >= column_count), 1:] + (
+        basis_size - column_count
+    )
+    is_needed[features.min(axis=1), features.max(axis=1)] = True
     if kind == MOMENT_PASS:
-        is_needed[:basis_size, :basis_size] = basis_products
-    information_blocks = plan_blocks(basis_products if information_count else basis_products[:0, :0])
+        is_needed[:basis_size, :basis_size] = _mark_basis_products(layout)
+    elif kind == PRODUCT_PASS:
+        is_needed[:basis_size, size - 2 :] = layout.responses[:, FAMILY] == GAUSSIAN
+    elif information_count:
+        information_blocks = plan_blocks(_mark_basis_products(layout))
     total_count = int(np.count_nonzero(indices[:, 0] == _TOTALS))
     return PassPlan(kind, plan_blocks(is_needed), information_blocks, information_count, total_count)
 
@@ -153,17 +161,17 @@ def _create_release(design: Design, kind: int, parts: Sequence[_Part], rho_weigh
     total = sum(gain**2 * bound for gain, bound in zip(gains, squared_sensitivities, strict=True))
     entries = Entries(
         np.concatenate([part.indices for part in parts]),
-        np.cumsum([len(part.indices) for part in parts]),
+        np.array(list(itertools.accumulate(len(part.indices) for part in parts))),
         np.array(gains),
-        1 / np.maximum(units, 1),
+        np.array([1 / max(unit, 1) for unit in units]),
     )
-    plan = _plan_pass(design, kind, parts)
+    plan = _plan_pass(design, kind, entries.indices)
     return Release(plan, entries, squared_sensitivities, math.isqrt(total - 1) + 1, max(units), sum(weights))
 
 
 def _list_features(design: Design, response: int) -> range:
-    start, stop = len(design.transform) + design.layout.responses[response, [START, STOP]]
-    return range(start, stop)
+    fields = design.layout.responses[response].tolist()
+    return range(len(design.transform) + fields[START], len(design.transform) + fields[STOP])
 
 
 def _select_scores(design: Design, features: Sequence[int], squared_norm: int, unit: int) -> _Part:

@@ -8,14 +8,15 @@ from numpy.typing import NDArray
 from fedcausal.citest.rowlevel.responses import RESIDUAL_CLIP
 from fedcausal.site.queries.rowlevel.lanes import (
     LANE_COUNT,
-    Lanes,
     add_wrapped,
+    apply_mask,
     broadcast_float,
     compute_short_magnitudes,
     compute_square_roots,
     convert_to_shorts,
     load_lanes,
     load_shorts,
+    mask_equal,
     multiply_high,
     multiply_high_signed,
     multiply_low,
@@ -31,7 +32,6 @@ from fedcausal.site.queries.rowlevel.products import (
     Codes,
     combine_to_floats,
     combine_to_shorts,
-    compile_inline,
     compile_leaf,
 )
 from fedcausal.site.queries.rowlevel.tiles import (
@@ -46,6 +46,7 @@ from fedcausal.site.queries.rowlevel.tiles import (
     Tile,
     apply_weights,
     clamp_lanes,
+    mask_counted,
 )
 
 # The integer that represents a residual probability of 1, and a clipped continuous residual.
@@ -115,44 +116,47 @@ def fill_means(layout: Layout, fit: Fit, columns: Codes, means: Floats) -> None:
                 store_lanes(means, (feature, row), 1 / (1 + values) if family == LOGIT else values / totals)
 
 
-@compile_inline
-def _store_residuals(
-    values: Lanes, weights: Lanes, row: int, residuals: Codes, magnitudes: Codes, norms: Codes
-) -> None:
-    values = select_smaller_signed(select_larger_signed(values, -RESIDUAL_UNIT), RESIDUAL_UNIT)
-    weighted = apply_weights(values, weights)
-    store_lanes(residuals, row, weighted)
-    if len(magnitudes):
-        values = select_smaller_short(compute_short_magnitudes(values), MAGNITUDE_CLIP)
-        values = apply_weights(subtract_wrapped(values, MAGNITUDE_CENTER), weights)
-        store_lanes(magnitudes, row, values)
-        # (32 * value)**2 / 2**16 is value**2 / NORM_STEP.
-        first, second = multiply_low(compute_short_magnitudes(weighted), 32), multiply_low(values, 32)
-        store_lanes(
-            norms, row, add_wrapped(multiply_high(first, first), multiply_high_signed(second, second))
-        )
-
-
 @compile_leaf
-def fill_continuous_residuals(
-    layout: Layout, fit: Fit, has_magnitudes: bool, tile: Tile, norms: Codes
-) -> None:
-    """Replace each continuous feature with its weighted residual, of at most RESIDUAL_UNIT in magnitude.
+def fill_continuous_residuals(layout: Layout, fit: Fit, columns: Codes) -> None:
+    """Replace each continuous feature with its residual, of at most RESIDUAL_UNIT in magnitude.
 
-    If `has_magnitudes`, also write the second residual feature, and the squared `norms` of both.
+    It is 0 for a record of weight 0, but is not weighted otherwise.
     """
-    columns, responses, shift = tile.columns, layout.responses, fit.residual_shift[0]
+    responses, shift, constants = layout.responses, fit.residual_shift[0], columns[layout.basis_size - 1]
     x, y = columns[layout.basis_size], columns[layout.basis_size + responses[1, START]]
-    length = TILE_ROW_COUNT * has_magnitudes
-    x_magnitudes, y_magnitudes = columns[len(columns) - 2][:length], columns[len(columns) - 1][:length]
     is_x_continuous, is_y_continuous = responses[0, FAMILY] == GAUSSIAN, responses[1, FAMILY] == GAUSSIAN
     for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
         x_values, y_values = combine_to_shorts(columns, row, fit.residual_coefficients, shift)
-        weights = load_shorts(tile.weights, (0, row))
+        limits = apply_mask(mask_counted(constants, row), RESIDUAL_UNIT)
+        negative_limits = subtract_wrapped(0, limits)
         if is_x_continuous:
-            _store_residuals(x_values, weights, row, x, x_magnitudes, norms[0])
+            store_lanes(
+                x, row, select_smaller_signed(select_larger_signed(x_values, negative_limits), limits)
+            )
         if is_y_continuous:
-            _store_residuals(y_values, weights, row, y, y_magnitudes, norms[1])
+            store_lanes(
+                y, row, select_smaller_signed(select_larger_signed(y_values, negative_limits), limits)
+            )
+
+
+@compile_leaf
+def fill_magnitudes(
+    residuals: Codes, weights: Codes, is_weighted: bool, magnitudes: Codes, norms: Codes
+) -> None:
+    """Write the weighted second feature of continuous `residuals`, and the squared `norms` of both."""
+    for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
+        first, row_weights = compute_short_magnitudes(load_shorts(residuals, row)), load_shorts(weights, row)
+        second = subtract_wrapped(select_smaller_short(first, MAGNITUDE_CLIP), MAGNITUDE_CENTER)
+        if is_weighted:
+            first, second = apply_weights(first, row_weights), apply_weights(second, row_weights)
+        else:
+            second = apply_mask(second, mask_equal(row_weights, WEIGHT_UNIT))
+        store_lanes(magnitudes, row, second)
+        # (32 * value)**2 / 2**16 is value**2 / NORM_STEP.
+        first, second = multiply_low(first, 32), multiply_low(second, 32)
+        store_lanes(
+            norms, row, add_wrapped(multiply_high(first, first), multiply_high_signed(second, second))
+        )
 
 
 @compile_leaf

@@ -156,7 +156,7 @@ def fill_tile(codes: Codes, code_rows: Indices, start: int, layout: Layout, tile
         first, count, is_continuous = conditioners[conditioner]
         source = codes[code_rows[2 + conditioner]]
         for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
-            values = apply_mask(load_shorts(source, start + row), _mask_counted(constants, row))
+            values = apply_mask(load_shorts(source, start + row), mask_counted(constants, row))
             if is_continuous:
                 above = select_larger_signed(values, 0)
                 below, half = subtract_wrapped(above, values), count >> 1
@@ -178,11 +178,12 @@ def fill_tile(codes: Codes, code_rows: Indices, start: int, layout: Layout, tile
                 if is_discrete:
                     is_set = mask_at_most(subtract_wrapped(values, level), level_range)
                     values = apply_mask(is_set, FEATURE_UNIT)
-                store_lanes(target, row, apply_mask(values, _mask_counted(constants, row)))
+                store_lanes(target, row, apply_mask(values, mask_counted(constants, row)))
 
 
 @compile_inline
-def _mask_counted(constants: Codes, row: int) -> Lanes:
+def mask_counted(constants: Codes, row: int) -> Lanes:
+    """Return which records have a weight, from the constant column before it is scaled."""
     return mask_equal(load_shorts(constants, row), INDICATOR_UNIT)
 
 
