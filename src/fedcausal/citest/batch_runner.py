@@ -21,6 +21,7 @@ from fedcausal.citest.schedule import (
     measure_batch,
 )
 from fedcausal.citest.thread_team import CALLER, SignalOwner, stop_helpers
+from fedcausal.graph.bitsets import pack_words
 from fedcausal.protocol.tester import TestBatch
 
 # Larger sizes need a new team. These are enough for most searches.
@@ -34,7 +35,10 @@ class BatchRunner:
 
     def __init__(self, strata: Strata, thread_count: int) -> None:
         self._strata, self._thread_count = strata, thread_count
-        self._holders = np.ascontiguousarray(strata.layout["count"].T > 0)
+        # The last row serves NO_VARIABLE.
+        self._holders = pack_words(
+            np.vstack((strata.layout["count"].T > 0, np.ones(len(strata.sites), bool)))
+        )
         self._lock = threading.Lock()
         self._teams: dict[str, _Team] = {}
 
@@ -70,7 +74,7 @@ class BatchRunner:
 class _Team:
     """Memory for batches up to `sizes`, and the helpers that have been needed so far."""
 
-    def __init__(self, strata: Strata, holders: NDArray[np.bool_], sizes: Sizes, member_count: int) -> None:
+    def __init__(self, strata: Strata, holders: NDArray[np.uint64], sizes: Sizes, member_count: int) -> None:
         self.sizes = sizes
         self.schedule = allocate_schedule(sizes)
         self.scratch = allocate_scratch(len(strata.sites), sizes)
@@ -100,7 +104,7 @@ class _Team:
 
 def _run_helper(
     strata: Strata,
-    holders: NDArray[np.bool_],
+    holders: NDArray[np.uint64],
     schedule: Schedule,
     sizes: Sizes,
     owner: SignalOwner,

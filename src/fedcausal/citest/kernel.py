@@ -1,6 +1,7 @@
 """Runs a batch of moment tests: fills the lanes with (test, stratum) jobs and combines their results."""
 
 import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
 from fedcausal.citest.combination import (
@@ -12,7 +13,7 @@ from fedcausal.citest.combination import (
 )
 from fedcausal.citest.compilation import compile_inline, compile_kernel, compile_subroutine
 from fedcausal.citest.covariances import Strata
-from fedcausal.citest.lanes import LANE_COUNT
+from fedcausal.citest.lanes import LANE_COUNT, load_lane
 from fedcausal.citest.misfit import estimate_misfits
 from fedcausal.citest.schedule import Schedule, Scratch
 from fedcausal.citest.thread_team import (
@@ -40,7 +41,7 @@ from fedcausal.protocol.tester import NO_VARIABLE
 @compile_kernel
 def run_chunks(
     strata: Strata,
-    holders: NDArray[np.bool_],
+    holders: NDArray[np.uint64],
     schedule: Schedule,
     scratch: Scratch,
     signals: Signals,
@@ -48,7 +49,7 @@ def run_chunks(
     chunk_count: int,
     member_count: int,
 ) -> Shape:
-    """Run chunks as one `member` of a team. `holders[variable, stratum]` says which strata hold a variable.
+    """Run chunks as one `member` of a team. `holders[variable]` is the bitset of the strata that hold it.
 
     The caller shares `chunk_count` chunks among `member_count` members and returns once they are finished,
     with the shape of its last test in `scratch.estimates`. A helper returns once the team is stopped.
@@ -67,19 +68,20 @@ def run_chunks(
 
 
 @compile_subroutine
-def _list_jobs(holders: NDArray[np.bool_], schedule: Schedule, chunk: int, jobs: NDArray[np.int64]) -> int:
+def _list_jobs(holders: NDArray[np.uint64], schedule: Schedule, chunk: int, jobs: NDArray[np.int64]) -> int:
     """Fill `jobs` with each test and each stratum that holds its variables, and return their number."""
     job_count = 0
     for test in range(schedule.chunks[chunk, 0], schedule.chunks[chunk, 1]):
-        for stratum in range(holders.shape[1]):
-            is_held = True
+        for word in range(holders.shape[1]):
+            strata = holders[NO_VARIABLE, word]
             for position in range(schedule.chunks[chunk, 2] + 2):
-                is_held &= holders[schedule.variables[test, position], stratum]
+                strata &= holders[schedule.variables[test, position], word]
             for column in range(schedule.restriction.shape[1]):
-                variable = schedule.restriction[test, column]
-                is_held &= variable == NO_VARIABLE or holders[variable, stratum]
-            jobs[0, job_count], jobs[1, job_count] = test, stratum
-            job_count += is_held
+                strata &= holders[schedule.restriction[test, column], word]
+            while strata:
+                jobs[0, job_count], jobs[1, job_count] = test, 64 * word + np.int64(trailing_zeros(strata))
+                strata &= strata - np.uint64(1)
+                job_count += 1
     return job_count
 
 
@@ -126,30 +128,38 @@ def _write_estimates(
     """
     fields, matrix, row = work.fields, work.matrix, shape.row_count
     x, y = given_count, given_count + 1
-    record_count = np.float64(work.scalars[LEAST_COUNT, lane])
+    record_count = np.float64(load_lane(work.scalars, LEAST_COUNT, lane))
     free_count = record_count - 2
     for position in range(given_count):
-        free_count -= fields[position, COUNT, lane]
-    if free_count <= fields[x, COUNT, lane] + fields[y, COUNT, lane]:
+        free_count -= load_lane(fields, (position, COUNT), lane)
+    if free_count <= load_lane(fields, (x, COUNT), lane) + load_lane(fields, (y, COUNT), lane):
         return False
-    x_primary = strata.primary_slot_counts[fields[x, VARIABLE, lane]]
-    y_primary = strata.primary_slot_counts[fields[y, VARIABLE, lane]]
-    y_secondary_start = strata.target_slot_counts[fields[x, VARIABLE, lane]] * y_primary
+    x_primary = strata.primary_slot_counts[load_lane(fields, (x, VARIABLE), lane)]
+    y_primary = strata.primary_slot_counts[load_lane(fields, (y, VARIABLE), lane)]
+    y_secondary_start = strata.target_slot_counts[load_lane(fields, (x, VARIABLE), lane)] * y_primary
     for cell in range(shape.cell_count):
         estimates.effects[row, cell] = estimates.precisions[row, cell] = 0.0
     best_precision = 0.0
-    for i in range(fields[x, COUNT, lane]):
-        x_row, x_slot = work.starts[x] + i, np.int64(strata.slots[fields[x, FEATURE_OFFSET, lane] + i])
-        for j in range(fields[y, COUNT, lane] if matrix[x_row, x_row, lane] > 0 else 0):
-            y_row, y_slot = work.starts[y] + j, np.int64(strata.slots[fields[y, FEATURE_OFFSET, lane] + j])
-            if matrix[y_row, y_row, lane] == 0 or (x_slot >= x_primary and y_slot >= y_primary):
+    for i in range(load_lane(fields, (x, COUNT), lane)):
+        x_row, x_slot = (
+            work.starts[x] + i,
+            np.int64(strata.slots[load_lane(fields, (x, FEATURE_OFFSET), lane) + i]),
+        )
+        for j in range(
+            load_lane(fields, (y, COUNT), lane) if load_lane(matrix, (x_row, x_row), lane) > 0 else 0
+        ):
+            y_row, y_slot = (
+                work.starts[y] + j,
+                np.int64(strata.slots[load_lane(fields, (y, FEATURE_OFFSET), lane) + j]),
+            )
+            if load_lane(matrix, (y_row, y_row), lane) == 0 or (x_slot >= x_primary and y_slot >= y_primary):
                 continue
             cell = x_slot * y_primary + y_slot
             if y_slot >= y_primary:
                 cell = y_secondary_start + (y_slot - y_primary) * x_primary + x_slot
             effect, precision = (
-                matrix[y_row, x_row, lane],
-                free_count / (record_count * matrix[x_row, y_row, lane]),
+                load_lane(matrix, (y_row, x_row), lane),
+                free_count / (record_count * load_lane(matrix, (x_row, y_row), lane)),
             )
             # Inconsistent covariances can overflow; the comparisons are false for NaN.
             if abs(effect) < np.inf and precision > 0:
@@ -159,11 +169,17 @@ def _write_estimates(
                 )
                 if cell < shape.main_cell_count and precision > best_precision:
                     best_precision = precision
-                    estimates.noise_shares[row] = work.noise_variances[i, j, lane] * precision
-    main_misfit, nonlinear_misfit = work.scalars[MAIN_MISFIT, lane], work.scalars[NONLINEAR_MISFIT, lane]
+                    estimates.noise_shares[row] = load_lane(work.noise_variances, (i, j), lane) * precision
+    main_misfit, nonlinear_misfit = (
+        load_lane(work.scalars, MAIN_MISFIT, lane),
+        load_lane(work.scalars, NONLINEAR_MISFIT, lane),
+    )
     estimates.misfits[row, MAIN_GROUP], estimates.misfits[row, NONLINEAR_GROUP] = (
         main_misfit,
         nonlinear_misfit,
     )
-    estimates.record_counts[row], estimates.sites[row] = record_count, strata.sites[work.jobs[1, lane]]
+    estimates.record_counts[row], estimates.sites[row] = (
+        record_count,
+        strata.sites[load_lane(work.jobs, 1, lane)],
+    )
     return best_precision > 0 and main_misfit + nonlinear_misfit < np.inf

@@ -6,7 +6,7 @@ operation, so it depends neither on the other lanes nor on the CPU's vector widt
 """
 
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from llvmlite import ir
@@ -15,6 +15,8 @@ from numba.core import cgutils
 from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
 
 LANE_COUNT = 16
+# An array that `gather_runs` reads must have this many elements from each index on.
+RUN_LENGTH = 4
 
 # A vector of float32, int64 or bool. It exists only inside compiled code.
 Lanes = Any
@@ -149,8 +151,16 @@ def _get_lanes_pointer(context: Any, builder: Any, signature: Any, arguments: An
         for value, value_type in zip(values, index_type if is_tuple else [index_type], strict=True)
     ]
     array = context.make_array(array_type)(context, builder, arguments[0])
-    pointer = cgutils.get_item_pointer(context, builder, array_type, array, [*indices, cgutils.intp_t(0)])
-    return builder.bitcast(pointer, context.get_value_type(_LanesType(array_type.dtype)).as_pointer())
+    offset = indices[0]
+    for size, index in zip(cgutils.unpack_tuple(builder, array.shape)[1:], indices[1:], strict=False):
+        offset = builder.add(builder.mul(offset, size), index)
+    vector_type = context.get_value_type(_LanesType(array_type.dtype))
+    return builder.gep(builder.bitcast(array.data, vector_type.as_pointer()), [offset])
+
+
+def _get_lane_pointer(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+    vector = _get_lanes_pointer(context, builder, signature, arguments)
+    return builder.gep(builder.bitcast(vector, vector.type.pointee.element.as_pointer()), [arguments[2]])
 
 
 @intrinsic
@@ -188,3 +198,72 @@ def gather(typing_context: Any, array: Any, indices: Any) -> Any:
         return result
 
     return _LanesType(array.dtype)(array, indices), generate
+
+
+@intrinsic
+def load_lane(typing_context: Any, array: Any, index: Any, lane: Any) -> Any:
+    """Return one element of `load(array, index)`. Unlike indexing, this checks for no negative index."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.load(_get_lane_pointer(context, builder, signature, arguments))
+
+    return array.dtype(array, index, types.intp), generate
+
+
+@intrinsic
+def store_lane(typing_context: Any, array: Any, index: Any, lane: Any, value: Any) -> Any:
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        builder.store(arguments[3], _get_lane_pointer(context, builder, signature, arguments))
+        return context.get_dummy_value()
+
+    return types.none(array, index, types.intp, array.dtype), generate
+
+
+@intrinsic
+def count_lanes(typing_context: Any, condition: Any) -> Any:
+    """Return the number of true lanes."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        bits = builder.bitcast(arguments[0], ir.IntType(LANE_COUNT))
+        return builder.zext(builder.ctpop(bits), cgutils.intp_t)
+
+    return types.intp(condition), generate
+
+
+@intrinsic
+def gather_runs(typing_context: Any, array: Any, indices: Any) -> Any:
+    """Return `gather(array, indices + k)` for each k under RUN_LENGTH, with one load for each lane."""
+
+    def shuffle(builder: Any, first: Any, second: Any, pattern: Sequence[int]) -> Any:
+        return builder.shuffle_vector(
+            first, second, ir.Constant(ir.VectorType(cgutils.int32_t, len(pattern)), pattern)
+        )
+
+    def shuffle_runs(builder: Any, first: Any, second: Any, pattern: Sequence[int]) -> Any:
+        """Apply `pattern` to each pair of runs, which is one instruction on most CPUs."""
+        starts = range(0, LANE_COUNT, RUN_LENGTH)
+        offsets = [index if index < RUN_LENGTH else index - RUN_LENGTH + LANE_COUNT for index in pattern]
+        return shuffle(builder, first, second, [start + offset for start in starts for offset in offsets])
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        data = context.make_array(array)(context, builder, arguments[0]).data
+        run_pointer = ir.VectorType(data.type.pointee, RUN_LENGTH).as_pointer()
+        rows = []
+        for first_lane in range(RUN_LENGTH):
+            lanes = map(cgutils.int32_t, range(first_lane, LANE_COUNT, RUN_LENGTH))
+            addresses = [builder.gep(data, [builder.extract_element(arguments[1], lane)]) for lane in lanes]
+            runs = [builder.load(builder.bitcast(address, run_pointer), align=4) for address in addresses]
+            while len(runs) > 1:
+                both = list(range(2 * runs[0].type.count))
+                runs = [
+                    shuffle(builder, runs[index], runs[index + 1], both) for index in range(0, len(runs), 2)
+                ]
+            rows += runs
+        # Transpose each 4 x 4 block.
+        columns = []
+        for pattern in ((0, 4, 1, 5), (2, 6, 3, 7)):
+            low, high = (shuffle_runs(builder, rows[index], rows[index + 1], pattern) for index in (0, 2))
+            columns += [shuffle_runs(builder, low, high, pairs) for pairs in ((0, 1, 4, 5), (2, 3, 6, 7))]
+        return context.make_tuple(builder, signature.return_type, columns)
+
+    return types.UniTuple(_LanesType(array.dtype), RUN_LENGTH)(array, indices), generate

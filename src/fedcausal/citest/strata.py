@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.citest.covariances import LAYOUT_DTYPE, MIN_SIGNAL_TO_NOISE, Strata, convert_gram
+from fedcausal.citest.lanes import RUN_LENGTH
 from fedcausal.citest.selection import correct_selection
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
@@ -99,11 +100,11 @@ def build_strata(
         feature_total += int(counts.sum())
     primary_slot_counts, target_slot_counts = _count_slots(dictionary)
     packed = Strata(
-        covariances=np.zeros(block_total, np.float32),
+        covariances=np.zeros(block_total + RUN_LENGTH, np.float32),
         layout=layout,
         slots=np.concatenate([np.empty(0, np.uint8), *(answer["slots"] for answer in answers)]),
         noise_gains=np.zeros(feature_total, np.float32),
-        pair_values=np.zeros(2 * pair_total, np.float32),
+        pair_values=np.zeros(2 * pair_total + RUN_LENGTH, np.float32),
         pair_misfits=np.zeros(pair_total, np.float32),
         sites=np.array([stratum.site_index for stratum in strata], np.int64),
         record_counts=np.array([answer["gram"][0] for answer in answers], np.float64),

@@ -12,7 +12,21 @@ from numpy.typing import NDArray
 
 from fedcausal.citest.compilation import compile_subroutine
 from fedcausal.citest.covariances import Strata
-from fedcausal.citest.lanes import LANE_COUNT, broadcast, gather, load, maximum, minimum, select, store
+from fedcausal.citest.lanes import (
+    LANE_COUNT,
+    RUN_LENGTH,
+    broadcast,
+    count_lanes,
+    gather,
+    gather_runs,
+    load,
+    load_lane,
+    maximum,
+    minimum,
+    select,
+    store,
+    store_lane,
+)
 
 # Rows of `Workspace.fields`.
 VARIABLE, COUNT, PRIMARY_COUNT, FEATURE_OFFSET, IS_CONTINUOUS = range(5)
@@ -96,8 +110,8 @@ def gather_lanes(strata: Strata, variables: NDArray[np.int16], given_count: int,
                 load(fields, (a, _PAIR_OFFSET)) + load(fields, (b, _POSITION)),
                 load(fields, (b, _PAIR_OFFSET)) + load(fields, (a, _POSITION)),
             )
-            pair_count = maximum(gather(strata.pair_values, pair * 2), 1)
-            shift = maximum(gather(strata.pair_values, pair * 2 + 1), shift)
+            pair_values = gather_runs(strata.pair_values, pair + pair)
+            pair_count, shift = maximum(pair_values[0], 1), maximum(pair_values[1], shift)
             if a > b == given_count:
                 store(work.scalars, PAIR_MISFIT, gather(strata.pair_misfits, pair))
             least_count, greatest_count = (
@@ -116,50 +130,59 @@ def gather_lanes(strata: Strata, variables: NDArray[np.int16], given_count: int,
 @compile_subroutine
 def _gather_fields(strata: Strata, variables: NDArray[np.int16], given_count: int, work: Workspace) -> None:
     fields = work.fields
+    for lane in range(LANE_COUNT):
+        store_lane(
+            work.scalars, NOISE, lane, strata.noise_deviations[np.uintp(load_lane(work.jobs, 1, lane))]
+        )
     for position in range(given_count + 2):
         size = 0
         for lane in range(LANE_COUNT):
-            variable, stratum = variables[work.jobs[0, lane], position], work.jobs[1, lane]
-            entry = strata.layout[stratum, variable]
+            # An unsigned index needs no check for a negative value.
+            variable = np.uintp(variables[np.uintp(load_lane(work.jobs, 0, lane)), position])
+            entry = strata.layout[np.uintp(load_lane(work.jobs, 1, lane)), variable]
             count = (
                 entry.count
                 if position < given_count
                 else min(entry.count, strata.target_slot_counts[variable])
             )
             size = max(size, count)
-            fields[position, VARIABLE, lane], fields[position, COUNT, lane] = variable, count
-            fields[position, PRIMARY_COUNT, lane] = strata.primary_slot_counts[variable]
-            fields[position, FEATURE_OFFSET, lane] = entry.feature_offset
-            fields[position, _STORED_COUNT, lane], fields[position, _START, lane] = entry.count, entry.start
-            fields[position, _BLOCK_OFFSET, lane] = entry.block_offset
-            fields[position, _PAIR_OFFSET, lane], fields[position, _POSITION, lane] = (
-                entry.pair_offset,
-                entry.position,
-            )
-            fields[position, IS_CONTINUOUS, lane] = strata.is_continuous[variable]
-            work.curvatures[position, lane] = entry.curvature
-            work.scalars[NOISE, lane] = strata.noise_deviations[stratum]
+            store_lane(fields, (position, VARIABLE), lane, variable)
+            store_lane(fields, (position, COUNT), lane, count)
+            store_lane(fields, (position, PRIMARY_COUNT), lane, strata.primary_slot_counts[variable])
+            store_lane(fields, (position, FEATURE_OFFSET), lane, entry.feature_offset)
+            store_lane(fields, (position, IS_CONTINUOUS), lane, strata.is_continuous[variable])
+            store_lane(fields, (position, _STORED_COUNT), lane, entry.count)
+            store_lane(fields, (position, _START), lane, entry.start)
+            store_lane(fields, (position, _BLOCK_OFFSET), lane, entry.block_offset)
+            store_lane(fields, (position, _PAIR_OFFSET), lane, entry.pair_offset)
+            store_lane(fields, (position, _POSITION), lane, entry.position)
+            store_lane(work.curvatures, position, lane, entry.curvature)
         work.starts[position + 1] = work.starts[position] + size
 
 
 @compile_subroutine
 def _gather_block(covariances: NDArray[np.float32], a: int, b: int, work: Workspace) -> None:
     """Copy the covariances of positions a > b. They are stored with the later variable's features as rows."""
-    fields, starts = work.fields, work.starts
-    is_later = load(fields, (a, VARIABLE)) > load(fields, (b, VARIABLE))
-    a_stored, b_stored = load(fields, (a, _STORED_COUNT)), load(fields, (b, _STORED_COUNT))
-    row_offset = select(
-        is_later,
-        load(fields, (a, _BLOCK_OFFSET)) + a_stored * load(fields, (b, _START)),
-        load(fields, (b, _BLOCK_OFFSET)) + b_stored * load(fields, (a, _START)),
-    )
-    row_step, column_step = select(is_later, b_stored, 1), select(is_later, 1, a_stored)
-    a_count, b_count = load(fields, (a, COUNT)), load(fields, (b, COUNT))
-    for i in range(starts[a + 1] - starts[a]):
-        offset = row_offset
-        for j in range(starts[b + 1] - starts[b]):
-            # Element 0 of `covariances` is a reserved 0.
-            indices = select((a_count > i) & (b_count > j), offset, 0)
-            store(work.matrix, (starts[a] + i, starts[b] + j), gather(covariances, indices))
-            offset += column_step
-        row_offset += row_step
+    fields, starts, matrix = work.fields, work.starts, work.matrix
+    for i in range(starts[a], starts[a + 1]):
+        for j in range(starts[b], starts[b + 1]):
+            store(matrix, (i, j), 0)
+    for is_transposed in range(2):
+        later, earlier = (b, a) if is_transposed else (a, b)
+        is_stored = load(fields, (later, VARIABLE)) > load(fields, (earlier, VARIABLE))
+        row_count = select(is_stored, load(fields, (later, COUNT)), 0)
+        column_count, row_step = load(fields, (earlier, COUNT)), load(fields, (earlier, _STORED_COUNT))
+        offset = load(fields, (later, _BLOCK_OFFSET))
+        offset += load(fields, (later, _STORED_COUNT)) * load(fields, (earlier, _START))
+        for row in range(starts[later + 1] - starts[later] if count_lanes(is_stored) else 0):
+            row_length = select(row_count > row, column_count, 0)
+            for first in range(0, starts[earlier + 1] - starts[earlier], RUN_LENGTH):
+                runs = gather_runs(covariances, select(row_length > first, offset + first, 0))
+                for index in range(RUN_LENGTH):
+                    i, j = starts[later] + row, starts[earlier] + first + index
+                    if j < starts[earlier + 1]:
+                        cell = (max(i, j), min(i, j))
+                        store(
+                            matrix, cell, select(row_length > first + index, runs[index], load(matrix, cell))
+                        )
+            offset += row_step
