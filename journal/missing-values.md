@@ -111,5 +111,15 @@ hides itself, a discrete incomplete variable, and a duplicated cause. Each has 1
 Rejections fell from 20 to 7 of 240, and inconclusive verdicts from 20 to 7. Two direct effects at 30,000 rows became inconclusive.
 
 Six of the seven rejections have a variable that is never recorded beyond a threshold or for one sex, as the conditioner. Its
-relation to that cause cannot be estimated, and the correction does not extrapolate: no value counts as selected at under 0.15
-of the mean rate.
+relation to that cause cannot be extrapolated to the other patients.
+
+**Our mistake: single nulls did not show a lost edge.** Whole searches on these mechanisms lost the edge between age and a test that only the
+oldest quarter gets: the correction turned an effect of 0.19 into 0.005. To bound its amplification we had let every value be selected at 0.15
+of the mean rate or more, and that invented mass dominated the variance of a truncated age. Now the bound is a floor of 0.4 on each feature's
+variance, and a group is left uncorrected if it keeps under 0.4 of a continuous or ordinal anchor's variance. The floor alone, at 0.15, 0.3 or
+0.45, did not restore the effect given a second parent. Truncated ages kept at most 0.31 of their variance, and the simulator's logistic
+panels at least 0.48.
+
+Two of those 18 searches, both at 30,000 rows a site, are still worse than without the correction. With an "or" of two causes, a moment test
+becomes inconclusive and a complete-case test then removes the edge between the causes. With opposite signs, the two panels get an `unresolved`
+edge. Four false edges in the other searches are gone.

@@ -105,6 +105,12 @@ def test_variable_that_one_sex_lacks_keeps_its_other_verdicts(complete_columns):
     assert study.summarize_test("first", "third", "age").verdict == "independent"
 
 
+def test_variable_recorded_above_an_age_keeps_its_dependence_on_age(complete_columns):
+    study = Study([remove_values(complete_columns, ("third",), complete_columns["age"] > 0.8)])
+
+    assert study.summarize_test("age", "third").verdict == "dependent"
+
+
 def test_matrix_operations_match_numpy():
     values = np.random.default_rng(4).normal(size=(7, 50))
     covariance = np.cov(values)

@@ -23,15 +23,15 @@ def multiply_matrices(first: NDArray[Any], *others: NDArray[Any]) -> Matrix:
     return product
 
 
-def compute_whitening(covariance: Matrix) -> Matrix:
-    """Return the inverse of the lower Cholesky factor. A pivot under _MIN_PIVOT is raised to it."""
+def compute_whitening(covariance: Matrix, min_pivot: float = _MIN_PIVOT) -> Matrix:
+    """Return the inverse of the lower Cholesky factor. A pivot under `min_pivot` is raised to it."""
     whitening = np.eye(len(covariance))
-    _eliminate_rows(np.array(covariance, np.float64, order="C"), whitening)
+    _eliminate_rows(np.array(covariance, np.float64, order="C"), whitening, min_pivot)
     return whitening
 
 
-def invert_covariance(covariance: Matrix) -> Matrix:
-    whitening = compute_whitening(covariance)
+def invert_covariance(covariance: Matrix, min_pivot: float = _MIN_PIVOT) -> Matrix:
+    whitening = compute_whitening(covariance, min_pivot)
     return multiply_matrices(whitening.T, whitening)
 
 
@@ -45,11 +45,11 @@ def _add_product(first: Matrix, second: Matrix, result: Matrix) -> None:
 
 
 @compile_cached(error_model="numpy")
-def _eliminate_rows(covariance: Matrix, whitening: Matrix) -> None:
+def _eliminate_rows(covariance: Matrix, whitening: Matrix, min_pivot: float) -> None:
     """Apply symmetric Gaussian elimination to `covariance`, and the same row operations to `whitening`."""
     size = len(covariance)
     for step in range(size):
-        pivot = max(covariance[step, step], _MIN_PIVOT)
+        pivot = max(covariance[step, step], min_pivot)
         for row in range(step + 1, size):
             factor = covariance[step, row] / pivot
             for column in range(row, size):

@@ -156,14 +156,17 @@ def correct_selection(
     }
     regressions = []
     for members, anchor_list in zip(groups, anchor_lists, strict=True):
-        if anchor_list:
-            shift = sum((shifts[member] for member in members), np.zeros(1)) / len(members)
-            own_distributions = {anchor: distributions[anchor] for anchor in anchor_list}
-            regressions.append(_fit_regression(view, members, own_distributions, shift))
+        shift = sum((shifts[member] for member in members), np.zeros(1)) / len(members)
+        regression = _fit_regression(
+            view, members, {item: distributions[item] for item in anchor_list}, shift
+        )
+        if regression is not None:
+            regressions.append(regression)
         for member in members:
             pairs = view.find_pairs(member, np.arange(len(view.layout)))
             strata.pair_misfits[pairs] = np.maximum(strata.pair_misfits[pairs], _SHIFT_ERROR * sizes[member])
-            strata.pair_values[2 * pairs[anchor_list] + 1] *= _REMAINING_SHIFT_SHARE
+            if regression is not None:
+                strata.pair_values[2 * pairs[anchor_list] + 1] *= _REMAINING_SHIFT_SHARE
     _apply_regressions(view, regressions)
 
 
@@ -215,13 +218,21 @@ def _fit_regression(
     members: list[int],
     anchors: dict[int, FeatureDistribution],
     shifts: NDArray[np.float64],
-) -> _Regression:
-    anchor_features = [view.get_features(anchor) for anchor in anchors]
-    features = np.concatenate(anchor_features)
+) -> _Regression | None:
+    """Return None if the group has no anchor, or if it is recorded for only part of an anchor's range."""
+    targets = []
+    for anchor, distribution in anchors.items():
+        target = distribution.compute_selected_covariance(shifts[view.get_features(anchor)])
+        if target is None:
+            return None
+        targets.append(target)
+    if not targets:
+        return None
+    features = np.concatenate([view.get_features(anchor) for anchor in anchors])
     change = compute_precision_change(
         view.read_covariances(features, features),
-        list(anchors.values()),
-        [shifts[own] for own in anchor_features],
+        targets,
+        shifts[features],
         view.own_counts[members[0]] / view.record_count,
     )
     slopes = [

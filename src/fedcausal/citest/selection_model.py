@@ -14,9 +14,12 @@ from fedcausal.citest.matrices import Matrix, compute_whitening, invert_covarian
 
 # A continuous distribution is represented by this many equally likely values.
 _POINT_COUNT = 64
-# No value is taken to be selected at less than this multiple of the mean rate. That bounds the factor by
-# which a correction amplifies errors where a value excludes the group, as sex does for some tests.
-_MIN_RELATIVE_RATE = 0.15
+# A feature keeps at least this variance among the selected records, given the features before it. That
+# bounds the factor by which a correction amplifies errors where a group is never recorded for some values.
+_MIN_SELECTED_VARIANCE = 0.4
+# A variable whose selected values have less of its variance than this is truncated, as age is for a test
+# that only older patients get. Its polynomials cannot be extrapolated to the other values.
+_MAX_TRUNCATED_VARIANCE = 0.4
 # The mean of rate * (1 - rate) over the selected records, relative to its value at their mean rate.
 _RATE_VARIANCE_RATIO = 0.7
 _MIN_REJECTION_RATIO = 0.3
@@ -35,6 +38,7 @@ class FeatureDistribution:
             probabilities = (np.arange(_POINT_COUNT) + 0.5) / _POINT_COUNT
             codes = feature_map.grid.encode_values(marginal.get_quantiles(probabilities))
             self._weights = np.full(_POINT_COUNT, 1 / _POINT_COUNT)
+        self._has_polynomials = marginal.variable.type != "categorical" and len(slots) > 1
         is_kept = feature_map.slots == slots[:, None]
         features = multiply_matrices(is_kept, feature_map.table[: len(feature_map.slots), codes])
         features -= multiply_matrices(features, self._weights[:, None])
@@ -44,11 +48,17 @@ class FeatureDistribution:
         # Tied values can leave a feature without variance at the chosen points.
         self._deficit = np.eye(len(slots)) - _compute_covariance(self._features, self._weights)
 
-    def compute_selected_covariance(self, shifts: NDArray[np.float64]) -> Matrix:
-        """Return the features' covariance under the selection that moves their means by `shifts`."""
+    def compute_selected_covariance(self, shifts: NDArray[np.float64]) -> Matrix | None:
+        """Return the features' covariance under the selection that moves their means by `shifts`.
+
+        Return None if that selection truncates the variable.
+        """
         rates = 1 + multiply_matrices(shifts[None], self._features)[0]
-        weights = self._weights * np.maximum(rates, _MIN_RELATIVE_RATE)
-        return _compute_covariance(self._features, weights / np.cumsum(weights)[-1]) + self._deficit
+        weights = self._weights * np.maximum(rates, 0)
+        covariance = _compute_covariance(self._features, weights / np.cumsum(weights)[-1]) + self._deficit
+        if self._has_polynomials and covariance[0, 0] < _MAX_TRUNCATED_VARIANCE:
+            return None
+        return invert_covariance(invert_covariance(covariance, _MIN_SELECTED_VARIANCE))
 
 
 def _compute_covariance(features: Matrix, weights: NDArray[np.float64]) -> Matrix:
@@ -57,24 +67,20 @@ def _compute_covariance(features: Matrix, weights: NDArray[np.float64]) -> Matri
 
 
 def compute_precision_change(
-    covariance: Matrix,
-    distributions: Sequence[FeatureDistribution],
-    shifts: Sequence[NDArray[np.float64]],
-    observed_share: float,
+    covariance: Matrix, targets: Sequence[Matrix], shifts: NDArray[np.float64], observed_share: float
 ) -> Matrix:
     """Return the inverse covariance among the selected records, less the inverse of `covariance`.
 
-    `distributions` and `shifts` have one element for each variable of `covariance`. Selection changes the
-    inverse in two ways: in each variable's own block, by whatever gives it its selected covariance, and
-    along the linear predictor of a logistic selection, by the curvature of the logarithm of its rate.
+    `targets` holds each variable's own covariance among those records. Selection changes the inverse in
+    two ways: in each variable's own block, by whatever gives it its target, and along the linear
+    predictor of a logistic selection, by the curvature of the logarithm of its rate.
     """
-    precision, shift = invert_covariance(covariance), np.concatenate(shifts)[:, None]
+    precision, shift = invert_covariance(covariance), shifts[:, None]
     direction = multiply_matrices(precision, shift)
     mean_rate = observed_share * (1 + multiply_matrices(shift.T, direction).item())
     rejection = max(1 - mean_rate, _MIN_REJECTION_RATIO * (1 - observed_share))
     curvature = _RATE_VARIANCE_RATIO * (1 - rejection) / rejection
     selected = invert_covariance(precision + curvature * direction * direction.T)
-    targets = [item.compute_selected_covariance(own) for item, own in zip(distributions, shifts, strict=True)]
     # Iterative proportional scaling: set one variable's block and keep the others' regression on it.
     for _ in range(_SWEEP_COUNT):
         for target, stop in zip(targets, np.cumsum([len(target) for target in targets]), strict=True):
