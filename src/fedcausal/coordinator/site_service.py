@@ -45,6 +45,10 @@ _MAX_EXEMPT_OFFER_BYTES = 1024
 # A new leader derives the batches of unfinished searches by replay. Meanwhile, for at most this many
 # seconds, sites keep the work that they hold.
 _REPLAY_GRACE_PERIOD = 60.0
+# A poll can list a batch whose refusal the new leader missed. That batch is issued again only in the
+# site's next poll, so polls are short at the start of a term.
+_SHORT_POLL_PERIOD = 3.0
+_SHORT_POLL_DURATION = 0.2
 # Apart from the default executor, so that signature checks never delay the log's disk writes.
 _VERIFICATION_EXECUTOR = ThreadPoolExecutor(max_workers=8, thread_name_prefix="verification")
 
@@ -122,8 +126,10 @@ class SiteService:
             raise AuthorizationError(
                 f"site {site!r} must send an offer under its current token before it polls"
             )
-        deadline = time.monotonic() + POLL_DURATION
-        self.queues[site].record_poll(poll, time.monotonic())
+        now = time.monotonic()
+        may_be_stale = poll.held_batch_ids and now < self._started_at + _SHORT_POLL_PERIOD
+        deadline = now + (_SHORT_POLL_DURATION if may_be_stale else POLL_DURATION)
+        self.queues[site].record_poll(poll, now)
         while True:
             # The queues empty when the term ends. Reporting that would make sites drop work that is due.
             if self._is_stopped:
