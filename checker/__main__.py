@@ -115,10 +115,12 @@ def check_directory(
     history_directories: Annotated[
         list[Path] | None, typer.Argument(help="By default the run's own.")
     ] = None,
+    jobs: Annotated[int, typer.Option(help="Processes that compute the reference graphs.")] = 1,
 ) -> None:
     """Check a recorded history, and print the whole verdict."""
     directory = RunDirectory(run_directory)
-    verdict = check_history(directory, read_history(*history_directories or [directory.history_directory]))
+    history = read_history(*history_directories or [directory.history_directory])
+    verdict = check_history(directory, history, jobs)
     print(msgspec.json.format(msgspec.json.encode(verdict)).decode())
     raise typer.Exit(int(bool(verdict.violations)))
 

@@ -1,9 +1,11 @@
 """One run on this machine, with a process for each replica and site."""
 
 import contextlib
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Literal
+from unittest import mock
 
 import msgspec
 
@@ -36,12 +38,15 @@ class RunOptions(msgspec.Struct, frozen=True):
 
 
 def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
-    """Even seeds have 3 replicas, and odd seeds 5."""
+    """Even seeds have 3 replicas, and odd seeds 5.
+
+    Replicas on one host run no standby search, so three seeds of four give each its own loopback address.
+    """
+    hosts = [f"127.0.0.{1 if seed % 4 == 2 else 11 + index}" for index in range(1 + (5 if seed % 2 else 3))]
     with contextlib.ExitStack() as stack:
-        addresses = [
-            ReplicaAddress("127.0.0.1", reserve_port(stack), reserve_port(stack))
-            for _ in range(1 + (5 if seed % 2 else 3))
-        ]
+        addresses = [ReplicaAddress(host, reserve_port(stack), reserve_port(stack)) for host in hosts]
+        # An outbound proxy cannot reach them. The nodes inherit the setting.
+        stack.enter_context(mock.patch.dict(os.environ, no_proxy=",".join(hosts)))
         plan = prepare_run(directory, seed, options.size, addresses)
         recorder = stack.enter_context(contextlib.closing(Recorder(directory.history_directory, "analysts")))
         supervisor = stack.enter_context(contextlib.closing(Supervisor(directory, recorder)))

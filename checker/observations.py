@@ -11,7 +11,7 @@ import msgspec
 
 from checker.history import Exchange, History
 from checker.plan import RunDirectory
-from checker.wire import Json
+from checker.wire import CanonicalKey, Json, canonicalize_key
 from fedcausal.protocol import site_messages as messages
 
 _Message = TypeVar("_Message")
@@ -91,6 +91,19 @@ class Observations:
     def graphs(self) -> dict[str, Json]:
         """The first graph that was read for each search id."""
         return {published["search_id"]: published["graph"] for _, _, published in reversed(self.graph_reads)}
+
+    @cached_property
+    def test_reads(self) -> list[tuple[Exchange, tuple[str, CanonicalKey], Json | None]]:
+        """Each test that an analyst asked for or was listed, with its roster version. None is undecided."""
+        reads = []
+        for exchange, version, content in self.find_responses(r"/v1/rosters/(\w+)/tests(|/find|/decide)"):
+            if exchange.method == "GET":
+                keys, tests = [test["summary"]["key"] for test in content["tests"]], content["tests"]
+            else:
+                keys, tests = self.decode_json(exchange.request)["keys"], content
+            pairs = zip(keys, tests, strict=True)
+            reads += [(exchange, (version, canonicalize_key(key)), test) for key, test in pairs]
+        return reads
 
     @cached_property
     def rosters(self) -> dict[str, Json]:

@@ -27,7 +27,7 @@ class Verdict(msgspec.Struct, kw_only=True):
     failovers: list[Failover] = []
 
 
-def list_checks(observations: Observations) -> dict[str, Iterator[str]]:
+def list_checks(observations: Observations, job_count: int = 1) -> dict[str, Iterator[str]]:
     """Return each promise's violations. A check runs only when its iterator is read."""
     exports = Exports(observations.directory)
     return {
@@ -36,15 +36,15 @@ def list_checks(observations: Observations) -> dict[str, Iterator[str]]:
         "P3": disclosure.check_disclosure(observations, exports),
         "P4": budget.check_budgets(observations, exports),
         "P5": availability.check_availability(observations, exports),
-        "P6": accuracy.check_reference(observations, exports),
+        "P6": accuracy.check_reference(observations, exports, job_count),
         "P7": accuracy.check_site_differences(observations),
         "P8": disclosure.check_repeated_answers(observations, exports),
     }
 
 
-def check_history(directory: RunDirectory, history: History) -> Verdict:
+def check_history(directory: RunDirectory, history: History, job_count: int = 1) -> Verdict:
     observations = Observations(directory, history)
-    violations = {promise: list(found) for promise, found in list_checks(observations).items()}
+    violations = {promise: list(found) for promise, found in list_checks(observations, job_count).items()}
     violations["harness"] = _list_recording_gaps(observations)
     return Verdict(
         seed=observations.plan.seed,
@@ -86,7 +86,7 @@ def _count_events(observations: Observations) -> dict[str, int]:
         counts.update(f"exclusion/{site['reason']}" for site in status["excluded_sites"])
     counts["latest_read/labelled"] = sum(read[2]["possibly_not_latest"] for read in observations.graph_reads)
     counts["exchanges"] = len(observations.history.exchanges)
-    counts["test_reads"] = len(decided_tests.list_test_reads(observations))
+    counts["test_reads"] = len(observations.test_reads)
     for release in observations.distinct_releases:
         counts[
             "answers/table" if "counts" in decode_arrays(release.body) else f"answers/{release.query['type']}"

@@ -97,8 +97,20 @@ study had 17 or more variables and no planted triangles. Four runs did not start
 ## Second pass: commit 594f25e
 
 The check was repeated after the last changes to the search, with the same limits and the study that has the planted triangles.
-Its figures are in [guarantees.md](../docs/guarantees.md). All 200 `mixed` runs started.
+All 200 `mixed` runs started.
 Commit 99a00ca, which keeps a local cluster's traffic away from a proxy, came later and was not part of it.
+
+P1 to P6 and P8 held in all 326 runs, and P7 failed in `mixed` seeds 161 and 198.
+
+| Profile | Runs | Concurrent runs on 8 cores | Faults | Graphs | Median time to publish | Worst |
+|---|---|---|---|---|---|---|
+| `none` | 25 | 1 | 0 | 397 | 2.8 s | 5.5 s |
+| `none` | 25 | 4 | 0 | 319 | 15.7 s | 25.9 s |
+| `site_failures` | 25 | 4 | 242 | 247 | 20.0 s | 39.9 s |
+| `mixed` | 200 | 4 | 7,552 | 1,459 | 31.5 s | 98.8 s |
+
+An interrupted search was published a median of 0.7 s after a leader kill (worst 2.5 s) and 2.1 s after a pause (worst 4.1 s;
+9 of 50 over 3 s). The run on separate machines put the 40 sites on 10 machines, replaced none, and saw no search pause.
 
 Seeds 0 to 199 were used again, to revisit the failures. Those four seeds guided a fix ([second-site.md](second-site.md)), so
 they are no independent evidence for it. They now pass, and the reference on the first pass's exact four studies has their false
@@ -124,3 +136,60 @@ effects below 0.012. Raising that limit was not tried.
 Searches were slower than in the first pass: a median of 2.8 s against 1.0 s without faults, and 0.7 s against 0.3 s after a
 leader kill. The study has 6 more variables, and a `mixed` run now has about 150 row-level answers instead of 16. The two
 changes, to the study and to the product, were not measured apart.
+
+## Full disks, added cohorts, clones and replacement
+
+The documents promised all four, and no run had them. They come from a second random stream on top of the earlier faults,
+so those are as frequent as before.
+
+| How to fill a disk | Verdict |
+|---|---|
+| Patch the product's write functions | Not built. The unit tests do that, and it misses any write that the patch does not know. |
+| A small tmpfs for each node | Not built. It needs root or user namespaces. The run on separate machines fills a real file system instead. |
+| `RLIMIT_FSIZE` of 0, set from outside | Chosen. Every write fails, with EFBIG instead of ENOSPC. It also stopped the recorder, which now writes through a pipe to a process outside the node. |
+
+P4 had summed all of a site's charges, which is wrong for added cohorts. Using the ledger's own snapshot indices would trust
+the code under test. The checker knows from the exports which cohorts share patients, sums by patient, and compares the total that
+each entry states in both directions. `fedcausal reference` reads one cohort for each site, so P6 composes several references' answers.
+
+Six bugs were planted in copies of the product, three at a time, with 6 runs for each copy. For the second copy, the new faults
+were three times as frequent.
+
+| Bug | Runs that reported it | As |
+|---|---|---|
+| A replacement adds the new replica and keeps the old | 3, and in a fourth it was never confirmed | P1, P5 |
+| No compare-and-swap on the ledger's head | 2 | P4: a fork, a second charge, a lost entry |
+| A refreshed snapshot is charged in parallel | 3 | P4: the stated total is too low |
+| The roster takes only a site's first cohort | At least 3 | P2 |
+| A site ignores a failed write of its ledger | 3 | P4 |
+| A replica ignores a failed write of its log | 1, presumably | P2 and P5, not the rule about a majority of full disks |
+
+The first copy also had the last three bugs, and none of them was reported. For the roster, that was a fault of the checker: it took an
+offer without a confirmation to be able to take effect at any later time. Every site's first attempt meets a follower, so the first
+offer stayed valid for ever. The edited history had not shown this, because the edit removed the failed attempts. Only a request without any
+response now stays open, for 30 s. The rule about a majority of full disks has been triggered by an edited history only.
+
+## When does a search continue?
+
+The time to publication includes the rest of the search. A thread for each replica now polls the search's status every 50 ms.
+
+| Sign of progress | Verdict |
+|---|---|
+| A new leader, or a changed phase | Rejected. The phase changes before any work is done. |
+| More tests than before the fault | Rejected. The next leader commits the lost leader's last report, which looks like progress. |
+| More tests than in the first quorum read after the fault, a new roster, or the graph | Chosen. It is an upper bound, since progress is reported every 0.25 s and that read may already hold some. |
+
+Two rounds were added in which a site has new records, so that the search cannot continue until the site has found the next leader.
+They confirmed the suspect of the first pass. After a pause, both trials took 3.2 s while a site waited for its 2 s response timeout
+(commit f39547f, on a busy machine). Once sites were told of elections, the median was 1.6 s and the worst of 16 was 2.2 s (commit c4e42d7).
+
+## A pause on separate machines
+
+Stopping sites pauses nothing, because a site that has answered may go offline. Now 30 sites add a cohort and crash as they send its
+first answer. The next search pauses until they are restarted.
+
+## Rehearsal: commit c4e42d7
+
+Seeds 4000 to 4095 had no violation in 96 `mixed` runs, 64 other runs and one run on 48 machines. There, a search continued 1.3 and 3.3 s
+after a leader kill, and 2.3 and 2.4 s after a pause. In the slow case the next leader served reads after 1.0 s, and then loaded
+answers for 1.7 s.

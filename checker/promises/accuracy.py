@@ -1,7 +1,11 @@
 """P6 and P7: each graph equals the pooled reference, and has no edge from differences between sites."""
 
+import multiprocessing
 from collections.abc import Iterator, Sequence
-from itertools import combinations
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from itertools import chain, combinations, groupby
+from pathlib import Path
 
 import msgspec
 
@@ -10,6 +14,7 @@ from checker.observations import Observations
 from checker.study import LINKED_GROUPS, PLANTED_VARIABLES
 from checker.wire import Json
 from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.roster import ExcludedSite, Roster, RosterSite
@@ -24,15 +29,15 @@ MAX_CHANCE_EFFECT = 0.02
 class _PooledCohorts(PooledSites):
     """The reference has one cohort for each site, so each added cohort is answered by one of its own."""
 
-    def __init__(self, exports: Exports, roster: Json, seed: int) -> None:
+    def __init__(self, dictionary: Dictionary, paths: dict[str, Path], roster: Json, seed: int) -> None:
         def open_cohort(cohort: Json) -> Source:
-            return open_source(exports.paths[cohort["cohort_id"]], exports.dictionary)
+            return open_source(paths[cohort["cohort_id"]], dictionary)
 
         tables = {site["name"]: open_cohort(site["cohorts"][0]) for site in roster["sites"]}
-        super().__init__(exports.dictionary, tables, seed, thread_count=1)
+        super().__init__(dictionary, tables, seed, thread_count=1)
         self._additions = {
             cohort["cohort_id"]: PooledSites(
-                exports.dictionary, {site["name"]: open_cohort(cohort)}, seed, thread_count=1
+                dictionary, {site["name"]: open_cohort(cohort)}, seed, thread_count=1
             )
             for site in roster["sites"]
             for cohort in site["cohorts"][1:]
@@ -56,21 +61,42 @@ class _PooledCohorts(PooledSites):
         return [answers[key] for key in keys]
 
 
-def check_reference(observations: Observations, exports: Exports) -> Iterator[str]:
+def check_reference(observations: Observations, exports: Exports, job_count: int = 1) -> Iterator[str]:
     """The same as `fedcausal reference --seed N --roster-from GRAPH`, on the exports that the roster pins."""
-    for version, roster in observations.rosters.items():
-        graphs = {
-            key: graph for key, graph in observations.graphs.items() if graph["roster_version"] == version
-        }
-        if not graphs:
+    graphs = sorted(observations.graphs.items(), key=lambda item: item[1]["roster_version"])
+    compare_graphs = partial(
+        _compare_graphs, exports.dictionary, exports.paths, observations.rosters, observations.plan.seed
+    )
+    if job_count == 1:
+        yield from compare_graphs(graphs)
+        return
+    size = len(graphs) // job_count + 1
+    with ProcessPoolExecutor(job_count, multiprocessing.get_context("spawn")) as executor:
+        chunks = [graphs[start : start + size] for start in range(0, len(graphs), size)]
+        yield from chain.from_iterable(executor.map(compare_graphs, chunks))
+
+
+def _compare_graphs(
+    dictionary: Dictionary,
+    paths: dict[str, Path],
+    rosters: dict[str, Json],
+    seed: int,
+    graphs: list[tuple[str, Json]],
+) -> list[str]:
+    """`graphs` has search ids with their graphs, grouped by roster version."""
+    violations = []
+    for version, group in groupby(graphs, key=lambda item: item[1]["roster_version"]):
+        # A roster that no replica served violates P2.
+        if version not in rosters:
             continue
-        sites = _PooledCohorts(exports, roster, observations.plan.seed)
-        for search_id, graph in graphs.items():
+        sites = _PooledCohorts(dictionary, paths, rosters[version], seed)
+        for search_id, graph in group:
             document = msgspec.convert(graph, GraphDocument)
             result = run_reference(sites, document.settings, document.excluded_sites)
             expected = msgspec.json.decode(msgspec.json.encode(result.graph))
             if fields := [name for name in expected | graph if expected.get(name) != graph.get(name)]:
-                yield f"graph {search_id} differs from the reference for roster {version} in {fields}"
+                violations.append(f"graph {search_id} differs from the reference for {version} in {fields}")
+    return violations
 
 
 def check_site_differences(observations: Observations) -> Iterator[str]:

@@ -14,7 +14,7 @@ _Key = tuple[str, CanonicalKey]
 
 
 def check_decided_tests(observations: Observations) -> Iterator[str]:
-    reads = list_test_reads(observations)
+    reads = observations.test_reads
     decided_by: dict[_Key, Exchange] = {}
     first_tests: dict[_Key, Json] = {}
     for exchange, key, test in sorted(reads, key=lambda read: read[0].end):
@@ -33,19 +33,6 @@ def check_decided_tests(observations: Observations) -> Iterator[str]:
             yield f"test {key} was decided in {decided_by[key]} but undecided in {exchange}"
     yield from _check_pages(observations)
     yield from _check_final_listings(reads, decided_by)
-
-
-def list_test_reads(observations: Observations) -> list[tuple[Exchange, _Key, Json | None]]:
-    reads = []
-    for exchange, version, content in observations.find_responses(r"/v1/rosters/(\w+)/tests(|/find|/decide)"):
-        if exchange.method == "GET":
-            keys, tests = [test["summary"]["key"] for test in content["tests"]], content["tests"]
-        else:
-            keys, tests = observations.decode_json(exchange.request)["keys"], content
-        reads += [
-            (exchange, (version, canonicalize_key(key)), test) for key, test in zip(keys, tests, strict=True)
-        ]
-    return reads
 
 
 def _check_pages(observations: Observations) -> Iterator[str]:

@@ -12,7 +12,6 @@ import msgspec
 from checker.exports import Exports
 from checker.history import Exchange
 from checker.observations import Observations
-from checker.promises.decided_tests import list_test_reads
 from checker.promises.disclosure import MIN_RECORD_COUNT
 from checker.wire import FINAL_STATES, Json, canonicalize_key, list_graph_tests
 from fedcausal.evidence.verification import verify_bundle
@@ -28,7 +27,7 @@ def check_graphs(observations: Observations, exports: Exports) -> Iterator[str]:
     yield from _check_graph_reads(observations)
     yield from _check_latest_graph(observations)
     yield from _check_bundles(observations)
-    tests = {key: test for _, key, test in list_test_reads(observations) if test}
+    tests = {key: test for _, key, test in observations.test_reads if test}
     for search_id, graph in observations.graphs.items():
         yield from _check_roster(observations, search_id, graph)
         yield from _check_snapshots(observations, exports, search_id, graph)
