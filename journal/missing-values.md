@@ -123,3 +123,11 @@ panels at least 0.48.
 Two of those 18 searches, both at 30,000 rows a site, are still worse than without the correction. With an "or" of two causes, a moment test
 becomes inconclusive and a complete-case test then removes the edge between the causes. With opposite signs, the two panels get an `unresolved`
 edge. Four false edges in the other searches are gone.
+
+## A variable that few records have
+
+A child of z with 3% of its values, in 600,000 records, was "fixed given z" and so untestable, and 17 of 18 edges stayed `unresolved`. The
+basis of z had 8 polynomials, which suits its own count. Their covariances with the sparse variable were mostly noise, and explained it. Now a
+covariance with a polynomial beyond the cubic is set to 0 if that polynomial would not be kept at the pair's count and the value is within 3
+deviations of its noise. The study then has 12 edges, 7 of them `unresolved`. In 60 null studies and 12 searches with panels, no count of
+errors moved by more than 1.

@@ -7,6 +7,9 @@ from fedcausal.analysis.pair_flags import flag_pairs
 from fedcausal.protocol.graph_document import Edge, Separation
 from tests.citest.studies import Study
 
+# Far above the sampling error, so that no null test is borderline by itself.
+MIN_EFFECT = 0.03
+
 
 def flag_study(study, arrows, separation):
     """Return the flags of each edge, and `separation` as it is published."""
@@ -14,7 +17,9 @@ def flag_study(study, arrows, separation):
         Edge(cause, effect, "tail", "arrow", "adjacent", weakest_test=study.summarize_test(cause, effect))
         for cause, effect in arrows
     ]
-    edges, (flagged,) = flag_pairs(study.create_tester(), study.dictionary.names, edges, [separation])
+    edges, (flagged,) = flag_pairs(
+        study.create_tester(min_effect=MIN_EFFECT), study.dictionary.names, edges, [separation]
+    )
     return {(edge.source, edge.target): edge.flags for edge in edges}, flagged
 
 
@@ -68,7 +73,7 @@ def test_separation_by_a_cancelling_set_is_borderline_under_noise(noise_seed):
 
     flags, separation = flag_study(study, [("x", "c"), ("y", "c"), ("x", "w")], Separation("x", "y", ("c",)))
 
-    assert "borderline" not in study.summarize_test("x", "y", "c").flags
+    assert "borderline" not in study.summarize_test("x", "y", "c", min_effect=MIN_EFFECT).flags
     assert separation.borderline == is_noisy
     assert ("borderline" in flags["x", "w"]) == is_noisy
     assert flags["x", "c"] == ()

@@ -111,6 +111,15 @@ def test_variable_recorded_above_an_age_keeps_its_dependence_on_age(complete_col
     assert study.summarize_test("age", "third").verdict == "dependent"
 
 
+def test_variable_that_few_records_have_is_not_a_function_of_noisy_polynomials():
+    rng = np.random.default_rng(5)
+    z, *noises = rng.normal(size=(14, 200_000))
+    columns = {f"child_{index:02d}": z + noise for index, noise in enumerate(noises)}
+    study = Study([remove_values({**columns, "z": z}, ("child_00",), rng.random(len(z)) < 0.042)])
+
+    assert study.compute_record("child_00", "child_01", "z")["site_count"] == 1
+
+
 def test_matrix_operations_match_numpy():
     values = np.random.default_rng(4).normal(size=(7, 50))
     covariance = np.cov(values)

@@ -17,6 +17,7 @@ DIAGONAL_NOISE_RATIO = 10 / 7
 
 # A feature with less of its variance left than this repeats earlier ones, apart from rounding.
 _MIN_NEW_VARIANCE = 0.01
+_MIN_POLYNOMIAL_Z = 3.0
 
 
 class Strata(NamedTuple):
@@ -129,6 +130,8 @@ def convert_gram(
             _transform_block(
                 block, transforms, first_columns, first.count, second_columns, second.count, output
             )
+            if a != b:
+                _drop_noisy_polynomials(strata, a, first, b, second, deviation / count, output)
 
 
 @compile_subroutine
@@ -233,9 +236,9 @@ def _orthonormalize_features(
             mean += row[i] * block[-1, i]
         # Centering adds the noise of the intercept's entries.
         energy += mean * mean
-        # A polynomial of high degree refines the fit only slightly, so it must be further above its noise.
-        min_ratio = MIN_SIGNAL_TO_NOISE * (1 if strata.is_categorical[variable] else min(max(feature, 1), 4))
-        min_variance = min_ratio * DIAGONAL_NOISE_RATIO * deviation * energy / count + 1e-6 * mean * mean
+        min_variance = (
+            _get_min_ratio(strata, variable, feature) * deviation * energy / count + 1e-6 * mean * mean
+        )
         if variance > max(min_variance, _MIN_NEW_VARIANCE * block[feature, feature], 1e-12):
             for i in range(feature + 1):
                 row[i] /= math.sqrt(variance)
@@ -244,6 +247,42 @@ def _orthonormalize_features(
             entry.count += 1
         elif not strata.is_categorical[variable]:
             break
+
+
+@compile_subroutine
+def _get_min_ratio(strata: Strata, variable: int, feature: int) -> float:
+    """Return the least ratio of a feature's variance to the noise off the diagonal.
+
+    A polynomial of high degree refines the fit only slightly, so it must be further above its noise.
+    """
+    factor = 1 if strata.is_categorical[variable] else min(max(feature, 1), 4)
+    return factor * MIN_SIGNAL_TO_NOISE * DIAGONAL_NOISE_RATIO
+
+
+@compile_subroutine
+def _drop_noisy_polynomials(
+    strata: Strata, a: int, first: Any, b: int, second: Any, noise: float, block: NDArray[np.float32]
+) -> None:
+    """Set to 0 the covariances of higher polynomials that the noise hides at this pair's record count.
+
+    A variable's basis suits its own count. Against a variable that few records have, its higher polynomials
+    would explain that variable's noise, until the variable seems to be a function of them.
+    """
+    for i in range(first.count):
+        first_gain = strata.noise_gains[first.feature_offset + i]
+        is_first_noisy = _is_noisy_polynomial(strata, a, i, noise * first_gain)
+        for j in range(second.count):
+            second_gain = strata.noise_gains[second.feature_offset + j]
+            if is_first_noisy or _is_noisy_polynomial(strata, b, j, noise * second_gain):
+                value = block[i * second.count + j]
+                if value * value < (_MIN_POLYNOMIAL_Z * noise) ** 2 * first_gain * second_gain:
+                    block[i * second.count + j] = 0
+
+
+@compile_subroutine
+def _is_noisy_polynomial(strata: Strata, variable: int, feature: int, noise: float) -> bool:
+    is_higher = feature >= strata.target_slot_counts[variable] and not strata.is_categorical[variable]
+    return is_higher and _get_min_ratio(strata, variable, feature) * noise > 1
 
 
 @compile_subroutine
