@@ -41,7 +41,7 @@ def test_run_does_not_send_loopback_requests_to_the_outbound_proxy(tmp_path, mon
     assert read_graph(tmp_path / "output").edges
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGKILL])
 def test_no_process_outlives_an_interrupted_run(tmp_path, signal_number):
     study = create_study(tmp_path / "study", variable_count=30, row_count=1_500_000)
     (tmp_path / "temporary").mkdir()
@@ -50,8 +50,10 @@ def test_no_process_outlives_an_interrupted_run(tmp_path, signal_number):
         stderr=subprocess.PIPE,
         text=True,
         env=os.environ | {"TMPDIR": str(tmp_path / "temporary")},
-        # A background job's shell may have set SIGINT to be ignored.
-        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+        # A background job's shell may have set SIGINT and SIGHUP to be ignored.
+        preexec_fn=lambda: [
+            signal.signal(number, signal.SIG_DFL) for number in (signal.SIGINT, signal.SIGHUP)
+        ],
     ) as process:
         assert any(re.match(r" *[0-9.]+ s ", line) for line in process.stderr)
         descendants = set(list_descendants(process.pid, list_processes()))

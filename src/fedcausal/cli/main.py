@@ -67,8 +67,10 @@ def main() -> None:
 
 
 def run_app() -> None:
-    # SIGTERM unwinds like Ctrl-C, so that child processes and temporary files are removed.
-    signal.signal(signal.SIGTERM, lambda number, frame: sys.exit(128 + number))
+    # These unwind like Ctrl-C, so that child processes and temporary copies of records are removed.
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(signal_number) != signal.SIG_IGN:
+            signal.signal(signal_number, lambda number, frame: sys.exit(128 + number))
     # A name that the terminal's encoding lacks is escaped, as on standard error.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")

@@ -4,6 +4,7 @@ import multiprocessing
 import os
 import shutil
 import signal
+import sys
 import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
@@ -89,7 +90,8 @@ def _prepare_worker() -> None:
             parent.join()
         os._exit(1)
 
-    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    # The executor of Python 3.11.2 never shuts down if its workers die, so there they finish their parts.
+    signal.signal(signal.SIGINT, signal.SIG_DFL if sys.version_info >= (3, 11, 7) else signal.SIG_IGN)
     threading.Thread(target=exit_with_parent, daemon=True).start()
 
 
