@@ -282,7 +282,8 @@ def _run_in_background(function: Callable[[], ResponseT]) -> futures.Future[Resp
 
 def build_test_key(x: str, y: str, given: Iterable[str] = (), method: MethodName = "moment") -> TestKey:
     """Return the canonical key for names in any order."""
-    return TestKey(min(x, y), max(x, y), tuple(sorted(set(given))), method=method)
+    names = {given} if isinstance(given, str) else set(given)
+    return TestKey(min(x, y), max(x, y), tuple(sorted(names)), method=method)
 
 
 def build_test_frame(tests: Iterable[api.DecidedTest]) -> "pandas.DataFrame":

@@ -1,6 +1,6 @@
 """The settings that an analyst submits with a search."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
@@ -55,11 +55,18 @@ class SearchSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     site_timeout: Annotated[float, Meta(gt=0)] = 300.0
 
 
+def _convert_array(value: Any) -> object:
+    """Accept NumPy and pandas values, such as a data frame's columns."""
+    if not hasattr(value, "tolist"):
+        raise TypeError(f"a setting cannot have type {type(value).__name__}")
+    return value.tolist()
+
+
 def override_settings(settings: SearchSettings, **overrides: object) -> SearchSettings:
     """Return validated settings. A keyword names a field of `SearchSettings` or of `Thresholds`."""
     try:
         fields = msgspec.to_builtins(settings)
-        for name, value in msgspec.to_builtins(overrides).items():
+        for name, value in msgspec.to_builtins(overrides, enc_hook=_convert_array).items():
             (fields["thresholds"] if name in Thresholds.__struct_fields__ else fields)[name] = value
         return msgspec.convert(fields, SearchSettings)
     except (msgspec.ValidationError, TypeError) as error:
