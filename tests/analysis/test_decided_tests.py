@@ -85,3 +85,25 @@ def test_damaged_segment_is_decoded_or_refused_with_input_error():
         except InputError:
             continue
         assert len(batch) == len(records) == 3
+
+
+def test_tests_being_computed_are_undecided_and_stay_so_after_a_failure(monkeypatch):
+    monkeypatch.setattr(decided_tests, "MAX_SEGMENT_TEST_COUNT", 2)
+    batch = build_batch([(0, y, (), ()) for y in range(1, 6)])
+    generator, seen = np.random.default_rng(3), []
+
+    def commit_segment(segment):
+        seen.append(decided.find_records(batch)[0].sum())
+        if len(seen) == 2:
+            raise ConnectionError
+
+    decided = DecidedTests(commit_segment=commit_segment)
+    with pytest.raises(ConnectionError):
+        decided.decide_tests(batch, lambda part: draw_records(generator, len(part)))
+    is_decided, first_records = decided.find_records(batch)
+    assert (is_decided.tolist(), len(decided)) == ([True, True, False, False, False], 2)
+
+    records = decided.decide_tests(batch, lambda part: draw_records(generator, len(part)))
+    assert seen == [0, 2, 2, 4]
+    assert records[:2].tobytes() == first_records[:2].tobytes()
+    assert records.tobytes() == decided.find_records(batch)[1].tobytes()

@@ -52,7 +52,7 @@ def test_enumeration_stops_beyond_its_limit():
 def list_violations(marks):
     graph = MarkedGraph(3, [(0, 1), (0, 2), (1, 2)])
     for (a, b), mark in marks.items():
-        graph.marks[a][b] = mark
+        graph.set_mark(a, b, mark)
     return [set(ends) for ends in find_ancestral_violations(graph)]
 
 

@@ -15,7 +15,8 @@ def apply_rule(rule, edges, noncolliders="", colliders="", unconfounded="", path
     parsed = [(NAMES.index(edge[0]), edge[1], edge[3], NAMES.index(edge[4])) for edge in edges.split()]
     graph = MarkedGraph(len(NAMES), sorted((min(a, b), max(a, b)) for a, _, _, b in parsed))
     for a, left, right, b in parsed:
-        graph.marks[b][a], graph.marks[a][b] = MARKS[left], MARKS[right]
+        graph.set_mark(b, a, MARKS[left])
+        graph.set_mark(a, b, MARKS[right])
     texts = {
         FactKind.NONCOLLIDER: noncolliders,
         FactKind.COLLIDER: colliders,

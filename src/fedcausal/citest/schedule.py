@@ -109,8 +109,8 @@ def _measure_tests(
 @compile_subroutine
 def _count_conditioners(z: NDArray[np.int16], row: int) -> int:
     count = 0
-    for column in range(z.shape[1]):
-        count += z[row, column] != NO_VARIABLE
+    while count < z.shape[1] and z[row, count] != NO_VARIABLE:
+        count += 1
     return count
 
 
@@ -141,6 +141,8 @@ def _sort_tests(
         offsets[given_count] += 1
         schedule.rows[test] = row
         for column in range(z.shape[1]):
+            if z[row, column] == NO_VARIABLE:
+                break
             schedule.variables[test, column] = z[row, column]
         schedule.variables[test, given_count], schedule.variables[test, given_count + 1] = x[row], y[row]
         for column in range(schedule.restriction.shape[1]):

@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Iterable, Iterator
 from enum import IntEnum
-from itertools import chain, compress
+from itertools import compress
 
 from fedcausal.graph.bitsets import unite_reachable
 
@@ -28,19 +28,24 @@ End = tuple[int, int]
 class MarkedGraph:
     def __init__(self, node_count: int, pairs: Iterable[tuple[int, int]]) -> None:
         """Create edges with circles at both ends. Neighbours are listed in the order of `pairs`."""
-        # marks[a][b] is the mark at b on the edge between a and b.
+        # marks[a][b] is the mark at b on the edge between a and b. Only `set_mark` may change it.
         self.marks: list[dict[int, Mark]] = [{} for _ in range(node_count)]
         for a, b in pairs:
             self.marks[a][b] = self.marks[b][a] = Mark.CIRCLE
-        self._ends = [(a, b) for a, row in enumerate(self.marks) for b in row]
+        self.ends = [(a, b) for a, row in enumerate(self.marks) for b in row]
+        # One byte for each of `ends`.
+        self.packed_marks = bytearray([Mark.CIRCLE]) * len(self.ends)
+        self._end_indices = dict(zip(self.ends, range(len(self.ends)), strict=True))
         self._common_neighbors: dict[End, list[int]] = {}
+        self._descendants: list[int] | None = None
+
+    def set_mark(self, a: int, b: int, mark: Mark) -> None:
+        if Mark.TAIL in (mark, self.marks[a][b]):
+            self._descendants = None
+        self.marks[a][b] = self.packed_marks[self._end_indices[a, b]] = mark
 
     def iterate_ends(self, mark: Mark) -> Iterator[End]:
-        return compress(self._ends, self.pack_marks().translate(_SELECTORS[mark]))
-
-    def pack_marks(self) -> bytes:
-        """Return one byte for each end, in the order of `marks`."""
-        return bytes(chain.from_iterable(map(dict.values, self.marks)))
+        return compress(self.ends, self.packed_marks.translate(_SELECTORS[mark]))
 
     def list_common_neighbors(self, a: int, b: int) -> list[int]:
         """The result is cached, because only marks change. The caller must not modify it."""
@@ -63,7 +68,9 @@ class MarkedGraph:
 
     def find_descendants(self) -> list[int]:
         """Return for each node the bitset of itself and the nodes that its tails lead to."""
-        return self._unite_over_descendants([1 << node for node in range(len(self.marks))])
+        if self._descendants is None:
+            self._descendants = self._unite_over_descendants([1 << node for node in range(len(self.marks))])
+        return list(self._descendants)
 
     def find_nonancestors(self, descendants: list[int]) -> list[int]:
         """Return for each node the bitset of the nodes that the marks show not to be its ancestors."""

@@ -14,7 +14,7 @@ from fedcausal.protocol.kernels import compile_cached
 from fedcausal.protocol.tester import Method, TestBatch
 
 ABSENT = -1
-_PREFETCH_DISTANCE = 16
+_PREFETCH_DISTANCE = 32
 _MAX_LOAD_FACTOR = 0.7
 # Up to this size a table grows eightfold, because copying it costs more than filling it.
 _FAST_GROWTH_SLOT_COUNT = 1 << 21
@@ -22,12 +22,11 @@ _POSITION_MASK = np.uint64(0xFFFFFFFF)
 
 # A key's hash is the sum of one random 128-bit term for each of its variables, chosen by the variable's
 # role: X under each method, Y, conditioner or restriction. No hash is stored or ordered, so no result
-# depends on the terms. NO_VARIABLE selects the last term of a role, which is 0.
+# depends on the terms.
 _Y_ROLE, _GIVEN_ROLE, _RESTRICTION_ROLE, _ROLE_COUNT = range(len(Method), len(Method) + 4)
 _TERM_COUNT = 4096
 _TERMS = np.frombuffer(bytearray(os.urandom(16 * _ROLE_COUNT * _TERM_COUNT)), np.uint64)
 _TERMS = _TERMS.reshape(_ROLE_COUNT, _TERM_COUNT, 2)
-_TERMS[:, -1] = 0
 
 
 class KeyIndex:
@@ -103,13 +102,19 @@ def _hash_keys(
     # The mask keeps the variables of a damaged segment within `terms`.
     mask = _TERM_COUNT - 1
     for row in range(len(x)):
-        for half in range(2):
-            total = terms[method, x[row] & mask, half] + terms[_Y_ROLE, y[row] & mask, half]
-            for column in range(z.shape[1]):
-                total += terms[_GIVEN_ROLE, z[row, column] & mask, half]
-            for column in range(restriction.shape[1]):
-                total += terms[_RESTRICTION_ROLE, restriction[row, column] & mask, half]
-            hashes[row, half] = total
+        first = terms[method, x[row] & mask, 0] + terms[_Y_ROLE, y[row] & mask, 0]
+        second = terms[method, x[row] & mask, 1] + terms[_Y_ROLE, y[row] & mask, 1]
+        for column in range(z.shape[1]):
+            if z[row, column] < 0:
+                break
+            first += terms[_GIVEN_ROLE, z[row, column] & mask, 0]
+            second += terms[_GIVEN_ROLE, z[row, column] & mask, 1]
+        for column in range(restriction.shape[1]):
+            if restriction[row, column] < 0:
+                break
+            first += terms[_RESTRICTION_ROLE, restriction[row, column] & mask, 0]
+            second += terms[_RESTRICTION_ROLE, restriction[row, column] & mask, 1]
+        hashes[row, 0], hashes[row, 1] = first, second
 
 
 @intrinsic

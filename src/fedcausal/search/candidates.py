@@ -6,12 +6,13 @@ from itertools import combinations
 from math import comb
 
 import numpy as np
+from numba import njit
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
 from fedcausal.graph.bitsets import pack_words
 from fedcausal.protocol.kernels import compile_cached
-from fedcausal.protocol.tester import NO_VARIABLE, TestBatch, create_batch
+from fedcausal.protocol.tester import NO_VARIABLE, TestBatch
 from fedcausal.search.skeleton import Skeleton
 
 # Up to this many candidates, every subset is tested: at most 924 of one size.
@@ -76,7 +77,7 @@ class CandidateRanker:
             pack_words(pools),
             np.ascontiguousarray(pool_rows),
             self._may_follow,
-            skeleton.runner.coverage.site_words,
+            skeleton.runner.coverage.variable_words,
             skeleton.marginal_effect,
             skeleton.weakest.effect,
             np.empty(width, np.float32),
@@ -93,7 +94,7 @@ def _rank_candidates(
     pools: NDArray[np.uint64],
     pool_rows: NDArray[np.intp],
     may_follow: NDArray[np.uint64],
-    site_words: NDArray[np.uint64],
+    variable_words: NDArray[np.uint64],
     marginal_effect: NDArray[np.float32],
     weakest_effect: NDArray[np.float32],
     scores: NDArray[np.float32],
@@ -114,15 +115,11 @@ def _rank_candidates(
             for column in range(fixed.shape[1]):
                 if fixed[row, column] >> 6 == word:
                     candidates &= ~(np.uint64(1) << np.uint64(fixed[row, column] & 63))
+            candidates = _select_held(candidates, common_sites, row, variable_words, word)
             while candidates:
                 # An unsigned index needs no check for a negative value.
                 z = np.uint64(64 * word) + trailing_zeros(candidates)
                 candidates &= candidates - np.uint64(1)
-                shared_sites = common_sites[row, 0] & site_words[z, 0]
-                for site_word in range(1, site_words.shape[1]):
-                    shared_sites |= common_sites[row, site_word] & site_words[z, site_word]
-                if not shared_sites:
-                    continue
                 score = max(
                     weakest_effect[x, z] * marginal_effect[y, z], marginal_effect[x, z] * weakest_effect[y, z]
                 )
@@ -136,6 +133,24 @@ def _rank_candidates(
                     if count >= width:
                         threshold = scores[width - 1]
         counts[row] = count
+
+
+@njit(inline="always")
+def _select_held(
+    variables: np.uint64,
+    site_words: NDArray[np.uint64],
+    row: int,
+    variable_words: NDArray[np.uint64],
+    word: int,
+) -> np.uint64:
+    """Return the `variables`, which are one `word` of a bitset, that a site of `site_words[row]` holds."""
+    missing = variables
+    for site_word in range(site_words.shape[1]):
+        sites = site_words[row, site_word]
+        while sites and missing:
+            missing &= ~variable_words[np.uint64(64 * site_word) + trailing_zeros(sites), word]
+            sites &= sites - np.uint64(1)
+    return variables & ~missing
 
 
 @cache
@@ -179,10 +194,10 @@ def create_subset_batch(lists: CandidateLists, used_counts: NDArray[np.int64], s
         members = np.full((len(rows), count + 1), NO_VARIABLE, np.int16)
         members[:, :count] = np.sort(lists.ranked[rows, :count])
         members.take(indices, axis=1, out=z[start:stop].reshape(len(rows), *indices.shape), mode="clip")
-        for column, ends in ((x, lists.x), (y, lists.y)):
+        for column, ends in ((x, np.minimum(lists.x, lists.y)), (y, np.maximum(lists.x, lists.y))):
             column[start:stop].reshape(len(rows), len(indices))[:] = ends[rows, np.newaxis].astype(np.int16)
         start = stop
-    return create_batch(x, y, z)
+    return TestBatch(x, y, z, np.empty((test_count, 0), np.int16))
 
 
 def get_pass_test_count(skeleton: Skeleton) -> int:

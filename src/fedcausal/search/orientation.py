@@ -98,7 +98,7 @@ class Orientation:
         for inference in inferences:
             a, b = inference.end
             if self.graph.marks[a][b] is Mark.CIRCLE:
-                self.graph.marks[a][b] = inference.mark
+                self.graph.set_mark(a, b, inference.mark)
                 self.reasons[a, b] = inference
             elif self.graph.marks[a][b] is not inference.mark:
                 contradictions.append(
@@ -152,7 +152,7 @@ class Orientation:
         for (a, b), inference in list(self.reasons.items()):
             is_supported = self._discarded.isdisjoint(inference.facts)
             if not is_supported or any(premise not in self.reasons for premise in inference.premises):
-                self.graph.marks[a][b] = Mark.CIRCLE
+                self.graph.set_mark(a, b, Mark.CIRCLE)
                 del self.reasons[a, b]
 
 

@@ -59,6 +59,7 @@ class SkeletonRefiner:
         self._removed_count = self._skipped_count = 0
         self._restored_pairs: list[Pair] = []
         self.is_discrete = np.array([variable.is_discrete for variable in dictionary.variables], np.bool_)
+        self._continuous_variables = set(np.flatnonzero(~self.is_discrete).tolist())
 
     @property
     def notes(self) -> tuple[str, ...]:
@@ -147,6 +148,8 @@ class SkeletonRefiner:
         return len(keys)
 
     def _is_table(self, key: IndexKey) -> bool:
+        if not self._continuous_variables.isdisjoint((key.x, key.y, *key.given)):
+            return False
         return is_table_query(self._dictionary, self._create_query(key))
 
     def _is_complete(self, key: IndexKey) -> bool:

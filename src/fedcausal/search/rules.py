@@ -135,7 +135,7 @@ def apply_rule_2(state: RuleInput) -> Iterator[Inference]:
 def apply_rule_3(state: RuleInput) -> Iterator[Inference]:
     """A *-> B <-* C and A *-* (D) *-* C, with D *-o B, gives D *-> B."""
     marks = state.graph.marks
-    for d, b, _ in state.triangle_circles:
+    for d, b in ((d, b) for d, b, common in state.triangle_circles if len(common) > 1):
         sources = [a for a in state.graph.list_common_neighbors(b, d) if marks[a][b] is ARROW]
         for a in sources:
             continuations = state.facts.get_continuations(a, d)
@@ -169,6 +169,8 @@ def _find_discriminating_paths(state: RuleInput, b: int, c: int) -> Iterator[Pat
     starts = [
         a for a in state.graph.list_common_neighbors(b, c) if marks[b][a] is ARROW and graph.is_directed(a, c)
     ]
+    if not starts:
+        return
     queue: deque[Path] = deque((a, b, c) for a in starts)
     visited = {b, c, *starts}
     while queue:
@@ -228,7 +230,12 @@ def apply_rule_5(state: RuleInput) -> Iterator[Inference]:
         return marks[a][b] is CIRCLE and marks[b][a] is CIRCLE
 
     for a, b in state.circle_ends:
-        if a < b and has_circles(a, b) and facts.get_continuations(b, a) and facts.get_continuations(a, b):
+        if (
+            a < b
+            and marks[b][a] is CIRCLE
+            and facts.get_continuations(b, a)
+            and facts.get_continuations(a, b)
+        ):
             walks = _Walks(facts, a, b, has_circles)
             last = next((node for node in facts.get_continuations(b, a) if walks.has_step((node, a))), None)
             if last is not None:

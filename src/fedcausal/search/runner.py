@@ -35,8 +35,11 @@ def create_moment_batch(keys: Sequence[IndexKey]) -> TestBatch:
 
 def sort_sets(sets: NDArray[np.integer]) -> NDArray[np.int16]:
     """Lay out rows like `TestBatch.z`. As an unsigned number, NO_VARIABLE sorts last."""
-    ordered = np.sort(sets.astype(np.uint16), axis=1).astype(np.int16)
-    return ordered[:, : int((ordered != NO_VARIABLE).any(axis=0).sum())]
+    ordered = np.sort(sets.astype(np.uint16), axis=1).view(np.int16)
+    width = ordered.shape[1]
+    while width and ordered[:, width - 1].max(initial=NO_VARIABLE) == NO_VARIABLE:
+        width -= 1
+    return np.ascontiguousarray(ordered[:, :width])
 
 
 def unpad_set(row: NDArray[np.int16]) -> tuple[int, ...]:
@@ -59,9 +62,10 @@ class SiteCoverage:
     def __init__(self, site_variables: NDArray[np.bool_]) -> None:
         # For each variable, the bitset of the sites that hold it.
         self._variable_sites = pack_rows(site_variables.T)
-        self._site_variables = pack_rows(site_variables)
         # The same for a kernel. The last row serves NO_VARIABLE.
         self.site_words = pack_words(np.vstack((site_variables.T, np.ones(len(site_variables), np.bool_))))
+        # For each site, the variables that it holds.
+        self._site_variables, self.variable_words = pack_rows(site_variables), pack_words(site_variables)
 
     def get_sites(self, variables: Iterable[int]) -> int:
         """Return the bitset of the sites that hold all `variables`, which must not be empty."""
@@ -146,8 +150,13 @@ def _intersect_sites(
         for row in range(len(x)):
             sites = site_words[x[row], word] & site_words[y[row], word]
             for column in range(z.shape[1]):
+                # Without this exit the compiler vectorizes the short loop, which is slower.
+                if z[row, column] < 0:
+                    break
                 sites &= site_words[z[row, column], word]
             for column in range(restriction.shape[1]):
+                if restriction[row, column] < 0:
+                    break
                 sites &= site_words[restriction[row, column], word]
             common[row, word] = sites
 
@@ -162,7 +171,7 @@ def _count_tests(
 ) -> None:
     for row in range(len(x)):
         depth = 0
-        for column in range(z.shape[1]):
-            depth += z[row, column] != NO_VARIABLE
+        while depth < z.shape[1] and z[row, depth] != NO_VARIABLE:
+            depth += 1
         test_counts[x[row], y[row]] += 1
         depths[x[row], y[row]] = max(depths[x[row], y[row]], depth)

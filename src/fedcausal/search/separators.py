@@ -52,9 +52,15 @@ class PoolFinder:
         self.possible_parents = pack_rows(may_be_tail)
         self._parent_graph, self._neighbor_graph = Digraph(may_be_tail), Digraph(is_possible)
         self._collider_paths = ColliderPaths(may_be_arrow, orientation.facts.noncolliders)
+        self._pools: dict[tuple[int, int], SeparatorPools] = {}
         self._connectors: dict[tuple[int, int, int], int] = {}
 
     def find_pools(self, x: int, y: int) -> SeparatorPools:
+        if (x, y) not in self._pools:
+            self._pools[x, y] = self._compute_pools(x, y)
+        return self._pools[x, y]
+
+    def _compute_pools(self, x: int, y: int) -> SeparatorPools:
         others = (1 << len(self._marks)) - 1 & ~(1 << x | 1 << y)
         ancestors_of = {node: self._parent_graph.find_reachable(node, others) & others for node in (x, y)}
         ancestors = ancestors_of[x] | ancestors_of[y]

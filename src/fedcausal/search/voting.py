@@ -117,8 +117,8 @@ def _sort_within_pairs(
     count = pair_start = 0
     for source in range(len(rows)):
         row, weight, code, size = rows[source], weights[source], codes[source], 0
-        for column in range(sets.shape[1]):
-            size += sets[row, column] != NO_VARIABLE
+        while size < sets.shape[1] and sets[row, size] != NO_VARIABLE:
+            size += 1
         if count and code != codes[count - 1]:
             pair_start = count
         index = count

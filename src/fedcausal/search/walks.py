@@ -55,7 +55,7 @@ class WalkClosure:
 
     def __init__(self, steps: StepGraph) -> None:
         self._steps = steps
-        self._stop_marks = np.frombuffer(steps.graph.pack_marks(), np.uint8)
+        self._stop_marks = np.frombuffer(bytes(steps.graph.packed_marks), np.uint8)
         self._start_marks = self._stop_marks[steps.reversals]
         self._is_allowed = (self._stop_marks != Mark.TAIL) & (self._start_marks != Mark.ARROW)
         forks = steps.get_forks()

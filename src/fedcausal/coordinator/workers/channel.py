@@ -2,6 +2,7 @@
 
 import socket
 import threading
+import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -20,6 +21,7 @@ from fedcausal.protocol.queries import Query, compute_query_id
 from fedcausal.protocol.roster import Roster
 
 _DECODER: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(Task | Reply)
+_PROGRESS_INTERVAL = 0.1
 
 
 class TaskAbortedError(Exception):
@@ -37,6 +39,7 @@ class Channel:
         self._last_posted: Future[None] | None = None
         # The first failure of a posted call in this task. No later call is sent.
         self._posting_error: Exception | None = None
+        self._progress_phase, self._next_progress_time = "", 0.0
 
     def send_message(self, message: Message, attachment: bytes = b"") -> None:
         self._socket.sendall(messages.encode_frame_head(message, len(attachment)))
@@ -54,7 +57,10 @@ class Channel:
         return self._exchange_call(call, b"")
 
     def post_progress(self, call: messages.ShowProgress) -> None:
-        self._post_call(lambda: call, b"")
+        """Skip a report that soon follows another of the same phase. Each one interrupts the search."""
+        if call.phase != self._progress_phase or time.monotonic() > self._next_progress_time:
+            self._progress_phase, self._next_progress_time = call.phase, time.monotonic() + _PROGRESS_INTERVAL
+            self._post_call(lambda: call, b"")
 
     def commit_tests(self, segment: bytes) -> None:
         """Return at once. Another thread hashes and sends the segment while the search goes on."""
@@ -66,7 +72,7 @@ class Channel:
         try:
             self._raise_posting_error()
         finally:
-            self._posting_error = None
+            self._posting_error, self._progress_phase = None, ""
 
     def _post_call(self, create_call: Callable[[], Call], attachment: bytes) -> None:
         self._raise_posting_error()

@@ -28,6 +28,13 @@ CallHandler = Callable[[Call, bytes], Awaitable[list[str]]]
 
 _DECODER: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(Call | Success | Failure)
 _BUFFER_BYTES = 4 << 20
+_WORKER_ENVIRONMENT = {
+    # The test engine has its own threads.
+    "OPENBLAS_NUM_THREADS": "1",
+    # glibc would return each batch's temporary arrays to the system, and fault their pages in again.
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
+}
 
 
 class _Worker:
@@ -41,8 +48,7 @@ class _Worker:
                 [sys.executable, "-P", "-m", "fedcausal.coordinator.workers.main", *arguments],
                 stdin=subprocess.PIPE,
                 pass_fds=[child_socket.fileno()],
-                # The test engine has its own threads.
-                env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+                env=os.environ | _WORKER_ENVIRONMENT,
             )
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
         self._has_task = False

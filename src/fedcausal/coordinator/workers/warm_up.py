@@ -7,6 +7,7 @@ import numpy as np
 from fedcausal.analysis.decided_tests import DecidedTests
 from fedcausal.analysis.pipeline import run_analysis
 from fedcausal.citest.answer_checks import check_answer
+from fedcausal.citest.combination import combine_effects
 from fedcausal.citest.marginals import QUANTILE_PROBABILITIES
 from fedcausal.citest.rowlevel.answers import create_empty_answer
 from fedcausal.protocol.answers import AnswerKey
@@ -35,6 +36,9 @@ class _ModelAnswers:
 
 
 def run_warm_up_search() -> GraphDocument:
+    # Empty row-level answers never reach the kernel that combines them.
+    cells, row = np.ones((1, 1)), np.ones(1)
+    combine_effects(cells, cells, cells, row, row, np.zeros(1, np.int64), 1)
     roster = Roster(_DICTIONARY, (RosterSite("site", (_COHORT,)),))
     return run_analysis(roster, (), SearchSettings(), _ModelAnswers(), DecidedTests(), thread_count=1)
 
