@@ -12,6 +12,7 @@ from fedcausal.coordinator.enrolment import Assessment, Enrolment
 from fedcausal.coordinator.progress import ProgressTracker
 from fedcausal.coordinator.quorum import format_names
 from fedcausal.coordinator.search_attempt import SearchAttempt, SitesFailedError
+from fedcausal.coordinator.segment_packs import encode_pack
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.site_service import SiteService
 from fedcausal.coordinator.store import Writer
@@ -119,7 +120,7 @@ class SearchRun:
             )
 
     async def _commit_roster(self, roster: Roster, excluded: Sequence[ExcludedSite]) -> None:
-        content = encode_canonical(roster)
+        content = await asyncio.to_thread(encode_pack, [encode_canonical(roster)])
         command = CommitRoster(
             search_id=self._search_id,
             roster_version=roster.version,
@@ -145,9 +146,10 @@ class SearchRun:
             self._log_event("search paused", reason=reason)
 
     async def _publish_graph(self, roster: Roster, graph: bytes) -> None:
-        digest = await asyncio.to_thread(compute_digest, graph)
+        content = await asyncio.to_thread(encode_pack, [graph])
+        digest = compute_digest(content)
         command = PublishGraph(self._search_id, roster.version, digest, self._tracker.get_progress())
-        await self._writer.commit(command, graph, digest)
+        await self._writer.commit(command, content, digest)
         self._log_event("graph published", roster_version=roster.version)
 
     def _count_crash(self, roster: Roster, error: WorkerCrashedError) -> None:

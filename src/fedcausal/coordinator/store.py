@@ -11,6 +11,7 @@ import msgspec
 
 from fedcausal.coordinator.cache import AsyncCache
 from fedcausal.coordinator.commands.base import Command
+from fedcausal.coordinator.segment_packs import unpack_document
 from fedcausal.coordinator.state import State
 from fedcausal.coordinator.state_machine import CoordinatorStateMachine, encode_entry
 from fedcausal.protocol.dictionary import Dictionary
@@ -76,11 +77,16 @@ class Store:
         return await self._rosters.get_value(digest, lambda: self._read_document(digest, Roster))
 
     async def read_graph(self, digest: str, local_only: bool = False) -> bytes:
-        load = partial(self.log.read_segment, digest, local_only=local_only)
+        load = partial(self._read_unpacked, digest, local_only=local_only)
         return await self._graphs.get_value((digest, local_only), load)
 
     async def _read_document(self, digest: str, document_type: type[_Document]) -> _Document:
-        return msgspec.json.decode(await self.log.read_segment(digest), type=document_type)
+        return msgspec.json.decode(await self._read_unpacked(digest), type=document_type)
+
+    async def _read_unpacked(self, digest: str, local_only: bool = False) -> bytes:
+        return await asyncio.to_thread(
+            unpack_document, await self.log.read_segment(digest, local_only=local_only)
+        )
 
 
 class Writer:

@@ -11,7 +11,7 @@ from fedcausal.analysis.inspection import InspectedTest, Inspector
 from fedcausal.analysis.pipeline import run_analysis
 from fedcausal.analysis.segments import encode_segment
 from fedcausal.coordinator.answer_segments import decode_answer_segment
-from fedcausal.coordinator.segment_packs import unpack_segments
+from fedcausal.coordinator.segment_packs import unpack_document, unpack_segments
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.channel import Channel, ReplicaAnswerSource
 from fedcausal.coordinator.workers.following import FollowedTests
@@ -177,10 +177,10 @@ class TaskRunner:
         return cached.inspector
 
     def _read_roster(self, view: messages.RosterView) -> Roster:
-        return msgspec.json.decode(self._channel.read_segment(view.digest), type=Roster)
+        return msgspec.json.decode(unpack_document(self._channel.read_segment(view.digest)), type=Roster)
 
     def _load_graph(self, digest: str) -> GraphDocument:
-        return decode_graph(self._channel.read_segment(digest))
+        return decode_graph(unpack_document(self._channel.read_segment(digest)))
 
     def _create_explainer(self, graph_digest: str, inspector: Inspector) -> PairExplainer:
         return PairExplainer(self._read_graph(graph_digest), inspector)
