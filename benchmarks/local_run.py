@@ -69,7 +69,7 @@ def time_run(executable, study, run_options):
         if process.returncode:
             sys.exit(f"{executable} exited with code {process.returncode}:\n{text[-4000:]}")
         digest = hashlib.sha256(Path(output_directory, "graph.json").read_bytes()).hexdigest()
-    phases = {name: float(value) for name, value in re.findall(r"^\s*([a-z_]+)\s+(\d+\.\d)\s*$", text, re.M)}
+    phases = {name: float(value) for name, value in re.findall(r"^\s*([a-z_]+)\s+(\d+\.\d+)\s*$", text, re.M)}
     published_at = float(re.search(r"([\d.]+) s +published", text)[1])
     phases = {"start": published_at - sum(phases.values()), **phases, "results": seconds - published_at}
     test_seconds = sum(phases.get(name, 0.0) for name in TEST_PHASES)
@@ -77,9 +77,10 @@ def time_run(executable, study, run_options):
     f1 = re.search(r"adjacency F1 (\S+)", text)[1]
     print(
         f"{seconds:.1f} s, {cpu_seconds:.0f} CPU s, {total_peak:.1f} GB (one process {process_peak:.1f}),",
-        f"{test_count} tests at {int(test_count.replace(',', '')) / test_seconds / 1000:.0f}k/s,",
+        f"{test_count} tests in {test_seconds:.2f} s",
+        f"at {int(test_count.replace(',', '')) / test_seconds / 1000:.0f}k/s,",
         f"{site_count} sites, F1 {f1}, graph {digest[:8]}\n ",
-        ", ".join(f"{name} {value:.1f}" for name, value in phases.items() if value >= 0.1),
+        ", ".join(f"{name} {value:.2f}" for name, value in phases.items()),
         flush=True,
     )
 

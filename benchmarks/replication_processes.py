@@ -69,6 +69,14 @@ class ReplicaProcess:
         await asyncio.gather(*(run_operations() for _ in range(concurrency)))
         return time.monotonic() - start_time, sorted(latencies)
 
+    async def start_append(self, segment_path):
+        segment = await asyncio.to_thread(Path(segment_path).read_bytes)
+        digest = await asyncio.to_thread(compute_digest, segment)
+        self.tasks.append(self.append(f"hot {digest}".encode(), [segment]))
+
+    async def wait_for_appends(self):
+        await asyncio.gather(*self.tasks)
+
     async def start_writing(self, blocking_cpu_seconds):
         """While leader, append continually, and compute on the event loop between appends."""
 
@@ -273,7 +281,7 @@ MEASUREMENTS = {
 }
 
 
-async def run_measurement(name, arguments):
+async def run_measurement(measure, arguments):
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         async with contextlib.aclosing(Cluster(Path(directory), "abcdefghi"[: arguments.replicas])) as layout:
             layout.initialize_members()
@@ -286,7 +294,7 @@ async def run_measurement(name, arguments):
             try:
                 for replica_id in addresses:
                     await cluster.start_process(replica_id)
-                await MEASUREMENTS[name](cluster, arguments)
+                await measure(cluster, arguments)
             finally:
                 for replica_id in list(cluster.processes):
                     await cluster.kill_process(replica_id)
@@ -316,7 +324,7 @@ def main():
     )
     arguments = parser.parse_args()
     for name in arguments.measurements:
-        asyncio.run(run_measurement(name, arguments))
+        asyncio.run(run_measurement(MEASUREMENTS[name], arguments))
 
 
 if __name__ == "__main__":

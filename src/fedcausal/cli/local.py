@@ -212,7 +212,7 @@ def _run_study(
             status = search.wait_for_graph(display.show_status)
         graph = search.download_results(output_directory)
     print_table(
-        ["phase", "seconds"], ((name, f"{t:.1f}") for name, t in status.progress.phase_seconds.items())
+        ["phase", "seconds"], ((name, f"{t:.2f}") for name, t in status.progress.phase_seconds.items())
     )
     _print_summary(graph, study_directory, output_directory)
 
