@@ -21,6 +21,37 @@ The guess was that names would cause most faults. They caused two small ones. Th
 | A header such as `Hb A1C` for `HbA1c` | The site silently lacked the variable | A warning. It is no error, because sites may lack variables |
 | A name that the terminal cannot encode | A traceback | Escaped |
 
+## A second pass, from a wheel and with studies unlike the simulator's
+
+The guess this time was that file variants would be misread. They were not: about 210 variants of an export, a dictionary, a
+mapping file and two knowledge files gave the clean result or named the cause, except `.JSON` in upper case. The harmful
+faults were again in sequences of commands, and in the environment that the deployment guide creates.
+
+| Use | What happened | Now |
+|---|---|---|
+| Next quarter's export has another name, or the mapping is `export.csv.mapping.toml` | The mapping was silently skipped: -99 became a BMI, and identifiers went unchecked | Refused. Reusing the last mapping was rejected, since the new export may need another |
+| `site snapshot` on a header-only export, or without `--add` | Deleted the frozen records, exit code 0 | Under half the records needs `--replace` |
+| `dictionary draft` on the raw Palmer penguins file | Dates and free-text comments became levels of the public dictionary | No date, and no text of fewer than 10 rows |
+| `site check` as the guide's system user, who has no home | numba found no cache directory and the import crashed | Compiles in the process; the check took 12 s |
+| Closing the terminal during `run` | Frozen records stayed in `TMPDIR` | SIGHUP unwinds, unless it was ignored |
+| Ctrl-C during a large `simulate` on Python 3.11.2 (not 3.11.7) | Hung in the executor's shutdown | There the workers finish their parts, in 9 s. No test covers it, because it needs that Python |
+| "Submit search" in the web app | Dropped the graph's knowledge and variables, also for an official search | Starts from the shown graph's settings |
+| A bundle with an added file, an added field in `graph.json`, or a roster site also named as excluded, under a new manifest | `VERIFIED` | Fails. The other 12 alterations were already caught |
+| A variable named `NA` (sodium) | The documented `read.csv` call failed in R | The calls for R and pandas keep it |
+| `alpha=np.float64(...)`, `variables=frame.columns`, `given="bmi"` | Refused, or split into letters | Accepted |
+
+Hand-written studies also found weaknesses of the method that the simulator's did not. A count that is a child of a rare
+outcome, such as length of stay after an infarction, separated true causes from that outcome at 150,000 records (not at 3.9
+million). One variable that was 97% missing left 17 of 18 edges unresolved. Offsets of 1.7e9, scales of 1e-12, Cauchy noise,
+outliers of 1e9 and bounds a million times too wide changed nothing.
+
+| Reader | Result |
+|---|---|
+| R dagitty 0.3.4 | Reads every name and edge, with quotes, markup and Chinese characters in the names |
+| R pcalg | Not packaged by Debian 12 or conda-forge, so not run. Base R reads the matrix, and its coding matches the `amatType` page |
+| promtool 2.42 | Accepts `/metrics` and the rules. In a rule test, each alert stays silent on healthy series and fires on faulty ones. A failed nightly search had no alert |
+| `systemd-analyze verify` 252 | Accepts both units, with `ExecStart` pointed at a real installation. They were not started under systemd |
+
 ## A replica that freezes during a slow request
 
 A report or a bundle can take minutes, so its timeout is 300 s. A health check before the request missed a later freeze.

@@ -41,7 +41,7 @@ def submit_search(
     """Submit a search. It runs on the cluster, so Ctrl-C stops only the waiting."""
     if output_directory and not wait:
         raise InputError("--output needs the published graph, so it cannot be combined with --no-wait")
-    client = _connect(credential)
+    client = _create_client(credential)
     if output_directory:
         create_output_directory(output_directory)
     status = client.submit_search(settings, search_id)
@@ -61,7 +61,7 @@ def show_status(
     as_json: JsonOption = False,
 ) -> None:
     """Show a search's state, progress and excluded sites."""
-    client = _connect(credential)
+    client = _create_client(credential)
     statuses = [client.get_search(search_id)] if search_id else client.list_searches(limit=1)
     if not statuses:
         raise NotFoundError("no search has been submitted")
@@ -75,7 +75,7 @@ def list_searches(
     as_json: JsonOption = False,
 ) -> None:
     """List searches, newest first."""
-    statuses = _connect(credential).list_searches(limit)
+    statuses = _create_client(credential).list_searches(limit)
     if as_json:
         return print_json(statuses)
     rows = [
@@ -87,7 +87,7 @@ def list_searches(
 @search_app.command("cancel")
 def cancel_search(search_id: str, credential: CredentialOption = None, as_json: JsonOption = False) -> None:
     """Cancel a search. The last published graph stays."""
-    status = _connect(credential).cancel_search(search_id)
+    status = _create_client(credential).cancel_search(search_id)
     if status.state != "cancelled":
         raise InputError(f"search {search_id} cannot be cancelled: it has already ended as {status.state}")
     _print_status(status, as_json)
@@ -102,14 +102,14 @@ def set_schedule(
     credential: CredentialOption = None,
 ) -> None:
     """Run a search every day. The same name replaces the schedule."""
-    _connect(credential).set_schedule(name, utc_time, settings)
+    _create_client(credential).set_schedule(name, utc_time, settings)
     print_line(f"Search {name}-YYYY-MM-DD will run every day at {utc_time} UTC")
 
 
 @search_app.command("schedules")
 def list_schedules(credential: CredentialOption = None, as_json: JsonOption = False) -> None:
     """List the daily searches."""
-    schedules = _connect(credential).list_schedules()
+    schedules = _create_client(credential).list_schedules()
     if as_json:
         return print_json(schedules)
     rows = [(name, s.utc_time, s.settings.algorithm, s.settings.kind) for name, s in schedules.items()]
@@ -119,7 +119,7 @@ def list_schedules(credential: CredentialOption = None, as_json: JsonOption = Fa
 @search_app.command("unschedule")
 def delete_schedule(name: str, credential: CredentialOption = None) -> None:
     """Delete a daily search."""
-    client = _connect(credential)
+    client = _create_client(credential)
     if name not in (names := client.list_schedules()):
         raise NotFoundError(f"schedule {name!r} does not exist; the schedules are {sorted(names)}")
     client.delete_schedule(name)
@@ -129,7 +129,7 @@ def delete_schedule(name: str, credential: CredentialOption = None) -> None:
 @search_app.command("sites")
 def list_sites(credential: CredentialOption = None, as_json: JsonOption = False) -> None:
     """List the sites with their state and privacy budget."""
-    sites = _connect(credential).list_sites()
+    sites = _create_client(credential).list_sites()
     if as_json:
         return print_json(sites)
     rows = [
@@ -144,7 +144,7 @@ def list_sites(credential: CredentialOption = None, as_json: JsonOption = False)
     print_table(("Site", "State", "Records (noisy)", "Budget spent (rho)"), rows)
 
 
-def _connect(credential: Path | None) -> "Client":
+def _create_client(credential: Path | None) -> "Client":
     from fedcausal.client import Client
 
     return Client(credential)

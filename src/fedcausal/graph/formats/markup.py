@@ -44,7 +44,7 @@ def format_svg(graph: GraphDocument) -> str:
         f"Roster {graph.roster_version}. Dashed: unresolved. "
         f"Not drawn: {len(graph.never_observed)} pairs that no site observes together."
     )
-    return _serialize(root)
+    return _serialize_xml(root)
 
 
 def format_graphml(graph: GraphDocument) -> str:
@@ -64,7 +64,7 @@ def format_graphml(graph: GraphDocument) -> str:
         edge = SubElement(body, "edge", source=row.pop("source"), target=row.pop("target"))
         for key, value in row.items():
             SubElement(edge, "data", key=key).text = str(value)
-    return '<?xml version="1.0" encoding="UTF-8"?>\n' + _serialize(root)
+    return '<?xml version="1.0" encoding="UTF-8"?>\n' + _serialize_xml(root)
 
 
 def _add_markers(definitions: Element) -> None:
@@ -119,7 +119,7 @@ def _set_attributes(element: Element, **attributes: object) -> None:
         element.set(name.replace("_", "-"), f"{value:.1f}" if isinstance(value, float) else str(value))
 
 
-def _serialize(root: Element) -> str:
+def _serialize_xml(root: Element) -> str:
     indent(root)
     text = tostring(root, encoding="unicode")
     return _INVALID_XML_CHARACTERS.sub(lambda match: ascii(match[0])[1:-1], text) + "\n"

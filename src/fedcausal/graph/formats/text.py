@@ -46,27 +46,32 @@ def format_tetrad(names: Mapping[str, str], pairs: Sequence[Pair], undetermined:
 
 
 def format_dagitty(names: Mapping[str, str], pairs: Sequence[Pair]) -> str:
-    lines = [_quote(name) for name in names.values()]
+    lines = [_quote_text(name) for name in names.values()]
     for pair in pairs:
         symbol = _DAGITTY_EDGES[format_marks(pair.source_mark, pair.target_mark)]
         attributes = "" if pair.status == "adjacent" else f' [status="{pair.status}"]'
-        lines.append(f"{_quote(names[pair.source])} {symbol} {_quote(names[pair.target])}{attributes}")
+        lines.append(
+            f"{_quote_text(names[pair.source])} {symbol} {_quote_text(names[pair.target])}{attributes}"
+        )
     return "pag {\n" + "".join(f"{line}\n" for line in lines) + "}\n"
 
 
 def format_dot(variables: Sequence[str], pairs: Sequence[Pair], roster_version: str) -> str:
-    lines = [f"comment={_quote(f'fedcausal roster {roster_version}')}", "node [shape=box, style=rounded]"]
+    lines = [
+        f"comment={_quote_text(f'fedcausal roster {roster_version}')}",
+        "node [shape=box, style=rounded]",
+    ]
     for variable in variables:
         # Graphviz expands character entities in a label.
-        lines.append(f"{_quote(variable)} [label={_quote(variable.replace('&', '&amp;'))}]")
+        lines.append(f"{_quote_text(variable)} [label={_quote_text(variable.replace('&', '&amp;'))}]")
     for pair in pairs:
         lines.append(
-            f"{_quote(pair.source)} -> {_quote(pair.target)} [dir=both, "
+            f"{_quote_text(pair.source)} -> {_quote_text(pair.target)} [dir=both, "
             f"arrowtail={_DOT_ARROWS[pair.source_mark]}, arrowhead={_DOT_ARROWS[pair.target_mark]}, "
             f"style={_DOT_STYLES[pair.status]}, status={pair.status}]"
         )
     return "digraph pag {\n" + "".join(f"  {line};\n" for line in lines) + "}\n"
 
 
-def _quote(name: str) -> str:
+def _quote_text(name: str) -> str:
     return '"' + name.replace("\\", "\\\\").replace('"', '\\"') + '"'
