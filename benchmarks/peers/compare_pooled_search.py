@@ -97,6 +97,8 @@ def main():
     commands = {name: install_peer(name) for name in options.peers}
     with tempfile.TemporaryDirectory() as study:
         write_study(Path(study), model)
+        # Otherwise `reference` would also score itself.
+        Path(study, "truth.json").unlink()
         # Untimed: compiles the kernels and the bytecode, and loads the kernels into this process.
         run_fedcausal(study)
         os.sched_setaffinity(0, [options.core])

@@ -10,12 +10,12 @@ from fedcausal.analysis.decided_tests import DecidedTests
 from fedcausal.citest.description import TestDescription
 from fedcausal.citest.engine import TestEngine
 from fedcausal.citest.records import Records
-from fedcausal.citest.verdicts import ThresholdTester
+from fedcausal.citest.verdicts import VERDICT_NAMES, ThresholdTester
 from fedcausal.protocol.answers import AnswerSource
-from fedcausal.protocol.graph_document import TestKey, TestSummary
+from fedcausal.protocol.graph_document import TestKey, TestSummary, VerdictName
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import Thresholds
-from fedcausal.protocol.test_keys import build_batches, list_keys
+from fedcausal.protocol.test_keys import build_batches
 from fedcausal.protocol.tester import TestBatch
 
 
@@ -62,6 +62,18 @@ class Inspector:
                 tests[rows[found_row]] = test
         return tests
 
+    def find_verdicts(self, keys: Sequence[TestKey], thresholds: Thresholds) -> list[VerdictName]:
+        """Return only each test's verdict. An undecided test counts as untestable."""
+        verdicts: list[VerdictName] = ["untestable"] * len(keys)
+        for rows, batch in build_batches(keys, self.roster.dictionary):
+            found_rows = np.flatnonzero(self.decided_tests.find_records(batch)[0])
+            outcomes = self._create_tester(thresholds, self._read_batch).run_tests(
+                batch.select_rows(found_rows)
+            )
+            for found_row, verdict in zip(found_rows.tolist(), outcomes.verdict.tolist(), strict=True):
+                verdicts[rows[found_row]] = VERDICT_NAMES[verdict]
+        return verdicts
+
     def decide_tests(self, keys: Sequence[TestKey], thresholds: Thresholds) -> list[InspectedTest]:
         """Return each test, deciding it first if necessary. A row-level test may ask the source."""
         tests: dict[int, InspectedTest] = {}
@@ -84,21 +96,28 @@ class Inspector:
     def describe_tests(self, keys: Sequence[TestKey]) -> dict[TestKey, TestDescription]:
         """Like `describe_test`, with one conversion of all keys."""
         return {
-            keys[row]: self.load_engine().describe_test(canonical_key)
+            keys[row]: description
             for rows, batch in build_batches(keys, self.roster.dictionary)
-            for row, canonical_key in zip(rows, list_keys(batch, self.roster.dictionary.names), strict=True)
+            for row, description in zip(rows, self.load_engine().describe_batch(batch), strict=True)
         }
 
     def _read_batch(self, batch: TestBatch) -> Records:
         return self.decided_tests.find_records(batch)[1]
 
+    def _create_tester(
+        self, thresholds: Thresholds, get_records: Callable[[TestBatch], Records]
+    ) -> ThresholdTester:
+        # Verdicts depend on the number of variables, not on which sites hold them.
+        return ThresholdTester(
+            np.empty((0, len(self.roster.dictionary.names)), np.bool_), get_records, thresholds
+        )
+
     def _summarize_batch(
         self, batch: TestBatch, thresholds: Thresholds, get_records: Callable[[TestBatch], Records]
     ) -> list[InspectedTest]:
-        # Summaries depend on the number of variables, not on which sites hold them.
-        site_variables = np.empty((0, len(self.roster.dictionary.names)), np.bool_)
-        tester = ThresholdTester(site_variables, get_records, thresholds)
-        summaries = tester.summarize_tests(batch, self.roster.dictionary)
+        summaries = self._create_tester(thresholds, get_records).summarize_tests(
+            batch, self.roster.dictionary
+        )
         records = get_records(batch)
         return [
             InspectedTest(summary, record.tobytes())

@@ -18,7 +18,7 @@ from fedcausal.protocol.cores import count_usable_cores
 from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import Roster
-from fedcausal.protocol.test_keys import build_batch, list_keys
+from fedcausal.protocol.test_keys import build_batches, list_keys
 from fedcausal.protocol.tester import Method, TestBatch
 
 
@@ -62,8 +62,17 @@ class TestEngine:
         return self._runner.compute_records(batch)
 
     def describe_test(self, key: TestKey) -> TestDescription:
-        if key.method == "row_level":
-            return self._row_level.describe_test(key)
-        record, estimates, shape = self._runner.estimate_test(build_batch([key], self.roster.dictionary))
-        site_names = [site.name for site in self.roster.sites]
-        return describe_estimates(key, estimates, shape, int(record["component"]), site_names)
+        [(_, batch)] = build_batches([key], self.roster.dictionary)
+        return self.describe_batch(batch)[0]
+
+    def describe_batch(self, batch: TestBatch) -> list[TestDescription]:
+        keys = list_keys(batch, self.roster.dictionary.names)
+        if batch.method == Method.ROW_LEVEL:
+            return list(map(self._row_level.describe_test, keys))
+        site_names, descriptions = [site.name for site in self.roster.sites], []
+        for row, key in enumerate(keys):
+            record, estimates, shape = self._runner.estimate_test(batch.select_rows(slice(row, row + 1)))
+            descriptions.append(
+                describe_estimates(key, estimates, shape, int(record["component"]), site_names)
+            )
+        return descriptions

@@ -17,7 +17,7 @@ from fedcausal.protocol.test_keys import list_keys
 from fedcausal.protocol.tester import TestBatch, TestOutcomes, Verdict
 
 # Indexed by `Verdict`.
-_VERDICT_NAMES: tuple[VerdictName, ...] = get_args(VerdictName)
+VERDICT_NAMES: tuple[VerdictName, ...] = get_args(VerdictName)
 _FIRST_NONLINEAR_COMPONENT = COMPONENT_NAMES.index("common_nonlinear")
 
 # A test has lost power if its standard error is this many times that of the pair's unconditional test.
@@ -95,7 +95,7 @@ class ThresholdTester:
             summaries.append(
                 TestSummary(
                     key,
-                    verdict=_VERDICT_NAMES[verdict],
+                    verdict=VERDICT_NAMES[verdict],
                     effect=effect,
                     effect_lower=lower,
                     effect_upper=upper,

@@ -85,9 +85,9 @@ def reference_command(
 ) -> None:
     """Search a study's pooled rows in one process, with the site as a stratum."""
     from fedcausal.evidence.local_graph import LocalGraph
-    from fedcausal.protocol.api import SearchProgress
     from fedcausal.protocol.files import write_output
     from fedcausal.protocol.graph_document import encode_graph
+    from fedcausal.protocol.progress import SearchProgress
     from fedcausal.search.validation import check_settings
     from fedcausal.simulation.local_study import open_study
     from fedcausal.simulation.reference import PooledSites, open_tables, run_reference

@@ -57,8 +57,9 @@ def list_adjacency_keys(edges: Sequence[Edge]) -> list[TestKey]:
 
 
 def assess_edges(graph: GraphDocument, inspector: "Inspector") -> list[EdgeStability]:
-    descriptions = [inspector.describe_test(key) for key in list_adjacency_keys(graph.edges)]
-    return assess_tests(descriptions, graph.settings.thresholds, inspector)
+    keys = list_adjacency_keys(graph.edges)
+    descriptions = inspector.describe_tests(keys)
+    return assess_tests([descriptions[key] for key in keys], graph.settings.thresholds, inspector)
 
 
 def assess_tests(
@@ -67,8 +68,8 @@ def assess_tests(
     keys = [description.key for description in descriptions]
     columns = [
         [
-            ThresholdVerdict(other.alpha, other.min_effect, test.summary.verdict if test else "untestable")
-            for test in inspector.find_tests(keys, other)
+            ThresholdVerdict(other.alpha, other.min_effect, verdict)
+            for verdict in inspector.find_verdicts(keys, other)
         ]
         for other in list_stricter_thresholds(thresholds)
     ]

@@ -14,6 +14,7 @@ from msgspec import Meta
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument, TestKey, TestSummary
+from fedcausal.protocol.progress import SearchProgress
 from fedcausal.protocol.roles import Role
 from fedcausal.protocol.roster import Cohort, ExcludedSite, Roster
 from fedcausal.protocol.settings import SearchSettings, Thresholds
@@ -33,17 +34,6 @@ FINAL_SEARCH_STATES = ("published", "failed", "cancelled")
 
 class _Request(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     pass
-
-
-class SearchProgress(msgspec.Struct, frozen=True):
-    phase: str = ""
-    depth: int | None = None
-    test_count: int = 0
-    edge_count: int | None = None
-    # Sites that owe answers to this search.
-    pending_sites: tuple[str, ...] = ()
-    # In order of first occurrence; summed over roster versions and leaders.
-    phase_seconds: dict[str, float] = {}
 
 
 class SearchStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -58,7 +58,7 @@ def _check_key(key: TestKey) -> None:
 
 
 def _build_index_rows(name_sets: Sequence[Sequence[str]], dictionary: Dictionary) -> NDArray[np.int16]:
-    index_sets = [sorted(set(map(dictionary.get_index, names))) for names in name_sets]
+    index_sets = [sorted(set(map(dictionary.get_index, names))) if names else [] for names in name_sets]
     width = max(map(len, index_sets), default=0)
     rows = [indices + [NO_VARIABLE] * (width - len(indices)) for indices in index_sets]
     return np.array(rows, np.int16).reshape(len(rows), width)

@@ -74,7 +74,7 @@ def render_report(
     }
     return _PAGE.format(
         # Base64 keeps users' text out of the HTML parser.
-        data=_encode_base64(gzip.compress(msgspec.json.encode(data), compresslevel=2, mtime=0)),
+        data=_encode_base64(gzip.compress(msgspec.json.encode(data), compresslevel=1, mtime=0)),
         icon=_encode_base64(_read_asset("icon.svg").encode()),
         **assets,
         **{f"{name}_hash": _format_source_hash(text) for name, text in assets.items()},

@@ -46,14 +46,15 @@ def test_answers_do_not_depend_on_row_order_blocks_or_threads():
 
 
 @pytest.mark.parametrize("bound", [10**9, 10**6])
-def test_gram_equals_integer_arithmetic_with_large_features(bound):
+@pytest.mark.parametrize("feature_count", [3, 14, 19])
+def test_gram_equals_integer_arithmetic_with_large_features(bound, feature_count):
     rng = np.random.default_rng(2)
     codes = {name: rng.integers(256, size=10_001).astype(np.uint8) for name in "ab"}
-    tables = rng.integers(-1200, 1200, (2, 3, 256)).astype(np.int16)
+    tables = rng.integers(-1200, 1200, (2, feature_count, 256)).astype(np.int16)
     reader = FeatureReader(
         MemoryTable(codes),
         [declare_discrete(name, 200) for name in codes],
-        [FeatureMap(None, table, np.arange(3)) for table in tables],
+        [FeatureMap(None, table, np.arange(feature_count)) for table in tables],
     )
     records = np.vstack([np.full(10_001, FEATURE_UNIT), tables[0][:, codes["a"]], tables[1][:, codes["b"]]])
     records = np.trunc(records * np.sqrt(np.minimum(1, bound / (records**2).sum(axis=0)))).astype(np.int64)
@@ -61,7 +62,7 @@ def test_gram_equals_integer_arithmetic_with_large_features(bound):
     gram = reader.compute_gram(bound, thread_count=1)
 
     assert (records**2).sum(axis=0).max() <= bound
-    np.testing.assert_array_equal(gram, (records @ records.T)[np.tril_indices(7)])
+    np.testing.assert_array_equal(gram, (records @ records.T)[np.tril_indices(1 + 2 * feature_count)])
 
 
 class StageRecorder:

@@ -11,7 +11,9 @@ from fedcausal.protocol.kernels import compile_cached
 from fedcausal.site.queries.encoder import GROUP_BYTES, BlockEncoder
 from fedcausal.site.queries.panels import (
     PANEL_WIDTH,
+    SEGMENT_WIDTH,
     add_products,
+    add_segments,
     allocate_panels,
     allocate_tiles,
     pack_triangle,
@@ -43,11 +45,9 @@ class FeatureReader:
         tables = [feature_maps[index].table for index in used]
         self.feature_count = 1 + sum(map(len, tables))
         code_count = max((table.shape[1] for table in tables), default=1)
-        self._values = np.zeros((self.feature_count, code_count), np.int16)
+        self._segments, self._lookups = _build_segments(tables, code_count)
         self._squared_norms = np.zeros((len(tables), code_count), np.int32)
-        self._starts = np.cumsum([1, *map(len, tables)])
         for index, values in enumerate(tables):
-            self._values[self._starts[index] : self._starts[index + 1], : values.shape[1]] = values
             self._squared_norms[index, : values.shape[1]] = (values.astype(np.int32) ** 2).sum(axis=0)
         self.max_squared_norm = FEATURE_UNIT**2 + int(self._squared_norms.max(axis=1).sum(dtype=np.int64))
 
@@ -68,7 +68,7 @@ class FeatureReader:
 
     def compute_gram(self, squared_norm_bound: int, thread_count: int) -> NDArray[np.int64]:
         """Return the packed lower triangle of the Gram matrix, with each record scaled to the bound."""
-        max_magnitude = max(FEATURE_UNIT, int(self._values.max()), -int(self._values.min()))
+        max_magnitude = int(np.abs(self._lookups.view(np.int16)).max(initial=FEATURE_UNIT))
 
         def sum_blocks(block_indices: Iterator[int]) -> NDArray[np.int64]:
             panels = allocate_panels(self.feature_count, max_magnitude)
@@ -79,13 +79,34 @@ class FeatureReader:
                 if squared_norm_bound < self.max_squared_norm:
                     squared_norms = FEATURE_UNIT**2 + _sum_squared_norms(codes, self._squared_norms)
                 _add_block(
-                    codes, squared_norms, squared_norm_bound, self._values, self._starts, panels, tiles
+                    codes, squared_norms, squared_norm_bound, self._segments, self._lookups, panels, tiles
                 )
             return tiles
 
         thread_bytes = self._encoder.working_bytes + 4 * self.feature_count * (self.feature_count + 256)
         tiles = sum_over_blocks(self._table, sum_blocks, thread_count, thread_bytes)
         return pack_triangle(tiles, self.feature_count)
+
+
+def _build_segments(
+    tables: Sequence[NDArray[np.int16]], code_count: int
+) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
+    """Cut the variables' features into segments that each lie in one panel, in ascending order.
+
+    Return each segment's variable, panel and first lane, and its packed features for every code.
+    """
+    segments, lookups, feature = [], [], 1
+    for variable, table in enumerate(tables):
+        while len(table):
+            panel, lane = divmod(feature, PANEL_WIDTH)
+            start = min(lane, PANEL_WIDTH - SEGMENT_WIDTH)
+            count = min(len(table), start + SEGMENT_WIDTH - lane)
+            lookup = np.zeros((code_count, SEGMENT_WIDTH), np.int16)
+            lookup[: table.shape[1], lane - start : lane - start + count] = table[:count].T
+            segments.append((variable, panel, start))
+            lookups.append(lookup.view(np.int64))
+            table, feature = table[count:], feature + count
+    return np.array(segments, np.intp).reshape(-1, 3), np.array(lookups, np.int64).reshape(-1, code_count)
 
 
 @compile_cached()
@@ -103,32 +124,34 @@ def _add_block(
     codes: NDArray[np.uint16],
     squared_norms: NDArray[np.int64],
     squared_norm_bound: int,
-    values: NDArray[np.int16],
-    feature_starts: NDArray[np.int64],
+    segments: NDArray[np.intp],
+    lookups: NDArray[np.int64],
     panels: NDArray[np.int16],
     tiles: NDArray[np.int64],
 ) -> None:
     for start in range(0, len(squared_norms), 2 * panels.shape[1]):
         row_count = min(2 * panels.shape[1], len(squared_norms) - start)
-        for pair in range(panels.shape[1]):
-            panels[0, pair, 0, 0] = panels[0, pair, 0, 1] = FEATURE_UNIT
-        for variable in range(len(codes)):
-            chunk_codes = codes[variable, start : start + row_count]
-            for feature in range(feature_starts[variable], feature_starts[variable + 1]):
-                lookup, output = values[feature], panels[feature // PANEL_WIDTH]
-                lane = np.uintp(feature % PANEL_WIDTH)
-                for pair in range(np.uintp(row_count // 2)):
-                    output[pair, lane, 0] = lookup[chunk_codes[pair + pair]]
-                    output[pair, lane, 1] = lookup[chunk_codes[pair + pair + np.uintp(1)]]
-                if row_count % 2:
-                    output[row_count // 2, lane, 0] = lookup[chunk_codes[row_count - 1]]
+        for index in range(len(segments)):
+            panel, lane, lookup = panels[segments[index, 1]], segments[index, 2], lookups[index]
+            if index == 0 or segments[index, 1] != segments[index - 1, 1]:
+                for pair in range(len(panel)):
+                    for other_lane in range(PANEL_WIDTH):
+                        panel[pair, other_lane, 0] = panel[pair, other_lane, 1] = 0
+            chunk_codes = codes[segments[index, 0], start : start + row_count]
+            for pair in range(row_count // 2):
+                add_segments(
+                    panel, pair, lane, lookup[chunk_codes[2 * pair]], lookup[chunk_codes[2 * pair + 1]]
+                )
+            if row_count % 2:
+                add_segments(panel, row_count // 2, lane, lookup[chunk_codes[row_count - 1]], 0)
         for row in range(row_count + row_count % 2):
-            # The record that completes the last pair is scaled to 0.
-            if row == row_count or squared_norms[start + row] > squared_norm_bound:
-                factor = 0.0 if row == row_count else np.sqrt(squared_norm_bound / squared_norms[start + row])
-                for panel in range(len(panels)):
-                    for index in range(PANEL_WIDTH):
-                        # Rounding toward 0 keeps the scaled record within the bound.
-                        value = panels[panel, row // 2, index, row % 2]
-                        panels[panel, row // 2, index, row % 2] = np.int16(value * factor)
+            panels[0, row // 2, 0, row % 2] = FEATURE_UNIT * (row < row_count)
+        for row in range(row_count):
+            if squared_norms[start + row] > squared_norm_bound:
+                # Rounding toward 0 keeps the scaled record within the bound.
+                factor = np.sqrt(squared_norm_bound / squared_norms[start + row])
+                for index in range(len(panels)):
+                    for lane in range(PANEL_WIDTH):
+                        value = panels[index, row // 2, lane, row % 2]
+                        panels[index, row // 2, lane, row % 2] = np.int16(value * factor)
         add_products(panels, (row_count + 1) // 2, tiles)

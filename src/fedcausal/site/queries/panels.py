@@ -22,6 +22,8 @@ PANEL_WIDTH = 16
 # One panel then takes half of a 32 KB first-level cache.
 _MAX_PAIR_COUNT = 256
 _CACHE_LINE_SIZE = 64
+# The int16 features that one int64 table lookup gives.
+SEGMENT_WIDTH = 4
 
 _WORDS = ir.VectorType(ir.IntType(16), 2 * PANEL_WIDTH)
 _SUMS = ir.VectorType(ir.IntType(32), PANEL_WIDTH)
@@ -83,6 +85,26 @@ def _add_tile(typing_context: Any, row_panel: Any, column_panel: Any, pair_count
         return context.get_dummy_value()
 
     return types.none(row_panel, column_panel, types.intp, tile), generate
+
+
+@intrinsic
+def add_segments(typing_context: Any, panel: Any, pair: Any, lane: Any, first: Any, second: Any) -> Any:
+    """Add two records' segments to `panel[pair, lane : lane + SEGMENT_WIDTH]`."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        array, indices = context.make_array(panel)(context, builder, arguments[0]), arguments[1:3]
+        pointer = cgutils.get_item_pointer(context, builder, panel, array, [*indices, cgutils.intp_t(0)])
+        segment_type = ir.VectorType(_WORDS.element, SEGMENT_WIDTH)
+        order = [index + start for index in range(SEGMENT_WIDTH) for start in (0, SEGMENT_WIDTH)]
+        words = builder.shuffle_vector(
+            *(builder.bitcast(segment, segment_type) for segment in arguments[3:]),
+            ir.Constant(ir.VectorType(_SUMS.element, len(order)), order),
+        )
+        pointer = builder.bitcast(pointer, words.type.as_pointer())
+        builder.store(builder.add(builder.load(pointer, align=2), words), pointer, align=2)
+        return context.get_dummy_value()
+
+    return types.none(panel, types.intp, types.intp, types.int64, types.int64), generate
 
 
 def _emit_rows(
