@@ -19,7 +19,7 @@ GIL, a thread cannot be cancelled, and running out of memory would take the vote
 Every replica keeps one warm worker. A new leader replays the search from the decided tests, so there is no checkpoint
 format. In nine kills it ran again after 0.4-1.5 s, and passed its previous position (250,000-840,000 tests) after
 1.0-2.8 s. The second figure grows with the position, up to the time of a repeated search (2-6 s for 670,000 tests), so
-a late failover in a much larger search takes more than 3 s to reach new tests.
+a late failover in a much larger search took more than 3 s to reach new tests. [failover.md](failover.md) has the remedy.
 
 Two searches on one roster each have their own index, and the earliest segment wins. A lock on the roster would put an
 official search behind an exploratory one that waits for a site. Instead, a search whose segments were interleaved with
@@ -59,6 +59,47 @@ dropped. A real search has two such rounds, and its sites finish at different ti
 
 A wrong guess: signature checks (150 us each) would need their own process. `cryptography` releases the GIL while it
 verifies, and 4 threads gave 49 us each, so a thread pool is enough. It is separate from the pool that writes the log.
+
+## Reads while all sites write
+
+The benchmark above flattered the result: its rounds reused most answers. It now gives every site a new cohort and times
+reads over a whole search, with the sites on their own half of the processors. On the idle Zen 3 machine the old code then
+had a p99 of 88-367 ms for a test and 67-110 ms for evidence (three runs).
+
+We expected one culprit, such as signature checks, hashing or decoding. There was none: the verification threads held the
+GIL for 0.5% of the samples, and no callback stood out. A read costs the loop 2.8 ms, mostly in system calls of about
+0.15 ms each, and takes about a dozen iterations: the request, the quorum round, the worker. While 40 sites write, each
+iteration runs a step of each of them, so the latency is the product of the two. Reads of tests also queued for the one
+reader, whose lock changes hands only once in several iterations.
+
+| Change, by itself | Event loop's CPU time for a read |
+|---|---|
+| None | 2.76 ms |
+| uvloop (not kept) | 2.72 ms |
+| httptools instead of h11, on top of uvloop | 2.18 ms |
+
+httptools does not limit the size of headers or trailers, so the server now does.
+
+Then four ways to admit site writes, alternating in one cluster, three searches each, at load average 12-21. All four had
+the cache of small test reads and the skipped quorum round described below.
+
+| Admission | p99 of a test, ms | p99 of evidence, ms | Search, s |
+|---|---|---|---|
+| At once | 166, 90, 89 | 135, 130, 192 | 7.5, 6.6, 7.9 |
+| Wait up to 5 ms while a read is pending (commit e4f36b9) | 62, 31, 40 | 76, 69, 61 | 8.3, 6.7, 7.7 |
+| One every 8 ms | 73, 57, 13 | 113, 75, 33 | 9.9, 10.1, 8.3 |
+| **When the process used under 40% of a core in the last millisecond** | 35, 16, 13 | 46, 31, 22 | 10.7, 7.9, 8.3 |
+
+Yielding to pending reads fails in the gaps between reads, when a whole burst gets in; on the idle machine it gave 54-91 ms
+for a test. A fixed interval is too short on a slow day and too long on a fast one. Feedback on CPU time suits both. It
+costs a search about 1.6 s when all sites answer at once, so it applies only within 2 s of a read, and not just after a
+failover.
+
+Three smaller changes were not measured apart. The leader serves decided tests without a quorum round, since only
+"undecided" can be stale; the price is that a deposed leader honours a revoked token for up to 2 s, for decided tests only.
+Small reads of tests are cached by roster position. The leader indexes a segment as it writes it instead of reading it back.
+
+A separate process for the sites' requests was not built. The commits, which are most of the work, would stay in this loop.
 
 ## Cold kernels
 

@@ -37,8 +37,8 @@ A search under a new roster stores its tests again; a first search over 40 sites
 | Expire old graphs by age | Loses published results under default settings |
 | Keep all that a published graph rests on; expire the rest after 30 days; move old searches out as evidence bundles on command | Chosen. Nothing is lost silently, and a bundle can be verified without the cluster |
 
-So the disk is not bounded automatically. With a new roster every night it grows by up to about 30 GB a year until the
-operator archives.
+So the disk is not bounded automatically. [storage-growth.md](storage-growth.md) has the measured growth, and the packing
+that later reduced both it and the table above.
 
 The state's clock was first the maximum of all entry times. One leader with its clock set years ahead would have frozen
 it, so it is now simply the last entry's time.

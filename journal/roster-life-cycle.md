@@ -71,3 +71,15 @@ Anyone who splits a file into five equal sites for a trial meets the same coin t
 
 Rounding the share to whole percent would accept 79.5% of 500 million records, which noise cannot explain. The quorum now
 allows a shortfall of five standard deviations of the default noise, capped at 0.25% for small studies.
+
+That still cost a full timeout for a site that had been dead for days, or invited and never started. Silence before the
+wait now counts, from the site's last poll or from the start of the term, whichever is later. The objection above is met by
+a grace period: 30 s for the first wait, ten times a site's start, and 5 s after a timeout as before. A site that polls
+within it gets the whole timeout. So such a site costs 30 s instead of 300 s.
+
+A site that dies during the search still costs the whole timeout. Two remedies were rejected:
+
+| Option | Why not |
+|---|---|
+| A shorter timeout for a site with no connection than for a slow one | A dead machine and a rebooting one look the same, and a reboot can take minutes. Waiting costs time; an exclusion changes the graph |
+| Search without the site while waiting | It saves at most the time of tests and row-level answers (29 s of 337), and spends budget on a roster that may never be published |
