@@ -30,17 +30,19 @@ class ProgressDisplay:
 
     def __init__(self) -> None:
         self._console = create_console(stderr=True)
-        self._spinner = self._console.status("")
+        self._spinner = self._console.status("") if self._console.is_terminal else None
         self._start_time = time.monotonic()
         self._shown_steps: set[object] = set()
         self._excluded_sites: set[str] = set()
 
     def __enter__(self) -> "ProgressDisplay":
-        self._spinner.start()
+        if self._spinner:
+            self._spinner.start()
         return self
 
     def __exit__(self, *exception: object) -> None:
-        self._spinner.stop()
+        if self._spinner:
+            self._spinner.stop()
 
     def show_progress(self, progress: "SearchProgress") -> None:
         self._shown_steps -= {step for step in self._shown_steps if isinstance(step, str)}
@@ -63,7 +65,8 @@ class ProgressDisplay:
         from rich.text import Text
 
         text = escape_controls(text)
-        self._spinner.update(Text(text))
+        if self._spinner:
+            self._spinner.update(Text(text))
         if step not in self._shown_steps:
             self._shown_steps.add(step)
             self._console.print(f"{time.monotonic() - self._start_time:7.1f} s  {text}", style="dim")

@@ -46,7 +46,7 @@ def draw_component(adjacency: NDArray[np.bool_], sizes: Points) -> Points:
     positions = _minimize_stress(distances) * [ASPECT_RATIO, 1.0]
     if len(positions) >= _MIN_SPREAD_NODE_COUNT:
         positions = _spread_evenly(positions, adjacency / lengths**4, sizes)
-    positions = _remove_overlaps(np.ascontiguousarray(positions), sizes)
+    positions = _remove_overlaps(np.asfortranarray(positions), sizes)
     if len(positions) <= _MAX_CLEARED_NODE_COUNT:
         _clear_edges(positions, sizes, np.argwhere(np.triu(adjacency & (edge_degrees < HUB_DEGREE))))
     return positions
@@ -132,7 +132,8 @@ def _remove_overlaps(positions: Points, sizes: Points) -> Points:
 
 def _clear_edges(positions: Points, sizes: Points, edges: NDArray[np.intp]) -> None:
     """Move nodes a little, in place, so that fewer edges pass behind a box and seem to end there."""
-    generator = np.random.default_rng(0)
+    # The loops over nodes vectorize if each coordinate is contiguous, as in `positions`.
+    generator, sizes = np.random.default_rng(0), np.asfortranarray(sizes)
     for _ in range(3):
         steps = generator.normal(scale=_EDGE_LENGTH / 3, size=(len(positions), 17, 2))
         steps[:, 0] = 0

@@ -63,10 +63,13 @@ class BlockEncoder:
         return codes
 
     def encode_groups(self, block_index: int) -> Iterator[tuple[NDArray[np.intp], NDArray[np.uint16]]]:
-        """Yield a few variables' indices and codes at a time, which stay in the CPU's cache."""
+        """Yield a few variables' indices and codes at a time, in one buffer that stays in the CPU's cache."""
+        buffer = np.empty(0, np.uint16)
         for indices in self._groups:
             columns = self._read_group(block_index, indices)
-            codes = np.empty((len(indices), len(columns[0])), np.uint16)
+            if not buffer.size:
+                buffer = np.empty((_GROUP_SIZE, len(columns[0])), np.uint16)
+            codes = buffer[: len(indices)]
             self._encode_group(columns, indices, np.arange(len(indices)), codes)
             yield indices, codes
 
