@@ -14,7 +14,6 @@ from fedcausal.evidence.bundle import ANSWER_PREFIX, TEST_PREFIX, BundleReader, 
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import Arrays, decode_arrays, encode_canonical
 from fedcausal.protocol.errors import NotFoundError
-from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.test_keys import list_keys
 from fedcausal.protocol.tester import TestBatch
@@ -55,8 +54,8 @@ class _RecordedEngine:
             "and the answers to compute them"
         )
 
-    def describe_test(self, key: TestKey) -> TestDescription:
-        return TestDescription(key, ())
+    def describe_batch(self, batch: TestBatch) -> list[TestDescription]:
+        return [TestDescription(key, ()) for key in list_keys(batch, self._names)]
 
 
 class RecordInspector(Inspector):
