@@ -12,6 +12,7 @@ from fedcausal.site.queries.rowlevel.kernels import COUNT_UNIT, sum_block
 from fedcausal.site.queries.rowlevel.lanes import LANE_COUNT, store_lanes
 from fedcausal.site.queries.rowlevel.models import allocate_models
 from fedcausal.site.queries.rowlevel.products import (
+    COLUMN_STRIDE,
     MAX_MAGNITUDE,
     TILE_ROW_COUNT,
     add_products,
@@ -48,7 +49,7 @@ def compute_tile(codes, layout):
     )
     fill_tile(codes, np.arange(len(codes)), np.int64(0), layout, tile)
     scale_columns(tile.columns, tile.weights[0], tile.columns)
-    return tile.columns, tile.weights[0]
+    return tile.columns[:, :TILE_ROW_COUNT], tile.weights[0, :TILE_ROW_COUNT]
 
 
 def compute_design(marginals, codes, signal_ratio):
@@ -146,7 +147,8 @@ def compute_products(columns, blocks):
 @pytest.mark.parametrize(("size", "density"), [(1, 0), (5, 0), (9, 0), (11, 0.2), (11, 1)])
 def test_blocks_cover_the_needed_products_exactly_at_the_largest_magnitudes(size, density):
     generator = np.random.default_rng(3)
-    columns = generator.choice(np.int16([-MAX_MAGNITUDE, MAX_MAGNITUDE]), (size, TILE_ROW_COUNT))
+    columns = generator.choice(np.int16([-MAX_MAGNITUDE, MAX_MAGNITUDE]), (size, COLUMN_STRIDE))
+    columns[:, TILE_ROW_COUNT:] = 0
     is_needed = np.triu(generator.random((size, size)) < density) | np.eye(size, dtype=bool)
     blocks, is_covered = products.plan_blocks(is_needed), np.zeros((size, size), bool)
     is_covered[blocks.min(axis=1), blocks.max(axis=1)] = True
@@ -166,11 +168,11 @@ def compute_combinations(columns, coefficients, floats, shorts):
 
 def test_linear_combinations_are_exact():
     generator = np.random.default_rng(2)
-    columns = generator.integers(-MAX_MAGNITUDE, MAX_MAGNITUDE, (10, TILE_ROW_COUNT), np.int16)
+    columns = generator.integers(-MAX_MAGNITUDE, MAX_MAGNITUDE, (10, COLUMN_STRIDE), np.int16)
     coefficients = generator.integers(-(2**15) + 1, 2**15, (5, 2, 2), np.int16)
     floats, shorts = np.empty((2, TILE_ROW_COUNT), np.float32), np.empty((2, TILE_ROW_COUNT), np.int16)
     compute_combinations(columns, coefficients, floats, shorts)
-    expected = coefficients.transpose(1, 0, 2).reshape(2, 10).astype(np.int64) @ columns
+    expected = coefficients.transpose(1, 0, 2).reshape(2, 10).astype(np.int64) @ columns[:, :TILE_ROW_COUNT]
     assert (floats == expected.astype(np.float32)).all()
     assert (shorts == (expected >> 11).clip(-(2**15), 2**15 - 1)).all()
 

@@ -91,7 +91,7 @@ def _get_misfits(answer: Arrays) -> Matrix:
 def _compute_misfit_variances(misfits: Matrix) -> Matrix:
     """Return what the pooled misfits add to an effect's variance. Unlike noise, they do not average out.
 
-    The ridge's is subtracted, but is known only to about its own size. The splines' is a bound.
+    The ridge's is an estimate, too noisy to subtract. The splines' is a bound.
     """
     return misfits[0] ** 2 + (misfits[1] / INTERVAL_Z) ** 2
 
@@ -161,7 +161,7 @@ def _estimate_regression_odds_ratio(
     margin = INTERVAL_Z * math.sqrt(
         variance + slope_variance * (score / slope) ** 2 + _compute_misfit_variances(misfits)
     )
-    ratios = (solve_odds_ratio(score - misfits[0] + offset) for offset in (0, -margin, margin))
+    ratios = (solve_odds_ratio(score + offset) for offset in (0, -margin, margin))
     yield AdjustedEffect("odds_ratio", _name_contrast(y, 1), _name_contrast(x, 1), *ratios)
 
 
@@ -221,7 +221,7 @@ def _compute_slopes(pair: tuple[Variable, Variable], outcome: int, answer: Array
     if not whitener.any(axis=1).all() or outcome_variances.min() <= 0:
         return None
     misfits = _get_misfits(answer)[:, features][:, :, outcome_features]
-    inverse, products = whitener.T @ whitener, covariance[np.ix_(features, outcome_features)] - misfits[0]
+    inverse, products = whitener.T @ whitener, covariance[np.ix_(features, outcome_features)]
     slopes, scale = inverse @ products, units[outcome] / units[exposure]
     # Undoing the clipping uses the noisy variances, so their noise enters the slopes once more.
     exposure_deviation, outcome_error = deviations[exposure], 0.0

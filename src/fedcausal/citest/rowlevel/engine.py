@@ -31,6 +31,8 @@ from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_table_query, i
 _REFERENCE_Z = 4.5
 # An answer estimates the leading term of its bias. This factor allows for the rest.
 _MISFIT_FACTOR = 1.5
+# Noise can cancel the pooled estimate, so this share of its variance is added to its square.
+_MISFIT_NOISE_SHARE = 0.25
 
 
 @dataclass(frozen=True)
@@ -161,5 +163,7 @@ def _pool_misfits(misfits: Matrix, precisions: Matrix) -> float:
     is_present = totals > 0
     if not is_present.any():
         return 0.0
-    chi_square = ((misfits * precisions).sum(axis=0)[is_present] ** 2 / totals[is_present]).sum()
+    terms = misfits * precisions
+    squares = terms.sum(axis=0) ** 2 + _MISFIT_NOISE_SHARE * (terms**2).sum(axis=0)
+    chi_square = (squares[is_present] / totals[is_present]).sum()
     return _MISFIT_FACTOR * math.sqrt(chi_square / totals[is_present].mean())

@@ -32,8 +32,9 @@ from fedcausal.site.queries.rowlevel.tiles import FAMILY, LEVEL_COUNT, Indices
 
 # Measured on a step function with its step at a knot, where the ratio is largest.
 _SPLINE_MISFIT_RATIO = 0.45
-# Of the Gram matrix for each record, in the directions that carry most of a fit.
-_TYPICAL_EIGENVALUE = 0.2
+_DETAIL_SHRINKAGE = 2.0
+# Of the Gram matrix for each record, in the directions of products, where the ridge leaves most.
+_TYPICAL_EIGENVALUE = 0.06
 
 
 class AnswerPlan(NamedTuple):
@@ -129,11 +130,12 @@ def build_answer(
             # The ridge leaves out the later terms of a series, of which this is the second. The series
             # converges more slowly as the ridge grows relative to the Gram matrix.
             misfit = multiply_vectors(corrections[x], matrix[rows[y]])
-            misfit *= max(ridge / (_TYPICAL_EIGENVALUE * record_count), 1.0)
+            misfit *= 1 + ridge / (_TYPICAL_EIGENVALUE * record_count)
             answer.ridge_misfits[x, y - x_count] = misfit / record_count
             # Effects too sharp for the splines, such as a threshold that x and y share, leave a product
-            # in proportion to the finest detail that both splines did fit.
+            # in proportion to the finest detail that both splines did fit. The ridge shrinks that detail.
             misfit = _SPLINE_MISFIT_RATIO * multiply_vectors(details[x], details[y])
+            misfit *= 1 + _DETAIL_SHRINKAGE * ridge / record_count
             answer.spline_misfits[x, y - x_count] = misfit / record_count
 
     answer.record_count[0] = record_count

@@ -21,7 +21,6 @@ from fedcausal.citest.marginals import Marginal
 from fedcausal.citest.rowlevel.responses import get_ordinal_splits, has_level_features
 from fedcausal.site.queries.rowlevel import residuals
 from fedcausal.site.queries.rowlevel.encoding import SCORE_UNIT
-from fedcausal.site.queries.rowlevel.lanes import PAIR_FACTOR
 from fedcausal.site.queries.rowlevel.residuals import RESIDUAL_UNIT
 from fedcausal.site.queries.rowlevel.tiles import (
     FACTOR_UNIT,
@@ -309,7 +308,7 @@ def build_design(key: DesignKey) -> Design:
             [(sum(sizes[:index]), sizes[index], not shares) for index, shares in enumerate(key.conditioners)],
             np.int64,
         ).reshape(-1, 3),
-        knots=np.array([knot for effect in effects for knot in effect.knots], np.uint32) * PAIR_FACTOR,
+        knots=np.array([knot for effect in effects for knot in effect.knots], np.uint16),
         factors=np.array(factors, np.int64).astype(np.uint16).reshape(-1, len(_Factor._fields)),
         product_factors=np.array([[*map(factors.index, row), -1][:3] for row in products], np.int64).reshape(
             -1, 3

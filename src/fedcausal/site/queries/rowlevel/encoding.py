@@ -10,6 +10,7 @@ from fedcausal.citest.marginals import MEDIAN_INDEX, QUANTILE_PROBABILITIES, Mar
 from fedcausal.site.queries.rowlevel.lanes import (
     LANE_COUNT,
     PAIR_FACTOR,
+    Lanes,
     add_wrapped,
     apply_mask,
     broadcast_pair,
@@ -26,7 +27,13 @@ from fedcausal.site.queries.rowlevel.lanes import (
     subtract_saturated,
     subtract_wrapped,
 )
-from fedcausal.site.queries.rowlevel.products import TILE_ROW_COUNT, Codes, compile_kernel, compile_leaf
+from fedcausal.site.queries.rowlevel.products import (
+    TILE_ROW_COUNT,
+    Codes,
+    compile_inline,
+    compile_kernel,
+    compile_leaf,
+)
 from fedcausal.site.queries.rowlevel.tiles import FEATURE_UNIT, MISSING, Floats, Indices, clamp_lanes
 from fedcausal.site.table import BLOCK_ROW_COUNT, MISSING_CODE, CohortTable
 
@@ -165,23 +172,46 @@ def _fill_ramps(
     return grid_count
 
 
+@compile_inline
+def _apply_ramp(steps: Lanes, ramps: NDArray[np.uint32], segment: np.uint64) -> Lanes:
+    offsets = subtract_saturated(steps, broadcast_pair(ramps[segment, 0]))
+    offsets = select_smaller_short(offsets, broadcast_pair(ramps[segment, 1]))
+    return multiply_high(offsets, broadcast_pair(ramps[segment, 2]))
+
+
+@compile_inline
+def _locate_steps(source: Floats, row: int, grids: Floats, grid: int) -> Lanes:
+    return convert_to_shorts(
+        clamp_lanes((load_lanes(source, row) - grids[grid, 0]) * grids[grid, 1], 0, _STEP_COUNT)
+    )
+
+
+@compile_inline
+def _store_scores(source: Floats, row: int, scores: Lanes, target: Codes) -> None:
+    limited = select_smaller_signed(select_larger_signed(scores, -FEATURE_UNIT), FEATURE_UNIT)
+    changes = apply_mask(subtract_wrapped(MISSING, limited), mask_nan(load_lanes(source, row)))
+    store_lanes(target, row, add_wrapped(limited, changes))
+
+
 @compile_leaf
 def _apply_ramps(source: Floats, grids: Floats, ramps: NDArray[np.uint32], base: int, target: Codes) -> None:
-    for row in range(0, len(target), LANE_COUNT):
-        for offset in range(0, LANE_COUNT, _LINE_VALUE_COUNT):
+    """Two vectors at a time share the loads of a ramp."""
+    for row in range(0, len(target), 2 * LANE_COUNT):
+        for offset in range(0, 2 * LANE_COUNT, _LINE_VALUE_COUNT):
             prefetch_memory(source, row + offset + _PREFETCH_DISTANCE)
-        values, scores, first = load_lanes(source, row), broadcast_short(base), np.uint64(0)
+        scores, next_scores, first = broadcast_short(base), broadcast_short(base), np.uint64(0)
         for grid in range(len(grids)):
-            steps = convert_to_shorts(clamp_lanes((values - grids[grid, 0]) * grids[grid, 1], 0, _STEP_COUNT))
+            steps, next_steps = (
+                _locate_steps(source, row, grids, grid),
+                _locate_steps(source, row + LANE_COUNT, grids, grid),
+            )
             stop = np.uint64(np.int32(grids[grid, 2]))
             for segment in range(first, stop):
-                offsets = subtract_saturated(steps, broadcast_pair(ramps[segment, 0]))
-                offsets = select_smaller_short(offsets, broadcast_pair(ramps[segment, 1]))
-                scores = add_wrapped(scores, multiply_high(offsets, broadcast_pair(ramps[segment, 2])))
+                scores = add_wrapped(scores, _apply_ramp(steps, ramps, segment))
+                next_scores = add_wrapped(next_scores, _apply_ramp(next_steps, ramps, segment))
             first = stop
-        scores = select_smaller_signed(select_larger_signed(scores, -FEATURE_UNIT), FEATURE_UNIT)
-        changes = apply_mask(subtract_wrapped(MISSING, scores), mask_nan(values))
-        store_lanes(target, row, add_wrapped(scores, changes))
+        _store_scores(source, row, scores, target)
+        _store_scores(source, row + LANE_COUNT, next_scores, target)
 
 
 @compile_kernel

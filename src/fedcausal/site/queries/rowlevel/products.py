@@ -1,5 +1,6 @@
 """Exact sums of products of int16 columns, at the speed of the processor's paired multiply-add."""
 
+import functools
 import itertools
 from collections.abc import Sequence
 from typing import Any
@@ -27,6 +28,8 @@ Blocks = NDArray[np.int32]
 
 # The length of every column. A tile of 30 columns fits the first-level cache.
 TILE_ROW_COUNT = 512
+# The distance between columns. The extra cache line spreads one row's values over the cache's sets.
+COLUMN_STRIDE = TILE_ROW_COUNT + 32
 # The largest magnitude whose products, summed over a tile, fit int32.
 MAX_MAGNITUDE = 2047
 
@@ -102,9 +105,24 @@ def _shuffle(builder: Any, first: Any, second: Any, order: Sequence[int]) -> Any
     return builder.shuffle_vector(first, second, ir.Constant(ir.VectorType(_INT32, len(order)), list(order)))
 
 
-def _add_neighbors(builder: Any, first: Any, second: Any) -> Any:
-    """Return the sums of adjacent lanes of the concatenation of two vectors."""
-    return builder.add(*(_shuffle(builder, first, second, range(i, 2 * first.type.count, 2)) for i in (0, 1)))
+def _sum_vectors(builder: Any, vectors: Sequence[Any]) -> Any:
+    """Return the sums of eight vectors. Most shuffles stay within 4 lanes, where they are cheapest."""
+    count = vectors[0].type.count
+    for pattern in ((0, count, 1, count + 1), (0, 1, count, count + 1)):
+        order = [start + lane for start in range(0, count, 4) for lane in pattern]
+        vectors = [
+            builder.add(
+                *(_shuffle(builder, first, second, [lane + shift for lane in order]) for shift in (0, 2))
+            )
+            for first, second in zip(vectors[::2], vectors[1::2], strict=True)
+        ]
+    groups = (
+        _shuffle(
+            builder, vectors[0], vectors[1], [start + half + lane for half in (0, count) for lane in range(4)]
+        )
+        for start in range(0, count, 4)
+    )
+    return functools.reduce(builder.add, groups)
 
 
 def _add_paired_products(builder: Any, slot: Any, first: Any, second: Any) -> None:
@@ -126,23 +144,16 @@ def _create_block_adder(pairs: Sequence[tuple[int, int]]) -> Any:
         pointers = {}
         for position in sorted(set(itertools.chain(*pairs))):
             column = builder.sext(builder.load(builder.gep(block, [_INT64(position)])), _INT64)
-            pointer = builder.gep(columns, [builder.mul(column, _INT64(TILE_ROW_COUNT))])
+            pointer = builder.gep(columns, [builder.mul(column, _INT64(COLUMN_STRIDE))])
             pointers[position] = builder.bitcast(pointer, _NARROW.as_pointer())
         slots = [cgutils.alloca_once_value(builder, _ZERO_TOTALS) for _ in pairs]
         with cgutils.for_range(builder, _INT64(TILE_ROW_COUNT // REGISTER_LANE_COUNT)) as loop:
             values = {
-                position: builder.load(builder.gep(pointer, [loop.index]), align=2)
-                for position, pointer in pointers.items()
+                key: builder.load(builder.gep(pointers[key], [loop.index]), align=2) for key in pointers
             }
             for slot, (left, right) in zip(slots, pairs, strict=True):
                 _add_paired_products(builder, slot, values[left], values[right])
-        # One tree reduces all accumulators. Each level halves the lanes that an accumulator occupies.
-        totals = [builder.load(slot) for slot in slots]
-        while len(totals) > 1:
-            totals = [_add_neighbors(builder, *totals[i : i + 2]) for i in range(0, len(totals), 2)]
-        (total,) = totals
-        if total.type.count > BLOCK_SIZE:
-            total = _shuffle(builder, _add_neighbors(builder, total, total), total, range(BLOCK_SIZE))
+        total = _sum_vectors(builder, [builder.load(slot) for slot in slots])
         sum_type = ir.VectorType(_INT64, BLOCK_SIZE)
         target = builder.bitcast(sums, sum_type.as_pointer())
         builder.store(
@@ -179,14 +190,14 @@ def _generate_combinations(context: Any, builder: Any, signature: Any, arguments
     pairs = builder.bitcast(array.data, _INT32.as_pointer())
     slots = [[cgutils.alloca_once_value(builder, _ZERO_TOTALS) for _ in range(4)] for _ in range(2)]
     with cgutils.for_range(builder, builder.extract_value(array.shape, 0)) as loop:
-        start = builder.gep(data, [builder.mul(loop.index, _INT64(2 * TILE_ROW_COUNT))])
+        start = builder.gep(data, [builder.mul(loop.index, _INT64(2 * COLUMN_STRIDE))])
         own_pairs = builder.gep(pairs, [builder.mul(loop.index, _INT64(2))])
         factors = [builder.load(builder.gep(own_pairs, [_INT64(i)]), align=2) for i in (0, 1)]
         factors = [
             builder.bitcast(broadcast_value(builder, i, REGISTER_LANE_COUNT // 2), _NARROW) for i in factors
         ]
         for register in (0, 1):
-            offsets = (register * REGISTER_LANE_COUNT + column * TILE_ROW_COUNT for column in (0, 1))
+            offsets = (register * REGISTER_LANE_COUNT + column * COLUMN_STRIDE for column in (0, 1))
             pointers = (builder.gep(start, [_INT64(offset)]) for offset in offsets)
             first, second = (
                 builder.load(builder.bitcast(i, _NARROW.as_pointer()), align=2) for i in pointers
@@ -244,7 +255,7 @@ def combine_to_shorts(typing_context: Any, columns: Any, row: Any, coefficients:
 
 @compile_subroutine
 def allocate_columns(column_count: int, dtype: Any) -> NDArray[Any]:
-    """Return zeroed columns that start on cache lines."""
-    buffer = np.zeros(column_count * TILE_ROW_COUNT + 32, dtype)
+    """Return zeroed columns that are aligned for vector loads."""
+    buffer = np.zeros(column_count * COLUMN_STRIDE + 32, dtype)
     start = -np.int64(buffer.ctypes.data) % 64 // buffer.itemsize
-    return buffer[start : start + column_count * TILE_ROW_COUNT].reshape(column_count, TILE_ROW_COUNT)
+    return buffer[start : start + column_count * COLUMN_STRIDE].reshape(column_count, COLUMN_STRIDE)

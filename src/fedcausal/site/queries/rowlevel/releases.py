@@ -27,7 +27,6 @@ from fedcausal.site.queries.rowlevel.kernels import (
     VARIANCE_PRODUCT_UNIT,
     PassPlan,
 )
-from fedcausal.site.queries.rowlevel.lanes import PAIR_FACTOR
 from fedcausal.site.queries.rowlevel.linear_algebra import Matrix
 from fedcausal.site.queries.rowlevel.products import (
     BLOCK_SIZE,
@@ -250,7 +249,7 @@ def _complete_splines(layout: Layout, products: Sums) -> None:
         for upper in range(start, start + count * is_continuous):
             total = products[upper, layout.basis_size - 1] // INDICATOR_UNIT
             for lower in range(upper - (upper - start) % (count // 2), upper):
-                distance = np.int64(layout.knots[upper] - layout.knots[lower]) // PAIR_FACTOR
+                distance = np.int64(layout.knots[upper]) - np.int64(layout.knots[lower])
                 products[lower, upper] = products[upper, lower] = products[upper, upper] + distance * total
 
 

@@ -16,7 +16,6 @@ from fedcausal.site.queries.rowlevel.lanes import (
     add_saturated,
     add_wrapped,
     apply_mask,
-    broadcast_pair,
     broadcast_short,
     compute_short_magnitudes,
     compute_square_roots,
@@ -28,6 +27,7 @@ from fedcausal.site.queries.rowlevel.lanes import (
     multiply_high,
     multiply_high_signed,
     multiply_low,
+    prefetch_memory,
     select_larger,
     select_larger_signed,
     select_smaller,
@@ -77,8 +77,8 @@ class Layout(NamedTuple):
 
     # For each conditioner: its first column, its number of columns, and whether it is continuous.
     conditioners: Indices
-    # For each column of a conditioner, its knot or level, times PAIR_FACTOR.
-    knots: NDArray[np.uint32]
+    # For each column of a conditioner, its knot or level.
+    knots: NDArray[np.uint16]
     # Rows (variable, center, limit, gain, offset): offset + gain * min(|code - center|, limit) modulo 2**16.
     factors: NDArray[np.uint16]
     # For each product column, the indices of three factors. The third is -1 if there are two.
@@ -154,20 +154,26 @@ def fill_tile(codes: Codes, code_rows: Indices, start: int, layout: Layout, tile
     constants = columns[layout.basis_size - 1]
     for conditioner in range(len(conditioners)):
         first, count, is_continuous = conditioners[conditioner]
-        source = codes[code_rows[2 + conditioner]]
-        for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
-            values = apply_mask(load_shorts(source, start + row), mask_counted(constants, row))
-            if is_continuous:
-                above = select_larger_signed(values, 0)
-                below, half = subtract_wrapped(above, values), count >> 1
-                for column in range(np.uint64(first), np.uint64(first + half)):
-                    knot = broadcast_pair(knots[column])
-                    store_lanes(columns, (np.int64(column), row), subtract_saturated(above, knot))
-                    store_lanes(columns, (np.int64(column) + half, row), subtract_saturated(below, knot))
-            else:
-                for column in range(np.uint64(first), np.uint64(first + count)):
-                    indicators = apply_mask(mask_equal(values, broadcast_pair(knots[column])), INDICATOR_UNIT)
-                    store_lanes(columns, (np.int64(column), row), indicators)
+        source, half = codes[code_rows[2 + conditioner]], count >> 1
+        if is_continuous:
+            # The first knot is 0.
+            above, below = columns[first], columns[first + half]
+            for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
+                values = apply_mask(load_shorts(source, start + row), mask_counted(constants, row))
+                positive = select_larger_signed(values, 0)
+                store_lanes(above, row, positive)
+                store_lanes(below, row, subtract_wrapped(positive, values))
+            for column in range(first + 1, first + half):
+                knot, upper, lower = knots[column], columns[column], columns[column + half]
+                for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
+                    store_lanes(upper, row, subtract_saturated(load_shorts(above, row), knot))
+                    store_lanes(lower, row, subtract_saturated(load_shorts(below, row), knot))
+        else:
+            for column in range(first, first + count):
+                level, target = knots[column], columns[column]
+                for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
+                    is_level = mask_equal(load_shorts(source, start + row), level)
+                    store_lanes(target, row, apply_mask(is_level, load_shorts(constants, row)))
     for response in range(2):
         source, fields = codes[code_rows[response]], layout.responses[response]
         for feature in range(fields[START], fields[STOP]):
@@ -198,24 +204,30 @@ def _fill_products_and_weights(
     for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
         smaller = select_smaller_signed(load_shorts(x, start + row), load_shorts(y, start + row))
         store_lanes(norms, row, mask_equal(smaller, MISSING))
+        prefetch_memory(x, start + row + TILE_ROW_COUNT)
+        prefetch_memory(y, start + row + TILE_ROW_COUNT)
     for conditioner in range(len(layout.conditioners)):
         source = codes[code_rows[2 + conditioner]]
         gain = LINE_NORM_GAIN * layout.conditioners[conditioner, 2]
         for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
             values = load_shorts(source, start + row)
+            prefetch_memory(source, start + row + TILE_ROW_COUNT)
             lines = multiply_low(values, gain)
             terms = add_saturated(multiply_high_signed(lines, lines), mask_equal(values, MISSING))
             store_lanes(norms, row, add_saturated(load_shorts(norms, row), terms))
     for product in range(len(product_factors)):
         first, second, third = product_factors[product]
         target = columns[len(layout.knots) + product]
+        firsts, seconds = factors[first], factors[second]
+        if third >= 0:
+            # Reduce to two factors, scaled to give PRODUCT_UNIT. The constant column is still unused.
+            for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
+                values = multiply_high_signed(load_shorts(firsts, row), load_shorts(seconds, row))
+                store_lanes(target, row, multiply_low(values, 16))
+                store_lanes(constants, row, multiply_low(load_shorts(factors, (third, row)), 2))
+            firsts, seconds = target, constants
         for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
-            values = multiply_high_signed(
-                load_shorts(factors, (first, row)), load_shorts(factors, (second, row))
-            )
-            if third >= 0:
-                doubled = multiply_low(load_shorts(factors, (third, row)), 2)
-                values = multiply_high_signed(multiply_low(values, 16), doubled)
+            values = multiply_high_signed(load_shorts(firsts, row), load_shorts(seconds, row))
             store_lanes(target, row, values)
             values = select_smaller_short(compute_short_magnitudes(values), MAX_MAGNITUDE)
             values = multiply_low(values, PRODUCT_NORM_GAIN)
