@@ -47,6 +47,12 @@ def convert_to_bitset(words: NDArray[np.uint64]) -> int:
     return int.from_bytes(words.tobytes(), "little")
 
 
+def find_two_step_pairs(is_adjacent: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return `is_adjacent @ is_adjacent`, which takes 20 times as long without BLAS."""
+    counts = is_adjacent.astype(np.float32)
+    return counts @ counts > 0
+
+
 def find_reachable(successors: Sequence[int], start: int, allowed: int = -1) -> int:
     """Return the bitset `start` and every node that it reaches through nodes of the bitset `allowed`."""
     unreached, frontier = allowed & ~start, start

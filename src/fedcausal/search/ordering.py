@@ -13,7 +13,14 @@ from itertools import combinations
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.graph.bitsets import create_bitset, find_reachable, list_members, pack_rows, unpack_rows
+from fedcausal.graph.bitsets import (
+    create_bitset,
+    find_reachable,
+    find_two_step_pairs,
+    list_members,
+    pack_rows,
+    unpack_rows,
+)
 from fedcausal.protocol.tester import NO_VARIABLE, TestBatch, TestOutcomes, Verdict, create_batch
 from fedcausal.search.facts import Fact, FactKind, IndexKey
 from fedcausal.search.runner import create_moment_batch, sort_sets
@@ -174,7 +181,7 @@ def find_sparsest_parents(
 ) -> list[int]:
     """Return each variable's parents under the cheapest order that a local search finds."""
     is_adjacent = skeleton.is_adjacent
-    is_candidate = (is_adjacent | is_adjacent @ is_adjacent) & skeleton.is_observed
+    is_candidate = (is_adjacent | find_two_step_pairs(is_adjacent)) & skeleton.is_observed
     selector, later = _ParentSelector(skeleton, is_candidate), pack_rows(~may_precede.T)
     # The starts depend on effects, so that renaming a variable changes nothing.
     ranked = sorted(variables, key=lambda variable: math.fsum(skeleton.marginal_effect[variable].tolist()))

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.graph.bitsets import list_members
+from fedcausal.graph.bitsets import find_two_step_pairs, list_members
 from fedcausal.protocol.tester import Verdict
 from fedcausal.search.facts import IndexKey
 from fedcausal.search.runner import create_moment_batch, unpad_sets
@@ -162,7 +162,7 @@ class TestProposer:
         if not skeleton.ordered_parents:
             return
         is_open = skeleton.is_adjacent & ~skeleton.is_protected
-        for x, y in list_pairs(is_open & (skeleton.is_adjacent @ skeleton.is_adjacent)):
+        for x, y in list_pairs(is_open & find_two_step_pairs(skeleton.is_adjacent)):
             common = np.flatnonzero(skeleton.is_adjacent[x] & skeleton.is_adjacent[y])
             paths = skeleton.marginal_effect[x, common] * skeleton.marginal_effect[y, common]
             yield x, y, common[np.argsort(-paths, kind="stable")].tolist()
