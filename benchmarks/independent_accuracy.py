@@ -19,6 +19,7 @@ ROW_COUNTS = {
     "single": (50_000,),
     "many": (5_000,) * 12,
     "large": (2_000_000, 300_000, 700_000),
+    "huge": (4_000_000, 2_500_000, 1_500_000, 1_200_000, 800_000),
 }
 ERROR_KINDS = ("false", "missed", "wrong_marks", "unresolved")
 

@@ -120,6 +120,24 @@ def test_causal_order_removes_an_edge_that_only_a_cancelled_parent_separates():
     assert [test.given for test in separated if test.x + test.y == "ae"] == [("b", "c")]
 
 
+def test_imprecise_separation_does_not_exclude_a_set_without_a_verdict():
+    """The test that removes b - c could not have seen it, and the test of a and c given b has no verdict."""
+    tester = create_gaussian_tester(create_weights("abcd", {"ab": 0.5, "bc": 0.2, "db": 0.5}))
+
+    def run_tests(batch):
+        outcomes = tester.run_tests(batch)
+        is_blind = (batch.x == 1) & (batch.y == 2)
+        is_undecided = (batch.x == 0) & (batch.y == 2) & (batch.z == 1).any(axis=1)
+        outcomes.verdict[is_blind], outcomes.effect_upper[is_blind] = Verdict.INDEPENDENT, 0.3
+        outcomes.verdict[is_undecided] = Verdict.INCONCLUSIVE
+        return outcomes
+
+    result = run_search(
+        SimpleNamespace(site_variables=tester.site_variables, run_tests=run_tests), list("abcd")
+    )
+    assert {edge.source + edge.target: edge.status for edge in result.edges}["ac"] == "unresolved"
+
+
 def test_restored_edge_completes_the_separating_set_of_another_pair():
     effects = {"ac": -0.5, "ae": 0.5, "bc": 0.5, "bd": 1.0, "be": -0.5, "cd": -0.25}
     assert {edge.source + edge.target for edge in search_linear_model("abcde", effects).edges} == set(effects)

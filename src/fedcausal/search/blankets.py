@@ -34,15 +34,9 @@ def contest_edges(ranker: CandidateRanker, is_unsearched: NDArray[np.bool_]) -> 
     lists = ranker.rank_candidates(
         ends, others, skeleton.is_adjacent, ends[:, np.newaxis], _NEIGHBOR_COUNT, added
     )
-    # Row numbers stand in for the pairs, so that each subset finds its addition.
-    rows = np.arange(len(ends))
-    subsets = create_subset_batch(
-        CandidateLists(rows, rows, lists.ranked, lists.counts),
-        np.minimum(lists.counts, _NEIGHBOR_COUNT),
-        range(skeleton.max_depth),
-    )
-    batch = create_batch(
-        ends[subsets.x], others[subsets.x], sort_sets(np.hstack((subsets.z, added[subsets.x])))
+    lists = CandidateLists(ends, others, np.hstack((added, lists.ranked)), lists.counts + 1)
+    batch = create_subset_batch(
+        lists, np.minimum(lists.counts, _NEIGHBOR_COUNT + 1), range(1, skeleton.max_depth + 1)
     )
     _contest_explained_edges(skeleton, batch)
     # The marks decide which refuted tests matter, but a refuted test often means that they are wrong.

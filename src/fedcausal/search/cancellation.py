@@ -15,9 +15,9 @@ from fedcausal.search.candidates import CandidateRanker, create_subset_batch
 from fedcausal.search.runner import sort_sets
 from fedcausal.search.skeleton import Skeleton
 
-# An effect above this multiple of the separating test's upper bound must persist given every subset of the
-# possible ancestors. Some subset cancels most weaker effects, so those must persist given the parents.
-MIN_EFFECT_FACTOR = 2.0
+# An effect is weak up to this multiple of the separating test's upper bound. Some subset of the possible
+# ancestors cancels most weak effects, so they need only persist given the parents.
+MAX_WEAK_EFFECT_FACTOR = 2.0
 # A variation of the parents explains a weak effect if it leaves under this share of it, or of its own margin.
 _MIN_STABLE_SHARE, _CLEAR_MARGIN_SHARE = 0.6, 0.7
 _CANDIDATE_COUNT = 8
@@ -60,7 +60,7 @@ def restore_weak_pairs(
     """Restore the pairs that are dependent given their parents, and return their number.
 
     The parents of both ends separate a pair that has no edge and no hidden cause, whereas many other sets
-    can cancel a weak effect. An effect is weak if the separating test could hardly have seen it.
+    can cancel a weak effect. See journal/search-cancellation.md.
     """
     is_possible_parent = unpack_rows(possible_parents, skeleton.variable_count)
     is_parent = is_possible_parent & ~is_possible_parent.T
@@ -70,7 +70,7 @@ def restore_weak_pairs(
     batch = _create_union_batch(skeleton, x, y, parents[x], parents[y])
     outcomes = skeleton.run_tests(batch, _PHASE)
     is_weak = outcomes.verdict == Verdict.DEPENDENT
-    is_weak &= outcomes.effect <= MIN_EFFECT_FACTOR * skeleton.weakest.effect_upper[batch.x, batch.y]
+    is_weak &= outcomes.effect <= MAX_WEAK_EFFECT_FACTOR * skeleton.weakest.effect_upper[batch.x, batch.y]
     # Discrete parents interact freely, which leaves such effects. Row-level tables have checked these pairs.
     is_weak &= ~(
         np.append(is_discrete, True)[np.column_stack((batch.x, batch.y, batch.z))].all(axis=1)
@@ -158,7 +158,7 @@ def _find_suspects(
     x, y, reduced = x[rows], y[rows], np.where(is_dropped[rows], NO_VARIABLE, given[rows])
     outcomes = skeleton.run_tests(create_batch(x, y, sort_sets(reduced)), _PHASE)
     is_suspect = outcomes.verdict == Verdict.DEPENDENT
-    is_suspect &= outcomes.effect > MIN_EFFECT_FACTOR * skeleton.weakest.effect_upper[x, y]
+    is_suspect &= outcomes.effect > skeleton.weakest.effect_upper[x, y]
     return x[is_suspect], y[is_suspect]
 
 
@@ -196,4 +196,4 @@ def _find_unexplained_effects(
         smallest, (batch.x[is_decided], batch.y[is_decided]), (outcomes.effect * is_dependent)[is_decided]
     )
     effects = smallest[x, y]
-    return effects * (effects > MIN_EFFECT_FACTOR * skeleton.weakest.effect_upper[x, y])
+    return effects * (effects > skeleton.weakest.effect_upper[x, y])

@@ -161,9 +161,10 @@ def add_consistent_graphs(
         )
         return replace(result, notes=(*result.notes, note))
     if graphs.ignored_tests:
+        pairs = sorted({f"{names[min(key[:2])]} - {names[max(key[:2])]}" for key in graphs.ignored_tests})
         conflict = Conflict(
-            "No ancestral graph agrees with every test. The listed graphs agree with all tests but these, "
-            "which found independence and may have missed a weak effect.",
+            "No ancestral graph agrees with every test. The listed graphs ignore independent tests of "
+            f"{', '.join(pairs)}, which may have missed a weak effect.",
             result.variables,
             tuple(name_key(key, names) for key in graphs.ignored_tests),
         )

@@ -8,7 +8,7 @@ true one. See journal/independent-accuracy-check.md.
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import combinations
+from itertools import combinations, product
 
 import numpy as np
 from numpy.typing import NDArray
@@ -213,9 +213,7 @@ def restore_ordered_pairs(skeleton: Skeleton, is_incomplete: NDArray[np.bool_]) 
     bias the order, so a pair stays separated if they affect it or its separating set.
     """
     weakest, parents = skeleton.weakest, skeleton.ordered_parents
-    is_doubted = (
-        skeleton.find_separated() & (weakest.effect_upper > MIN_DOUBTED_BOUND) & ~weakest.site_specific
-    )
+    is_doubted = skeleton.find_separated() & (weakest.effect_upper > MIN_DOUBTED_BOUND)
     is_edge = unpack_rows(parents, skeleton.variable_count)
     is_edge |= is_edge.T
     for x, y in list_pairs(is_doubted & is_edge):
@@ -230,7 +228,29 @@ def restore_ordered_pairs(skeleton: Skeleton, is_incomplete: NDArray[np.bool_]) 
             skeleton.cancelled[x, y] = weakest.get_key(x, y)
             skeleton.restore_pairs(batch, outcomes, protect=False)
     # The order's parents include a cancelled one, which no subset of the neighbours holds.
+    was_adjacent = skeleton.is_adjacent.copy()
     skeleton.record_outcomes(*_test_unneeded_edges(skeleton))
+    for x, y in list_pairs(was_adjacent & ~skeleton.is_adjacent):
+        _restore_needed_parents(skeleton, weakest.get_key(x, y), is_doubted)
+
+
+def _restore_needed_parents(skeleton: Skeleton, separation: IndexKey, is_doubted: NDArray[np.bool_]) -> None:
+    """Restore each doubted parent of an end without which `separation` is dependent."""
+    x, y, given = separation[:3]
+    for end, member in product((x, y), given):
+        parents = skeleton.ordered_parents[end]
+        if parents >> member & 1 and is_doubted[end, member] and not skeleton.is_adjacent[end, member]:
+            pair = min(end, member), max(end, member)
+            batch = create_moment_batch(
+                [
+                    IndexKey(*pair, tuple(list_members(parents & ~(1 << member)))),
+                    IndexKey(x, y, tuple(variable for variable in given if variable != member)),
+                ]
+            )
+            if (skeleton.run_tests(batch, _PHASE).verdict == Verdict.DEPENDENT).all():
+                skeleton.cancelled[pair] = skeleton.weakest.get_key(*pair)
+                batch = batch.select_rows(slice(1))
+                skeleton.restore_pairs(batch, skeleton.run_tests(batch, _PHASE), protect=False)
 
 
 def contest_unneeded_edges(skeleton: Skeleton) -> None:

@@ -48,6 +48,8 @@ def propose_parent_tests(
             is_promising = verdict == Verdict.INCONCLUSIVE or (
                 effect < MAX_INCOMPLETE_SCORE and not is_complete(key)
             )
+            is_overruled = skeleton.is_protected[key.x, key.y] and key[:2] not in skeleton.cancelled
+            is_promising |= bool(is_overruled and verdict == Verdict.INDEPENDENT)
         if is_promising:
             scored.append((omitted_count, lower, effect, key))
     ranked: dict[Pair, list[IndexKey]] = {pair: [] for pair in pairs}

@@ -110,10 +110,10 @@ class SkeletonRefiner:
 
     def retest_edges(
         self, skeleton: Skeleton, unresolved_pairs: Sequence[Pair], possible_parents: Sequence[int]
-    ) -> int:
+    ) -> bool:
         """Test doubtful edges given the parents that the marks allow, in one round trip.
 
-        Return the number of tests.
+        Return whether the skeleton's evidence changed.
         """
         doubtful_pairs = sorted({*unresolved_pairs, *self._restored_pairs})
         is_suspect = (
@@ -144,8 +144,17 @@ class SkeletonRefiner:
         self._apply_removals(
             skeleton, list(compress(keys, is_usable | (outcomes.verdict == Verdict.DEPENDENT)))
         )
+        # A row-level test overruled one separating set of a restored pair, but not its parents.
+        unconfirmed = create_moment_batch(
+            [
+                keys[0]
+                for pair, keys in zip(pairs, proposals, strict=True)
+                if keys and pair in self._restored_pairs and keys[0] not in skeleton.dependent_at_row_level
+            ]
+        )
+        skeleton.contest_pairs(unconfirmed, skeleton.run_tests(unconfirmed, PHASE))
         self._removed_count += len(list_pairs(was_adjacent & ~skeleton.is_adjacent))
-        return len(keys)
+        return bool(keys or len(unconfirmed))
 
     def _is_table(self, key: IndexKey) -> bool:
         if not self._continuous_variables.isdisjoint((key.x, key.y, *key.given)):
@@ -214,6 +223,9 @@ def _remove_edges(
     removes_edge = is_independent & (
         outcomes.effect + margins < np.minimum(moment_effects, _MAX_REMOVAL_BOUND)
     )
+    # A regression's whole interval must exclude the effect.
+    excluded_effects = np.minimum(np.maximum(moment_effects, moments.effect), _MAX_REMOVAL_BOUND)
+    removes_edge &= is_table | (outcomes.effect_upper < excluded_effects)
     # An effect that the test's misfit merely excuses is no evidence against the edge.
     removes_edge &= 2 * outcomes.effect < moment_effects
     removes_edge &= outcomes.effect < np.maximum(margins, _MAX_EXCUSED_EFFECT)
@@ -223,9 +235,10 @@ def _remove_edges(
         (moments.verdict != Verdict.UNTESTABLE) | (outcomes.effect > MAX_SUSPECT_EFFECT)
     )
     skeleton.dependent_at_row_level.update(compress(keys, is_decided))
-    # The moments are wrong about this key, but the test cannot exclude an edge: the pair is unresolved.
+    # The test contradicts the moments, or its misfit can explain the effect, but it cannot exclude an edge.
+    # The pair is unresolved.
     is_doubted = is_independent & ~removes_edge
-    is_doubted &= outcomes.effect + margins < moments.effect
+    is_doubted &= (outcomes.effect + margins < moments.effect) | (outcomes.effect > 2 * margins)
     verdicts = np.full(np.count_nonzero(is_doubted), Verdict.INCONCLUSIVE, np.uint8)
     skeleton.undecided.append((batch.select_rows(is_doubted), verdicts))
     decisive = batch.select_rows(removes_edge | is_dependent)
@@ -239,3 +252,4 @@ def _restore_edges(skeleton: Skeleton, keys: Sequence[IndexKey]) -> None:
     thresholds = np.minimum(2 * skeleton.weakest.effect[batch.x, batch.y], _NEGLIGIBLE_EFFECT)
     decisive = batch.select_rows(outcomes.effect_lower > thresholds)
     skeleton.restore_pairs(decisive, skeleton.run_tests(decisive, PHASE))
+    skeleton.dependent_at_row_level.update(compress(keys, outcomes.verdict == Verdict.DEPENDENT))

@@ -27,6 +27,8 @@ from fedcausal.search.skeleton import Pair, Skeleton, list_pairs
 # that of a neighbourhood. It grows with `max_depth`, by which an analyst asks for a longer search.
 MIN_EXHAUSTIVE_POOL_SIZE = 15
 POOL_SIZE_ABOVE_DEPTH = 6
+# A variable may explain an edge if the path through it can carry this share of the edge's weakest effect.
+_MIN_PATH_SHARE = 0.5
 
 
 class Obstacle(NamedTuple):
@@ -149,6 +151,9 @@ class _UndecidedTests:
     def __init__(self, skeleton: Skeleton) -> None:
         self._variable_count = skeleton.variable_count
         self._dependent_at_row_level = skeleton.dependent_at_row_level
+        self._marginal_effects, self._edge_effects = skeleton.marginal_effect, skeleton.weakest.effect
+        # The largest edge that each separating test may have missed.
+        self._undetected_effects = skeleton.weakest.effect_upper * skeleton.find_separated()
         width = max((batch.z.shape[1] for batch, _ in skeleton.undecided), default=0)
         parts = [(np.empty(0, np.intp), np.empty((0, width), np.int16), np.empty(0, np.uint8))]
         for batch, verdicts in skeleton.undecided:
@@ -162,12 +167,17 @@ class _UndecidedTests:
         self._codes, self._sets, self._verdicts = codes[order], sets[order], verdicts[order]
 
     def find_first_test(self, x: int, y: int, pool: int) -> Obstacle | None:
-        """Return the pair's first test whose conditioning set is within the bitset `pool`."""
+        """Return the pair's first test whose conditioning set is within the bitset `pool`.
+
+        The set may also hold a variable whose edge to one end, if a test missed it, could explain the pair.
+        """
         code = x * self._variable_count + y
         start, stop = self._codes.searchsorted((code, code + 1))
         if start == stop:
             return None
-        is_member = np.append(unpack_rows([pool], self._variable_count)[0], True)
+        paths = (self._undetected_effects[[x, y]] * self._marginal_effects[[y, x]]).max(axis=0)
+        is_doubted = paths > _MIN_PATH_SHARE * self._edge_effects[x, y]
+        is_member = np.append(unpack_rows([pool], self._variable_count)[0] | is_doubted, True)
         for row in start + np.flatnonzero(is_member[self._sets[start:stop]].all(axis=1)):
             given = unpad_set(self._sets[row])
             if IndexKey(x, y, given) not in self._dependent_at_row_level:
