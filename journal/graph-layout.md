@@ -53,6 +53,21 @@ seeds, longer edges (160 px) removed as many but shrank the labels by a fifth, a
 - Twelve rounds for every graph: the assignment is cubic, and random graphs of 1,000 and 2,000 variables took 10.5 and 81 s.
   With fewer rounds above 500 variables they take 4.7 and 14 s, once for each published graph.
 
+## Speed
+
+At 300 variables the layout took 1.7 s of a 9 s `reference`, and SciPy's imports for it 0.3 s more (busy Zen 5). The times in
+the table above are from that version. It now takes 0.05 s.
+
+| Change | Gain by itself |
+|---|---|
+| Clearing edges in a kernel, which stops counting at the best cost so far, with coordinates contiguous | About 1.1 s to 0.02 s |
+| Bertsekas's auction, which starts from the last round's prices, replaces the exact assignment | About 0.3 s to 0.023 s |
+| Subspace iteration replaces `eigh` | `eigh` took 1 s with BLAS threads on the busy machine, where they also spun for 50 CPU seconds |
+| Compiled stress updates and Floyd-Warshall | About 0.1 s to 0.01 s |
+
+On one graph of 524 edges, crossings went from 3,136 to 3,102 and edges behind a box from 449 to 440. The kernels add 1.2 s
+to a first run's compilation, which `run` does in its warm-up process.
+
 ## What layout does not solve
 
 Six-pixel labels give orientation, not reading. Reading happens in the neighbourhood view, which puts causes on the left

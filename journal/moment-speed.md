@@ -30,7 +30,7 @@ Logarithms are a fixed series, because `libm` differs between CPUs.
 
 ## The site's pass
 
-The ceiling is float32 syrk, about 110 GFLOP/s on a core here.
+These versions used float32 syrk, about 110 GFLOP/s on a core here. An [integer kernel](integer-gram.md) later replaced it.
 
 | Version | Result |
 |---|---|

@@ -45,4 +45,8 @@ UTF-8 in Parquet strings; after the fix, none.
   needs every column parsed, also the ignored ones, which are dropped at once.
 - A plain text file cut at the end of a line, or inside its last field, looks complete.
 - A row with both the wrong field count and invalid UTF-8 is refused, but pyarrow also prints a traceback.
+- One thread parses a text file, at about 115 MB/s, while others convert its values. A 286 MB file took 5.6 s with one converting
+  thread and 2.9 s with eight (busy Zen 5). Arrow's streaming reader was no faster with its own threads (2.6 s against 2.4), and
+  blocks of 0.25 to 16 MB were all slower than 4 MB. Its parallel reader holds the whole file in memory. Cutting the stream into
+  parts ourselves would need a second parser for quotes, and a stray quote would then be misread.
 - Identifiers are hashed one by one in Python, at about 6 microseconds each: five minutes for 50 million.
