@@ -38,7 +38,11 @@ def main():
     plan = plan_regression(DesignKey(((0, False),) * 2, ((), ()), 18, 6))
     values, rows = np.random.default_rng(0).normal(size=(4, ROW_COUNT)).astype(np.float32), np.arange(4)
     codes, quantiles = np.empty(values.shape, np.int16), np.tile(np.linspace(-3, 3, 11), (4, 1))
-    print("encoding", time_call(encoding._encode_scores, tuple(values) * 2, rows, quantiles, codes), end=" ")
+    print(
+        "encoding",
+        time_call(encoding._encode_scores, tuple(values) * 2, rows, quantiles, codes, 0, ROW_COUNT),
+        end=" ",
+    )
     arguments = codes, rows, plan.design.layout, allocate_models(plan.design)[1]
     for stage, name in enumerate(("basis", "residuals", "gram")):
         print(name, time_call(run_stage, stage, *arguments, plan.moments.plan.blocks), end=" ")

@@ -3,6 +3,7 @@
 import hashlib
 import hmac
 import math
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -75,6 +76,7 @@ class DiscreteGaussianMechanism:
         self._rho_shares[label] = rho_share
 
 
+@lru_cache(maxsize=1024)
 def compute_noise_scale(l2_sensitivity: float, rho: float) -> int:
     """Return the smallest integer scale whose cost is at most `rho`, in exact arithmetic."""
     if not 0 < l2_sensitivity < math.inf:

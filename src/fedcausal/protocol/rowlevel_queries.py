@@ -42,8 +42,12 @@ def get_level_counts(dictionary: Dictionary, names: Sequence[str]) -> list[int]:
     return [len(dictionary.get_variable(name).levels) for name in names]
 
 
+def is_table_shape(level_counts: Sequence[int]) -> bool:
+    return 0 < math.prod(level_counts) <= MAX_TABLE_CELL_COUNT
+
+
 def is_table_query(dictionary: Dictionary, query: RowLevelQuery) -> bool:
-    return 0 < math.prod(get_level_counts(dictionary, query.variable_names)) <= MAX_TABLE_CELL_COUNT
+    return is_table_shape(get_level_counts(dictionary, query.variable_names))
 
 
 def get_allowance(variable_count: int) -> int:

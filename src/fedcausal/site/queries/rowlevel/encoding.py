@@ -54,15 +54,20 @@ _STEP_COUNT, _MIN_STEPS_PER_CODE = 65535, 2
 _GROUP_SIZE = 8
 # The bytes of codes that are kept for later passes. The blocks beyond are read and encoded again.
 _MAX_CACHE_SIZE = 256 << 20
+# Merging blocks up to this many bytes of codes saves calls, each of which costs as much as 5,000 rows.
+_MAX_MERGED_SIZE, _MIN_BLOCKS_PER_THREAD = 2 << 20, 8
 # In float32 values: a cache line, and how far ahead to load, since the hardware stops at the end of a page.
 _LINE_VALUE_COUNT, _PREFETCH_DISTANCE = 16, 512
 _MAX_FLOAT = float(np.finfo(np.float32).max)
 
 
 class BlockEncoder:
-    """Reads blocks as codes, with one row for each of `marginals`. Several threads may use it at once."""
+    """Reads codes, with one row for each of `marginals`. Several threads may use it at once.
 
-    def __init__(self, table: CohortTable, marginals: Sequence[Marginal]) -> None:
+    A block of codes covers several of the table's blocks if those are small and leave every thread enough.
+    """
+
+    def __init__(self, table: CohortTable, marginals: Sequence[Marginal], thread_count: int = 1) -> None:
         self._table = table
         self._names = [marginal.variable.name for marginal in marginals]
         self._is_discrete = [marginal.variable.is_discrete for marginal in marginals]
@@ -72,7 +77,11 @@ class BlockEncoder:
                 self._quantiles[row] = marginal.get_quantiles(QUANTILE_PROBABILITIES)
             elif not self._is_discrete[row]:
                 self._quantiles[row] = marginal.quantiles
-        self._cached_block_count = _MAX_CACHE_SIZE // (2 * max(len(marginals), 1) * BLOCK_ROW_COUNT)
+        size = 2 * max(len(marginals), 1) * BLOCK_ROW_COUNT
+        share = table.block_count // (1 if thread_count == 1 else _MIN_BLOCKS_PER_THREAD * thread_count)
+        self._merged_count = max(min(_MAX_MERGED_SIZE // size, share), 1)
+        self.block_count = -(-table.block_count // self._merged_count)
+        self._cached_block_count = _MAX_CACHE_SIZE // (size * self._merged_count)
         # For a block index, the rows that are filled and the codes.
         self._cache: dict[int, tuple[set[int], Codes]] = {}
 
@@ -87,24 +96,37 @@ class BlockEncoder:
         return codes
 
     def _encode_block(self, block_index: int, rows: Sequence[int]) -> Codes:
-        columns = self._table.read_block(block_index, [self._names[row] for row in rows])
-        codes = np.empty((len(self._names), -(-len(columns[0]) // TILE_ROW_COUNT) * TILE_ROW_COUNT), np.int16)
+        names, first = [self._names[row] for row in rows], block_index * self._merged_count
+        indices = range(first, min(first + self._merged_count, self._table.block_count))
+        parts = [self._table.read_block(index, names) for index in indices]
+        starts = [0, *itertools.accumulate([_pad_length(len(columns[0])) for columns in parts])]
+        codes = np.empty((len(self._names), starts[-1]), np.int16)
         for is_discrete in (False, True):
             selected = [index for index, row in enumerate(rows) if self._is_discrete[row] == is_discrete]
-            for start in range(0, len(selected), _GROUP_SIZE):
-                group = selected[start : start + _GROUP_SIZE]
-                values = (tuple([columns[index] for index in group]) * _GROUP_SIZE)[:_GROUP_SIZE]
+            for offset in range(0, len(selected), _GROUP_SIZE):
+                group = selected[offset : offset + _GROUP_SIZE]
                 group_rows = np.array([rows[index] for index in group])
-                if is_discrete:
-                    _encode_levels(values, group_rows, codes)
-                else:
-                    _encode_scores(values, group_rows, self._quantiles, codes)
+                for columns, (start, stop) in zip(parts, itertools.pairwise(starts), strict=True):
+                    values = (tuple([columns[index] for index in group]) * _GROUP_SIZE)[:_GROUP_SIZE]
+                    if is_discrete:
+                        _encode_levels(values, group_rows, codes, start, stop)
+                    else:
+                        _encode_scores(values, group_rows, self._quantiles, codes, start, stop)
         return codes
+
+
+def _pad_length(row_count: int) -> int:
+    return -(-row_count // TILE_ROW_COUNT) * TILE_ROW_COUNT
 
 
 @compile_kernel
 def _encode_scores(
-    columns: tuple[Floats, ...], rows: Indices, quantiles: NDArray[np.float64], codes: Codes
+    columns: tuple[Floats, ...],
+    rows: Indices,
+    quantiles: NDArray[np.float64],
+    codes: Codes,
+    start: int,
+    stop: int,
 ) -> None:
     """Write the score that is linear between the noisy quantiles, and 0 at the median."""
     knots, heights = np.empty(_SEGMENT_COUNT + 1), np.empty(_SEGMENT_COUNT, np.int64)
@@ -113,12 +135,12 @@ def _encode_scores(
     for index, code_row in enumerate(rows):
         base = _fill_segments(quantiles[code_row], knots, heights)
         grid_count = _fill_ramps(knots, heights, grids, ramps)
-        source, target = columns[index], codes[code_row]
-        stop = len(source) - len(source) % TILE_ROW_COUNT
-        _apply_ramps(source, grids[:grid_count], ramps, base, target[:stop])
-        for row in range(len(target) - stop):
-            tail[row] = source[stop + row] if stop + row < len(source) else np.nan
-        _apply_ramps(tail, grids[:grid_count], ramps, base, target[stop:])
+        source, target = columns[index], codes[code_row][start:stop]
+        tail_start = len(source) - len(source) % TILE_ROW_COUNT
+        _apply_ramps(source, grids[:grid_count], ramps, base, target[:tail_start])
+        for row in range(len(target) - tail_start):
+            tail[row] = source[tail_start + row] if tail_start + row < len(source) else np.nan
+        _apply_ramps(tail, grids[:grid_count], ramps, base, target[tail_start:])
 
 
 @compile_leaf
@@ -215,9 +237,11 @@ def _apply_ramps(source: Floats, grids: Floats, ramps: NDArray[np.uint32], base:
 
 
 @compile_kernel
-def _encode_levels(columns: tuple[NDArray[np.uint8], ...], rows: Indices, codes: Codes) -> None:
+def _encode_levels(
+    columns: tuple[NDArray[np.uint8], ...], rows: Indices, codes: Codes, start: int, stop: int
+) -> None:
     for index, code_row in enumerate(rows):
-        source, target = columns[index], codes[code_row]
+        source, target = columns[index], codes[code_row][start:stop]
         for row in range(len(source)):
             target[row] = np.int16(MISSING) if source[row] == MISSING_CODE else np.int16(source[row])
         target[len(source) :] = MISSING

@@ -4,9 +4,9 @@ from collections.abc import Callable, Sequence
 
 from fedcausal.citest.marginals import decode_marginals
 from fedcausal.privacy.interface import Mechanism
-from fedcausal.protocol.dictionary import Dictionary, Variable
+from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.encoding import Arrays
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_table_query
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_table_shape
 from fedcausal.site.queries.rowlevel.contingency import answer_table_query
 from fedcausal.site.queries.rowlevel.encoding import BlockEncoder
 from fedcausal.site.queries.rowlevel.passes import Procedure, run_procedures
@@ -29,16 +29,15 @@ def compute_row_level_answers(
 
     An answer does not depend on the other queries of the batch.
     """
-    dictionary = Dictionary(tuple(variables))
-    marginals = dict(zip(dictionary.names, decode_marginals(variables, marginal_answer), strict=True))
+    marginals = {item.variable.name: item for item in decode_marginals(variables, marginal_answer)}
     used_names = sorted({name for query in queries for name in query.variable_names})
     code_rows = {name: row for row, name in enumerate(used_names)}
-    encoder = BlockEncoder(table, [marginals[name] for name in used_names])
+    encoder = BlockEncoder(table, [marginals[name] for name in used_names], thread_count)
 
     def start_procedure(query: RowLevelQuery) -> Procedure:
         rows = [code_rows[name] for name in query.variable_names]
         selected = [marginals[name] for name in query.variable_names]
-        if is_table_query(dictionary, query):
+        if is_table_shape([len(item.variable.levels) for item in selected]):
             return answer_table_query([item.variable for item in selected], rows, create_mechanism(query))
         return answer_regression_query(selected, rows, create_mechanism(query))
 
@@ -47,5 +46,5 @@ def compute_row_level_answers(
         procedures = [
             start_procedure(query) for query in queries[start : start + _MAX_CONCURRENT_QUERY_COUNT]
         ]
-        answers += run_procedures(procedures, encoder.read_codes, table.block_count, thread_count)
+        answers += run_procedures(procedures, encoder.read_codes, encoder.block_count, thread_count)
     return answers
