@@ -72,3 +72,6 @@ to a first run's compilation, which `run` does in its warm-up process.
 
 Six-pixel labels give orientation, not reading. Reading happens in the neighbourhood view, which puts causes on the left
 and effects on the right in columns, because wide labels waste a circle. A hub's 107 neighbours fit with readable labels.
+
+"Within two steps" first passed through age, so a variable with 7 neighbours drew 220 edges. It now stops at a faded hub
+and draws 34.

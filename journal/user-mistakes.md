@@ -36,7 +36,7 @@ faults were again in sequences of commands, and in the environment that the depl
 | Closing the terminal during `run` | Frozen records stayed in `TMPDIR` | SIGHUP unwinds, unless it was ignored |
 | Ctrl-C during a large `simulate` on Python 3.11.2 (not 3.11.7) | Hung in the executor's shutdown | There the workers finish their parts, in 9 s. No test covers it, because it needs that Python |
 | "Submit search" in the web app | Dropped the graph's knowledge and variables, also for an official search | Starts from the shown graph's settings |
-| A bundle with an added file, an added field in `graph.json`, or a roster site also named as excluded, under a new manifest | `VERIFIED` | Fails. The other 12 alterations were already caught |
+| A bundle with an added file, an added field in `graph.json`, or a roster site also named as excluded, under a new manifest | `VERIFIED` | Fails. The other 13 alterations were already caught |
 | A variable named `NA` (sodium) | The documented `read.csv` call failed in R | The calls for R and pandas keep it |
 | `alpha=np.float64(...)`, `variables=frame.columns`, `given="bmi"` | Refused, or split into letters | Accepted |
 

@@ -1,5 +1,6 @@
 from itertools import pairwise
 
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from fedcausal.protocol.dictionary import Variable, build_dictionary
@@ -71,10 +72,24 @@ def test_large_graph_opens_a_neighbourhood(browser, tmp_path):
     names = [f"v{index:03d}" for index in range(300)]
     edges = [build_edge("hub", "o->", name) for name in names[::5]]
     edges += [build_edge(x, "-->", y) for x, y in pairwise(names)]
-    with open_page(browser, write_report(tmp_path, build_document(edges))) as page:
+    document = build_document(edges)
+    document = replace(document, separated=tuple(replace(s, borderline=True) for s in document.separated))
+    with open_page(browser, write_report(tmp_path, document)) as page:
         pick_variables(page, "v150")
         assert count_drawn(page, "node") == 4
+        page.get_by_label("What to draw").select_option("2")
+        assert count_drawn(page, "node") == 6
+        page.get_by_label("What to draw").select_option("1")
         pick_variables(page, "hub")
         assert count_drawn(page, "node") == 61
         pick_variables(page, "v297", "v299")
         expect(page.locator(".panel h2")).to_have_text("v297 and v299 are separated")
+        expect(page.locator(".panel")).to_contain_text("Without the privacy noise")
+
+
+def test_variable_without_tests_differs_from_an_independent_one(browser, tmp_path):
+    document = build_document([build_edge("a", "-->", "b")], [(name, "d") for name in "abc"])
+    with open_page(browser, write_report(tmp_path, document)) as page:
+        assert count_drawn(page, "node[!tested_pair_count]") == 1
+        pick_variables(page, "d")
+        expect(page.locator(".panel")).to_contain_text("no test with 3 of the 3 other variables")

@@ -29,6 +29,8 @@ class NodeView(msgspec.Struct, frozen=True):
     width: float
     type: str
     site_count: int
+    # The number of other variables that some site observes together with this one.
+    tested_pair_count: int
 
 
 class EdgeView(msgspec.Struct, frozen=True):
@@ -74,6 +76,7 @@ class GraphView(msgspec.Struct, frozen=True, kw_only=True):
 
 def build_graph_view(graph: GraphDocument, roster: Roster, publication: Publication | None) -> GraphView:
     site_counts = Counter(name for site in roster.sites for name in site.variable_names)
+    untested_counts = Counter(name for pair in graph.never_observed for name in pair)
     nodes = compute_layout(graph)
     bends = compute_bends(nodes, [orient_pair(edge) for edge in graph.edges])
     return GraphView(
@@ -81,7 +84,12 @@ def build_graph_view(graph: GraphDocument, roster: Roster, publication: Publicat
         roster_version=graph.roster_version,
         settings=graph.settings,
         nodes=[
-            NodeView(*node, roster.dictionary.get_variable(node.name).type, site_counts[node.name])
+            NodeView(
+                *node,
+                roster.dictionary.get_variable(node.name).type,
+                site_counts[node.name],
+                len(nodes) - 1 - untested_counts[node.name],
+            )
             for node in nodes
         ],
         edges=list(map(_build_edge_view, graph.edges, bends)),

@@ -49,8 +49,8 @@ style-src {style_hash}; script-src {library_hash} {script_hash}">
 class _ReportData(msgspec.Struct):
     view: GraphView
     explanations: list[Explanation]
-    # Variable indices x, y and the separating set, then the effect's upper bound.
-    separations: list[tuple[int, int, list[int], float]]
+    # Variable indices x, y and the separating set, the effect's upper bound, and the flag borderline.
+    separations: list[tuple[int, int, list[int], float, bool]]
 
 
 @reduce_collection_frequency()
@@ -91,12 +91,12 @@ def _explain_pairs(graph: GraphDocument, inspector: Inspector | None) -> list[Ex
     return PairExplainer(graph, inspector).explain_findings([*graph.edges, *separations])
 
 
-def _list_separations(graph: GraphDocument) -> list[tuple[int, int, list[int], float]]:
+def _list_separations(graph: GraphDocument) -> list[tuple[int, int, list[int], float, bool]]:
     indices = {name: index for index, name in enumerate(graph.variables)}
     index_sets = {given: [indices[name] for name in given] for given in {s.given for s in graph.separated}}
     bounds = np.round([s.effect_upper for s in graph.separated], 4).tolist()
     return [
-        (indices[s.x], indices[s.y], index_sets[s.given], bound)
+        (indices[s.x], indices[s.y], index_sets[s.given], bound, s.borderline)
         for s, bound in zip(graph.separated, bounds, strict=True)
     ]
 

@@ -1,5 +1,5 @@
 import { EDGE_KINDS, getEdgeKind } from "./marks.js";
-import { layOutNeighbourhood } from "./neighbourhood.js";
+import { computeColumnBend, layOutNeighbourhood } from "./neighbourhood.js";
 
 const FONT_SIZE = 13;
 const NODE_HEIGHT = 26;
@@ -30,23 +30,25 @@ function buildCanvasStyle() {
       "border-width": 1,
       "overlay-opacity": 0,
     },
+    "node[!tested_pair_count]": { "border-style": "dashed", "background-opacity": 0, color: "#64748b" },
     "node.hub": { "background-color": "#e0e7ff", "border-color": "#818cf8", "z-index": 2 },
     edge: {
       "curve-style": "straight",
       width: 1.6,
+      "z-index": 1,
       "line-color": "data(colour)",
       "arrow-scale": 1.15,
       "overlay-opacity": 0,
       ...markStyle("source"),
       ...markStyle("target"),
     },
-    "edge.bent": {
+    "edge[?bend]": {
       "curve-style": "unbundled-bezier",
       "edge-distances": "node-position",
-      "control-point-distances": (edge) => edge.data("edge").bend,
+      "control-point-distances": "data(bend)",
     },
     "edge[kind = 'unresolved']": { "line-style": "dashed" },
-    "edge.faint": { opacity: 0.13 },
+    "edge.faint": { opacity: 0.13, "z-index": 0 },
     "node.dimmed": { "text-opacity": 0.55, "border-opacity": 0.6 },
     "edge.dimmed": { opacity: 0.28 },
     "edge.faint.dimmed": { opacity: 0.05 },
@@ -130,15 +132,19 @@ export class GraphCanvas {
   /** Draw the whole graph, or the neighbourhood of `centre`. Return the number of edges shown. */
   update({ selection, centre, stepCount, isEdgeShown, fadeHubs }) {
     const edges = this.cy.edges().filter((edge) => isEdgeShown(edge.data("edge")));
-    const positions = centre === null ? null : layOutNeighbourhood(this.getNode(centre), edges, stepCount);
+    const positions =
+      centre === null ? null : layOutNeighbourhood(this.getNode(centre), edges, stepCount, fadeHubs);
     const nodes = this.cy.nodes().filter((node) => !positions || positions.has(node.id()));
     const shownEdges = edges.intersection(nodes.edgesWith(nodes));
     const chosen = this.cy.collection(selection.map((name) => this.getNode(name)));
     const layoutKey = positions ? JSON.stringify([...positions]) : "";
     this.cy.batch(() => {
-      this.cy.elements().removeClass("faint dimmed chosen hovered bent").addClass("hidden");
+      this.cy.elements().removeClass("faint dimmed chosen hovered").addClass("hidden");
       nodes.union(shownEdges).removeClass("hidden");
-      if (!positions) shownEdges.filter((edge) => edge.data("edge").bend).addClass("bent");
+      for (const edge of shownEdges) {
+        const ends = [edge.source(), edge.target()].map((node) => positions?.get(node.id()));
+        edge.data("bend", positions ? computeColumnBend(...ends) : edge.data("edge").bend);
+      }
       if (fadeHubs) this.hubs.connectedEdges().addClass("faint");
       if (positions && stepCount === 1) shownEdges.addClass("faint");
       if (positions) this.getNode(centre).connectedEdges().removeClass("faint");

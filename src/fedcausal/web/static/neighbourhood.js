@@ -29,8 +29,11 @@ function placeColumn(nodes, side, innerX, positions) {
   return innerX + COLUMN_GAP + bulge + layerCount * (width + 24);
 }
 
-/** Return the position of each node within `stepCount` (1 or 2) of `edges` from `centre`, by node id. */
-export function layOutNeighbourhood(centre, edges, stepCount) {
+/**
+ * Return the position of each node within `stepCount` (1 or 2) of `edges` from `centre`, by node id.
+ * With `stopAtHubs`, no second step passes through a hub, which would bring in much of the graph.
+ */
+export function layOutNeighbourhood(centre, edges, stepCount, stopAtHubs) {
   const positions = new Map([[centre.id(), { x: 0, y: 0 }]]);
   const listNeighbours = (node) =>
     node.connectedEdges().intersection(edges).connectedNodes().difference(node);
@@ -47,9 +50,17 @@ export function layOutNeighbourhood(centre, edges, stepCount) {
   );
   if (stepCount === 1) return positions;
   columns.forEach((nodes, index) => {
-    const reached = nodes.flatMap((node) => listNeighbours(node).toArray());
+    const passed = nodes.filter((node) => !(stopAtHubs && node.hasClass("hub")));
+    const reached = passed.flatMap((node) => listNeighbours(node).toArray());
     const unplaced = [...new Set(reached)].filter((node) => !positions.has(node.id()));
     placeColumn(unplaced, index ? 1 : -1, extents[index] - COLUMN_GAP / 2, positions);
   });
   return positions;
+}
+
+/** An edge that skips rows of one column curves toward the centre, clear of the boxes between its ends. */
+export function computeColumnBend(source, target) {
+  const [dx, dy] = [target.x - source.x, target.y - source.y];
+  const skipsRows = Math.abs(dy) > Math.max(MAX_ROW_HEIGHT + 1, 2 * Math.abs(dx));
+  return skipsRows && source.x * target.x > 0 ? Math.sign(dy * source.x) * (COLUMN_GAP + Math.abs(dy) / 4) : 0;
 }

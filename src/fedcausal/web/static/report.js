@@ -27,10 +27,11 @@ function summarizePair({ view, separations }, x, y) {
       paragraphs,
     };
   }
-  const [, , given, upperBound] = separation;
+  const [, , given, upperBound, isBorderline] = separation;
   const paragraphs = [
     `${given.length ? `After adjusting for ${given.map(getName).join(", ")}` : "Unadjusted"}, their association ` +
       `is at most ${upperBound.toFixed(3)} on the scale of a partial correlation.`,
+    ...(isBorderline ? ["Without the privacy noise, the result could differ."] : []),
     "The command fedcausal explain shows this test by site, from evidence.zip.",
   ];
   return { ...empty, status: "separated", headline: `${x} and ${y} are separated`, paragraphs };

@@ -85,6 +85,7 @@ export function createVariablePanel(view, name, select) {
     const label = [createEdgeIcon(kind, marks), " ", other];
     groups[group].push(createListRow(label, edge.effect?.toFixed(3) ?? "", () => select([name, other])));
   }
+  const untestedCount = view.nodes.length - 1 - node.tested_pair_count;
   return [
     createElement("h2", {}, name),
     createParagraph(
@@ -92,6 +93,11 @@ export function createVariablePanel(view, name, select) {
         (edges.length ? "Each number is the effect in the edge's weakest test." : "It has no edges."),
       "muted",
     ),
+    untestedCount > 0 &&
+      createParagraph(
+        `It has no test with ${untestedCount} of the ${view.nodes.length - 1} other variables, because no ` +
+          "site holds usable data on both. Those missing edges are not evidence of independence.",
+      ),
     Object.entries(groups).map(
       ([title, rows]) => rows.length > 0 && createSection(`${title} (${rows.length})`, rows),
     ),
