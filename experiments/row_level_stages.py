@@ -8,7 +8,12 @@ import numpy as np
 from fedcausal.site.queries.rowlevel import encoding, kernels, tiles
 from fedcausal.site.queries.rowlevel.design import DesignKey
 from fedcausal.site.queries.rowlevel.models import allocate_models
-from fedcausal.site.queries.rowlevel.products import TILE_ROW_COUNT, add_products, allocate_columns
+from fedcausal.site.queries.rowlevel.products import (
+    COLUMN_STRIDE,
+    TILE_ROW_COUNT,
+    add_products,
+    align_columns,
+)
 from fedcausal.site.queries.rowlevel.regression import plan_regression
 from fedcausal.site.queries.rowlevel.residuals import fill_continuous_residuals
 
@@ -16,14 +21,14 @@ ROW_COUNT = 65536
 
 
 @numba.njit(cache=True)
-def run_stage(stage, codes, rows, layout, fit, blocks):
-    tile = tiles.Tile(
-        allocate_columns(25, np.int16), allocate_columns(4, np.int16), allocate_columns(1, np.int16)
-    )
+def run_stage(stage, codes, rows, layout, fit, blocks, buffer):
+    columns = align_columns(buffer)
+    tile = tiles.Tile(columns[:25], columns[25:29], columns[29:])
     sums = np.zeros((len(blocks), 8), np.int64)
     for start in range(0, codes.shape[1], TILE_ROW_COUNT):
         if stage == 0:
-            tiles.fill_tile(codes, rows, start, layout, tile)
+            tiles.fill_products_and_weights(codes, rows, start, layout, tile)
+            tiles.fill_main_columns(codes, rows, start, layout, tile.columns)
         elif stage == 1:
             fill_continuous_residuals(layout, fit, tile.columns)
         else:
@@ -45,7 +50,13 @@ def main():
     )
     arguments = codes, rows, plan.design.layout, allocate_models(plan.design)[1]
     for stage, name in enumerate(("basis", "residuals", "gram")):
-        print(name, time_call(run_stage, stage, *arguments, plan.moments.plan.blocks), end=" ")
+        print(
+            name,
+            time_call(
+                run_stage, stage, *arguments, plan.moments.plan.blocks, np.zeros(31 * COLUMN_STRIDE, np.int16)
+            ),
+            end=" ",
+        )
     print("passes", *(time_call(kernels.sum_block, *arguments, release.plan) for release in plan[1:4]))
 
 

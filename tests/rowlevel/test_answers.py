@@ -1,5 +1,6 @@
 """A row-level answer is exact, bounded in sensitivity, gated, and checked on arrival."""
 
+import math
 import os
 import subprocess
 import sys
@@ -8,6 +9,7 @@ import numpy as np
 import pytest
 
 from fedcausal.citest.answer_checks import check_answer
+from fedcausal.citest.marginals import decode_marginals
 from fedcausal.protocol.dictionary import build_dictionary
 from fedcausal.protocol.encoding import compute_digest, encode_arrays
 from fedcausal.protocol.errors import InputError
@@ -16,7 +18,9 @@ from fedcausal.protocol.roster import Cohort, NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.simulation.exact_mechanism import ExactMechanism
 from fedcausal.site.queries.executor import compute_answers, validate_query
+from fedcausal.site.queries.rowlevel.design import compute_signal_ratio, get_design_key
 from fedcausal.site.queries.rowlevel.executor import compute_row_level_answers
+from fedcausal.site.queries.rowlevel.regression import plan_regression
 from tests.rowlevel.harness import answer_queries, create_table, create_variable, draw_response
 
 TYPES = {
@@ -96,7 +100,21 @@ class ScriptedMechanism:
         return np.ones(len(exact_counts), bool)
 
 
-@pytest.mark.parametrize("query", QUERIES[1:])
+def measure_parts(marginals, label, changes):
+    """Return the change in each part of a regression's stage, relative to that part's own sensitivity."""
+    plan = plan_regression(get_design_key(marginals, compute_signal_ratio(marginals, ScriptedMechanism.rho)))
+    release = {"moments": plan.moments, "step": plan.newton, "products": plan.products}.get(label.split()[0])
+    if release is None:
+        return []
+    parts = np.split(changes.astype(float), release.entries.stops[:-1])
+    return [
+        np.linalg.norm(part) / (gain * math.sqrt(bound))
+        for part, gain, bound in zip(parts, release.entries.gains, release.squared_sensitivities, strict=True)
+        if gain
+    ]
+
+
+@pytest.mark.parametrize("query", [*QUERIES[1:], RowLevelQuery("a", "d", ("b", "c"))])
 @pytest.mark.parametrize("distortion", [0, 300])
 def test_one_record_moves_each_stage_by_at_most_its_sensitivity(query, distortion):
     """The distortion stands for noise that makes the coefficients absurd."""
@@ -113,7 +131,8 @@ def test_one_record_moves_each_stage_by_at_most_its_sensitivity(query, distortio
 
     expected = record_stages(table)
     assert sum(share for _, _, share in expected.values()) == pytest.approx(1)
-    ratios = []
+    ratios, decoded = [], decode_marginals(DICTIONARY.variables, marginals)
+    selected = [decoded[DICTIONARY.get_index(name)] for name in query.variable_names]
     for _ in range(60):
         record = {
             variable.name: generator.integers(len(variable.levels))
@@ -124,10 +143,13 @@ def test_one_record_moves_each_stage_by_at_most_its_sensitivity(query, distortio
         stages = record_stages(
             create_table(DICTIONARY, {name: np.append(columns[name], record[name]) for name in record})
         )
-        ratios += [
-            np.linalg.norm(stages[label][0] - sums) / bound for label, (sums, bound, _) in expected.items()
-        ]
-    assert 0.7 < max(ratios) <= 1
+        for label, (sums, bound, _) in expected.items():
+            changes = stages[label][0] - sums
+            ratios += [
+                np.linalg.norm(changes.astype(float)) / bound,
+                *measure_parts(selected, label, changes),
+            ]
+    assert 0.7 < max(ratios) <= 1 + 1e-12
 
 
 @pytest.mark.parametrize("query", [RowLevelQuery("a", "b", ("c",)), RowLevelQuery("d", "e", ("g",))])

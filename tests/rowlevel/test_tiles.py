@@ -16,14 +16,14 @@ from fedcausal.site.queries.rowlevel.products import (
     MAX_MAGNITUDE,
     TILE_ROW_COUNT,
     add_products,
-    allocate_columns,
 )
 from fedcausal.site.queries.rowlevel.regression import plan_regression
 from fedcausal.site.queries.rowlevel.tiles import (
     FEATURE_UNIT,
     MISSING,
     Tile,
-    fill_tile,
+    fill_main_columns,
+    fill_products_and_weights,
     scale_columns,
     select_complete_rows,
 )
@@ -43,11 +43,12 @@ def create_marginal(name, level_counts=(), quantiles=NORMAL_QUANTILES):
 @numba.njit
 def compute_tile(codes, layout):
     tile = Tile(
-        allocate_columns(layout.basis_size + len(layout.feature_levels), np.int16),
-        allocate_columns(len(layout.factors), np.int16),
-        allocate_columns(np.int64(1), np.int16),
+        np.zeros((layout.basis_size + len(layout.feature_levels), COLUMN_STRIDE), np.int16),
+        np.zeros((len(layout.factors), COLUMN_STRIDE), np.int16),
+        np.zeros((1, COLUMN_STRIDE), np.int16),
     )
-    fill_tile(codes, np.arange(len(codes)), np.int64(0), layout, tile)
+    fill_products_and_weights(codes, np.arange(len(codes)), np.int64(0), layout, tile)
+    fill_main_columns(codes, np.arange(len(codes)), np.int64(0), layout, tile.columns)
     scale_columns(tile.columns, tile.weights[0], tile.columns)
     return tile.columns[:, :TILE_ROW_COUNT], tile.weights[0, :TILE_ROW_COUNT]
 

@@ -26,6 +26,10 @@ from fedcausal.protocol.encoding import Arrays
 MAX_EFFECT_COUNT = 16
 _MAX_LOG_ODDS_RATIO = 12.0
 _BISECTION_COUNT = 30
+# Clipping turns the correlation r of normal residuals into a multiple of r + this * r**3.
+_CUBIC_CLIPPING_TERM = 0.0085
+# The relative error that normal scores and clipping leave in a slope at any record count.
+_SCORE_ERROR = 0.001
 
 
 def estimate_effects(x: Variable, y: Variable, answers: Sequence[Arrays]) -> tuple[AdjustedEffect, ...]:
@@ -236,6 +240,8 @@ def _compute_slopes(pair: tuple[Variable, Variable], outcome: int, answer: Array
         )
         scale /= inverse[0, 0] * denominator
         exposure_deviation = (shifted_denominator / denominator - 1) / inverse[0, 0]
+    if not (pair[0].is_discrete or pair[1].is_discrete):
+        scale /= 1 + _CUBIC_CLIPPING_TERM * min(slopes[0, 0] * products[0, 0] / outcome_variances[0], 1)
     residual_variances = np.maximum(
         outcome_variances - (slopes * products).sum(axis=0), 0.01 * outcome_variances
     )
@@ -261,7 +267,9 @@ def _estimate_slopes(
         (values * precisions).sum(axis=0) / totals,
         (misfits * precisions[:, None]).sum(axis=0) / totals,
     )
-    margins = INTERVAL_Z * np.sqrt(1 / totals + _compute_misfit_variances(misfits))
+    margins = INTERVAL_Z * np.sqrt(
+        1 / totals + (_SCORE_ERROR * slopes) ** 2 + _compute_misfit_variances(misfits)
+    )
     exposure = pair[1 - outcome]
     names, outcome_names = _select_features(exposure, 0)[1], _select_features(pair[outcome], 0)[1]
     if has_level_features(exposure):

@@ -20,14 +20,16 @@ from fedcausal.site.queries.rowlevel.lanes import (
 )
 from fedcausal.site.queries.rowlevel.products import (
     BLOCK_SIZE,
+    COLUMN_STRIDE,
     TILE_ROW_COUNT,
     Blocks,
     Codes,
     Sums,
     add_products,
-    allocate_columns,
-    compile_kernel,
+    align_columns,
+    compile_inline,
     compile_leaf,
+    compile_leaf_kernel,
 )
 from fedcausal.site.queries.rowlevel.residuals import (
     GAUSSIAN,
@@ -52,7 +54,8 @@ from fedcausal.site.queries.rowlevel.tiles import (
     Layout,
     Tile,
     clamp_lanes,
-    fill_tile,
+    fill_main_columns,
+    fill_products_and_weights,
     scale_columns,
 )
 
@@ -73,7 +76,6 @@ class PassPlan(NamedTuple):
     total_count: int
 
 
-@compile_kernel
 def sum_block(
     codes: Codes, code_rows: Indices, layout: Layout, fit: Fit, plan: PassPlan
 ) -> tuple[Sums, Sums]:
@@ -84,50 +86,67 @@ def sum_block(
     Those of a product pass are the sum of |x residual features|**2 * |y residual features|**2 divided by
     RESIDUAL_UNIT**2, and for a binary pair what `_count_probabilities` adds.
     """
-    block_count, feature_count = len(plan.blocks), len(layout.feature_levels)
     sums = np.zeros(
-        (block_count + plan.information_count * len(plan.information_blocks), BLOCK_SIZE), np.int64
+        (len(plan.blocks) + plan.information_count * len(plan.information_blocks), BLOCK_SIZE), np.int64
     )
-    totals = np.zeros(plan.total_count, np.int64)
-    tile = Tile(
-        allocate_columns(layout.basis_size + feature_count + 2, np.int16),
-        allocate_columns(len(layout.factors), np.int16),
-        allocate_columns(np.int64(1), np.int16),
+    totals, feature_count = np.zeros(plan.total_count, np.int64), len(layout.feature_levels)
+    # One more column of each type leaves room for alignment.
+    count = layout.basis_size * (2 if plan.information_count else 1) + feature_count + len(layout.factors) + 7
+    shorts, floats = (
+        np.empty(count * COLUMN_STRIDE, np.int16),
+        np.empty((feature_count + 2) * COLUMN_STRIDE, np.float32),
     )
-    means, norms = allocate_columns(feature_count + 1, np.float32), allocate_columns(np.int64(2), np.int16)
-    scratch = allocate_columns(1 + (layout.basis_size if plan.information_count else 0), np.int16)
-    _sum_tiles(codes, code_rows, layout, fit, plan, tile, means, norms, scratch, sums, totals)
+    _sum_tiles(codes, code_rows, layout, fit, plan, shorts, floats, sums, totals)
     return sums, totals
 
 
-@compile_leaf
+@compile_leaf_kernel
 def _sum_tiles(
     codes: Codes,
     code_rows: Indices,
     layout: Layout,
     fit: Fit,
     plan: PassPlan,
-    tile: Tile,
-    means: Floats,
-    norms: Codes,
-    scratch: Codes,
+    shorts: Codes,
+    floats: Floats,
     sums: Sums,
     totals: Sums,
 ) -> None:
-    weights, basis_size = tile.weights[0], layout.basis_size
+    basis_size, responses, is_weighted = layout.basis_size, layout.responses, layout.weighted_norm > 0
+    buffer, means, size = (
+        align_columns(shorts),
+        align_columns(floats),
+        basis_size + len(layout.feature_levels) + 2,
+    )
+    norms, rest = buffer[size : size + 2], buffer[size + 3 :]
+    tile = Tile(buffer[:size], rest[: len(layout.factors)], buffer[size + 2 : size + 3])
+    columns, weights, scratch = tile.columns, tile.weights[0], rest[len(layout.factors) :]
     # The columns that must be scaled. Without reduced weights, only products can be nonzero at a weight of 0,
     # and that does not matter where they are multiplied by residuals.
-    first = 0 if layout.weighted_norm else len(layout.knots)
-    if layout.weighted_norm:
-        stop = basis_size + (len(layout.feature_levels) if plan.kind == MOMENT_PASS else 0)
+    if is_weighted:
+        scaled = columns[: size - 2 if plan.kind == MOMENT_PASS else basis_size]
     else:
-        stop = basis_size - 1 if plan.kind == MOMENT_PASS else first
+        scaled = columns[len(layout.knots) : basis_size - 1 if plan.kind == MOMENT_PASS else 0]
     for start in range(0, codes.shape[1], TILE_ROW_COUNT):
-        fill_tile(codes, code_rows, start, layout, tile)
+        fill_products_and_weights(codes, code_rows, start, layout, tile)
+        fill_main_columns(codes, code_rows, start, layout, columns)
         if plan.kind == MOMENT_PASS:
-            _count_levels(codes, code_rows, start, layout.responses, weights, totals)
+            _count_levels(codes, code_rows, start, responses, weights, totals)
         else:
-            _fill_residuals(layout, fit, plan.kind == PRODUCT_PASS, tile, means, norms)
+            if responses[0, FAMILY] == GAUSSIAN or responses[1, FAMILY] == GAUSSIAN:
+                fill_continuous_residuals(layout, fit, columns)
+            if is_weighted:
+                fill_means(layout, fit, columns, means)
+            for response in range(2):
+                if responses[response, FAMILY] != GAUSSIAN:
+                    fill_discrete_residuals(layout, response, tile, means, norms[response])
+                    continue
+                own = columns[basis_size + responses[response, START] :]
+                if plan.kind == PRODUCT_PASS:
+                    fill_magnitudes(
+                        own[0], weights, is_weighted, columns[size - 2 + response], norms[response]
+                    )
+                scale_columns(own[: int(is_weighted)], weights, own)
         if plan.information_count:
             _add_information(layout, plan.information_blocks, tile, means, scratch, sums[len(plan.blocks) :])
         if plan.kind == PRODUCT_PASS:
@@ -136,8 +155,8 @@ def _sum_tiles(
                 totals[0] += sum_lanes(products * convert_to_floats(load_shorts(norms, (1, row))))
             if len(totals) > 1:
                 _count_probabilities(means, fit.odds, weights, totals[1:])
-        scale_columns(tile.columns[first:stop], weights, tile.columns[first:stop])
-        add_products(tile.columns, plan.blocks, sums)
+        scale_columns(scaled, weights, scaled)
+        add_products(columns, plan.blocks, sums)
 
 
 @compile_leaf
@@ -156,28 +175,7 @@ def _count_levels(
         counts[index] += sum_lanes(convert_to_floats(totals))
 
 
-@compile_leaf
-def _fill_residuals(
-    layout: Layout, fit: Fit, has_magnitudes: bool, tile: Tile, means: Floats, norms: Codes
-) -> None:
-    x_family, y_family = layout.responses[0, FAMILY], layout.responses[1, FAMILY]
-    if min(x_family, y_family) == GAUSSIAN:
-        fill_continuous_residuals(layout, fit, tile.columns)
-    if max(x_family, y_family) > GAUSSIAN:
-        fill_means(layout, fit, tile.columns, means)
-    for response in range(2):
-        if layout.responses[response, FAMILY] != GAUSSIAN:
-            fill_discrete_residuals(layout, response, tile, means, norms[response])
-            continue
-        column, is_weighted = layout.basis_size + layout.responses[response, START], layout.weighted_norm > 0
-        if has_magnitudes:
-            magnitudes = tile.columns[len(tile.columns) - 2 + response]
-            fill_magnitudes(tile.columns[column], tile.weights[0], is_weighted, magnitudes, norms[response])
-        residuals = tile.columns[column : column + is_weighted]
-        scale_columns(residuals, tile.weights[0], residuals)
-
-
-@compile_leaf
+@compile_inline
 def _add_information(
     layout: Layout, blocks: Blocks, tile: Tile, means: Floats, scratch: Codes, sums: Sums
 ) -> None:

@@ -42,6 +42,7 @@ compile_kernel = compile_cached(error_model="numpy")
 compile_subroutine = numba.njit(error_model="numpy", no_cpython_wrapper=True, no_cfunc_wrapper=True)
 # Without reference counting, a view of an array costs nothing. Such a function cannot allocate.
 compile_leaf = numba.njit(error_model="numpy", no_cpython_wrapper=True, no_cfunc_wrapper=True, _nrt=False)
+compile_leaf_kernel = compile_cached(error_model="numpy", _nrt=False)
 compile_inline = numba.njit(inline="always")
 
 _INT32, _INT64 = ir.IntType(32), ir.IntType(64)
@@ -253,9 +254,8 @@ def combine_to_shorts(typing_context: Any, columns: Any, row: Any, coefficients:
     ), generate_code
 
 
-@compile_subroutine
-def allocate_columns(column_count: int, dtype: Any) -> NDArray[Any]:
-    """Return zeroed columns that are aligned for vector loads."""
-    buffer = np.zeros(column_count * COLUMN_STRIDE + 32, dtype)
-    start = -np.int64(buffer.ctypes.data) % 64 // buffer.itemsize
-    return buffer[start : start + column_count * COLUMN_STRIDE].reshape(column_count, COLUMN_STRIDE)
+@compile_inline
+def align_columns(buffer: NDArray[Any]) -> NDArray[Any]:
+    """Return columns that start on cache lines, one fewer than `buffer` has room for."""
+    start, count = -np.int64(buffer.ctypes.data) % 64 // buffer.itemsize, len(buffer) // COLUMN_STRIDE - 1
+    return buffer[start : start + count * COLUMN_STRIDE].reshape(count, COLUMN_STRIDE)

@@ -137,20 +137,12 @@ def select_complete_rows(codes: Codes, code_rows: Indices) -> Codes:
 
 
 @compile_leaf
-def fill_tile(codes: Codes, code_rows: Indices, start: int, layout: Layout, tile: Tile) -> None:
-    """Fill the tile from row `start` of the block, without applying the weights.
+def fill_main_columns(codes: Codes, code_rows: Indices, start: int, layout: Layout, columns: Codes) -> None:
+    """Fill the conditioners' columns and the features, after `fill_products_and_weights`.
 
-    A record of weight 0 has zeros in all columns but the products.
+    No weight is applied, but a record of weight 0 has zeros in all columns but the products.
     """
-    columns, factors, knots, conditioners = tile.columns, tile.factors, layout.knots, layout.conditioners
-    for factor in range(len(layout.factors)):
-        variable, center, limit, gain, offset = layout.factors[factor]
-        source = codes[code_rows[variable]]
-        for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
-            values = compute_short_magnitudes(subtract_wrapped(load_shorts(source, start + row), center))
-            values = add_wrapped(multiply_low(select_smaller_short(values, limit), gain), offset)
-            store_lanes(factors, (factor, row), values)
-    _fill_products_and_weights(codes, code_rows, start, layout, tile)
+    knots, conditioners = layout.knots, layout.conditioners
     constants = columns[layout.basis_size - 1]
     for conditioner in range(len(conditioners)):
         first, count, is_continuous = conditioners[conditioner]
@@ -194,10 +186,18 @@ def mask_counted(constants: Codes, row: int) -> Lanes:
 
 
 @compile_leaf
-def _fill_products_and_weights(
+def fill_products_and_weights(
     codes: Codes, code_rows: Indices, start: int, layout: Layout, tile: Tile
 ) -> None:
+    """Fill the products, the constant and the weights, from row `start` of the block."""
     columns, factors, product_factors = tile.columns, tile.factors, layout.product_factors
+    for factor in range(len(layout.factors)):
+        variable, center, limit, gain, offset = layout.factors[factor]
+        source = codes[code_rows[variable]]
+        for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
+            values = compute_short_magnitudes(subtract_wrapped(load_shorts(source, start + row), center))
+            values = add_wrapped(multiply_low(select_smaller_short(values, limit), gain), offset)
+            store_lanes(factors, (factor, row), values)
     norms, constants = tile.weights[0], columns[layout.basis_size - 1]
     # First the weights' row holds the squared norms. An incomplete record's norm is the largest.
     x, y = codes[code_rows[0]], codes[code_rows[1]]
