@@ -4,12 +4,13 @@ import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 from msgspec import Meta
 
-from fedcausal.protocol.site_messages import Charge, SearchKind
+if TYPE_CHECKING:
+    from fedcausal.protocol.site_messages import Charge, SearchKind
 
 # A query's count gates differ from post-processing with probability at most rho times this value.
 GATE_DELTA_PER_RHO = 1e-9
@@ -78,7 +79,7 @@ class Accountant:
         self._exploratory_rho = _Totals()
         self._delta = _Totals()
 
-    def add_charges(self, snapshot_index: int, kind: SearchKind, charges: Iterable[Charge]) -> None:
+    def add_charges(self, snapshot_index: int, kind: "SearchKind", charges: Iterable["Charge"]) -> None:
         for charge in charges:
             units = _convert_to_units(charge.rho)
             self._rho.add_units(snapshot_index, charge.cohort_id, units)
@@ -114,7 +115,7 @@ class Accountant:
         return self._rho.sum_units_with(snapshot_index, cohort_id, units) / _UNITS_PER_RHO
 
     def find_exceeded_limit(
-        self, budget: Budget, snapshot_index: int, cohort_id: str, kind: SearchKind, rhos: Iterable[float]
+        self, budget: Budget, snapshot_index: int, cohort_id: str, kind: "SearchKind", rhos: Iterable[float]
     ) -> str | None:
         """Return a description of the limit that these charges would exceed, if any."""
         units = sum(map(_convert_to_units, rhos))

@@ -1,4 +1,4 @@
-"""The roles of a coordinator's clients. Apart from `credentials`, whose imports take 50 ms."""
+"""The roles of a coordinator's clients."""
 
 from typing import Literal
 
