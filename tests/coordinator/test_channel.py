@@ -7,6 +7,7 @@ import pytest
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.channel import Channel, TaskAbortedError
 from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.errors import UnavailableError
 
 
 class ScriptedReplica:
@@ -14,10 +15,10 @@ class ScriptedReplica:
         connection.settimeout(60)
         self._connection, self._reader = connection, connection.makefile("rb")
 
-    def answer_call(self, is_aborted=False):
+    def answer_call(self, is_aborted=False, values=()):
         sizes = messages.HEADER.unpack(self._reader.read(messages.HEADER.size))
         call, attachment = map(self._reader.read, sizes)
-        self._connection.sendall(messages.encode_frame_head(messages.Reply(is_aborted=is_aborted), 0))
+        self._connection.sendall(messages.encode_frame_head(messages.Reply(list(values), is_aborted), 0))
         return msgspec.msgpack.decode(call, type=messages.Call), attachment
 
 
@@ -57,3 +58,19 @@ def test_refused_segment_aborts_its_task_and_no_other(peers):
     finished = pool.submit(channel.finish_task)
     assert replica.answer_call()[1] == b"next task"
     finished.result()
+
+
+def test_replica_is_asked_for_a_segment_only_if_its_file_is_not_intact(peers, tmp_path):
+    channel, replica, pool = peers
+    digest = compute_digest(b"content")
+    path, request = tmp_path / digest, (messages.LocateSegments([digest]), b"")
+    path.write_bytes(b"content")
+    first_read = pool.submit(channel.read_segment, digest)
+    assert replica.answer_call(values=[str(path)]) == request
+    assert first_read.result() == pool.submit(channel.read_segment, digest).result(60) == b"content"
+
+    path.write_bytes(b"damaged")
+    unrepaired_read = pool.submit(channel.read_segment, digest)
+    assert replica.answer_call(values=[str(path)]) == request
+    with pytest.raises(UnavailableError, match="corrupt"):
+        unrepaired_read.result()

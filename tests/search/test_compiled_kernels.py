@@ -79,9 +79,11 @@ def test_collider_paths(node_count):
     is_adjacent = draw_symmetric(rng, node_count, 4)
     may_be_arrow = is_adjacent & (rng.random(is_adjacent.shape) < 0.85)
     noncolliders = [{} for _ in range(node_count)]
-    for a, b, c in draw_noncolliders(rng, is_adjacent):
+    triples = draw_noncolliders(rng, is_adjacent)
+    for a, b, c in triples:
         noncolliders[b].setdefault(a, {})[c] = noncolliders[b].setdefault(c, {})[a] = None
-    paths, sizes = ColliderPaths(may_be_arrow, noncolliders), []
+    graph = MarkedGraph(node_count, np.argwhere(np.triu(is_adjacent)).tolist())
+    paths, sizes = ColliderPaths(may_be_arrow, StepGraph(graph, triples).list_noncolliders()), []
     for start in range(node_count):
         pool, first_colliders, allowed = (draw_members(rng, node_count, share) for share in (0.05, 0.7, 0.9))
         expected = list_collider_path_nodes(may_be_arrow, noncolliders, start, first_colliders, allowed)

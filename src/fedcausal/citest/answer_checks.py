@@ -19,15 +19,14 @@ _MAX_MAGNITUDE = 1e15
 
 def check_answer(cohort: Cohort, dictionary: Dictionary, query: Query, arrays: Arrays) -> None:
     """Raise InputError unless `arrays` has the form of an answer to `query` on `cohort`."""
-    variables = [dictionary.get_variable(name) for name in cohort.variable_names]
     if isinstance(query, CountQuery):
         check_layout(arrays, {"record_count": (np.int64, (1,)), "noise_deviation": (np.float64, (1,))})
         _check_range(arrays, "record_count", 1, _MAX_MAGNITUDE)
         _check_range(arrays, "noise_deviation", 0, _MAX_MAGNITUDE)
     elif isinstance(query, MarginalQuery):
-        _check_marginals(variables, arrays)
+        _check_marginals(list(map(dictionary.get_variable, cohort.variable_names)), arrays)
     elif isinstance(query, MomentQuery):
-        _check_moments(variables, arrays)
+        _check_moments(list(map(dictionary.get_variable, cohort.variable_names)), arrays)
     else:
         _check_row_level_answer(create_empty_answer(dictionary, query), arrays)
 
@@ -53,8 +52,12 @@ def _check_range(arrays: Arrays, name: str, lower: float, upper: float) -> None:
 
 def _check_row_level_answer(template: Arrays, arrays: Arrays) -> None:
     check_layout(arrays, {name: (array.dtype.type, array.shape) for name, array in template.items()})
-    for name in template:
-        _check_range(arrays, name, 0 if "deviation" in name else -_MAX_MAGNITUDE, _MAX_MAGNITUDE)
+    # A search checks thousands of small answers, so each array is examined only if one is out of range.
+    deviations = np.concatenate([arrays[name] for name in template if "deviation" in name], axis=None)
+    values = np.concatenate(list(arrays.values()), axis=None, dtype=np.float64)
+    if not (deviations.min(initial=0) >= 0 and np.abs(values).max() <= _MAX_MAGNITUDE):
+        for name in template:
+            _check_range(arrays, name, 0 if "deviation" in name else -_MAX_MAGNITUDE, _MAX_MAGNITUDE)
 
 
 def _check_marginals(variables: Sequence[Variable], arrays: Arrays) -> None:

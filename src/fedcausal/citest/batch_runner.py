@@ -20,7 +20,7 @@ from fedcausal.citest.schedule import (
     fill_schedule,
     measure_batch,
 )
-from fedcausal.citest.thread_team import CALLER, SignalOwner, stop_helpers
+from fedcausal.citest.thread_team import CALLER, SignalOwner, stop_workers
 from fedcausal.graph.bitsets import pack_words
 from fedcausal.protocol.tester import TestBatch
 
@@ -72,7 +72,7 @@ class BatchRunner:
 
 
 class _Team:
-    """Memory for batches up to `sizes`, and the helpers that have been needed so far."""
+    """Memory for batches up to `sizes`, and the worker threads that have been needed so far."""
 
     def __init__(self, strata: Strata, holders: NDArray[np.uint64], sizes: Sizes, member_count: int) -> None:
         self.sizes = sizes
@@ -82,27 +82,27 @@ class _Team:
         self._owner = SignalOwner(member_count)
         self._started_count = 1
         # Compiling in a finalizer could deadlock, so the kernel is loaded now.
-        stop_helpers.compile((numba.typeof(self._owner.signals),))
-        weakref.finalize(self, _stop_helpers, self._owner).atexit = False
+        stop_workers.compile((numba.typeof(self._owner.signals),))
+        weakref.finalize(self, _stop_workers, self._owner).atexit = False
 
     def run_batch(self, batch: TestBatch) -> Shape:
         """Fill the first records of `schedule`. `batch` must not be empty."""
         signals, stratum_count = self._owner.signals, len(self._strata.sites)
         member_count = min(1 + len(batch) * stratum_count // _THREAD_JOB_COUNT, len(signals.locks))
-        self._start_helpers(member_count)
+        self._start_workers(member_count)
         chunk_count = fill_schedule(self.schedule, batch, stratum_count, member_count)
         arguments = self._strata, self._holders, self.schedule, self.scratch, signals
         shape: Shape = run_chunks(*arguments, CALLER, chunk_count, member_count)
         return shape
 
-    def _start_helpers(self, member_count: int) -> None:
+    def _start_workers(self, member_count: int) -> None:
         for member in range(self._started_count, member_count):
             arguments = self._strata, self._holders, self.schedule, self.sizes, self._owner, member
-            threading.Thread(target=_run_helper, args=arguments, name="test-kernel", daemon=True).start()
+            threading.Thread(target=_run_worker, args=arguments, name="test-kernel", daemon=True).start()
             self._started_count += 1
 
 
-def _run_helper(
+def _run_worker(
     strata: Strata,
     holders: NDArray[np.uint64],
     schedule: Schedule,
@@ -115,5 +115,5 @@ def _run_helper(
     )
 
 
-def _stop_helpers(owner: SignalOwner) -> None:
-    stop_helpers(owner.signals)
+def _stop_workers(owner: SignalOwner) -> None:
+    stop_workers(owner.signals)

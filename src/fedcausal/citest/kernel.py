@@ -23,6 +23,7 @@ from fedcausal.citest.thread_team import (
     finish_chunk,
     start_batch,
     wait_for_signal,
+    wake_workers,
 )
 from fedcausal.citest.whitening import factorize_covariances, propagate_errors, whiten_cross_block
 from fedcausal.citest.workspace import (
@@ -52,7 +53,7 @@ def run_chunks(
     """Run chunks as one `member` of a team. `holders[variable]` is the bitset of the strata that hold it.
 
     The caller shares `chunk_count` chunks among `member_count` members and returns once they are finished,
-    with the shape of its last test in `scratch.estimates`. A helper returns once the team is stopped.
+    with the shape of its last test in `scratch.estimates`. A worker thread returns once the team is stopped.
     """
     shape = Shape(0, 0, 0)
     if member == CALLER:
@@ -65,6 +66,8 @@ def run_chunks(
             finish_chunk(signals)
         elif not wait_for_signal(signals, member) or member == CALLER:
             return shape
+        else:
+            wake_workers(signals)
 
 
 @compile_subroutine

@@ -14,9 +14,9 @@ from numpy.typing import NDArray
 
 from fedcausal.citest.compilation import compile_kernel, compile_subroutine
 
-# The member that calls the kernel for each batch. The others are helpers, each on a thread of its own.
+# The member that calls the kernel for each batch. The others are worker threads.
 CALLER = 0
-_UNCLAIMED_COUNT, _UNFINISHED_COUNT, _IS_STOPPED = range(3)
+_UNCLAIMED_COUNT, _UNFINISHED_COUNT, _UNWOKEN_COUNT, _IS_STOPPED = range(4)
 
 _allocate_lock = ctypes.PYFUNCTYPE(ctypes.c_size_t)(("PyThread_allocate_lock", ctypes.pythonapi))
 _hold_lock = ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.c_size_t, ctypes.c_int)(
@@ -37,7 +37,7 @@ class SignalOwner:
 
     def __init__(self, member_count: int) -> None:
         locks = np.array([_allocate_lock() for _ in range(member_count)], np.int64)
-        self.signals = Signals(np.zeros(3, np.int64), locks, np.zeros(member_count, np.int64))
+        self.signals = Signals(np.zeros(4, np.int64), locks, np.zeros(member_count, np.int64))
         self._free_lock = _free_lock
         for lock in locks.tolist():
             _hold_lock(lock, 1)
@@ -76,7 +76,7 @@ def _wake_member(signals: Signals, member: int) -> None:
 
 @compile_subroutine
 def wait_for_signal(signals: Signals, member: int) -> bool:
-    """Sleep until a batch ends (the caller) or starts (a helper). Return false if the team is stopped."""
+    """The caller sleeps until a batch ends, and a worker until one starts. Return false once stopped."""
     _acquire_lock(signals.locks[member], 1)
     _exchange_atomically(signals.is_woken, member, 0)
     return bool(_add_atomically(signals.counters, _IS_STOPPED, 0) == 0)
@@ -87,15 +87,24 @@ def start_batch(signals: Signals, chunk_count: int, member_count: int) -> None:
     """Offer chunks 0 to `chunk_count - 1` to the first `member_count` members. The last batch is finished."""
     _exchange_atomically(signals.counters, _UNFINISHED_COUNT, chunk_count)
     _exchange_atomically(signals.counters, _UNCLAIMED_COUNT, chunk_count)
-    for member in range(CALLER + 1, member_count):
+    _exchange_atomically(signals.counters, _UNWOKEN_COUNT, member_count - 1)
+    wake_workers(signals)
+
+
+@compile_subroutine
+def wake_workers(signals: Signals) -> None:
+    """Wake the batch's remaining members. Each takes a system call, so those that wake join in."""
+    member = _add_atomically(signals.counters, _UNWOKEN_COUNT, -1)
+    while member > CALLER:
         _wake_member(signals, member)
+        member = _add_atomically(signals.counters, _UNWOKEN_COUNT, -1)
 
 
 @compile_subroutine
 def claim_chunk(signals: Signals) -> int:
     """Return the highest free chunk of the current batch, or a negative number.
 
-    A helper may wake during a later batch or between two, so it reads a batch only while it holds a chunk.
+    A worker may wake during a later batch or between two, so it reads a batch only while it has a chunk.
     """
     return _add_atomically(signals.counters, _UNCLAIMED_COUNT, -1) - 1
 
@@ -107,7 +116,7 @@ def finish_chunk(signals: Signals) -> None:
 
 
 @compile_kernel
-def stop_helpers(signals: Signals) -> None:
+def stop_workers(signals: Signals) -> None:
     _add_atomically(signals.counters, _IS_STOPPED, 1)
     for member in range(CALLER + 1, len(signals.locks)):
         _wake_member(signals, member)

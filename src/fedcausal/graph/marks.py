@@ -37,11 +37,13 @@ class MarkedGraph:
         self.packed_marks = bytearray([Mark.CIRCLE]) * len(self.ends)
         self._end_indices = dict(zip(self.ends, range(len(self.ends)), strict=True))
         self._common_neighbors: dict[End, list[int]] = {}
+        self._descendant_neighbors: dict[int, list[int]] = {}
         self._descendants: list[int] | None = None
 
     def set_mark(self, a: int, b: int, mark: Mark) -> None:
         if Mark.TAIL in (mark, self.marks[a][b]):
             self._descendants = None
+            self._descendant_neighbors.pop(b, None)
         self.marks[a][b] = self.packed_marks[self._end_indices[a, b]] = mark
 
     def iterate_ends(self, mark: Mark) -> Iterator[End]:
@@ -56,9 +58,11 @@ class MarkedGraph:
         return common
 
     def list_descendant_neighbors(self, node: int) -> list[int]:
-        """Return the neighbours whose edge has a tail at `node`."""
-        marks, tail = self.marks, Mark.TAIL
-        return [other for other in marks[node] if marks[other][node] is tail]
+        """Return the neighbours whose edge has a tail at `node`. The caller must not modify the result."""
+        if node not in self._descendant_neighbors:
+            marks, tail = self.marks, Mark.TAIL
+            self._descendant_neighbors[node] = [other for other in marks[node] if marks[other][node] is tail]
+        return self._descendant_neighbors[node]
 
     def is_directed(self, a: int, b: int) -> bool:
         return self.marks[a].get(b) is Mark.ARROW and self.marks[b][a] is Mark.TAIL
@@ -80,10 +84,7 @@ class MarkedGraph:
         return self._unite_over_descendants(own)
 
     def _unite_over_descendants(self, bitsets: list[int]) -> list[int]:
-        children: list[list[int]] = [[] for _ in self.marks]
-        for child, parent in self.iterate_ends(Mark.TAIL):
-            children[parent].append(child)
-        return unite_reachable(children, bitsets)
+        return unite_reachable(list(map(self.list_descendant_neighbors, range(len(self.marks)))), bitsets)
 
     def find_tail_path(self, start: int, stop: int) -> list[int]:
         """Return a shortest path with a tail at the start of each edge. One must exist."""

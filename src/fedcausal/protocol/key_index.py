@@ -85,10 +85,6 @@ def hash_keys(batch: TestBatch) -> NDArray[np.uint64]:
     return hashes
 
 
-def find_first_occurrences(hashes: NDArray[np.uint64]) -> NDArray[np.intp]:
-    return KeyIndex().add_hashes(hashes)[1]
-
-
 @compile_cached(_nrt=False)
 def _hash_keys(
     terms: NDArray[np.uint64],

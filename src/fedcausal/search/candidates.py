@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from functools import cache, cached_property
 from itertools import combinations
 from math import comb
+from typing import Any
 
 import numpy as np
 from numba import njit
@@ -25,6 +26,8 @@ MIN_BUDGET_VARIABLE_COUNT = 300
 TEST_BUDGET_PER_VARIABLE = 30_000
 # One pass may spend this share of the remaining budget. If it would need more, every pair gets fewer subsets.
 PASS_BUDGET_SHARE = 0.12
+# With more candidates among 64 variables, scoring all 64 at once is faster.
+_MIN_DENSE_COUNT = 16
 
 
 @dataclass(frozen=True)
@@ -101,7 +104,6 @@ def _rank_candidates(
     ranked: NDArray[np.int16],
     counts: NDArray[np.int64],
 ) -> None:
-    """A separator is close to one end (its weakest effect is large) and associated with the other."""
     width = ranked.shape[1]
     for row in range(len(fixed)):
         x, y = np.uint64(fixed[row, 0]), np.uint64(fixed[row, 1])
@@ -116,13 +118,14 @@ def _rank_candidates(
                 if fixed[row, column] >> 6 == word:
                     candidates &= ~(np.uint64(1) << np.uint64(fixed[row, column] & 63))
             candidates = _select_held(candidates, common_sites, row, variable_words, word)
+            counts[row] += _count_bits(candidates)
+            if count >= width and _count_bits(candidates) > _MIN_DENSE_COUNT:
+                candidates &= _select_above(marginal_effect, weakest_effect, x, y, word, threshold)
             while candidates:
                 # An unsigned index needs no check for a negative value.
                 z = np.uint64(64 * word) + trailing_zeros(candidates)
                 candidates &= candidates - np.uint64(1)
-                score = max(
-                    weakest_effect[x, z] * marginal_effect[y, z], marginal_effect[x, z] * weakest_effect[y, z]
-                )
+                score = _score_candidate(marginal_effect, weakest_effect, x, y, z)
                 count += 1
                 if score > threshold and width:
                     index = min(count, width) - 1
@@ -132,7 +135,40 @@ def _rank_candidates(
                     scores[index], ranked[row, index] = score, z
                     if count >= width:
                         threshold = scores[width - 1]
-        counts[row] = count
+
+
+@njit(inline="always")
+def _score_candidate(
+    marginal: NDArray[np.float32], weakest: NDArray[np.float32], x: np.uint64, y: np.uint64, z: np.uint64
+) -> Any:
+    """A separator is close to one end (its weakest effect is large) and associated with the other."""
+    return max(weakest[x, z] * marginal[y, z], marginal[x, z] * weakest[y, z])
+
+
+@njit(inline="always")
+def _select_above(
+    marginal: NDArray[np.float32],
+    weakest: NDArray[np.float32],
+    x: np.uint64,
+    y: np.uint64,
+    word: int,
+    threshold: Any,
+) -> np.uint64:
+    """Return one `word` of the bitset of the variables that score above `threshold`."""
+    selected = np.uint64(0)
+    for bit in range(min(64, len(marginal) - 64 * word)):
+        score = _score_candidate(marginal, weakest, x, y, np.uint64(64 * word + bit))
+        selected |= np.uint64(score > threshold) << np.uint64(bit)
+    return selected
+
+
+@njit(inline="always")
+def _count_bits(bits: np.uint64) -> int:
+    count = 0
+    while bits:
+        bits &= bits - np.uint64(1)
+        count += 1
+    return count
 
 
 @njit(inline="always")

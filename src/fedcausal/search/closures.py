@@ -3,14 +3,13 @@
 A bitset is a Python integer at the interface, and a row of 64-bit words in the kernels.
 """
 
-from collections.abc import Mapping, Sequence
 
 import numpy as np
 from numba import njit
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
-from fedcausal.graph.bitsets import convert_to_bitset, convert_to_words, create_bitset, pack_words
+from fedcausal.graph.bitsets import convert_to_bitset, convert_to_words, pack_words
 from fedcausal.protocol.kernels import compile_cached
 
 Words = NDArray[np.uint64]
@@ -30,24 +29,22 @@ class Digraph:
 class ColliderPaths:
     """`may_be_arrow[a, b]` says that the mark at b may be an arrowhead.
 
-    `noncolliders[b][a]` holds each c for which b is a non-collider between a and c.
+    `noncolliders` has a column (a, b, c), and its reverse, if b is a non-collider between a and c.
     """
 
-    def __init__(
-        self, may_be_arrow: NDArray[np.bool_], noncolliders: Sequence[Mapping[int, Mapping[int, object]]]
-    ) -> None:
+    def __init__(self, may_be_arrow: NDArray[np.bool_], noncolliders: NDArray[np.intp]) -> None:
         node_count = len(may_be_arrow)
         self._incoming = pack_words(may_be_arrow.T)
         self._spouses = pack_words(may_be_arrow & may_be_arrow.T)
         # [a, b]: the row of `_blocked` with the nodes that may not follow a and b. Row 0 is empty.
         self._blocked_rows = np.zeros((node_count, node_count), np.int32)
-        blocked = [0]
-        for middle, continuations in enumerate(noncolliders):
-            for previous, following in continuations.items():
-                if following:
-                    self._blocked_rows[previous, middle] = len(blocked)
-                    blocked.append(create_bitset((previous, *following)))
-        self._blocked = convert_to_words(blocked, node_count)
+        previous, middle, following = noncolliders
+        self._blocked_rows[previous, middle] = 1
+        steps = np.nonzero(self._blocked_rows)
+        rows = self._blocked_rows[steps] = np.arange(1, len(steps[0]) + 1)
+        is_blocked = np.zeros((len(rows) + 1, node_count), np.bool_)
+        is_blocked[rows, steps[0]] = is_blocked[self._blocked_rows[previous, middle], following] = True
+        self._blocked = pack_words(is_blocked)
 
     def extend_pool(self, pool: int, start: int, first_colliders: int, allowed: int) -> int:
         """Add to `pool` the `allowed` nodes on paths of possible colliders from the node `start`."""

@@ -247,7 +247,9 @@ class TestProposer:
         """
         skeleton, coverage = self._skeleton, self._skeleton.runner.coverage
         max_count = min(MAX_PARENT_COUNT, skeleton.max_depth)
-        neighbors = [node for node in self._list_likely_parents(vote_ratio)[end] if node != other]
+        neighbors = self._list_likely_parents(vote_ratio)[end].copy()
+        if other in neighbors:
+            neighbors.remove(other)
         if len(neighbors) <= max_count and coverage.get_sites((end, other, *neighbors)):
             return tuple(neighbors)
         candidates = np.array(neighbors, np.intp)

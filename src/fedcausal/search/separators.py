@@ -51,7 +51,7 @@ class PoolFinder:
         may_be_arrow = is_possible & ~unpack_rows(descendants, len(descendants)).T
         self.possible_parents = pack_rows(may_be_tail)
         self._parent_graph, self._neighbor_graph = Digraph(may_be_tail), Digraph(is_possible)
-        self._collider_paths = ColliderPaths(may_be_arrow, orientation.facts.noncolliders)
+        self._collider_paths = ColliderPaths(may_be_arrow, orientation.facts.steps.list_noncolliders())
         self._pools: dict[tuple[int, int], SeparatorPools] = {}
         self._connectors: dict[tuple[int, int, int], int] = {}
 

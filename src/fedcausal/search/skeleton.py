@@ -86,9 +86,6 @@ class Skeleton:
         x, y = np.nonzero(np.triu(self.is_adjacent))
         return x, y
 
-    def get_neighbors(self, variable: int) -> NDArray[np.intp]:
-        return np.flatnonzero(self.is_adjacent[variable])
-
     def find_separated(self) -> NDArray[np.bool_]:
         return self.is_observed & ~self.is_adjacent
 

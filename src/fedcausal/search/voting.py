@@ -50,12 +50,14 @@ def collect_votes(ranker: CandidateRanker, triples: NDArray[np.intp], adopt_sets
     codes = np.minimum(x, y) * skeleton.variable_count + np.maximum(x, y)
     voters = np.flatnonzero(skeleton.weakest.method[x, y] == Method.MOMENT)
     voters = voters[np.argsort(codes[voters], kind="stable")]
-    batch = _create_voting_batch(ranker, *np.divmod(np.unique(codes[voters]), skeleton.variable_count))
+    codes = codes[voters]
+    pairs = np.divmod(codes[np.diff(codes, prepend=-1) > 0], skeleton.variable_count)
+    batch = _create_voting_batch(ranker, *pairs)
     outcomes = skeleton.run_tests(batch, "colliders")
 
     rows = np.flatnonzero(outcomes.verdict == Verdict.INDEPENDENT)
     rows, weights, row_codes = _sort_voting_rows(batch, outcomes, rows, skeleton.variable_count)
-    starts, stops = (np.searchsorted(row_codes, codes[voters], side) for side in ("left", "right"))
+    starts, stops = (np.searchsorted(row_codes, codes, side) for side in ("left", "right"))
     lead, chosen, agreement = _count_votes(batch.z.take(rows, axis=0), weights, middle[voters], starts, stops)
 
     votes.lead[voters] = lead

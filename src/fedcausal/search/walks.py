@@ -44,6 +44,11 @@ class StepGraph:
             self._forks, self._removed = np.ascontiguousarray(self._forks[:, ~is_removed]), []
         return self._forks
 
+    def list_noncolliders(self) -> NDArray[np.intp]:
+        """Return shape (3, count): the triples (a, b, c) of `get_forks`."""
+        first, second = self.get_forks()
+        return np.array((self.stops[first], self.starts[first], self.stops[second]))
+
     def _list_forks(self, triples: Sequence[tuple[int, ...]]) -> NDArray[np.intp]:
         a, b, c = stack_triples(triples)
         forks = np.array((self.indices[b, a], self.indices[b, c]), np.intp)

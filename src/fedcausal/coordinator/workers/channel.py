@@ -6,6 +6,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -40,10 +41,13 @@ class Channel:
         # The first failure of a posted call in this task. No later call is sent.
         self._posting_error: Exception | None = None
         self._progress_phase, self._next_progress_time = "", 0.0
+        # The replica's files are named by their digests. Its first reply shows where they are.
+        self._segment_directory: Path | None = None
 
     def send_message(self, message: Message, attachment: bytes = b"") -> None:
         self._socket.sendall(messages.encode_frame_head(message, len(attachment)))
-        self._socket.sendall(attachment)
+        if attachment:
+            self._socket.sendall(attachment)
 
     def receive_message(self) -> Any:
         header = self._reader.read(HEADER.size)
@@ -104,16 +108,26 @@ class Channel:
     def read_segments(self, digests: Iterable[str]) -> Iterator[bytes]:
         """The content is copied and checked here, so later damage to the file cannot reach a result."""
         digests = list(digests)
-        paths = self.call_replica(messages.LocateSegments(digests)) if digests else []
-        for digest, path in zip(digests, paths, strict=True):
-            try:
-                with open(path, "rb") as file:
-                    content = file.read()
-            except OSError as error:
-                raise UnavailableError(f"cannot read segment {digest}: {error}") from error
-            if compute_digest(content) != digest:
-                raise UnavailableError(f"segment {digest} is corrupt")
+        located_count = 0
+        for index, digest in enumerate(digests):
+            content = self._read_intact_segment(digest)
+            if content is None and index >= located_count:
+                # The replica fetches from its peers each segment that it lacks or finds damaged.
+                paths = self.call_replica(messages.LocateSegments(digests[index:]))
+                self._segment_directory, located_count = Path(paths[0]).parent, len(digests)
+                content = self._read_intact_segment(digest)
+            if content is None:
+                raise UnavailableError(f"segment {digest} is corrupt or unreadable")
             yield content
+
+    def _read_intact_segment(self, digest: str) -> bytes | None:
+        if self._segment_directory is None:
+            return None
+        try:
+            content = (self._segment_directory / digest).read_bytes()
+        except OSError:
+            return None
+        return content if compute_digest(content) == digest else None
 
     def read_segment(self, digest: str) -> bytes:
         return next(self.read_segments([digest]))
