@@ -36,14 +36,19 @@ faults were again in sequences of commands, and in the environment that the depl
 | Closing the terminal during `run` | Frozen records stayed in `TMPDIR` | SIGHUP unwinds, unless it was ignored |
 | Ctrl-C during a large `simulate` on Python 3.11.2 (not 3.11.7) | Hung in the executor's shutdown | There the workers finish their parts, in 9 s. No test covers it, because it needs that Python |
 | "Submit search" in the web app | Dropped the graph's knowledge and variables, also for an official search | Starts from the shown graph's settings |
+| Two official searches that end out of order (found by reading the code) | The web app called the official graph `superseded` and offered the other | It follows the order of submission, as the coordinator does |
 | A bundle with an added file, an added field in `graph.json`, or a roster site also named as excluded, under a new manifest | `VERIFIED` | Fails. The other 13 alterations were already caught |
 | A variable named `NA` (sodium) | The documented `read.csv` call failed in R | The calls for R and pandas keep it |
 | `alpha=np.float64(...)`, `variables=frame.columns`, `given="bmi"` | Refused, or split into letters | Accepted |
 
-Hand-written studies also found weaknesses of the method that the simulator's did not. A count that is a child of a rare
-outcome, such as length of stay after an infarction, separated true causes from that outcome at 150,000 records (not at 3.9
-million). One variable that was 97% missing left 17 of 18 edges unresolved. Offsets of 1.7e9, scales of 1e-12, Cauchy noise,
-outliers of 1e9 and bounds a million times too wide changed nothing.
+Studies written without the simulator also found weaknesses of the method. Offsets of 1.7e9, scales of 1e-12, Cauchy noise,
+outliers of 1e9 and bounds a million times too wide lost no edge.
+
+| Study | First result | After the fixes to the tests and the search |
+|---|---|---|
+| One variable that is 97% missing, 600,000 records | 17 of 18 edges unresolved | 7 of 12 |
+| A cause of a 40-level variable, 60,000 records | Separated by a row-level test with upper bound 0.37 | Adjacent |
+| 14 clinical edges. Length of stay is a child of a rare outcome, and blood pressure a weak cause of it | That cause was separated given the child, with no flag | Still lost with 8 of 10 new noise seeds at 100,000 and 151,000 records, each time flagged `borderline`; with none of 5 at 3.9 million. No false edge or wrong mark |
 
 | Reader | Result |
 |---|---|

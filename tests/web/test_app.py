@@ -1,3 +1,4 @@
+import re
 from typing import get_args
 
 from playwright.sync_api import expect
@@ -17,6 +18,13 @@ def sign_in(page, cluster):
     page.get_by_role("button", name="Sign in").click()
     expect(page.get_by_role("alert")).to_be_visible()
     page.get_by_label("Credential file").set_input_files(cluster.get_credential_path())
+
+
+def delay_first_search(route):
+    """Report that the search that was submitted first ended last, in the year 2100."""
+    searches = route.fetch().json()
+    searches[-1]["finished_at"] = 4_110_000_000
+    route.fulfill(json=searches)
 
 
 def test_from_sign_in_to_a_lost_quorum(browser, tmp_path):
@@ -61,6 +69,10 @@ def test_from_sign_in_to_a_lost_quorum(browser, tmp_path):
             expect(label).to_have_text("superseded")
             page.get_by_role("button", name="Show it").click()
             expect(label).to_have_text("published")
+            page.route(re.compile(r"/v1/searches\??$"), delay_first_search)
+            expect(page.get_by_label("Published graph")).to_contain_text("first · 2100")
+            assert label.text_content() == "published"
+            page.unroute_all(behavior="wait")
             page.get_by_role("link", name="changes").click()
             expect(page.locator("main")).to_contain_text("The setting min_effect changed")
             assert client.get_graph().document.settings.knowledge.tiers == (("sex",), ("age",))

@@ -137,10 +137,9 @@ class App {
     return this.view.publication.search_id;
   }
 
+  /** Last submitted first. That order decides which graph is official, whichever search ends first. */
   listPublished() {
-    return this.searches
-      .filter(({ state }) => state === "published")
-      .sort((a, b) => b.finished_at - a.finished_at);
+    return this.searches.filter(({ state }) => state === "published");
   }
 
   listGraphOptions() {
@@ -153,9 +152,12 @@ class App {
   }
 
   findNewerGraph() {
-    const latest = this.listPublished().find((search) => search.settings.kind === "official");
-    const isOfficial = this.view?.settings.kind === "official";
-    return isOfficial && latest?.finished_at > this.view.publication.published_at ? latest.search_id : null;
+    if (this.view?.settings.kind !== "official") return null;
+    const official = this.listPublished().filter((search) => search.settings.kind === "official");
+    const index = official.findIndex((search) => search.search_id === this.getSearchId());
+    // A graph that is not listed is either older than the list, or newer than the last poll.
+    const isSuperseded = index < 0 ? official[0]?.finished_at > this.view.publication.published_at : index > 0;
+    return isSuperseded ? official[0].search_id : null;
   }
 
   getGraphLabel() {
