@@ -176,3 +176,15 @@ raised their coverage from 72% to 94% in `missing_panels`.
 
 With the selection bias corrected, we tried again to let the misfit excuse less of a pair's unconditional effect. False and missed edges in
 42 studies: 25 and 34 at a fifth, 35 and 28 at a tenth, 42 and 25 at a twentieth. It stays at a fifth.
+
+A fifth of a strong pair's effect is large, though. In a fork whose cause is a score with 90% of its values at the maximum, an effect of 0.21
+(z = 11) passed as independence beside a misfit of 0.15, and 13 of 40 seeds gave a wrong or unresolved graph. There were two faults:
+
+- No limit in absolute terms. A notable effect above 0.1 is now never independent. Alone, that leaves 1 of the 40.
+- At some sites the quantiles lost the score's tail. The grid had narrowed on the tied value down to the resolution of float32, which passed
+  for convergence. With this fixed too, none of the 40 has an error.
+
+False edges, missed edges, wrong marks and unresolved pairs in `benchmarks.independent_accuracy` at small sites: 12, 198, 29, 286 before;
+15, 191, 23, 296 with the limit at 0.1; 12, 196, 29, 294 at 0.15. Two changes to the features were not kept. Scaling polynomials by the
+occupied side of a tie gained nothing. Widening the clipped range to a far 5% quantile resolved this fork at small sites, and added a false edge
+to a bimodal one.

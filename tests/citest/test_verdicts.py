@@ -233,3 +233,16 @@ def test_log_p_is_the_normal_tail_of_an_unconditional_test(effect):
     expected = stats.norm.logsf(float(study.compute_record("x", "y")["z_score"])) + np.log(4)
 
     assert study.summarize_test("x", "y", min_effect=0.0).log_p == pytest.approx(expected, rel=1e-5)
+
+
+def test_large_effect_is_not_excused_as_independence():
+    """x and y are close copies of a score whose tail they clip, so the misfit is large."""
+    rng = np.random.default_rng(18)
+    z = 15.0 - (rng.random(100_000) < 0.1) * rng.integers(1, 13, 100_000)
+    columns = {"x": z + rng.normal(size=len(z)), "y": z + rng.normal(size=len(z)), "z": z}
+
+    for noise_seed in range(8):
+        study = Study([columns], noise_seed=noise_seed)
+
+        assert study.summarize_test("y", "z", "x").verdict != "independent"
+        assert study.engine.marginal_answers[0]["quantiles"][2, 2] < 10

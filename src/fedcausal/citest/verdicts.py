@@ -25,6 +25,8 @@ _POWER_LOSS_RATIO = 2.0
 # Misfit can account for this effect, or for this share of the pair's unconditional effect if that is more.
 _MAX_EXCUSED_EFFECT = 0.01
 _MAX_EXCUSED_SHARE = 0.2
+# An effect of this size is never called independent once it is notable, however large the pair's is.
+_MAX_INDEPENDENT_EFFECT = 0.1
 _MIN_FLAGGED_HETEROGENEITY = 0.5
 # A verdict is borderline if noise of this many standard deviations would change it: a dependent verdict,
 # and any other. Most tests of the second kind have no effect at all, so noise rarely hides one.
@@ -201,15 +203,14 @@ def _fill_outcomes(
         )
         # Misfit may not pass off much of the pair's dependence as independence.
         excused = max(_MAX_EXCUSED_SHARE * pair_effect if pair_effect < np.inf else 0.0, _MAX_EXCUSED_EFFECT)
+        is_unexplained = shrunk_effect > excused + min_effect or (
+            effect > _MAX_INDEPENDENT_EFFECT + min_effect and record.z_score > _NOTABLE_Z
+        )
         if record.site_count == 0:
             verdict = Verdict.UNTESTABLE
         elif lower > min_effect:
             verdict = Verdict.DEPENDENT
-        elif (
-            has_lost_power
-            or critical_z * error > max_undetected_effect
-            or shrunk_effect > excused + min_effect
-        ):
+        elif has_lost_power or critical_z * error > max_undetected_effect or is_unexplained:
             verdict = Verdict.INCONCLUSIVE
         else:
             verdict = Verdict.INDEPENDENT

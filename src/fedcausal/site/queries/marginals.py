@@ -104,7 +104,7 @@ class _Estimator:
         # The grids narrow towards a tied value, and their outermost cells then locate no quantile.
         earlier = self.marginal.quantiles
         is_below, is_above = positions < 1, positions > grid.cell_count - 1
-        if self._stage and (not self._is_converged or _is_narrowest(grid)):
+        if self._stage and (not self._is_converged or _is_narrowest(grid) or _is_narrowest(fitted)):
             quantiles = np.where(is_below, np.minimum(earlier, quantiles), quantiles)
             quantiles = np.where(is_above, np.maximum(earlier, quantiles), quantiles)
             if is_last:
