@@ -67,8 +67,4 @@ of the table came after those comparisons.
 - Decided tests are under 200,000 a second. The kernel is about 5% of the search's thread. Each key passes through two hash
   indexes (the search's and the log's), and NumPy judges it on one thread. One shared index, and judging inside the kernel's
   threads, are the next steps.
-- The pooled call spends 1.3 of 2.5 s in the moment pass over 900 features, where syrk alone needs 0.74 s. A clear factor of 2 over
-  tetrad-port needs an integer Gram kernel or fewer features. The whole command adds imports, reading and the layout.
-- The report and the bundle are written one after the other: 7 s of 32, and 49 s of 191 at the largest size.
-- `reference` reads many small sites on threads, which contend for the interpreter lock: 200 sites of 1,000 variables were not
-  read after two minutes (busy), where `run` needs 17 s.
+- The pooled search, the report, shutdown and `reference` on many sites were taken up later: see [pooled speed](pooled-speed.md).

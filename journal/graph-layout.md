@@ -56,7 +56,7 @@ seeds, longer edges (160 px) removed as many but shrank the labels by a fifth, a
 ## Speed
 
 At 300 variables the layout took 1.7 s of a 9 s `reference`, and SciPy's imports for it 0.3 s more (busy Zen 5). The times in
-the table above are from that version. It now takes 0.05 s.
+the table above are from that version. It now takes 0.05 s. The earlier times marked "about" are shares of a profile.
 
 | Change | Gain by itself |
 |---|---|
