@@ -10,6 +10,7 @@ import argparse
 import time
 from collections import Counter
 from contextlib import closing
+from itertools import pairwise
 from pathlib import Path
 
 from benchmarks.coordinator import submit_search, wait_for_status
@@ -25,13 +26,13 @@ from fedcausal.site.snapshots import add_cohort
 from fedcausal.site.table import MemoryTable, load_table
 
 
-def add_cohorts(cluster, study, connection, night, row_count):
+def add_cohorts(cluster, study, connection, nights, row_count):
     for name, path in study.site_paths.items():
         table = load_table(open_source(path, study.dictionary))
-        rows = slice(night, night + row_count)
-        cohort = MemoryTable({key: column[rows] for key, column in table.columns.items()})
-        add_cohort(cluster.sites[name].directory, cohort, is_known_disjoint=True)
-    while any(len(site.cohorts) <= night for site in api.LIST_SITES.call(connection)):
+        for night in nights:
+            cohort = {key: column[night : night + row_count] for key, column in table.columns.items()}
+            add_cohort(cluster.sites[name].directory, MemoryTable(cohort), is_known_disjoint=True)
+    while any(len(site.cohorts) <= nights[-1] for site in api.LIST_SITES.call(connection)):
         time.sleep(0.2)
 
 
@@ -51,7 +52,7 @@ def main():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("study", type=Path)
-    parser.add_argument("--nights", type=int, default=3)
+    parser.add_argument("--nights", type=int, nargs="+", default=[1, 2, 3], help="those with a search")
     parser.add_argument("--cohort-rows", type=int, default=5000)
     parser.add_argument("--threads", type=int, default=8)
     options = parser.parse_args()
@@ -61,9 +62,11 @@ def main():
         cluster,
         closing(Connection(cluster.read_credential("admin"), retry_timeout=120)) as connection,
     ):
-        for night in range(1 + options.nights):
+        for previous_night, night in pairwise([0, 0, *options.nights]):
             if night:
-                add_cohorts(cluster, study, connection, night, options.cohort_rows)
+                add_cohorts(
+                    cluster, study, connection, range(previous_night + 1, night + 1), options.cohort_rows
+                )
             search_id = submit_search(connection, SearchSettings())
             status = wait_for_status(connection, search_id, lambda status: status.state == "published")
             byte_counts, segment_count = Counter(), 0

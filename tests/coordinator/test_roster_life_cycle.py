@@ -39,7 +39,9 @@ def check_graph(cluster, search_id, sites, expected_exclusions):
     assert {site.name: site.reason for site in graph.excluded_sites} == expected_exclusions
     assert set(graph.sites) == {site.name for site in sites} - set(expected_exclusions)
     assert graph == compute_reference(sites, graph)
-    assert graph.roster_version == cluster.get_status(search_id).roster_version
+    status = cluster.get_status(search_id)
+    assert graph.roster_version == status.roster_version
+    assert (graph.test_count, len(graph.edges)) == (status.progress.test_count, status.progress.edge_count)
     assert all(count == 1 for site in sites for count in site.charge_counts.values())
     return graph
 

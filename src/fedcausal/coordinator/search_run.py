@@ -5,6 +5,8 @@ import logging
 import time
 from collections.abc import Sequence
 
+import msgspec
+
 from fedcausal.coordinator.collection import AnswerCollector, wait_for_next_check
 from fedcausal.coordinator.commands.base import ConflictError
 from fedcausal.coordinator.commands.searches import CommitRoster, FailSearch, PauseSearch, PublishGraph
@@ -30,6 +32,11 @@ _RETRY_INTERVAL = 0.5
 # After an outage sites return one by one. Once a paused search has its quorum again, it waits this
 # long (at most site_timeout) for the other sites that timed out.
 _RESUME_DELAY = 10.0
+
+
+class _GraphCounts(msgspec.Struct):
+    test_count: int
+    edges: list[msgspec.Raw]
 
 
 class SearchRun:
@@ -148,6 +155,9 @@ class SearchRun:
     async def _publish_graph(self, roster: Roster, graph: bytes) -> None:
         content = await asyncio.to_thread(encode_pack, [graph])
         digest = compute_digest(content)
+        # The worker's last report may have been skipped.
+        counts = msgspec.json.decode(graph, type=_GraphCounts)
+        self._tracker.update_progress(test_count=counts.test_count, edge_count=len(counts.edges))
         command = PublishGraph(self._search_id, roster.version, digest, self._tracker.get_progress())
         await self._writer.commit(command, content, digest)
         self._log_event("graph published", roster_version=roster.version)
