@@ -142,8 +142,8 @@ def build_answer(
     answer.fourth_moment[0] = sums.totals[0] / record_count
     answer.fourth_moment[1] = sums.deviations[FOURTH_MOMENT] / record_count
     if is_binary_pair:
-        answer.variance_product[0] = sums.totals[1] / record_count
-        answer.variance_product[1] = sums.deviations[VARIANCE_PRODUCT] / record_count
+        answer.variance_product[0] = sums.totals[1] / (16 * record_count)
+        answer.variance_product[1] = sums.deviations[VARIANCE_PRODUCT] / (16 * record_count)
     for response in range(2):
         answer.variance_deviations[response] = sums.deviations[X_VARIANCES + response] / record_count
         is_continuous = plan.responses[response, FAMILY] == GAUSSIAN
@@ -168,9 +168,12 @@ def _measure_details(
     # The magnitude of a residual has no spline.
     if feature >= feature_count:
         return
-    # The mean slope of the inverse logit is the residual's variance.
-    is_logistic = plan.responses[response, FAMILY] >= LOGIT
-    scale = min(max(variance, 0.0), 0.25) if is_logistic else 1 / fit.residual_ranges[response]
+    is_logistic, ridge = plan.responses[response, FAMILY] >= LOGIT, models.scalars[RIDGE]
     for index, column in enumerate(plan.detail_columns):
+        square, scale = max(models.gram[column, column], 0.0), 1 / np.float64(fit.residual_ranges[response])
+        if is_logistic:
+            # The slope of the inverse logit is p (1 - p): under this hat, or overall where noise hides that.
+            scale = (models.information[feature, column] / 4 + ridge * variance) / (square + ridge)
+            scale = min(max(scale, 0.0), 0.25)
         detail = multiply_vectors(plan.detail_weights[index], models.coefficients[feature])
-        details[index] = scale * detail * math.sqrt(max(models.gram[column, column], 0.0))
+        details[index] = scale * detail * math.sqrt(square)

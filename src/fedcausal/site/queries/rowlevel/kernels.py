@@ -63,8 +63,8 @@ from fedcausal.site.queries.rowlevel.tiles import (
 MOMENT_PASS, NEWTON_PASS, PRODUCT_PASS = range(3)
 # A record counts with the square of its weight, in this unit.
 COUNT_UNIT = WEIGHT_UNIT**2 >> 16
-# The integer that represents 1 in the product of two variances, each at most 1/4.
-VARIANCE_PRODUCT_UNIT = 2**24
+# The integer that represents 1 in 16 p (1 - p) q (1 - q), which is at most 1.
+VARIANCE_PRODUCT_UNIT = 2**20
 
 
 class PassPlan(NamedTuple):
@@ -90,12 +90,10 @@ def sum_block(
         (len(plan.blocks) + plan.information_count * len(plan.information_blocks), BLOCK_SIZE), np.int64
     )
     totals, feature_count = np.zeros(plan.total_count, np.int64), len(layout.feature_levels)
-    # One more column of each type leaves room for alignment.
+    # Besides the tile's columns: 2 for norms, the scratch of `_add_information`, and 1 for alignment.
     count = layout.basis_size * (2 if plan.information_count else 1) + feature_count + len(layout.factors) + 7
-    shorts, floats = (
-        np.empty(count * COLUMN_STRIDE, np.int16),
-        np.empty((feature_count + 2) * COLUMN_STRIDE, np.float32),
-    )
+    shorts = np.empty(count * COLUMN_STRIDE, np.int16)
+    floats = np.empty((feature_count + 2) * COLUMN_STRIDE, np.float32)
     _sum_tiles(codes, code_rows, layout, fit, plan, shorts, floats, sums, totals)
     return sums, totals
 
@@ -113,11 +111,8 @@ def _sum_tiles(
     totals: Sums,
 ) -> None:
     basis_size, responses, is_weighted = layout.basis_size, layout.responses, layout.weighted_norm > 0
-    buffer, means, size = (
-        align_columns(shorts),
-        align_columns(floats),
-        basis_size + len(layout.feature_levels) + 2,
-    )
+    buffer, means = align_columns(shorts), align_columns(floats)
+    size = basis_size + len(layout.feature_levels) + 2
     norms, rest = buffer[size : size + 2], buffer[size + 3 :]
     tile = Tile(buffer[:size], rest[: len(layout.factors)], buffer[size + 2 : size + 3])
     columns, weights, scratch = tile.columns, tile.weights[0], rest[len(layout.factors) :]
@@ -191,13 +186,13 @@ def _add_information(
 
 @compile_leaf
 def _count_probabilities(means: Floats, odds: Floats, weights: Codes, counts: Sums) -> None:
-    """Sum p (1 - p) q (1 - q), then count each record in the bin of its p and q. Overwrites `means`."""
+    """Sum 16 p (1 - p) q (1 - q), then count each record in the bin of its p and q. Overwrites `means`."""
     for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
         p, q, row_weights = load_lanes(means, (0, row)), load_lanes(means, (1, row)), load_lanes(weights, row)
-        values = (
-            p * (1 - p) * q * (1 - q) * row_weights * row_weights * (VARIANCE_PRODUCT_UNIT / WEIGHT_UNIT**2)
+        values = p * (1 - p) * q * (1 - q) * (16 * VARIANCE_PRODUCT_UNIT / WEIGHT_UNIT**2)
+        counts[0] += sum_lanes(
+            clamp_lanes(values * row_weights * row_weights + 0.5, 0, VARIANCE_PRODUCT_UNIT)
         )
-        counts[0] += sum_lanes(clamp_lanes(values, 0, VARIANCE_PRODUCT_UNIT // 16))
     for response in range(2):
         for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
             values = load_lanes(means, (response, row))

@@ -141,7 +141,6 @@ _define_operator(operator.le, _compare_lanes("<="))
 
 broadcast_float = _create_unary(lambda builder, values: values, FLOAT_LANES, FLOAT_LANES)
 round_lanes = _create_unary(_call_llvm("rint", _FLOATS), FLOAT_LANES, FLOAT_LANES)
-compute_magnitudes = _create_unary(_call_llvm("fabs", _FLOATS), FLOAT_LANES, FLOAT_LANES)
 compute_square_roots = _create_unary(_call_llvm("sqrt", _FLOATS), FLOAT_LANES, FLOAT_LANES)
 # Both return the second operand if either is NaN.
 select_smaller = _create_binary(_select_first("<"), FLOAT_LANES)

@@ -64,6 +64,8 @@ class Models(NamedTuple):
     # The noisy Gram matrix of the design, and its inverse with the ridge.
     gram: Matrix
     inverse: Matrix
+    # For each feature of a logistic model, the diagonal of 4 times its latest information matrix.
+    information: Matrix
     scalars: Matrix
 
 
@@ -73,6 +75,7 @@ def allocate_models(design: Design) -> tuple[Models, Fit]:
         np.zeros((feature_count, column_count)),
         np.empty((column_count, column_count)),
         np.empty((column_count, column_count)),
+        np.zeros((feature_count, column_count)),
         np.empty(3),
     )
     fit = Fit(
@@ -163,20 +166,19 @@ def take_step(
     for response in range(2):
         fields = layout.responses[response]
         for feature in range(fields[START], fields[STOP]):
-            scores, scale = (
-                sums.matrices[0, column_count + feature],
-                np.float64(fit.residual_ranges[response]),
-            )
+            scores = sums.matrices[0, column_count + feature]
             if fields[FAMILY] >= LOGIT:
                 matrix_index += 1
                 ridge = invert_gram(sums.matrices[matrix_index], sums.deviations[INFORMATION], inverse)
+                for column in range(column_count):
+                    models.information[feature, column] = sums.matrices[matrix_index, column, column]
                 solve_ridge(inverse, ridge, scores, step, scratch[1])
                 # The step of multiclass LogitBoost needs only the information's diagonal blocks.
                 _scale_step(step, 4 - 4 / fields[LEVEL_COUNT] if fields[FAMILY] == SOFTMAX else 4.0, models)
             else:
                 solve_ridge(models.inverse, models.scalars[RIDGE], scores, step, scratch[1])
             for column in range(column_count):
-                models.coefficients[feature, column] += scale * step[column]
+                models.coefficients[feature, column] += fit.residual_ranges[response] * step[column]
     _pack_coefficients(models.coefficients, layout, transform, fit)
 
 

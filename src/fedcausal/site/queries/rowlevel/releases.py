@@ -232,9 +232,7 @@ def plan_product_release(design: Design) -> Release:
         _Part(_select_entries(y, y), y_norm**2, unit),
         # The kernel rounds both norms, and their product in float32.
         _Part(_select_totals(0, 1), ((x_norm + NORM_STEP) * (y_norm + NORM_STEP) // unit + 2) ** 2, unit),
-        _Part(
-            _select_totals(1, 1 + is_binary_pair), (VARIANCE_PRODUCT_UNIT // 16) ** 2, VARIANCE_PRODUCT_UNIT
-        ),
+        _Part(_select_totals(1, 1 + is_binary_pair), VARIANCE_PRODUCT_UNIT**2, VARIANCE_PRODUCT_UNIT),
         # A record adds to one bin.
         _Part(_select_totals(2, 2 + PROBABILITY_BIN_COUNT**2 * is_binary_pair), COUNT_UNIT**2, COUNT_UNIT),
     ]
