@@ -20,5 +20,10 @@ The table holds positions only, and records stay in the segments' own buffers, s
 is rebuilt from the segments and never stored, so it needs no format version. Where a key appears twice the earliest
 segment wins, which makes two searches on one roster agree without coordination.
 
+The table was later rebuilt for speed ([search throughput](search-throughput.md)). A slot now holds 96 bits of the hash and
+the position, so a probe reads one cache line, and a collision among 10^8 keys has probability 10^-13. The hash is a sum of
+random terms that each process draws for itself, so nobody can choose keys that collide. Keys take their positions before
+their records exist; a read treats those positions as absent, and a failure removes them.
+
 A moment batch is cut into segments of 250,000 tests, which bounds the work that a failover repeats. A row-level batch is
 never cut, because each part would cost a round trip to every site.

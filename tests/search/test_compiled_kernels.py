@@ -126,6 +126,9 @@ def test_walk_closure(node_count):
         assert set(list_members(closure.get_bitset(closure.arrivals, *step))) == arrivals[step]
         assert set(list_members(closure.get_bitset(unions, *step))) == reached[step]
     circles = [{c for c in marks[a] if marks[c][a] is Mark.CIRCLE} for a in range(node_count)]
+    assert closure.list_circle_cycle_starts() == [
+        (a, b) for a, b in graph.ends if b in circles[a] and a in circles[b] and a in arrivals[a, b]
+    ]
     assert closure.list_cycle_ends() == {
         (a, c)
         for c, a, b in kept

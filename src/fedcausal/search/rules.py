@@ -229,13 +229,8 @@ def apply_rule_5(state: RuleInput) -> Iterator[Inference]:
     def has_circles(a: int, b: int) -> bool:
         return marks[a][b] is CIRCLE and marks[b][a] is CIRCLE
 
-    for a, b in state.circle_ends:
-        if (
-            a < b
-            and marks[b][a] is CIRCLE
-            and facts.get_continuations(b, a)
-            and facts.get_continuations(a, b)
-        ):
+    for a, b in state.walks.list_circle_cycle_starts():
+        if a < b and facts.get_continuations(b, a):
             walks = _Walks(facts, a, b, has_circles)
             last = next((node for node in facts.get_continuations(b, a) if walks.has_step((node, a))), None)
             if last is not None:
@@ -282,9 +277,9 @@ def apply_rule_9(state: RuleInput) -> Iterator[Inference]:
     graph, facts, closure = state.graph, state.facts, state.walks
     cycle_ends = closure.list_cycle_ends()
     for a in sorted({a for a, _ in cycle_ends}):
-        reached = _select_steps(state, closure.arrivals, a)
         for c in (c for c in graph.marks[a] if (a, c) in cycle_ends):
-            b = next(b for b in facts.get_continuations(c, a) if reached.get(b, 0) >> c & 1)
+            seconds = (b for b in facts.get_continuations(c, a) if graph.is_possibly_directed(a, b))
+            b = next(b for b in seconds if closure.get_bitset(closure.arrivals, a, b) >> c & 1)
             walks = _Walks(facts, a, b, graph.is_possibly_directed, 1 << c)
             walk = walks.get_walk(walks.arrivals[c])
             yield Inference("R9", (c, a), TAIL, walk, (), facts.list_walk_facts((c, *walk)))

@@ -1,6 +1,6 @@
 """Finds at once where all possibly directed walks of non-colliders lead.
 
-Three orientation rules need such walks, and rarely apply. With this they visit only the nodes where they do.
+Four orientation rules need such walks, and rarely apply. With this they visit only the nodes where they do.
 A step is an edge in one direction. Step (b, c) may follow step (a, b) if b is a non-collider between a and c.
 """
 
@@ -79,12 +79,17 @@ class WalkClosure:
         """Return for each first step the descendants of the nodes that its walks arrive at."""
         return self._unite_over_walks(convert_to_words(descendants, len(descendants)))
 
+    def list_circle_cycle_starts(self) -> list[tuple[int, int]]:
+        """Return each step a o-o b from which a walk returns to a, in the order of the graph's ends."""
+        steps = np.flatnonzero((self._stop_marks == Mark.CIRCLE) & (self._start_marks == Mark.CIRCLE))
+        steps = steps[self._has_arrival(steps, self._steps.starts[steps])]
+        return [self._steps.graph.ends[step] for step in steps.tolist()]
+
     def list_cycle_ends(self) -> set[tuple[int, int]]:
         """Return each (a, c) with a o-> c and a walk from a to c that makes a a non-collider."""
         is_open = (self._stop_marks == Mark.ARROW) & (self._start_marks == Mark.CIRCLE)
         edges, first_steps = self._forks.compress(is_open[self._forks[0]], axis=1)
-        targets = self._steps.stops[edges]
-        edges = edges[self.arrivals[first_steps, targets >> 6] >> (targets & 63).astype(np.uint64) & 1 == 1]
+        edges = edges[self._has_arrival(first_steps, self._steps.stops[edges])]
         return set(zip(self._steps.starts[edges].tolist(), self._steps.stops[edges].tolist(), strict=True))
 
     def list_fork_nodes(self, unions: Words) -> list[int]:
@@ -101,6 +106,10 @@ class WalkClosure:
         sources = self._collect_neighbors(self._start_marks == Mark.ARROW)[self._steps.starts]
         is_returning = (self._start_marks == Mark.CIRCLE) & (self.arrivals & sources).any(axis=1)
         return sorted(set(self._steps.starts[is_returning].tolist()))
+
+    def _has_arrival(self, first_steps: NDArray[np.intp], nodes: NDArray[np.intp]) -> NDArray[np.bool_]:
+        words = self.arrivals[first_steps, nodes >> 6]
+        return (words >> (nodes & 63).astype(np.uint64) & 1).astype(np.bool_)
 
     def _collect_neighbors(self, is_selected: NDArray[np.bool_]) -> Words:
         """Return for each node the nodes at which its selected steps stop."""

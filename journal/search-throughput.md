@@ -1,0 +1,50 @@
+# Decided tests a second in a real search
+
+## Problem
+
+The target is 500,000 decided moment tests a second over 40 sites, with replication, on 32 cores. The search of `run` on
+300 variables and 20 million rows (about 1.0 million tests) reached 177,000 to 194,000. The rate counts everything between
+the loaded answers and the published graph except the waits for sites: choosing tests, computing and replicating them,
+combining row-level answers, orienting, and building the graph.
+
+"Idle" below is an idle 32-vCPU Zen 3 machine, and "busy" a Zen 5 machine at a load of 12 to 35, where single timings vary
+by a third. Tuning used seed 13. After each change the graph and the concatenated segments had the same SHA-256 as those of
+the commit before, so only changes of the search's accuracy moved the test count (1,017,000 to 951,000).
+
+## Roofline
+
+| Part | Ceiling | At the start (busy) |
+|---|---|---|
+| Test kernel: 19 strata a test, 14 to 16 microseconds on a vCPU whose sibling is busy too | 0.45 s on 32 vCPUs | 3.1 s; 1.1 s idle |
+| Hashing and indexing 3.2 million keys, repeats included: one cache miss each | 0.05 s | 0.75 s |
+| Judging, encoding and copying 55 bytes a test | 0.03 s | 0.45 s |
+| SHA-256, TLS and three fsyncs of 55 MB | 0.3 s, on other cores | Hashing and sending on the search's thread |
+| Three orientations of about 10,000 facts, voting apart | Python, at about 1 microsecond a fact and pass | 1.7 s |
+| Refinement proposals and row-level answers | | 0.85 s |
+
+The earlier guess ([end-to-end speed](end-to-end-speed.md)) was that the kernel took 5% and that indexing and judging were
+the rest. A sampling profile of the thread showed otherwise: orientation was the largest part, and the kernel's threads
+were a bottleneck of their own. With a budget of 2 s, every item of 20 ms is 1%.
+
+## What each change gained
+
+Each figure is the time of the affected functions before and after, in a profile of the search's thread.
+
+| Change | By itself |
+|---|---|
+| Keys are hashed as a sum of random terms, one for each variable, instead of by a Feistel chain; a key is hashed twice, not three times | 178 to 42 ms (busy) |
+| The hash loop and three like it exit at the first padding element. LLVM had vectorized these loops of 0 to 6 iterations | Hash 42 to 17 ms, common sites 28 to 15 ms (idle) |
+| One pass finds or inserts a key, and a slot holds the hash itself, so a probe misses the cache once. It replaced two finds, a temporary index for repeats and an insertion | 575 to 100 ms (busy, then idle) |
+| The verdict is one compiled loop | 82 to 28 ms (idle) |
+| Kernel threads take chunks from an atomic counter, with memory allocated once | Kernel wall time 3.1 to 1.2 s (busy) |
+| Those threads stay in compiled code and sleep on native locks (`citest/thread_team.py`) | Kernel wall time 1.13 to 0.72 s (idle) |
+| A block's row is gathered with one load for four elements and a transposition; jobs come from bitsets; lane accesses skip numba's check for negative indices | 11.3 to 8.6 microseconds a test (busy, AVX2 code, side by side); 10.7 to 9.2 idle, with more work in the combination meanwhile |
+| R9, R10 and the descendant rule read one closure over all steps instead of walking from every node | Rules 1,379 to 740 ms (busy) |
+| That closure is compiled (`search/walks.py`), and R0 and R1 visit only nodes with a new arrowhead | 740 to 516 ms (busy) |
+| Walks stop at their goal; marks are also kept as bytes; descendants are cached until a tail changes | 375 to 245 ms (idle) |
+| Voting rows are sorted within each pair by a kernel that also drops repeats | 186 to 43 ms (busy) |
+| Likely parents are listed once for each end, and ranked only if they do not all fit | 263 to 45 ms (busy) |
+| Facts and separations are built by `map` and `zip`, with no bytecode for an item | About 100 ms (busy), within that machine's noise |
+| Row-level answers are combined for all cohorts at once ([row-level speed](row-level-speed.md)) | 420 to 110 ms (idle) |
+| A second thread hashes and sends segments and progress | Not measured alone |
+| glibc keeps freed arrays in the worker | 2.6 to 2.56 s in a process's first search and 2.5 to 2.3 s in its second (idle, one run, with huge pages too); not visible in `run` |
