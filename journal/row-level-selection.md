@@ -66,7 +66,43 @@ by -0.016 to +0.020 on four data sets, and stays because three of them gained.
 The same run gave 0.206 once the cutoff for two common neighbors was 0.22. The moment tests also changed between the two runs, so
 the cutoff may not be the whole cause. Four such quarters still fit the default budget.
 
+## A third round, after orientation
+
+At 10 million rows, Alarm had 6 false edges and Insurance 2 to 4, all `unresolved`. Nearly all had one of two causes:
+
+- The moment test given the true parents is inconclusive, with an effect of 0.45 to 0.96. The first two rounds rank by that effect and never reach it.
+- `cancellation.py` restored the pair after the row-level phase, because the true parents interact.
+
+The marks name the parents better than the votes do, so a last round asks for subsets of the possible parents, those with all marked parents first.
+
+| F1 | `discrete_network`, 8 seeds | Alarm, 2 seeds | Insurance, 2 seeds |
+|---|---|---|---|
+| Two rounds | 0.978 | 0.911 | 0.901 |
+| A third for unresolved pairs, and the new rule for weak edges | 0.991 | 0.995 | 0.932 |
+| Its tests remove an edge only if their whole interval excludes it; restored pairs too | 0.991 | 1.000 | 0.932 |
+| **Also weak `adjacent` edges between discrete variables** | 0.995 | 1.000 | 0.932 |
+
+Insurance is scored here on its 52 published edges. Two of them, from `RiskAversion` to `MakeModel` and to `VehicleYear`, change no row of a table, so no
+method can find them. `benchmarks.published_networks` leaves them out. The other misses point into `Theft`, which has a prevalence of 0.1%: a set with its effect
+`ThisCarCost` cancels one, and the other has an effect of 0.012, under a table's margin. At 215,000 rows Alarm stays at 0.88: tables are too noisy there to remove an edge.
+
+A regression now needs its whole interval to exclude the effect, in every round. With half the margin, one given a child of the outcome removed a true edge
+with an odds ratio of 2.2. Over 500 studies, missed edges fell from 321 to 314, and false unresolved pairs rose from 152 to 165.
+
+## Marks
+
+`python -m experiments.row_level_marks SCENARIO SEED...` repeats at row level the tests behind every wrong mark and behind 10 right ones of each study.
+
+| Scenario | Marks | Units a variable to test all | Wrong marks contradicted | Right marks contradicted |
+|---|---|---|---|---|
+| `discrete_network`, seeds 1 to 8 | 645 | 3.7 | 4 of 4 | 2 of 80 |
+| `missing_panels`, 1 to 3 | 476 | 27 | 0 of 4 | 6 of 30 |
+| `combined`, 2 to 4 | 499 | 23 | 6 of 10 | 6 of 30 |
+| `heavy_tails`, 2 to 4 | 468 | 29 | 5 of 5 | 6 of 30 |
+
+The whole allowance is 5 units a variable. Even with no limit, dropping each contradicted mark would lose about 25 right marks for each wrong one with regressions,
+and about 4 with tables. So no test is asked for a mark alone.
+
 ## Not done
 
-No row-level test is asked for a mark. After the skeleton is repaired, 98% to 100% of the arrowheads in the discrete networks are
-right, and 91% to 100% with missing panels.
+A cause with no main effect, as in an exclusive or, needs a table for each pair of a variable and the parents of another. That is quadratic in the variable count.

@@ -33,12 +33,7 @@ The 104 are seeds 0 to 99 and the four that failed, so three of those count twic
 as reducing them: seeds 55 and 63 pass, and 12, 24 and 47 now fail in one or two settings. In those, either a true edge
 is nearly cancelled by another path, or the search does not reach the parents that separate the pair.
 
-## What remains
+## What remained
 
-The repeated check found a violation in 2 of 200 studies (`promise-checker.md`). Both are cancelled true edges, not this
-rule. Two fixes have not been tried:
-
-- Restore a pair that is strongly dependent given both ends' parents. With hidden confounders the parents need not
-  separate a pair, so this must be checked against the oracle.
-- For each surviving edge, also try separators that include a variable whose own separation from one end was imprecise.
-  More tests cannot make the oracle search wrong, and it would remove the false edge, though not recover the true one.
+The repeated check found a violation in 2 of 200 studies (`promise-checker.md`). Both were cancelled true edges, not this
+rule. [hidden-separators.md](hidden-separators.md) has the causes and the fixes.

@@ -2,7 +2,7 @@
 
 Once a true edge W -> X is cancelled, no subset of the neighbours of X separates X from the causes of W.
 W stays dependent on X given those neighbours, though. So does a spouse, and sets with a spouse can cancel
-a true edge, so such a test leaves its edge unresolved. See journal/search-cancellation.md.
+a true edge, so such a test leaves its edge unresolved. See journal/hidden-separators.md.
 """
 
 import numpy as np
