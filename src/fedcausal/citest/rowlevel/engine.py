@@ -32,7 +32,7 @@ _REFERENCE_Z = 4.5
 # An answer estimates the leading term of its bias. This factor allows for the rest.
 _MISFIT_FACTOR = 1.5
 # Noise can cancel the pooled estimate, so this share of its variance is added to its square.
-_MISFIT_NOISE_SHARE = 0.25
+_MISFIT_NOISE_SHARE = 0.5
 
 
 @dataclass(frozen=True)

@@ -33,14 +33,16 @@ from fedcausal.site.queries.rowlevel.tiles import FAMILY, LEVEL_COUNT, Indices
 # Measured on a step function with its step at a knot, where the ratio is largest.
 _SPLINE_MISFIT_RATIO = 0.45
 _DETAIL_SHRINKAGE = 2.0
-# Of the Gram matrix for each record, in the directions of products, where the ridge leaves most.
-_TYPICAL_EIGENVALUE = 0.06
+# Of the Gram matrix for each record: in the directions that carry most of a fit, and in those of products.
+_MAIN_EIGENVALUE, _PRODUCT_EIGENVALUE = 0.2, 0.05
 
 
 class AnswerPlan(NamedTuple):
     # For each residual feature of x, then of y: its row in the matrix of the product pass.
     feature_rows: Indices
     x_count: int
+    # The first design column that is a product.
+    product_start: int
     # As in `Layout` and `Design`.
     responses: Indices
     detail_columns: Indices
@@ -66,7 +68,12 @@ class RegressionAnswer(NamedTuple):
 def plan_answer(design: Design) -> AnswerPlan:
     x, y = list_residual_features(design, 0), list_residual_features(design, 1)
     return AnswerPlan(
-        np.array(x + y), len(x), design.layout.responses, design.detail_columns, design.detail_weights
+        np.array(x + y),
+        len(x),
+        len(design.transform) - len(design.layout.product_factors),
+        design.layout.responses,
+        design.detail_columns,
+        design.detail_weights,
     )
 
 
@@ -129,8 +136,14 @@ def build_answer(
             answer.product_deviations[x, y - x_count] = math.sqrt(variance) / record_count
             # The ridge leaves out the later terms of a series, of which this is the second. The series
             # converges more slowly as the ridge grows relative to the Gram matrix.
-            misfit = multiply_vectors(corrections[x], matrix[rows[y]])
-            misfit *= 1 + ridge / (_TYPICAL_EIGENVALUE * record_count)
+            misfit = 0.0
+            for column in range(column_count):
+                eigenvalue = _MAIN_EIGENVALUE if column < plan.product_start else _PRODUCT_EIGENVALUE
+                misfit += (
+                    corrections[x, column]
+                    * matrix[rows[y], column]
+                    * (1 + ridge / (eigenvalue * record_count))
+                )
             answer.ridge_misfits[x, y - x_count] = misfit / record_count
             # Effects too sharp for the splines, such as a threshold that x and y share, leave a product
             # in proportion to the finest detail that both splines did fit. The ridge shrinks that detail.
@@ -170,7 +183,7 @@ def _measure_details(
         return
     is_logistic, ridge = plan.responses[response, FAMILY] >= LOGIT, models.scalars[RIDGE]
     for index, column in enumerate(plan.detail_columns):
-        square, scale = max(models.gram[column, column], 0.0), 1 / np.float64(fit.residual_ranges[response])
+        square, scale = max(models.gram[column, column], 0.0), 1.0 / fit.residual_ranges[response]
         if is_logistic:
             # The slope of the inverse logit is p (1 - p): under this hat, or overall where noise hides that.
             scale = (models.information[feature, column] / 4 + ridge * variance) / (square + ridge)
