@@ -1,7 +1,8 @@
 """Times `fedcausal reference` and the pooled peers alternately, on one core and one linear-Gaussian study.
 
 Each tool is timed twice: its call, from rows in memory with imports done, and its whole process, from the
-same Parquet file. fedcausal's process also writes graph.json and report.html. All have cached bytecode.
+same Parquet file. fedcausal's process also writes graph.json and report.html, so it is timed without the
+report too. All have cached bytecode.
 Needs Linux, uv, and a Python 3.12 that uv can find or download.
 Usage: python benchmarks/peers/compare_pooled_search.py [--repeats 3] [--core N] [--peers NAME...]
 """
@@ -44,11 +45,16 @@ def run_process(*command):
     return output.strip(), time.perf_counter() - start
 
 
-def run_fedcausal(study_directory):
+def run_reference_command(study_directory, *options):
+    """Return the graph and the wall time."""
     with tempfile.TemporaryDirectory() as output:
         executable = Path(sys.executable).with_name("fedcausal")
-        _, process_seconds = run_process(executable, "reference", study_directory, "--output", output)
-        graph = decode_graph(Path(output, "graph.json").read_bytes())
+        _, seconds = run_process(executable, "reference", study_directory, "--output", output, *options)
+        return decode_graph(Path(output, "graph.json").read_bytes()), seconds
+
+
+def run_fedcausal(study_directory):
+    graph, process_seconds = run_reference_command(study_directory)
     study = open_study(Path(study_directory))
     tables = {name: load_table(table) for name, table in open_tables(study).items()}
     start = time.perf_counter()
@@ -105,6 +111,7 @@ def main():
         for _ in range(options.repeats):
             own_result = run_fedcausal(study)
             print_result("fedcausal", own_result, own_result, truth)
+            print(f"  --no-report: process {run_reference_command(study, '--no-report')[1]:.2f} s")
             for name, command in commands.items():
                 print_result(name, run_peer(command, study), own_result, truth)
 
