@@ -89,6 +89,14 @@ method can find them. `benchmarks.published_networks` leaves them out. The other
 A regression now needs its whole interval to exclude the effect, in every round. With half the margin, one given a child of the outcome removed a true edge
 with an odds ratio of 2.2. Over 500 studies, missed edges fell from 321 to 314, and false unresolved pairs rose from 152 to 165.
 
+The round's regressions differ between rosters, so they add to what a site pays. The rho is that of the 91 nightly searches above.
+
+| Regressions for each pair | rho at the most charged site | F1 on `combined` and `missing_panels`, seeds 1 to 5 | Unresolved pairs |
+|---|---|---|---|
+| 0 | 0.181 | 0.984 | 41 |
+| **1** | 0.219 | 0.986 | 31 |
+| 2 | 0.237 | 0.986 | 30 |
+
 ## Marks
 
 `python -m experiments.row_level_marks SCENARIO SEED...` repeats at row level the tests behind every wrong mark and behind 10 right ones of each study.

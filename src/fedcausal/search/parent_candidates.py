@@ -18,7 +18,7 @@ from fedcausal.search.skeleton import Pair, Skeleton
 
 _MAX_POOL_SIZE = 5
 # A key is proposed if fewer keys of its pair are more promising.
-_MAX_TABLE_RANK, _MAX_REGRESSION_RANK = 8, 2
+_MAX_TABLE_RANK, _MAX_REGRESSION_RANK = 8, 1
 
 
 def propose_parent_tests(
