@@ -1,6 +1,6 @@
 """Measures the default search's adjacency F1 against the privacy budget and the size of the sites.
 
-python -m benchmarks.moment_budget [--rows 3000 ...] [--seeds 301 302 ...] [--processes 4]
+python -m benchmarks.moment_budget [--rows 3000 ...] [--seeds 311 312 ...] [--processes 4]
 
 Each study has 10 sites and 60 variables, with the site differences of the `demo` scenario. `rows` is the
 mean for a site; the largest has ten times the rows of the smallest. The last columns compare the default
@@ -57,7 +57,7 @@ def main():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--rows", nargs="+", type=int, default=[3000, 10**4, 3 * 10**4, 10**5, 10**6])
-    parser.add_argument("--seeds", nargs="+", type=int, default=list(range(301, 307)))
+    parser.add_argument("--seeds", nargs="+", type=int, default=list(range(311, 317)))
     parser.add_argument("--processes", type=int, default=4)
     arguments = parser.parse_args()
     columns = ["Rows", *(f"rho {rho}" for rho in SEARCH_RHOS), "No noise", *COUNT_COLUMNS]

@@ -1,6 +1,6 @@
 """Measures how often the interval of a direct effect's moment test holds the effect of the population.
 
-python -m benchmarks.moment_coverage [--scenarios NAME...] [--rows 10000 ...] [--graphs 4] [--processes 4]
+python -m benchmarks.moment_coverage [--scenarios NAME...] [--rows 10000 ...] [--graphs 8] [--processes 4]
 
 The studies are those of `benchmarks.moment_null`. The population's effect is that of the same test on
 other records, 3 million a site, with no privacy noise and no missing values. A cell is the percentage
@@ -60,7 +60,7 @@ def main():
     )
     parser.add_argument("--scenarios", nargs="+", choices=NULL_SCENARIOS, default=NULL_SCENARIOS)
     parser.add_argument("--rows", nargs="+", type=int, default=[10**4, 10**5, 10**6])
-    parser.add_argument("--graphs", type=int, default=4)
+    parser.add_argument("--graphs", type=int, default=8)
     parser.add_argument("--first-seed", type=int, default=30_000)
     parser.add_argument("--processes", type=int, default=4)
     arguments = parser.parse_args()

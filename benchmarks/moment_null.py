@@ -1,6 +1,6 @@
 """Measures rejections under true nulls, and power, at default privacy and thresholds.
 
-python -m benchmarks.moment_null [--scenarios NAME...] [--rows 10000 ...] [--graphs 12] [--processes 4]
+python -m benchmarks.moment_null [--scenarios NAME...] [--rows 10000 ...] [--graphs 16] [--processes 4]
 
 Each study has 4 sites of equal size and 20 variables. A null is a non-adjacent pair given a minimal
 d-separating set, unless measurement errors connect its recorded values at two or more sites. An
@@ -135,7 +135,7 @@ def main():
     )
     parser.add_argument("--scenarios", nargs="+", choices=NULL_SCENARIOS, default=NULL_SCENARIOS)
     parser.add_argument("--rows", nargs="+", type=int, default=[10**4, 10**5, 10**6, 10**7])
-    parser.add_argument("--graphs", type=int, default=12, help="the number of studies in each cell")
+    parser.add_argument("--graphs", type=int, default=16, help="the number of studies in each cell")
     parser.add_argument("--first-seed", type=int, default=20_000)
     parser.add_argument("--processes", type=int, default=4)
     arguments = parser.parse_args()

@@ -131,7 +131,7 @@ parents leaves a weak effect. Confirming each such restoration with a row-level 
 ## The rates at 10 million rows were mostly one graph
 
 The column for 10 million rows had one graph for each scenario, and nulls of one graph share their mechanisms. On 8 more graphs each,
-with no change to the test, `rare_levels` had 1 rejection in 787 nulls and `small_sites` none. The benchmark now uses 12 graphs in every cell.
+with no change to the test, `rare_levels` had 1 rejection in 787 nulls and `small_sites` none. The benchmark now uses 16 graphs in every cell.
 `missing_panels` was a real miss, and `missing-values.md` describes its correction.
 
 All four rejections behind the 1.7% and 2.4% have the same cause, which is neither rare levels nor small sites. A categorical variable with

@@ -41,6 +41,10 @@ kind, which had taken away the neighbour that separates them. Such edges are now
 In 8 cases at 300,000 rows, the noise-free search kept a false edge that the noisy search removed with a clear test. Nothing in the noisy
 search can show that.
 
+Seeds 301 to 306 then left 6 of 600 changed pairs unmarked. Three were of that kind. In two, a misfit above 0.1 excused an effect of 0.07 to 0.08,
+and the noise-free test was inconclusive; the rule for a test's own flag now counts at most 0.03 of its misfit. The last was a true effect of 0.02
+that the noise had moved by 2.1 deviations. A limit of 2.5 would mark it, and 76% of the separated pairs at that size instead of 58%. We kept 2.
+
 ## `site_specific`
 
 ### Problem

@@ -31,6 +31,8 @@ _MIN_FLAGGED_HETEROGENEITY = 0.5
 # A verdict is borderline if noise of this many standard deviations would change it: a dependent verdict,
 # and any other. Most tests of the second kind have no effect at all, so noise rarely hides one.
 _DEPENDENT_BORDERLINE_Z, _OTHER_BORDERLINE_Z = 3.0, 2.0
+# An effect that only a larger misfit excuses can become inconclusive once its margin shrinks.
+_MAX_TRUSTED_MISFIT = 0.03
 # A site-specific effect is, at the other sites, within this z-score or under this share of its size.
 _NOTABLE_Z, _MAX_SHARE_ELSEWHERE = 3.0, 0.25
 # Beyond this z-score, `math.erfc` would soon underflow, and the asymptotic series is exact to six digits.
@@ -134,10 +136,11 @@ class ThresholdTester:
         # Without noise the estimate would move by the noise's deviation, and its margin would shrink.
         margin = self.critical_z * records["effect"] / np.maximum(records["z_score"], self.critical_z)
         sampling_margin = self.critical_z * standard_error * np.sqrt(1 - noise_share)
+        doubtful_misfit = np.maximum(records["misfit"] - _MAX_TRUSTED_MISFIT, 0)
         is_close = np.where(
             self.find_dependent(records),
             excess - _DEPENDENT_BORDERLINE_Z * noise_error < margin,
-            excess + _OTHER_BORDERLINE_Z * noise_error > sampling_margin,
+            excess + doubtful_misfit + _OTHER_BORDERLINE_Z * noise_error > sampling_margin,
         )
         return is_close & (noise_error > 0)
 
