@@ -118,8 +118,79 @@ step was limited now takes three steps, which share the same rho. Mean z under t
 
 With noise the difference is within the sampling error at these sizes. The gain is for `reference` and for larger sites.
 
-## What is left
+### What was left
 
 Of one continuous test, the kernels take half, encoding a tenth, noise a seventh, and the rest is Python with no line above 1%.
 Large sites gained less, probably because their wider designs spend more of their time in Gram matrices, which were near the limit already.
 A logistic model needs one for each feature and step.
+
+## The same test without AVX-512
+
+The ratios above came from a loaded Zen 5, where the peer is slow. On an idle Zen 3, which has AVX2 only, the test took 370 to
+460 ms against the peer's 6.4 to 6.8 s. The target is about 64 ms: 1.6 ms a site, or 50 cycles a row with everything included.
+Half of the gap was spilled registers: 64 float32 lanes are 8 of the 16 registers, and a Gram block needed 16 accumulators.
+
+### Roofline
+
+Zen 3 issues at most 4 vector operations of 256 bits a cycle, 2 of them multiplications, and one store. At about 3.1 GHz and a
+sustained 3.5 operations a cycle:
+
+| Work for 16 rows | Operations with hats | With hinges | Limit, ns a row | Measured |
+|---|---|---|---|---|
+| Normal scores of 4 columns | 540 | 280 | 1.6 | 2.2 |
+| Columns, in each of 3 passes | 180 | 100 | 0.6 | 1.4 |
+| Gram matrix | 640 | 500 | 2.9 | 3.7 |
+| Two residuals, in 2 passes | 240 | 130 | 0.75 | 0.8 |
+| Products with residuals, both passes | 300 | 300 | 1.7 | 2.3 |
+| All | 2,500 | 1,640 | 9.5 | 14 |
+
+So the model with hats could not meet the target even with no Python at all. With hinges the limit is 38 ms, which leaves 26 ms.
+
+### Design
+
+The kernels no longer compute the design. They sum over a **basis of hinges**, max(z - knot, 0) outward from 0, which cost one
+saturating subtraction each. Hats, lines and the first level's indicator are integer combinations of the basis, because every
+segment's width divides the hat's height. The transform is applied once to the exact totals, so the noise and the sensitivity are
+those of the design. Within one spline, the product of two hinges follows from the square and the sum of the outer one.
+
+### What each change gained
+
+The rewrite landed as one change (3dbc2f0), so its parts were timed on the Zen 5 with `NUMBA_CPU_NAME=znver3` and AVX2
+features, under load, for one site. Rows marked Zen 3 are from the idle machine (`experiments/row_level_stages.py`).
+
+| Change | Before | After |
+|---|---|---|
+| Hinges, vectors of two registers whatever their width, 16-bit score ramps, compiled fits and one noise call a pass, together | 9.9 ms | 2.2 ms |
+| [The sampler](noise-sampler.md#a-faster-exact-sampler) | 68 µs | 22 µs |
+| Combining the sites with a leading cohort axis, not one site at a time | 84 µs | 21 µs |
+| Continuous residuals in int16, with the response as a column of the linear combination: passes 2 and 3 | 6.6 ns a row | 5.9 ns |
+| Planning the blocks in compiled code, for the first query of a shape | 2.6 ms | 0.28 ms |
+| A column stride of one more cache line: three passes, Zen 3 | 13.3 ns a row | 12.7 ns |
+| Reducing accumulators by in-lane shuffles, not `vphaddd`: Gram matrix, Zen 3 | 3.9 ns a row | 3.7 ns |
+| Two vectors for each load of a ramp: scores, Zen 3 | 2.5 ns a row | 2.2 ns |
+| Merging small blocks of codes; software prefetch | not measured alone | |
+
+One noise call serves a pass because each part is multiplied by an integer gain first. I had rejected that since the parts'
+sensitivities could not be tested one by one; the test simply divides the gains out again.
+
+### What failed
+
+| Attempt, Zen 3 | Three passes, ns a row |
+|---|---|
+| Tiles of 512 rows | 12.7 |
+| Tiles of 384 or of 256, to fit the 32 KB first-level cache | 14.0, 14.2 |
+| Unrolling the Gram loop 4 times | 13.8 |
+
+- I blamed cache bank conflicts for the Gram loop's 6 cycles a step. Staggering by half a line gained 2%. The tile sizes showed the
+  real cause: 40 cycles for each block's reduction.
+- One loop over the rows for each hinge, in place of an inner loop over the knots, gained nothing (1.36 to 1.38 ns).
+- LLVM widened a saturated int16 back to int32 to take its magnitude, and turned a high multiply followed by a shift into
+  32-bit multiplies. Both were found only by reading the assembly, and fixed by moving a step to another loop or operand.
+- Not built: **dropping the Newton pass** would save about 15 ms, but at 150,000 rows it cuts the bias under the null by two
+  thirds ([statistic](row-level-statistic.md)). **Sorting rows by the signs of the conditioners** would leave 10 columns of 21, but
+  helps only with two or three conditioners. **Starting from the moment answer** would tie a query to that answer's format.
+
+### Cost
+
+Cold compilation of a regression went from 10 to 19 s on the loaded machine, half of it for the fits that used to be NumPy calls.
+Python is still about 0.55 ms a site, spread over some 200 calls, none above 10%.

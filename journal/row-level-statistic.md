@@ -58,9 +58,65 @@ regressions, cut its noise further. Those two were changed together with the sel
   now estimates it from the finest detail that both splines fitted. I first calibrated the factor on a step between two
   knots (0.2); with the step at a knot, 71% of null tests were then `dependent`. It is 0.45.
 
+## A rare-outcome odds ratio that was 8.5% low
+
+Noise-free, for outcomes of 1% to 2% on 3 sites of 50,000 rows. Each row is the logarithm of our odds ratio over that of
+statsmodels, on 20 or 30 seeds. The standard error of either is 0.10.
+
+| Estimator | Mean | Standard deviation |
+|---|---|---|
+| Records past the norm bound left out | -0.037 | 0.046 |
+| Those records kept, with the weight bound / squared norm | -0.027 | 0.045 |
+| The sum of p (1 - p) q (1 - q) released directly, not derived from the bins | -0.061 | 0.063 |
+| Site weights from the variance under independence; three steps for a skewed first step | -0.042 | 0.041 |
+| **The first step keeps only 40% of its nonlinear terms** | -0.001 | 0.019 |
+| A fully converged NumPy fit with the same weights | -0.002 | 0.019 |
+
+I was sure that the left-out records were the cause, and then that the site weights were. Both are real, but the main cause was
+the fit. For a rare outcome, least squares fit exp(predictor), so the first step gives the riskiest records log odds that are far
+too high, and Newton's method lowers those by 1 a step. The covariance hides this, since the last pass corrects it; the
+denominator was up to 23% high. Only comparing each intermediate sum with the NumPy fit showed it.
+
+Keeping 0% of the nonlinear terms gave a z of 10.5 under a U-shaped null, 20% and 40% gave 0.5. The remaining 0.019 is the
+weights' loss of information. Two continuous variables still leave such records out: they lose 2%, and no column needs scaling.
+
+## Intervals that covered 91.5%
+
+The variances were right. The estimates were biased, which shows with many sites: on 20 sites of 30,000 rows, the intervals covered the
+noise-free estimate in 82% (two continuous variables), 58% (binary exposure) and 57% (odds ratio) of runs.
+
+| Cause | Bias at 30,000 rows | Fix |
+|---|---|---|
+| The last correction subtracts the square of its own noise from each variance | +1.5% of a slope | Add back the noise's variance times the solver's trace |
+| The marginal answer dropped the tails' insignificant bins, so the 0.99 quantile was at 2.22, not 2.33, standard deviations | +2.3% | Follow a tail to its first empty bin |
+| A site's weight depended on its own slope | not measured alone | Use the common slope |
+| What the ridge and the splines leave | up to 0.02 in log odds | Add the pooled misfits to the variance |
+| The cubic term of clipping | +0.1% at any size | Divide it out |
+
+Subtracting the misfit, as I first did, was worse: its spline part is a bound and moved a threshold case by 0.07, and its ridge
+part added half again to the noise. A closed form for the noise that the Newton step leaves came out negative on a noisy Gram matrix.
+
+## Nulls at many small sites
+
+The benchmark had 10 sites. With 40, the standard error falls and the ridge's bias does not. Percent of 60 to 100 nulls with an
+interaction that were rejected at 0.01:
+
+| Estimate of the ridge's bias | 10 x 10,000 rows | 40 x 10,000 | 40 x 20,000 | 20 x 40,000 |
+|---|---|---|---|---|
+| One eigenvalue, 0.2 | 7 | 32 | 28 | 12 |
+| One eigenvalue, 0.06, and a quarter of the estimate's variance added | 0 | 3 | 3 | 2 |
+| 0.05 for products, 0.2 for the rest | 0 | 4 | 2 | 2 |
+| **The same with half of the variance added** | 0 | 1 | 1 | 0 |
+
+With each column's own eigenvalue the estimate is about the true bias (0.039 for 0.038), and a third less noisy than with one small
+eigenvalue. It still costs power on 10 sites of 10,000 rows, where it was 70% at a slope of 0.1 with the invalid test.
+F1 on `missing_panels`, `combined` and `u_shaped` (seeds 1 to 3) was 0.997, 0.986 and 0.999 before these changes and the faster
+kernels, and 0.997, 0.988 and 0.999 with the second row.
+
+A threshold in the risk of two rare outcomes left a correlation of 0.012 where 0.002 was allowed for. The splines' misfit used the
+overall p (1 - p); with the value under each hat, from the information matrix, it is 0.018.
+
 ## Left as it is
 
-- The p-value ignores misfit; only the verdict subtracts it. Putting misfit into the variance would make p valid, but would
-  widen the interval about 25 times at 10 million rows in the threshold case, so that no such false edge could be removed.
-- A record whose design row exceeds the norm bound is left out: 2% with two correlated conditioners. That selects on the
-  conditioners alone, so it keeps the null, but it costs a rare outcome some of its cases (intervals 10% to 14% wider).
+Putting misfit into the test's variance would widen the interval about 25 times at 10 million rows in the threshold case, so that
+no such false edge could be removed. The verdict and the p-value subtract it instead.
