@@ -23,10 +23,10 @@ _MAX_TABLE_RANK, _MAX_REGRESSION_RANK = 8, 1
 
 def propose_parent_tests(
     skeleton: Skeleton,
-    pairs: Sequence[Pair],
     possible_parents: Sequence[int],
     is_table: Callable[[IndexKey], bool],
     is_complete: Callable[[IndexKey], bool],
+    pairs: Sequence[Pair],
 ) -> list[list[IndexKey]]:
     """Return for each pair the keys on which additive moments may be wrong, the most promising first."""
     candidates = [

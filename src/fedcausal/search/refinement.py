@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import partial
 from itertools import chain, compress, zip_longest
 from typing import Any
 
@@ -58,6 +59,7 @@ class SkeletonRefiner:
         self._tested: set[IndexKey] = set()
         self._removed_count = self._skipped_count = 0
         self._restored_pairs: list[Pair] = []
+        self._restoring_regressions: list[IndexKey] = []
         self.is_discrete = np.array([variable.is_discrete for variable in dictionary.variables], np.bool_)
         self._continuous_variables = set(np.flatnonzero(~self.is_discrete).tolist())
 
@@ -106,6 +108,9 @@ class SkeletonRefiner:
 
         self._removed_count = len(list_pairs(was_adjacent & ~skeleton.is_adjacent))
         self._restored_pairs = list_pairs(is_restored)
+        self._restoring_regressions = [
+            key for key in restorations if is_restored[key.x, key.y] and not self._is_table(key)
+        ]
         self._skipped_count = len(proposals) - len(removals)
 
     def retest_edges(
@@ -113,48 +118,48 @@ class SkeletonRefiner:
     ) -> bool:
         """Test doubtful edges given the parents that the marks allow, in one round trip.
 
-        Return whether the skeleton's evidence changed.
+        Return whether the skeleton's evidence may have changed.
         """
         doubtful_pairs = sorted({*unresolved_pairs, *self._restored_pairs})
-        is_suspect = (
-            skeleton.is_adjacent & ~skeleton.is_protected & np.outer(self.is_discrete, self.is_discrete)
+        propose_tests = partial(
+            propose_parent_tests, skeleton, possible_parents, self._is_table, self._is_complete
         )
-        is_suspect &= skeleton.weakest.effect < MAX_SUSPECT_EFFECT
-        pairs = [*doubtful_pairs, *sorted(set(list_pairs(is_suspect)).difference(doubtful_pairs))]
-        proposals = propose_parent_tests(skeleton, pairs, possible_parents, self._is_table, self._is_complete)
-        ranks = list(zip_longest(*proposals[: len(doubtful_pairs)]))
-        tables = [
-            key
-            for keys in proposals[len(doubtful_pairs) :]
-            for key in keys[:_FIRST_SET_COUNT]
-            if self._is_table(key) and key not in self._tested
-        ]
-        tables = self._create_proposer(skeleton).rank_removals(tables)
+        proposals = propose_tests(doubtful_pairs)
+        weak_proposals = propose_tests(sorted(self._find_weak_discrete_edges(skeleton) - {*doubtful_pairs}))
+        tables = [key for keys in weak_proposals for key in keys[:_FIRST_SET_COUNT] if self._is_table(key)]
+        tables = self._create_proposer(skeleton).rank_removals(
+            [key for key in tables if key not in self._tested]
+        )
+        ranks = list(zip_longest(*proposals))
         ordered = chain(*ranks[:_FIRST_SET_COUNT], tables, *ranks[_FIRST_SET_COUNT:])
         keys = self._reserve_tests([key for key in ordered if key is not None], self._allowances)
 
         for x, y in doubtful_pairs:
             skeleton.is_protected[[x, y], [y, x]] = False
-        # Many of these edges are weak, so only a test that could have seen their effect may remove one.
-        batch = _create_row_level_batch(keys)
-        effects = skeleton.run_tests(create_moment_batch(keys), PHASE).effect
-        outcomes = skeleton.run_tests(batch, PHASE)
-        is_usable = outcomes.effect_upper < np.maximum(effects, skeleton.weakest.effect[batch.x, batch.y])
         was_adjacent = skeleton.is_adjacent.copy()
-        self._apply_removals(
-            skeleton, list(compress(keys, is_usable | (outcomes.verdict == Verdict.DEPENDENT)))
-        )
-        # A row-level test overruled one separating set of a restored pair, but not its parents.
-        unconfirmed = create_moment_batch(
-            [
-                keys[0]
-                for pair, keys in zip(pairs, proposals, strict=True)
-                if keys and pair in self._restored_pairs and keys[0] not in skeleton.dependent_at_row_level
-            ]
-        )
-        skeleton.contest_pairs(unconfirmed, skeleton.run_tests(unconfirmed, PHASE))
+        self._apply_removals(skeleton, _select_decisive_tests(skeleton, keys))
         self._removed_count += len(list_pairs(was_adjacent & ~skeleton.is_adjacent))
-        return bool(keys or len(unconfirmed))
+        self._contest_restorations(skeleton, [keys[0] for keys in proposals if keys])
+        return bool(keys or self._restored_pairs)
+
+    def _find_weak_discrete_edges(self, skeleton: Skeleton) -> set[Pair]:
+        is_weak = (
+            skeleton.is_adjacent & ~skeleton.is_protected & (skeleton.weakest.effect < MAX_SUSPECT_EFFECT)
+        )
+        return set(list_pairs(is_weak & np.outer(self.is_discrete, self.is_discrete)))
+
+    def _contest_restorations(self, skeleton: Skeleton, parent_keys: Sequence[IndexKey]) -> None:
+        """A row-level test overruled one separating set of a restored pair, but not its parents.
+
+        With missing values many sets are independent within their misfit, so a regression confirms no edge.
+        """
+        keys = [
+            key
+            for key in parent_keys
+            if (key.x, key.y) in self._restored_pairs and key not in skeleton.dependent_at_row_level
+        ]
+        batch = create_moment_batch([*keys, *self._restoring_regressions])
+        skeleton.contest_pairs(batch, skeleton.run_tests(batch, PHASE))
 
     def _is_table(self, key: IndexKey) -> bool:
         if not self._continuous_variables.isdisjoint((key.x, key.y, *key.given)):
@@ -196,6 +201,15 @@ class SkeletonRefiner:
 
 def _create_row_level_batch(keys: Sequence[IndexKey]) -> TestBatch:
     return replace(create_moment_batch(keys), method=Method.ROW_LEVEL)
+
+
+def _select_decisive_tests(skeleton: Skeleton, keys: Sequence[IndexKey]) -> list[IndexKey]:
+    """Return the keys whose row-level test is dependent, or could have seen the effect that moments found."""
+    batch = _create_row_level_batch(keys)
+    effects = skeleton.run_tests(create_moment_batch(keys), PHASE).effect
+    outcomes = skeleton.run_tests(batch, PHASE)
+    has_power = outcomes.effect_upper < np.maximum(effects, skeleton.weakest.effect[batch.x, batch.y])
+    return list(compress(keys, has_power | (outcomes.verdict == Verdict.DEPENDENT)))
 
 
 def _remove_edges(
