@@ -64,7 +64,5 @@ of the table came after those comparisons.
 
 ## What is left
 
-- Decided tests are under 200,000 a second. The kernel is about 5% of the search's thread. Each key passes through two hash
-  indexes (the search's and the log's), and NumPy judges it on one thread. One shared index, and judging inside the kernel's
-  threads, are the next steps.
+- Decided tests were under 200,000 a second. [Search throughput](search-throughput.md) continues from there.
 - The pooled search, the report, shutdown and `reference` on many sites were taken up later: see [pooled speed](pooled-speed.md).

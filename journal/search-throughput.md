@@ -48,3 +48,36 @@ Each figure is the time of the affected functions before and after, in a profile
 | Row-level answers are combined for all cohorts at once ([row-level speed](row-level-speed.md)) | 420 to 110 ms (idle) |
 | A second thread hashes and sends segments and progress | Not measured alone |
 | glibc keeps freed arrays in the worker | 2.6 to 2.56 s in a process's first search and 2.5 to 2.3 s in its second (idle, one run, with huge pages too); not visible in `run` |
+| `check_answer` tests all arrays of a row-level answer at once, and the worker reads intact segments without asking the replica | The phase `refinement` of `run`, which then also held the result's construction, 0.75 to 0.35 s (idle); about 0.2 s of that moved to another phase with a change of the search |
+| Progress reports of the same phase are sent at most every 0.1 s; woken kernel threads wake the others; 64 candidates are scored at once | Not resolved by themselves: the idle machine's host varied by more between runs |
+
+The rate of `run` on the idle machine rose from 177,000-194,000 to 288,000-315,000 (indexes, schedule, walks), to 363,000
+(native threads, facts) and to 376,000-395,000. Meanwhile the search gained a third round of row-level tests, flags for
+separated pairs, tests of Markov blankets and up to two more orientations, and lost 6% of its tests. Together those cost about
+a sixth of the rate. A cold compilation of the worker's kernels grew from 23.5 to 27.1 s (busy, side by side).
+
+## What failed
+
+| Idea | Result |
+|---|---|
+| Pool threads that take chunks from a counter | Only 13 of 32 cores were used. Each thread needs the interpreter lock to start, and one that is woken onto a busy core delays all behind it: a tenth of them started 37 ms into a batch of 67 ms (busy) |
+| Pinning the pool's threads to cores | Kernel wall time 0.96 to 1.4 s (busy) |
+| Indexing a batch on a second thread while the kernel computes it, if the batch before was all new (`experiments/overlapped_key_index.patch`) | 2.04-2.43 s with it and 1.97-2.40 s without, in six alternating runs each. The expected 40 ms did not justify a speculative path under P1 |
+| 8 or 32 lanes instead of 16 | 11.3 and 10.8 microseconds a test against 10.7 (idle) |
+| Ordering a chunk's jobs by stratum, or by their feature counts, to pad less | By stratum it was slower, probably through cache misses. By feature counts a model gave 25% to 35% less of the quadratic and cubic work, perhaps 12% of the kernel, before the cost of sorting and of buffering estimates. Not built |
+| Three fewer kernel threads, no niceness, or a switch interval of 50 ms in the worker | 2.49, 2.48 and 2.45 s against 2.45-2.53 s |
+| My guess that replication still cost 0.2 s | With commits discarded, `run` took 2.44 s against 2.45-2.53 s. The rest of the gap to a search in one process is the first use of memory and the row-level answers' way through the replica |
+
+Two ways to a higher figure were rejected. Counting the fetch of row-level answers as waiting would only move 0.1 s between
+phases. Computing the collider votes during the wait for sites would save 0.2 s of wall time, but it decides tests that the
+refined skeleton does not need, and the rate would count them without their time.
+
+## What is left
+
+The target is missed for a whole search of this size. Of about 2.2 s in one process, the kernel takes 0.65 s, per-test
+bookkeeping 0.35 s, and four orientations 0.6 s apart from their tests. The rest is some thirty items of 10 to 60 ms.
+Most of that does not grow with the number of tests, so the rate of computing and replicating alone is about twice the target.
+
+Each orientation starts from nothing although the last ones follow a change of one to seven edges. Keeping votes, facts and marks
+and redoing only what a changed edge can reach would save about 0.5 s, and reach the target. It must keep the order in which
+contradictions discard facts, which decides the graph, so it is a redesign of `search/orientation.py` and not a cache.
