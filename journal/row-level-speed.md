@@ -128,7 +128,8 @@ A logistic model needs one for each feature and step.
 
 The ratios above came from a loaded Zen 5, where the peer is slow. On an idle Zen 3, which has AVX2 only, the test took 370 to
 460 ms against the peer's 6.4 to 6.8 s. The target is about 64 ms: 1.6 ms a site, or 50 cycles a row with everything included.
-Half of the gap was spilled registers: 64 float32 lanes are 8 of the 16 registers, and a Gram block needed 16 accumulators.
+The kernels assumed 32 wide registers: 64 float32 lanes are 8 of the 16 that AVX2 has, and a Gram block needed all 16 for
+its accumulators.
 
 ### Roofline
 
@@ -193,4 +194,4 @@ sensitivities could not be tested one by one; the test simply divides the gains 
 ### Cost
 
 Cold compilation of a regression went from 10 to 19 s on the loaded machine, half of it for the fits that used to be NumPy calls.
-Python is still about 0.55 ms a site, spread over some 200 calls, none above 10%.
+Python and noise still take over 0.5 ms a site, with no function above about a tenth of that.

@@ -109,7 +109,8 @@ interaction that were rejected at 0.01:
 | **The same with half of the variance added** | 0 | 1 | 1 | 0 |
 
 With each column's own eigenvalue the estimate is about the true bias (0.039 for 0.038), and a third less noisy than with one small
-eigenvalue. It still costs power on 10 sites of 10,000 rows, where it was 70% at a slope of 0.1 with the invalid test.
+eigenvalue. It still costs power on 10 sites of 10,000 rows, where it fell from 70% to 20% at a slope of 0.1. Capping the splines' term
+lowered the mean misfit there from 0.075 to 0.059, but two cells rose to 2%.
 F1 on `missing_panels`, `combined` and `u_shaped` (seeds 1 to 3) was 0.997, 0.986 and 0.999 before these changes and the faster
 kernels, and 0.997, 0.988 and 0.999 with the second row.
 
