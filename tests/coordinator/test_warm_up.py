@@ -7,12 +7,8 @@ from pathlib import Path
 from numba.core.dispatcher import Dispatcher
 
 from fedcausal.coordinator.workers.warm_up import run_warm_up_search
-from fedcausal.protocol.answers import AnswerKey
-from fedcausal.protocol.queries import MarginalQuery, MomentQuery
 from fedcausal.simulation.local_study import open_study
 from fedcausal.simulation.reference import PooledSites, open_tables, run_reference
-
-QUERIES = (MarginalQuery(), MomentQuery())
 
 
 def test_warm_up_reaches_conditional_tests_and_orientation():
@@ -30,16 +26,27 @@ def list_loaded_kernels():
     }
 
 
+class ObservedSites(PooledSites):
+    """Collects the kernels that sites load. A site that compiles its own also loads those that they call."""
+
+    site_kernels = frozenset()
+
+    def get_answers(self, keys):
+        loaded = list_loaded_kernels()
+        answers = super().get_answers(keys)
+        self.site_kernels |= list_loaded_kernels() - loaded
+        return answers
+
+
 def print_kernels_beyond_warm_up(study_directory):
     study = open_study(Path(study_directory))
-    sites = PooledSites(study.dictionary, open_tables(study), seed=1, thread_count=2)
-    roster, _ = sites.build_roster()
-    # The sites' own kernels are not the worker's.
-    sites.get_answers([AnswerKey(site.name, "", query) for site in roster.sites for query in QUERIES])
+    sites = ObservedSites(study.dictionary, open_tables(study), seed=1, thread_count=2)
+    sites.build_roster()
     run_warm_up_search()
     loaded = list_loaded_kernels()
     graph = run_reference(sites).graph
-    print(json.dumps([len(loaded), len(graph.edges), sorted(list_loaded_kernels() - loaded)]))
+    further_kernels = list_loaded_kernels() - loaded - sites.site_kernels
+    print(json.dumps([len(loaded), len(graph.edges), sorted(further_kernels)]))
 
 
 def test_search_needs_no_kernel_that_the_warm_up_left_out(tmp_path):
