@@ -145,8 +145,17 @@ def measure_trial(cluster, network, admin, fault, stage, test_count):
             seconds["every site has delivered a new answer"] = time.monotonic() - start
         else:
             before = api.GET_SEARCH.call(observer, search_id=search_id).progress.test_count
-            wait_for_status(observer, search_id, lambda status: status.progress.test_count > before)
-            seconds["the search passes its previous position"] = time.monotonic() - start
+
+            def is_past_position(status):
+                phases.add(status.progress.phase)
+                return status.progress.test_count > before
+
+            phases = set()
+            wait_for_status(observer, search_id, is_past_position)
+            event = "the search passes its previous position"
+            seconds[f"{event}, after a round of answers" if "site_answers" in phases else event] = (
+                time.monotonic() - start
+            )
         network.isolated_name = None
         leader.resume()
         leader.start()

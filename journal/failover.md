@@ -56,6 +56,13 @@ Replay takes about 2 s for 700,000 tests, and grows with the search.
 The cause of the 3.34 s is not known; the phases were not recorded in that trial. A standby needs about the leader's memory, so
 replicas on one host, which fail together anyway, keep none. That also leaves `fedcausal run` unchanged.
 
+## Two candidates
+
+In 1 of 18 faults with five replicas, a second candidate had won its pre-vote at the same time as the first. Its higher ballot
+arrived just after the first had been elected, and deposed it. Its own log lacked the new leader's first entry, so it was refused,
+and everyone waited a whole election timeout again: 2.0 s after a kill instead of 0.5. A replica that refuses such a candidate
+and has no leader left now starts its pre-vote within 0.2 s. If the candidate did win elsewhere, the pre-vote fails harmlessly.
+
 ## Not changed
 
 The election timeout is most of what remains after a pause. Halving it would gain 0.5 s, and would make a leader that is

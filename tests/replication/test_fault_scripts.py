@@ -193,6 +193,18 @@ def test_isolated_follower_does_not_unseat_the_leader():
     assert cluster.get_core("a").role.ballot == ballot
 
 
+@pytest.mark.parametrize("member_ids", ["abc", "abcde"])
+def test_late_candidate_with_a_shorter_log_costs_no_election_timeout(member_ids):
+    cluster = start_cluster(member_ids)
+    cluster.isolate_nodes("c")
+    assert write_payload(cluster, b"missed")
+    # As if "c" had won its pre-vote just before "a" was elected.
+    cluster.get_core("c")._start_campaign(is_pre_vote=False)
+    cluster.blocked_links.clear()
+    assert cluster.run_until(lambda: "a" not in cluster.list_leaders())
+    assert write_payload(cluster, b"next", timeout=0.6)
+
+
 def test_leader_that_hears_no_replies_is_replaced():
     cluster = start_cluster("abc")
     cluster.block_links("bc", "a")

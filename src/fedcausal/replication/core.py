@@ -276,6 +276,10 @@ class Core:
             is_repeated = request == self._granted_request and request.ballot == log.promised_ballot
             is_granted &= request.ballot > log.promised_ballot or is_repeated
             self._observe_ballot(request.ballot)
+            if not is_granted and self.role is None and request.ballot == log.promised_ballot:
+                # The candidate ended the leader's term, but its log may be too short to succeed it.
+                election_time = self._now + self._rng.uniform(0, ELECTION_JITTER_SECONDS)
+                self._election_time = min(self._election_time, election_time)
         position = log.get_position(log.chosen_slot)
         reply = Promise(request, is_granted, self.get_standing(), log.promised_ballot, position)
         if request.is_pre_vote or not is_granted:
