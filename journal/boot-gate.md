@@ -58,3 +58,12 @@ A bug that shows once in 1,000 schedules is why the full run has 100,000. The ra
 **A stall, found by the first full run.** Seed 1086199 alone made no progress; [compaction.md](compaction.md) has the cause. After the fix, the same 100,000 seeds
 and 100,000 new ones (`--first-seed 2000000`) gave no violation. The new ones held 2.4 million chosen entries, 711,000 crashes, 354,000 disk rollbacks, 314,000 leaders and
 30,000 membership changes, and took 269 s on 8 cores.
+
+## A boot on a full disk
+
+Once the promise checker filled disks, 2 of 120 runs had a replica that exited: it booted on a full disk with an empty or
+damaged log, and could not write the new database. It now starts silent and retries, as it does after any other disk error.
+
+Retrying alone would have added a worse fault. The damaged file was renamed before its replacement was written, so the next
+attempt would have found a half-written replacement, and renamed that over the kept copy. The replacement is now written
+under another name first.

@@ -157,6 +157,27 @@ async def test_follower_with_a_full_disk_confirms_nothing_and_recovers(tmp_path)
         assert await cluster.read_payloads(full_id) == [b"first", b"second"]
 
 
+@pytest.mark.parametrize("content", [None, b"damaged" * 1000], ids=["absent", "damaged"])
+@run_async
+async def test_replica_that_boots_on_a_full_disk_without_an_intact_log_recovers(tmp_path, content):
+    async with run_cluster(tmp_path) as cluster:
+        await cluster.append(b"first")
+        _, full_id, _ = await cluster.wait_until_healthy()
+        await cluster.stop_replicas([full_id])
+        path = tmp_path / full_id / DATABASE_NAME
+        path.unlink()
+        if content:
+            path.write_bytes(content)
+        with fill_disk(tmp_path / full_id):
+            full = await cluster.start_replica(full_id)
+            await cluster.append(b"second")
+            assert not full.get_status().is_voter
+            assert "disk is full" in full.get_status().detail
+        await cluster.wait_until_healthy()
+        assert await cluster.read_payloads(full_id) == [b"first", b"second"]
+        assert [file.read_bytes() for file in path.parent.glob("*.corrupt")] == ([content] if content else [])
+
+
 @run_async
 async def test_data_directory_in_use_or_of_another_replica_is_refused(tmp_path):
     async with run_cluster(tmp_path) as cluster:

@@ -47,6 +47,10 @@ class _Header(msgspec.Struct, frozen=True):
     has_lost_data: bool
 
 
+class DatabaseAccessError(StorageError):
+    """An I/O error, such as a full disk, which a later attempt may not meet."""
+
+
 class _CorruptionError(Exception):
     pass
 
@@ -61,10 +65,10 @@ def _encode_row(key: int, record: msgspec.Struct) -> tuple[int, bytes]:
 
 
 class LogDatabase:
-    """One connection, used by one thread at a time. Methods raise `StorageError` on an I/O error."""
+    """One connection, used by one thread at a time. Methods raise `DatabaseAccessError` on an I/O error."""
 
-    def __init__(self, data_directory: Path, identity: Identity) -> None:
-        self._path = data_directory / DATABASE_NAME
+    def __init__(self, data_directory: Path, identity: Identity, name: str = DATABASE_NAME) -> None:
+        self._path = data_directory / name
         self._identity = identity
         self._connection: sqlite3.Connection | None = None
 
@@ -74,7 +78,7 @@ class LogDatabase:
             yield
         except (sqlite3.Error, OSError) as error:
             self.close()
-            raise StorageError(f"cannot use the log database {self._path}: {error}") from error
+            raise DatabaseAccessError(f"cannot use the log database {self._path}: {error}") from error
 
     def _connect(self) -> sqlite3.Connection:
         if self._connection is None:
@@ -134,15 +138,25 @@ class LogDatabase:
             if self._path.exists():
                 with contextlib.suppress(_CorruptionError):
                     state, is_intact = self._read_state(verify_segment)
-                if not is_intact:
-                    self._quarantine(state)
             if not is_intact:
                 state = replace(state, has_lost_data=True)
-                self.create(state)
+                self._rebuild(state)
             return state
 
-    def _quarantine(self, state: DiskState) -> None:
+    def _rebuild(self, state: DiskState) -> None:
+        """Write the replacement first, so that a full disk leaves the damaged database as it is."""
         self.close()
+        replacement = LogDatabase(self._path.parent, self._identity, f"{DATABASE_NAME}.new")
+        with contextlib.closing(replacement):
+            replacement.create(state)
+            replacement._connect().execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        if self._path.exists():
+            self._quarantine(state)
+        Path(f"{self._path}-wal").unlink(missing_ok=True)
+        replacement._path.replace(self._path)
+        sync_directory(self._path.parent)
+
+    def _quarantine(self, state: DiskState) -> None:
         last_slot = state.snapshot.slot + len(state.entries)
         _logger.error(
             "%s is damaged after slot %d; it is kept with the suffix .corrupt", self._path, last_slot

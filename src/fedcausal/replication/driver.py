@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 from fedcausal.replication.core import Core
-from fedcausal.replication.database import Identity, LogDatabase
+from fedcausal.replication.database import DatabaseAccessError, Identity, LogDatabase
 from fedcausal.replication.frames import (
     FrameError,
     Hello,
@@ -92,7 +92,10 @@ class Driver:
 
     async def start(self) -> None:
         await self._run_on_disk(self.store.load_index)
-        await self._boot_core()
+        try:
+            await self._boot_core()
+        except DatabaseAccessError as error:
+            self.fail_storage(str(error))
         while self._is_apply_due() and self.storage_error is None:
             await self._apply_chosen()
         await self.transport.listen()
