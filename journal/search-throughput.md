@@ -9,7 +9,9 @@ combining row-level answers, orienting, and building the graph.
 
 "Idle" below is an idle 32-vCPU Zen 3 machine, and "busy" a Zen 5 machine at a load of 12 to 35, where single timings vary
 by a third. Tuning used seed 13. After each change the graph and the concatenated segments had the same SHA-256 as those of
-the commit before, so only changes of the search's accuracy moved the test count (1,017,000 to 951,000).
+the commit before, so only changes of the search's accuracy moved the test count (1,017,000 to 951,000). On 1,378 random
+sets of facts, which between them used every rule, the orientation of f39547f and the new one gave the same marks, reasons and
+contradictions in the same order.
 
 ## Roofline
 
