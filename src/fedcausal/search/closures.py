@@ -3,7 +3,6 @@
 A bitset is a Python integer at the interface, and a row of 64-bit words in the kernels.
 """
 
-
 import numpy as np
 from numba import njit
 from numba.cpython.unsafe.numbers import trailing_zeros
