@@ -188,3 +188,17 @@ False edges, missed edges, wrong marks and unresolved pairs in `benchmarks.indep
 15, 191, 23, 296 with the limit at 0.1; 12, 196, 29, 294 at 0.15. Two changes to the features were not kept. Scaling polynomials by the
 occupied side of a tie gained nothing. Widening the clipped range to a far 5% quantile resolved this fork at small sites, and added a false edge
 to a bimodal one.
+
+## Final measurement
+
+Seeds 20,000 and up, 16 graphs a cell. The columns up to a million rows and `missing_panels` at 10 million are from commit 5479b1a. The other
+cells at 10 million rows, and the interval coverage, are from 0dd8fc9.
+
+| Percentage of nulls rejected | Before | After |
+|---|---|---|
+| `missing_panels`, 1 million and 10 million rows a site | 1.6, 6.8 | 0.1, 0.1 |
+| `small_sites`, 10 million | 2.4 | 0.1 |
+| `rare_levels`, 10 million | 1.7 | 0.1 |
+| `heteroscedastic`, 10 million, the worst cell | 1.0 | 0.6 |
+
+Only the first row is due to a change in the test. The others have more graphs.

@@ -74,3 +74,9 @@ parent from its child. The planted pairs that we examined and that lack the flag
 site is within the misfit or the margin.
 
 The pass runs after the search and changes no edge or mark. It could replace the separator with the better one, but orientation has used it by then.
+
+## Fresh seeds
+
+No rule was changed after these runs. On seeds 311 to 316, 469 of 471 changed pairs are marked. Both others are `unresolved` without noise, and
+their own tests moved by more than 2 deviations. One is a true edge whose effect differs between sites: 0.07 without noise, 0.01 with it.
+On seeds 401 to 403, 35 of 40 planted pairs are flagged as site-specific, and 8 flags in 15 studies are wrong.
