@@ -26,6 +26,9 @@ int32 sum cannot overflow.
 | AVX-512 | 0.73 | 0.35 |
 | Both limited to AVX2 | 1.33 | 0.64 |
 
+A site's whole moment answer, for 5 million rows and 809 features on 4 threads, went from 43-46 CPU seconds to 24-27 (busy Zen 5,
+three alternating runs of `python -m benchmarks.moment_speed site --variables 165 --threads 4 --repeat 10`).
+
 ## Tuning that gained nothing
 
 `python experiments/integer_gram.py` on an idle Zen 3, in the quietest of three runs, with 256 record pairs in a chunk:
@@ -48,7 +51,7 @@ additions, and both use the same four pipes.
 
 | Change | Gain by itself |
 |---|---|
-| One lookup gives four features of a variable, not one | 0.056 to 0.028 s (busy Zen 5) |
+| One lookup gives four features of a variable, not one | 0.056 to 0.028 s (busy Zen 5). On Zen 3 the whole pass showed no gain: 0.64-0.73 s before, 0.65-0.72 s after |
 | Histograms count 16 variables' codes at a time, in one buffer | Not measured alone. It removes a 39 MB array from each pass over a block |
 | Squared norms are skipped when no record can exceed the bound | Not measured alone. Only the noise-free reference gains |
 

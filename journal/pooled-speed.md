@@ -38,6 +38,21 @@ third from one hour to the next, for both tools. `python experiments/reference_p
 
 The graph of the benchmark was byte-identical before and after the integer kernel and the compiled cell weights.
 
+## Result
+
+| Idle, seconds | 4e0197f, six runs | 2f3635c, three runs on another host |
+|---|---|---|
+| Our call | 1.5-1.7 | 1.7-2.5 |
+| tetrad-port's call | 4.1-6.3 (2.6 to 4.0 times ours) | 4.5-6.0 (2.4 to 3.3 times) |
+| Our process | 2.7-3.2 | 3.6-4.1; without the report 2.8-4.2 |
+| tetrad-port's process | 4.7-7.9 (1.6 to 2.4 times ours) | 5.3-7.1 (1.5 to 1.9 times) |
+| causal-learn's process | | 299-322 (74 to 88 times) |
+
+The two commits take the same user time and page faults on the busy machine, so the columns probably differ by their hosts.
+
+The call meets the factor of 2, and the whole process misses it by about 0.45 s. Of its 2.9 s, imports take 0.5, the Gram pass
+0.65, the search 0.6 and the report 0.33. No other part exceeds 0.2 s. The known further gains add up to about 0.2 s.
+
 ## Threads and many sites
 
 `reference` works on several sites at once. Loops of short NumPy calls release the interpreter lock in every call, and on
@@ -53,6 +68,9 @@ About 0.6 ms of Python for each variable of each site remains serial. Worker pro
 to be one process, and `run` already has one for each site.
 
 ## `run`
+
+With 40 sites, 300 variables and 20 million rows, `run` went from 31.1-35.8 s (f39547f) to 20.7-22.1 s (5b64ede), and its site
+summaries from 12.9-14.2 s to 8.5-9.1 s (idle). That includes the [search's](search-throughput.md) gains of the same period.
 
 | Change | Gain by itself (busy) |
 |---|---|
