@@ -73,6 +73,10 @@ Together they add 4 unresolved pairs to the 112 of 240 searches.
 Five are false and `adjacent`, and none is a violation. With an oracle, the output is unchanged on complete data. With overlapping sets, 468 `adjacent`
 pairs have a separator beyond the bounds, instead of 479. The 300-variable consortium takes about 0.90 million tests.
 
+The changes did not reduce the wrong marks of dense random networks. In 150 networks of 8 to 20 variables they are 76 of 1,818, against 74 of 1,812 before.
+On the random networks and `clinic` of `independent_accuracy`, seeds 401 to 403, they are 45 and 19 at its two sizes, against 35 and 21. The noise sampler changed between those
+two runs, so they saw different noise.
+
 ## Still wrong
 
 In a search of more than 40 variables, a set with common effects sometimes cancels a strong edge, and the marks that follow make those effects look
