@@ -15,6 +15,11 @@ def test_random_schedules_are_safe_and_make_progress():
     assert min(totals[name] for name in ("disk_rollbacks", "membership_changes", "leaders", "reads")) > 50
 
 
+@pytest.mark.parametrize("seed", [5009228, 5016704])
+def test_candidates_that_refuse_each_other_still_elect_a_leader(seed):
+    assert RandomSchedule(seed).run()["leaders"] > 0
+
+
 def test_schedule_is_deterministic():
     assert RandomSchedule(5).run() == RandomSchedule(5).run()
 

@@ -275,8 +275,9 @@ class Core:
         else:
             is_repeated = request == self._granted_request and request.ballot == log.promised_ballot
             is_granted &= request.ballot > log.promised_ballot or is_repeated
+            had_leader = self.get_leader_id() is not None
             self._observe_ballot(request.ballot)
-            if not is_granted and self.role is None and request.ballot == log.promised_ballot:
+            if not is_granted and had_leader and self.role is None:
                 # The candidate ended the leader's term, but its log may be too short to succeed it.
                 election_time = self._now + self._rng.uniform(0, ELECTION_JITTER_SECONDS)
                 self._election_time = min(self._election_time, election_time)
