@@ -193,3 +193,24 @@ first answer. The next search pauses until they are restarted.
 Seeds 4000 to 4095 had no violation in 96 `mixed` runs, 64 other runs and one run on 48 machines. There, a search continued 1.3 and 3.3 s
 after a leader kill, and 2.3 and 2.4 s after a pause. In the slow case the next leader served reads after 1.0 s, and then loaded
 answers for 1.7 s.
+
+The first partition of that run also cut the analysts off from two replicas, for less than a read's timeout. That was a mistake in
+the plan: a read that cannot reach a replica says nothing about it. The partition now lasts 12 s instead of 8, and spares the analysts.
+
+## A replica that boots on a full disk: commit d0de9ab
+
+Of 120 more `mixed` runs, seeds 4200 and 4206 violated P5. In both, the disk filled in the second between a replica's start and
+its first write, after its log had been corrupted or deleted, and the process exited. Nobody had planned that case; overlapping faults
+produced it. The rule was kept and the product fixed ([boot-gate.md](boot-gate.md)).
+
+## Third pass: commit 5479b1a
+
+The figures are in [guarantees.md](../docs/guarantees.md). Seeds 5000 to 5199 had not been used for any tuning. No run had a
+violation or a false edge. A replica was replaced in 152 of the 200 `mixed` runs; the others never had a healthy cluster after the drawn
+time, or already had a corrupt disk.
+
+The consensus simulator did fail: 11 of 100,000 schedules from seed 5000000 never converged, where commits c4e42d7 and d0de9ab had 0 of
+100,000 each. All 11 pass without fb6dde8, which starts an election early after refusing a candidate. In the two that were traced, no
+replica was a voter, so all five had to grant. Two candidates drew the same ballot, and each refusal started the next early election.
+No run with real processes showed it: they draw one of 1,000 ballots a round, and half of the schedules have only one.
+Commit 029470f elects early only if the refused request deposed a leader, and those 100,000 schedules pass on it.
