@@ -95,6 +95,10 @@ for a test. A fixed interval is too short on a slow day and too long on a fast o
 costs a search about 1.6 s when all sites answer at once, so it applies only within 2 s of a read, and not just after a
 failover.
 
+On the idle machine, timed alternately against the old code, the final p99 was 23, 23 and 31 ms for a test (97, 128, 138 before)
+and 30, 25 and 24 ms for evidence (71, 86, 73). Pacing cannot make up for a starved replica: at load average 66 on 32 vCPUs, the
+p99 was 96-641 ms.
+
 Three smaller changes were not measured apart. The leader serves decided tests without a quorum round, since only
 "undecided" can be stale; the price is that a deposed leader honours a revoked token for up to 2 s, for decided tests only.
 Small reads of tests are cached by roster position. The leader indexes a segment as it writes it instead of reading it back.

@@ -76,3 +76,12 @@ starved of CPU for that long lose its term and its worker.
 
 A deposed leader cancels its searches, which empties its queues. A poll still pending there told the site to drop its
 batches, so the site lost work that the next leader asked for again. A failover test saw this in 2 of 16 runs. Such a poll now gets 503.
+
+## Result
+
+[operators.md](../docs/operators.md#performance) has the final 54 faults. A search that was computing passed its position within
+2.6 s in all 27. An earlier run with five replicas, before the fix for two candidates, had one of nine at 3.4 s.
+
+One election after a partition, with three replicas, took 5.5 s, and its logs were not kept. It fits the 4 s timeout of a
+campaign, which two candidates with the same ballot would both wait out, but that should happen in only one contest of 1,000.
+A stalled fsync of a promise on the shared disk fits too. Neither was confirmed.

@@ -18,6 +18,8 @@ one site could store. The worst case is a cohort added at every site every night
 | Ledgers | 0.05 | 0.05 | |
 | A year, GB | 21 | 12 | |
 
+With `--nights 45 46 90 91`, nights 46 and 91 added the same 32 MB, and their searches took 6 and 8 s.
+
 Files matter more than bytes, since a boot lists them and the state names each one. `python -m benchmarks.coordinator_state`,
 after five years, one run each on a busy machine:
 
