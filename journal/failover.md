@@ -63,13 +63,10 @@ arrived just after the first had been elected, and deposed it. Its own log lacke
 and everyone waited a whole election timeout again: 2.0 s after a kill instead of 0.5. A replica that refuses such a candidate
 and has no leader left now starts its pre-vote within 0.2 s. If the candidate did win elsewhere, the pre-vote fails harmlessly.
 
-The first version (commit fb6dde8) did so after every refusal, and 4,000 simulated schedules passed. 100,000 found a livelock in 11:
-two candidates with one ballot refused each other, and each repeated request started another election. Since commit 029470f a
-replica elects early only if that request deposed its leader. The times in the manual were measured just before this correction.
-
 The first version did this after any refused candidate, and passed 4,000 schedules. Of 100,000, 11 never elected a leader: when
 no replica is a voter, all five must grant, two candidates with one ballot refuse each other, and each retransmitted request
-started another early election. The early election now follows only a request that ended a leader's term.
+started another early election. The early election now follows only a request that ended a leader's term (commit 029470f).
+The times in the manual were measured just before this correction.
 
 ## Not changed
 
