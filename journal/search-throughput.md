@@ -49,14 +49,14 @@ Each figure is the time of the affected functions before and after, in a profile
 | Facts and separations are built by `map` and `zip`, with no bytecode for an item | About 100 ms (busy), within that machine's noise |
 | Row-level answers are combined for all cohorts at once ([row-level speed](row-level-speed.md)) | 420 to 110 ms (idle) |
 | A second thread hashes and sends segments and progress | Not measured alone |
-| glibc keeps freed arrays in the worker | 2.6 to 2.56 s in a process's first search and 2.5 to 2.3 s in its second (idle, one run, with huge pages too); not visible in `run` |
-| `check_answer` tests all arrays of a row-level answer at once, and the worker reads intact segments without asking the replica | The phase `refinement` of `run`, which then also held the result's construction, 0.75 to 0.35 s (idle); about 0.2 s of that moved to another phase with a change of the search |
+| glibc keeps freed arrays in the worker | 2.6 to 2.56 s in a process's first search and 2.5 to 2.3 s in its second (idle, one run, with huge pages too); not visible in `run`. System time of a search of 7.8 million tests 6.1 to 3.2 s (busy, one run each) |
+| `check_answer` tests all arrays of a row-level answer at once, and the worker reads intact segments without asking the replica | The phase `refinement` of `run`, which then also held the result's construction, 0.75 to 0.35 s (idle); an unknown part of that moved to another phase with a change of the search |
 | Progress reports of the same phase are sent at most every 0.1 s; woken kernel threads wake the others; 64 candidates are scored at once | Not resolved by themselves: the idle machine's host varied by more between runs |
 
 The rate of `run` on the idle machine rose from 177,000-194,000 to 288,000-315,000 (indexes, schedule, walks), to 363,000
 (native threads, facts) and to 376,000-395,000. Meanwhile the search gained a third round of row-level tests, flags for
-separated pairs, tests of Markov blankets and up to two more orientations, and lost 6% of its tests. Together those cost about
-a sixth of the rate. A cold compilation of the worker's kernels grew from 23.5 to 27.1 s (busy, side by side).
+separated pairs, tests of Markov blankets and a further orientation where that round changes an edge, and lost 6% of its tests. Their cost was
+not measured apart. A cold compilation of the worker's kernels grew from 23.5 to 27.1 s (busy, side by side).
 
 ## What failed
 
@@ -74,12 +74,26 @@ Two ways to a higher figure were rejected. Counting the fetch of row-level answe
 phases. Computing the collider votes during the wait for sites would save 0.2 s of wall time, but it decides tests that the
 refined skeleton does not need, and the rate would count them without their time.
 
+## Result
+
+At 5479b1a on the idle machine, with seed 12, which was not used for tuning, in three runs each:
+
+| Search of `run` | Tests | Seconds | Tests a second |
+|---|---|---|---|
+| 300 variables | 996,004 | 1.63-1.82 | 547,000-611,000 |
+| The same at tag `baseline` | 859,132 | 7.5-7.8 | 110,000-115,000 |
+| 1,000 variables | 8,379,238 | 17.1-18.0 | 466,000-489,000 |
+| 1,000 variables and 1.2 million rows (one run) | 17,329,496 | 45.7 | 379,000 |
+
+The first search's batches alone, computed and committed by three replicas, ran at 997,000 to 1,020,000 a second.
+
 ## What is left
 
-The target is missed for a whole search of this size. Of about 2.2 s in one process, the kernel takes 0.65 s, per-test
-bookkeeping 0.35 s, and four orientations 0.6 s apart from their tests. The rest is some thirty items of 10 to 60 ms.
-Most of that does not grow with the number of tests, so the rate of computing and replicating alone is about twice the target.
+The rate depends on the study. Seed 12 spends under 0.1 s in the phase `orientation`. Seed 13 spends 0.5 to 0.7 s there, and
+reached only 378,000 to 391,000 shortly before 5479b1a, on a host that was slower too. Of its 2.2 s in one process, the kernel
+takes 0.65 s, per-test bookkeeping 0.35 s, and the orientations 0.6 s apart from their tests. The rest is some thirty items of
+10 to 60 ms. With 1,000 variables, collider votes and orientation take 11 of 17 s.
 
 Each orientation starts from nothing although the last ones follow a change of one to seven edges. Keeping votes, facts and marks
-and redoing only what a changed edge can reach would save about 0.5 s, and reach the target. It must keep the order in which
+and redoing only what a changed edge can reach should save up to 0.5 s there. It must keep the order in which
 contradictions discard facts, which decides the graph, so it is a redesign of `search/orientation.py` and not a cache.
