@@ -73,6 +73,10 @@ Together they add 4 unresolved pairs to the 112 of 240 searches.
 Five are false and `adjacent`, and none is a violation. With an oracle, the output is unchanged on complete data. With overlapping sets, 468 `adjacent`
 pairs have a separator beyond the bounds, instead of 479. The 300-variable consortium takes about 0.90 million tests.
 
+Seeds 3500 to 3619, at the later commit 5479b1a, gave one violation in 6,480 searches: seed 3533 without two sites, at `alpha` 0.05 and `min_effect` 0.03, with a lower bound of 0.037.
+One site holds the pair, and two parents of one end are separated from it, one with an effect of 0.11 that its misfit excuses. The order has neither, and the blanket check adds only
+one variable at a time. We changed nothing for it. `docs/search.md` gives the sum of both runs. Its 10,000 oracle cases with overlap are from 62c5b31; 1,000 new ones at 5479b1a had no wrong mark or separation either.
+
 The changes did not reduce the wrong marks of dense random networks. In 150 networks of 8 to 20 variables they are 76 of 1,818, against 74 of 1,812 before.
 On the random networks and `clinic` of `independent_accuracy`, seeds 401 to 403, they are 45 and 19 at its two sizes, against 35 and 21. The noise sampler changed between those
 two runs, so they saw different noise.
