@@ -243,14 +243,16 @@ class Workload:
 
         if (statuses := get_resource("/v1/searches?limit=1000")) is None:
             return
-        paths = [f"/v1/graphs/{status['search_id']}" for status in statuses if status["state"] == "published"]
+        published = [status for status in statuses if status["state"] == "published"]
+        published.sort(key=lambda status: status["finished_at"])
+        paths = [f"/v1/graphs/{status['search_id']}" for status in published]
         versions = sorted({version for status in statuses for version in status["roster_versions"]})
         paths += [f"/v1/rosters/{version}" for version in versions]
         paths += [f"/v1/sites/{site}/ledger" for site in self._plan.lifetime_rhos]
         paths.append("/v1/cluster")
-        if self._graph_ids and url == self._member_urls[-1]:
+        if published and url == self._member_urls[-1]:
             # The first graph has lived through the most faults, and the last member is the newest.
-            paths.append(f"/v1/graphs/{self._graph_ids[0]}/evidence.zip")
+            paths.append(f"{paths[0]}/evidence.zip")
         with ThreadPoolExecutor(_AUDIT_THREAD_COUNT) as executor:
             results = [executor.map(get_resource, paths), executor.map(list_tests, versions)]
             if all(itertools.chain(*results)):
