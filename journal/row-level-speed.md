@@ -191,6 +191,23 @@ sensitivities could not be tested one by one; the test simply divides the gains 
   thirds ([statistic](row-level-statistic.md)). **Sorting rows by the signs of the conditioners** would leave 10 columns of 21, but
   helps only with two or three conditioners. **Starting from the moment answer** would tie a query to that answer's format.
 
+### Result
+
+Old and new alternately, three runs each, on an idle Zen 3, pinned:
+
+| CPU time | Before | After |
+|---|---|---|
+| Continuous test | 226 to 229 ms | 84 to 85 ms |
+| Binary | 540 to 706 ms | 222 to 325 ms |
+| Categorical | 1,075 to 1,311 ms | 454 to 485 ms |
+| Table | 42 to 77 ms | 21 to 32 ms |
+| Mixed batch on 5 million rows, for a row and query | 137 to 179 ns | 79 to 92 ns |
+| python-fedci, continuous | | 3.8 to 4.2 s |
+
+The ratio is 46 to 48, so the target is missed. I had planned against the peer's 6.5 s, but that host was about 1.7 times slower for
+both programs. Here 100 times means 39 ms, which is this model's limit with no Python at all. Meeting it needs fewer passes or fewer
+columns, and so a less accurate test. On a contended host the peer took 9.2 s on one thread and the ratio was 67: load flatters it.
+
 ### Cost
 
 Cold compilation of a regression went from 10 to 19 s on the loaded machine, half of it for the fits that used to be NumPy calls.
