@@ -66,3 +66,10 @@ of the table came after those comparisons.
 
 - Decided tests were under 200,000 a second. [Search throughput](search-throughput.md) continues from there.
 - The pooled search, the report, shutdown and `reference` on many sites were taken up later: see [pooled speed](pooled-speed.md).
+
+## The full run again
+
+With the later changes and all defaults, the 500-million-row run took 338 s, against 337 s before: the dead site's timeout hides
+every gain. The restarted largest site finished at 96 s (116 s before, but it was then killed 13 s later), tests and search took
+3.4 s instead of 10, and a repeat 7 s instead of 10. Row-level answers rose from 19 to 30 s, because there are now three round
+trips and each reads the large sites' rows again. F1 went from 0.991 to 0.994.
