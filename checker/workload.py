@@ -250,6 +250,8 @@ class Workload:
         paths += [f"/v1/rosters/{version}" for version in versions]
         paths += [f"/v1/sites/{site}/ledger" for site in self._plan.lifetime_rhos]
         paths.append("/v1/cluster")
+        if any(status["settings"]["kind"] == "official" for status in published):
+            paths.append("/v1/graphs/latest")
         if published and url == self._member_urls[-1]:
             # The first graph has lived through the most faults, and the last member is the newest.
             paths.append(f"{paths[0]}/evidence.zip")

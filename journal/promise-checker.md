@@ -205,8 +205,9 @@ produced it. The rule was kept and the product fixed ([boot-gate.md](boot-gate.m
 
 ## Third pass: commit 5479b1a
 
-The figures are in [guarantees.md](../docs/guarantees.md). Seeds 5000 to 5199 had not been used for any tuning. No run had a
-violation or a false edge. A replica was replaced in 152 of the 200 `mixed` runs; the others never had a healthy cluster after the drawn
+Seeds 5000 to 5199 had not been used for any tuning. None of the 301 runs had a violation or a false edge. The median and worst times to
+publish were 1.8 and 4.2 s without faults on an idle machine, and 19.8 and 82.2 s in the `mixed` runs. A search continued within 1.9 s in all
+150 trials on one machine, and within 1.8 s in 4 on separate machines. A replica was replaced in 152 of the 200 `mixed` runs; the others never had a healthy cluster after the drawn
 time, or already had a corrupt disk.
 
 The consensus simulator did fail: 11 of 100,000 schedules from seed 5000000 never converged, where commits c4e42d7 and d0de9ab had 0 of
@@ -214,3 +215,16 @@ The consensus simulator did fail: 11 of 100,000 schedules from seed 5000000 neve
 replica was a voter, so all five had to grant. Two candidates drew the same ballot, and each refusal started the next early election.
 No run with real processes showed it: they draw one of 1,000 ballots a round, and half of the schedules have only one.
 Commit 029470f elects early only if the refused request deposed a leader, and those 100,000 schedules pass on it.
+
+## Fourth pass: commit 029470f
+
+The whole check was repeated after that fix, on unused seeds from 6000. Nothing was violated; the figures are in
+[guarantees.md](../docs/guarantees.md).
+
+One of the four failovers on separate machines took 3.35 s. The leader was paused 0.5 s after a submission. The next one led at 1.4 s and was
+loading 40 sites' answers by 1.9 s. It then ran the whole search, which it published at 3.0 s. Standby cannot help a search
+that has no roster yet. The definition of continuing was not changed
+after the fact. Over the three runs on separate machines, 2 of 12 failovers were over 3 s, both by about 0.3 s.
+
+Afterwards the audit changed twice: it picks the bundle's graph from the statuses, and it also reads the latest graph. On a starved machine the
+readers could stop before any graph appeared, which left the test with nothing to edit.
