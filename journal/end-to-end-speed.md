@@ -73,3 +73,8 @@ With the later changes and all defaults, the 500-million-row run took 338 s, aga
 every gain. The restarted largest site finished at 96 s (116 s before, but it was then killed 13 s later), tests and search took
 3.4 s instead of 10, and a repeat 7 s instead of 10. Row-level answers rose from 19 to 30 s, because there are now three round
 trips and each reads the large sites' rows again. F1 went from 0.991 to 0.994.
+
+F1 at 1,000 variables fell over the same changes: from 0.976 to 0.967 with 40 sites, and from 0.977 to 0.945 with 200. I feared
+false edges. With 200 sites there is no false `adjacent` edge; all 161 false pairs are `unresolved`, most often because one test finds
+no dependence and others contradict it. The rules of [hidden separators](hidden-separators.md) are the likely cause, but I did not
+bisect it. Those rules were measured at up to 300 variables, with far more rows for each feature.
