@@ -50,6 +50,7 @@ def open_page(browser, url):
 
 
 def count_drawn(page, selector):
+    page.locator(".canvas canvas").first.wait_for(state="attached")
     return page.evaluate(f"selector => {_FIND_CYTOSCAPE}.elements(selector).not('.hidden').length", selector)
 
 
