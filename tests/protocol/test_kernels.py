@@ -71,20 +71,22 @@ def test_kernel_is_recompiled_when_a_callee_or_constant_in_another_file_changes(
     assert run_callers(tmp_path, 3, 5) == [(35, 0)]
 
 
+def run_code(directory, code):
+    """Return the words that `code` prints in a new interpreter, which imports modules from `directory`."""
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join([str(directory), *sys.path])}
+    return subprocess.check_output([sys.executable, "-B", "-c", code], env=environment).split()
+
+
 def test_cached_kernel_is_loaded_without_importing_the_compiler(tmp_path):
     run_callers(tmp_path, 2, 1)
     code = "import sys, caller; print('numba.np.linalg' in sys.modules)"
-    environment = os.environ | {"PYTHONPATH": os.pathsep.join([str(tmp_path), *sys.path])}
-    output = subprocess.check_output([sys.executable, "-B", "-c", code], env=environment)
-    assert output.split() == [b"21", b"0", b"False"]
+    assert run_code(tmp_path, code) == [b"21", b"0", b"False"]
 
 
 def test_new_kernel_links_a_callee_that_was_loaded_from_the_cache(tmp_path):
     run_callers(tmp_path, 2, 1)
     code = "import numba; from caller import compute_value; print(numba.njit(lambda x: compute_value(x))(3))"
-    environment = os.environ | {"PYTHONPATH": os.pathsep.join([str(tmp_path), *sys.path])}
-    output = subprocess.check_output([sys.executable, "-B", "-c", code], env=environment)
-    assert output.split() == [b"21", b"0", b"7"]
+    assert run_code(tmp_path, code) == [b"21", b"0", b"7"]
 
 
 def test_cached_kernel_raises_its_callees_exception(tmp_path):
