@@ -73,6 +73,9 @@ GET_REPORT: Endpoint[None, bytes] = Endpoint(
 GET_DOSSIER: Endpoint[PairRequest, bytes] = Endpoint(
     "GET", "/v1/graphs/{search_id}/dossier.html", "Download a pair's printable dossier", PairRequest, bytes
 )
+GET_PANEL: Endpoint[PairRequest, bytes] = Endpoint(
+    "GET", "/v1/graphs/{search_id}/panel.html", "Get a dossier for display in the web app", PairRequest, bytes
+)
 PARSE_KNOWLEDGE: Endpoint[KnowledgeFile, Knowledge] = Endpoint(
     "POST", "/v1/knowledge/parse", "Parse a background knowledge file", KnowledgeFile, Knowledge
 )
