@@ -42,9 +42,8 @@ class SeparationOracle:
         verdict = np.where(is_separated, Verdict.INDEPENDENT, Verdict.DEPENDENT).astype(np.uint8)
         verdict[~self._find_observed(batch)] = Verdict.UNTESTABLE
         effect = np.where(verdict == Verdict.DEPENDENT, _EFFECT, 0).astype(np.float32)
-        return TestOutcomes(
-            verdict, effect, effect, effect, np.zeros_like(effect), *np.zeros((2, len(batch)), np.bool_)
-        )
+        errors, flags = np.zeros((3, len(batch)), np.float32), np.zeros((2, len(batch)), np.bool_)
+        return TestOutcomes._make([verdict, effect, effect, effect, *errors, *flags])
 
     def _find_observed(self, batch: TestBatch) -> NDArray[np.bool_]:
         site_bytes = np.packbits(self.site_variables.T, axis=1)

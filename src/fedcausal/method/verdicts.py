@@ -110,7 +110,7 @@ class VerdictRule:
         self, batch: TestBatch, records: Records, replicates: NDArray[np.uint8] | None = None
     ) -> TestOutcomes:
         self._load_pairs(batch)
-        figures, thresholds = np.empty((4, len(batch)), np.float32), self._thresholds
+        figures, thresholds = np.empty((6, len(batch)), np.float32), self._thresholds
         flags = np.empty(len(batch), np.bool_), records["component"] // 2 > 0
         outcomes = TestOutcomes._make([np.empty(len(batch), np.uint8), *figures, *flags])
         _fill_outcomes(
@@ -192,6 +192,8 @@ def _fill_outcomes(
             verdict = Verdict.INDEPENDENT
         outcomes.verdict[row], outcomes.effect[row], outcomes.bias[row] = verdict.value, effect, record.misfit
         outcomes.effect_lower[row], outcomes.effect_upper[row] = lower, min(upper, 1.0)
+        outcomes.error[row] = error
+        outcomes.noise_error[row] = error * math.sqrt(min(max(record.noise_share, 0.0), 1.0))
         outcomes.site_specific[row] = verdict == Verdict.INDEPENDENT and _is_site_specific(
             record, critical_z, min_effect
         )

@@ -74,6 +74,9 @@ class TestOutcomes(NamedTuple):
     effect_upper: NDArray[np.float32]
     # The part of the interval's half-width that is the bias bound.
     bias: NDArray[np.float32]
+    # The effect's standard error, and that from the privacy noise alone.
+    error: NDArray[np.float32]
+    noise_error: NDArray[np.float32]
     # INDEPENDENT in the shared graph, but dependent at a single site.
     site_specific: NDArray[np.bool_]
     # The effect is that of a polynomial, as in a U-shape.

@@ -65,8 +65,9 @@ class GaussianTester:
         effect = np.where(is_fixed, 0, effect).astype(np.float32)
         lower, upper = np.maximum(effect - self.margin, 0), effect + self.margin
         upper[is_fixed] = 1
+        bias, error = np.zeros_like(effect), np.full_like(effect, self.margin / 4)
         return TestOutcomes(
-            verdict, effect, lower, upper, np.zeros_like(effect), *np.zeros((2, len(batch)), bool)
+            verdict, effect, lower, upper, bias, error, bias, *np.zeros((2, len(batch)), bool)
         )
 
 

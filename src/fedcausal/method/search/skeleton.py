@@ -64,7 +64,7 @@ def request_tests(
 def create_outcomes(*shape: int) -> TestOutcomes:
     verdicts = np.full(shape, Verdict.UNTESTABLE, np.uint8)
     return TestOutcomes._make(
-        [verdicts, *np.zeros((4, *shape), np.float32), *np.zeros((2, *shape), np.bool_)]
+        [verdicts, *np.zeros((6, *shape), np.float32), *np.zeros((2, *shape), np.bool_)]
     )
 
 
