@@ -95,22 +95,22 @@ def init_command(
 @cluster_app.command("status")
 def status_command(credential: AdminCredential, as_json: JsonOption = False) -> None:
     """Show the replicas and the sites. The exit code is 1 if the cluster is degraded."""
-    from fedcausal.coordinator.operations import get_cluster_status, list_worker_faults
-    from fedcausal.protocol import api
+    from fedcausal.coordinator.cluster_report import inspect_cluster
+    from fedcausal.protocol.connection import read_credential
 
-    connection = _connect(credential)
-    status = get_cluster_status(connection.credential)
-    sites = api.LIST_SITES.call(connection) if status.role == "leader" else []
-    worker_faults = list_worker_faults(connection.credential, status)
+    report = inspect_cluster(read_credential(credential))
+    status = report.status
     if as_json:
-        print_json({"cluster": status, "sites": sites, "worker_faults": worker_faults})
+        print_json({"cluster": status, "sites": report.list_sites(), "worker_faults": report.worker_faults})
     else:
         print_line(
             f"Cluster {status.cluster_id} is "
             + (f"degraded: {status.detail}" if status.is_degraded else "healthy")
         )
-        for fault in worker_faults:
+        for fault in report.worker_faults:
             print_line(fault)
+        for replica_id in report.silent_ids:
+            print_line(f"{replica_id} is unreachable from this machine")
         states = {
             member.replica_id: "reachable" if member.is_reachable else "unreachable"
             for member in status.members
@@ -129,7 +129,7 @@ def status_command(credential: AdminCredential, as_json: JsonOption = False) -> 
                 f"{site.spent_rho:.4g}",
                 site.lifetime_rho or "",
             )
-            for site in sites
+            for site in report.list_sites()
         ]
         if rows:
             print_table(["Site", "State", "Records (noisy)", "Spent rho", "Lifetime rho"], rows)

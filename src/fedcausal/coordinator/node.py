@@ -1,5 +1,6 @@
 """One coordinator replica, apart from its HTTP server."""
 
+import asyncio
 import logging
 import shutil
 import ssl
@@ -14,6 +15,7 @@ from fedcausal.coordinator.setup import read_replica_settings
 from fedcausal.coordinator.sites.storage_quota import StorageQuota, compute_quota
 from fedcausal.coordinator.sites.write_pacing import WritePacer
 from fedcausal.coordinator.state.store import ChangeSignal, Store
+from fedcausal.protocol.errors import UnavailableError
 from fedcausal.replication.certificates import CertificateFiles
 from fedcausal.replication.interface import Leadership, NotLeaderError
 from fedcausal.replication.replica import Replica
@@ -22,6 +24,8 @@ logger = logging.getLogger(__name__)
 
 # An elected replica leads once its first entry is confirmed, which takes one round trip.
 _TAKEOVER_TIMEOUT = 1.0
+# Short, so that a client moves on quickly from a replica with a slow disk.
+_FIRST_GRAPH_TIMEOUT = 1.5
 
 
 class Node:
@@ -56,14 +60,29 @@ class Node:
 
     async def start(self) -> None:
         self.store.log.add_leadership_listener(self._handle_leadership)
+        self._first_graph_write = asyncio.create_task(self._wait_for_first_graph())
         await self.store.log.start()
         shutil.rmtree(self.export_directory, ignore_errors=True)
 
     async def stop(self) -> None:
         self._handle_leadership(Leadership(leader_id=None, term=None))
+        self._first_graph_write.cancel()
         self.services.stop()
         await self.peer_client.aclose()
         await self.store.log.stop()
+
+    async def _wait_for_first_graph(self) -> None:
+        await self.store.changes.wait_until(lambda: any(self.store.state.iterate_official_searches()))
+        await self.store.log.wait_until_durable()
+
+    async def require_durable_graph(self) -> None:
+        """Return once an official graph would survive a restart without a quorum.
+
+        Only the first graph is awaited, because such a restart may serve an earlier one with a label.
+        """
+        write = self._first_graph_write
+        if not write.done() and not (await asyncio.wait([write], timeout=_FIRST_GRAPH_TIMEOUT))[0]:
+            raise UnavailableError("this replica's disk has not stored the first official graph yet")
 
     def get_leader_url(self) -> str | None:
         """Return None unless another replica is known to lead."""

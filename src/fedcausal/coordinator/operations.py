@@ -2,14 +2,13 @@
 
 import re
 from collections.abc import Callable
-from contextlib import closing, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from fedcausal.coordinator import setup
 from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection, Credential, read_credential, write_credential
+from fedcausal.protocol.connection import Connection, read_credential, write_credential
 from fedcausal.protocol.credentials import create_token, hash_token
 from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.files import sync_directory, write_atomically
@@ -140,29 +139,3 @@ def archive_searches(connection: Connection, finished_before: float, output_dire
         sync_directory(output_directory)
         api.DELETE_SEARCH.call(connection, search_id=search_id)
     return search_ids
-
-
-def list_worker_faults(credential: Credential, status: api.ClusterStatus) -> list[str]:
-    """Ask each reachable member, because a replica knows only its own workers."""
-    faults = [f"{status.replica_id}: {fault}" for fault in status.worker_faults]
-    for member in status.members:
-        if member.replica_id != status.replica_id and member.is_reachable and member.url:
-            connection = Connection(replace(credential, urls=(member.url,)), retry_timeout=0)
-            with closing(connection), suppress(UnavailableError):
-                member_faults = api.GET_CLUSTER.call(connection, timeout=1).worker_faults
-                faults += [f"{member.replica_id}: {fault}" for fault in member_faults]
-    return faults
-
-
-def get_cluster_status(credential: Credential) -> api.ClusterStatus:
-    """Return the leader's view, which is the most complete, or else that of any replica."""
-    with closing(Connection(credential, retry_timeout=0)) as connection:
-        status = api.GET_CLUSTER.call(connection, timeout=3)
-    leader_urls = tuple(member.url for member in status.members if member.replica_id == status.leader_id)
-    if status.role == "leader" or not any(leader_urls):
-        return status
-    with closing(Connection(replace(credential, urls=leader_urls), retry_timeout=0)) as connection:
-        try:
-            return api.GET_CLUSTER.call(connection, timeout=3)
-        except UnavailableError:
-            return status

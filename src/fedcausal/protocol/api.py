@@ -402,6 +402,9 @@ DELETE_SCHEDULE: Endpoint[None, None] = Endpoint(
 GET_CLUSTER: Endpoint[None, ClusterStatus] = Endpoint(
     "GET", "/v1/cluster", "Get the cluster's status", None, ClusterStatus
 )
+GET_LINK_PROBE: Endpoint[None, bytes] = Endpoint(
+    "GET", "/v1/cluster/link-probe", "Download filler, to time this replica's link", None, bytes
+)
 ADD_MEMBER: Endpoint[MemberRequest, None] = Endpoint(
     "PUT", "/v1/cluster/members/{replica_id}", "Add a running, empty replica", MemberRequest, None, "admin"
 )

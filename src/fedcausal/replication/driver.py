@@ -63,7 +63,9 @@ class Driver:
         self.state_machine = state_machine
         self.store = SegmentStore(config.data_directory)
         self.transport = Transport(config, self)
-        self.transfer = SegmentTransfer(self.store, self.transport, tasks, self._list_sources)
+        self.transfer = SegmentTransfer(
+            self.store, self.transport, tasks, self._list_sources, self.wait_for_durable_slot
+        )
         self.peers = PeerMonitor(self.transport)
         self.disk_probe = DiskProbe(config.data_directory)
         self.applied_slot = 0
@@ -150,6 +152,10 @@ class Driver:
                 break
         slot = core.confirmed_read[1]
         await self.wait_until(lambda: self.applied_slot >= slot)
+
+    async def wait_for_durable_slot(self, slot: int) -> None:
+        """Return once this replica's disk records that `slot` is chosen. Entries are applied earlier."""
+        await self.wait_until(lambda: self.core.log.durable_chosen_slot >= slot)
 
     def _notify_change(self) -> None:
         self._change_event.set()

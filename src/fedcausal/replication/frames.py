@@ -89,6 +89,8 @@ class RepairRequest(Struct, frozen=True, tag=True, array_like=True):
 
     request_id: Counter
     digests: tuple[Digest, ...]
+    chosen_slot: Counter = 0
+    """The reply also waits until the recipient's disk records that this slot is chosen."""
 
 
 class RepairReply(Struct, frozen=True, tag=True, array_like=True):

@@ -137,6 +137,9 @@ class ReplicatedLog(Protocol):
         Raises `UnavailableError` after `timeout` seconds without a quorum.
         """
 
+    async def wait_until_durable(self) -> None:
+        """Return once a restart without a quorum would apply every entry that is applied now."""
+
     async def read_segment(self, digest: str, *, local_only: bool = False) -> bytes:
         """Return a hash-checked segment. An absent or corrupt one is fetched from any reachable peer.
 
@@ -147,7 +150,10 @@ class ReplicatedLog(Protocol):
         """Like `read_segment`, but return the immutable local file, valid while the segment is live."""
 
     async def ensure_on_all_replicas(self, digests: Collection[str], timeout: float = 60.0) -> None:
-        """Return once every member holds the segments durably. Raises `UnavailableError` on timeout."""
+        """Return once every member durably holds the segments, and the entries that are applied here now.
+
+        Raises `UnavailableError` on timeout.
+        """
 
     def get_leadership(self) -> Leadership: ...
 

@@ -52,6 +52,8 @@ class Log:
         self._reset(state.snapshot, state.entries)
         self.durable_slot = self._submitted_slot = self.last_slot
         self.durable_ballot = state.promised_ballot
+        self.durable_chosen_slot = state.chosen_slot
+        """A boot without a quorum applies the entries up to this slot."""
         self._submitted_header = self._get_header()
         self._submitted_snapshot = state.snapshot
         self._write_in_flight: DiskWrite | None = None
@@ -143,4 +145,5 @@ class Log:
         assert self._write_in_flight is not None
         self.durable_slot = self._submitted_slot
         self.durable_ballot = self._write_in_flight.promised_ballot
+        self.durable_chosen_slot = self._write_in_flight.chosen_slot
         self._write_in_flight = None

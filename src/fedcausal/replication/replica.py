@@ -110,6 +110,9 @@ class Replica:
         async with self._limit_time(timeout, "reach a quorum"):
             await self._driver.wait_for_confirmed_entries()
 
+    async def wait_until_durable(self) -> None:
+        await self._driver.wait_for_durable_slot(self._driver.applied_slot)
+
     async def read_segment(self, digest: str, *, local_only: bool = False) -> bytes:
         content = await self._driver.store.read(digest)
         if content is None and not local_only:
@@ -138,14 +141,14 @@ class Replica:
     async def ensure_on_all_replicas(self, digests: Collection[str], timeout: float = 60.0) -> None:
         for digest in digests:
             check_digest(digest)
-        driver = self._driver
+        driver, slot = self._driver, self._driver.applied_slot
 
         async def ensure_on_member(member: str) -> None:
             while member in driver.core.list_members():
                 if member == self._config.replica_id:
-                    is_complete = await driver.transfer.repair(digests)
+                    is_complete = await driver.transfer.repair_through_slot(digests, slot)
                 else:
-                    is_complete = await driver.transfer.repair_on_peer(member, digests)
+                    is_complete = await driver.transfer.repair_on_peer(member, digests, slot)
                 if is_complete:
                     return
                 await asyncio.sleep(_RETRY_SECONDS)

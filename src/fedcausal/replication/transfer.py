@@ -57,7 +57,12 @@ class _Request:
 
 class SegmentTransfer:
     def __init__(
-        self, store: SegmentStore, transport: Transport, tasks: TaskSet, list_sources: Callable[[], list[str]]
+        self,
+        store: SegmentStore,
+        transport: Transport,
+        tasks: TaskSet,
+        list_sources: Callable[[], list[str]],
+        wait_for_durable_slot: Callable[[int], Awaitable[None]],
     ) -> None:
         self.write_error: OSError | None = None
         """Set while the latest write of a fetched segment failed."""
@@ -65,6 +70,7 @@ class SegmentTransfer:
         self._transport = transport
         self._tasks = tasks
         self._list_sources = list_sources
+        self._wait_for_durable_slot = wait_for_durable_slot
         self._request_ids = itertools.count(1 + secrets.randbits(60))
         self._requests: dict[int, _Request] = {}
         self._fetches: dict[str, asyncio.Task[_Outcome]] = {}
@@ -148,7 +154,8 @@ class SegmentTransfer:
 
     async def _serve_repair(self, peer_id: str, request: RepairRequest) -> None:
         try:
-            self._transport.send(peer_id, RepairReply(request.request_id, await self.repair(request.digests)))
+            is_complete = await self.repair_through_slot(request.digests, request.chosen_slot)
+            self._transport.send(peer_id, RepairReply(request.request_id, is_complete))
         finally:
             self._served_repair_ids.remove(request.request_id)
 
@@ -257,16 +264,22 @@ class SegmentTransfer:
     async def _try_fetch(self, digest: str) -> bool:
         return await self.fetch(digest) is None
 
-    async def repair_on_peer(self, peer_id: str, digests: Collection[str]) -> bool:
-        """Like `repair`, on another replica. The caller sets the timeout."""
+    async def repair_through_slot(self, digests: Iterable[str], chosen_slot: int) -> bool:
+        """Like `repair`. Success also waits until the disk records that `chosen_slot` is chosen."""
+        if is_complete := await self.repair(digests):
+            await self._wait_for_durable_slot(chosen_slot)
+        return is_complete
+
+    async def repair_on_peer(self, peer_id: str, digests: Collection[str], chosen_slot: int) -> bool:
+        """Like `repair_through_slot`, on another replica. The caller sets the timeout."""
         ordered = tuple(digests)
         try:
-            for start in range(0, len(ordered), _REPAIR_BATCH_SIZE):
+            for start in range(0, max(len(ordered), 1), _REPAIR_BATCH_SIZE):
                 with self._open_request(peer_id) as (request_id, result):
                     batch = ordered[start : start + _REPAIR_BATCH_SIZE]
                     delay = REPAIR_RESEND_SECONDS
                     while not result.done():
-                        self._transport.send(peer_id, RepairRequest(request_id, batch))
+                        self._transport.send(peer_id, RepairRequest(request_id, batch, chosen_slot))
                         await asyncio.wait([result], timeout=delay)
                         # A request has up to 66 kB, which must not fill a slow link.
                         delay *= 2

@@ -4,6 +4,7 @@ import logging
 
 from starlette.responses import Response
 
+from fedcausal.coordinator.cluster_report import PROBE_BYTES
 from fedcausal.coordinator.http.routing import Consistency, Context, Router, has_quorum
 from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.state.commands import administration as commands
@@ -96,6 +97,11 @@ async def get_health(context: Context) -> api.Health:
 @router.serve(api.GET_CLUSTER, Consistency.LOCAL)
 async def get_cluster(context: Context) -> api.ClusterStatus:
     return describe_cluster(context.node)
+
+
+@router.serve(api.GET_LINK_PROBE, Consistency.LOCAL)
+async def get_link_probe(context: Context) -> Response:
+    return Response(bytes(PROBE_BYTES), media_type=_BINARY_TYPE)
 
 
 @router.serve(api.GET_IDENTITY, Consistency.PREFER_QUORUM)

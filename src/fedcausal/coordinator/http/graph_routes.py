@@ -172,6 +172,7 @@ async def _find_graph(context: Context, search_id: str | None) -> messages.Graph
     searches = list(context.state.iterate_official_searches())
     if not searches:
         raise NotFoundError("no official graph is published yet")
+    await context.node.require_durable_graph()
     if context.has_quorum:
         return build_reference(searches[0])
     # A replica can be cut off between learning of a graph and receiving it.
