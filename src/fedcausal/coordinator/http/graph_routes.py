@@ -95,11 +95,22 @@ async def get_report(context: Context) -> Response:
 # A stale state could miss a steward's withdrawal of consent, so this endpoint needs a quorum.
 @router.serve(endpoints.GET_DOSSIER, Consistency.QUORUM)
 async def get_dossier(context: Context, pair: api.PairRequest) -> Response:
+    headers = _build_download_headers("dossier.html")
+    return Response(await _render_dossier(context, pair), headers=headers, media_type="text/html")
+
+
+# Like an explanation, it follows the replica's last known consent.
+@router.serve(endpoints.GET_PANEL, Consistency.PREFER_QUORUM, priority=Priority.INTERACTIVE)
+async def get_panel(context: Context, pair: api.PairRequest) -> Response:
+    headers = {"Cache-Control": "no-store"}
+    return Response(await _render_dossier(context, pair), headers=headers, media_type="text/html")
+
+
+async def _render_dossier(context: Context, pair: api.PairRequest) -> str:
     # Both parts must be of one graph, even if 'latest' changes between the two reads.
     context.path["search_id"] = (await _resolve_graph(context)).search_id
     explanation, view = await explain_pair(context, pair), await get_graph_view(context)
-    content = await asyncio.to_thread(render_dossier_from_json, view, explanation)
-    return Response(content, headers=_build_download_headers("dossier.html"), media_type="text/html")
+    return await asyncio.to_thread(render_dossier_from_json, view, explanation)
 
 
 @router.serve(endpoints.EXPORT_GRAPH, Consistency.PREFER_QUORUM)
