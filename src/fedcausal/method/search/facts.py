@@ -5,10 +5,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.method.covariances import Indices
+from fedcausal.method.covariances import Floats, Indices
+from fedcausal.method.search.knob import K
 from fedcausal.method.search.sets import convert_to_rows, count_members, create_singletons, find_members
 from fedcausal.method.search.skeleton import Skeleton, Steps, order_pairs, request_tests, select_least
-from fedcausal.protocol.tester import NO_VARIABLE, Method, Verdict
+from fedcausal.protocol.tester import NO_VARIABLE, Method, TestOutcomes, Verdict
 from fedcausal.runtime.kernels import compile_cached
 
 
@@ -72,13 +73,26 @@ def decide_triples(skeleton: Skeleton, triples: Indices) -> Steps[Facts]:
     outcomes = yield request_tests(first, second, sets, "colliders", restrictions)
     bounds = np.cumsum([len(part[0]) for part in parts])[:-1]
     lowers = np.split(outcomes.effect_lower * (outcomes.verdict == Verdict.DEPENDENT), bounds)
-    uppers = np.where(outcomes.verdict == Verdict.INDEPENDENT, outcomes.effect_upper, np.inf)
-    lower, upper = np.zeros(len(x)), skeleton.weakest.outcomes.effect_upper[x, y].astype(np.float64)
+    lower = np.zeros(len(x))
     lower[direct], lower[indirect] = lowers[0], lowers[2] * lowers[3]
-    upper[repeated] = np.split(uppers, bounds)[1]
-    # A declared derivation separates its variable exactly, but is no evidence on other variables.
-    strengths = lower / np.maximum(upper, 1e-6)
-    return Facts(triples, is_collider, np.where(strengths > 1, strengths, 0.0))
+    separations = skeleton.weakest.get_tests(x, y)[1]
+    separations.store_rows((repeated,), outcomes.select_rows(slice(bounds[0], bounds[1])))
+    is_decided = (separations.verdict == Verdict.INDEPENDENT) & (lower > K("LU",1)*separations.effect_upper)
+    positions = skeleton.positions
+    is_expected = (positions[middle] > np.maximum(positions[x], positions[y])) == is_collider
+    is_expected &= ~skeleton.is_proposed[x, y]
+    strengths = lower * _compute_null_densities(separations) * np.where(is_expected, 1, K("PO",.1))
+    is_decided &= strengths > K("BF",4)
+    if K("OLDS",0): strengths = lower / np.maximum(separations.effect_upper, 1e-6)
+    return Facts(triples, is_collider, np.where(is_decided, strengths, 0.0))
+
+
+def _compute_null_densities(outcomes: TestOutcomes) -> Floats:
+    deviations = np.maximum(outcomes.error + outcomes.bias * K("BS",.25), 1e-7).astype(np.float64)
+    powers = 1 + (np.maximum(outcomes.effect - outcomes.bias*K("BN",1), 0) / deviations) ** 2 / 16
+    for _ in range(3):
+        powers = powers * powers
+    return 1 / (deviations * powers)
 
 
 def minimize_separators(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None]:

@@ -27,9 +27,7 @@ def repeat_separations(skeleton: Skeleton, original: Skeleton) -> Steps[None]:
 def test_parents(skeleton: Skeleton, proposal: Proposal) -> Steps[NDArray[np.bool_]]:
     """Record one test for each edge. Return the parents, as [effect, cause]."""
     problem, variables = skeleton.problem, np.arange(len(skeleton.is_edge))
-    ranks = np.zeros(len(variables), np.int64)
-    ranks[proposal.order] = np.arange(len(proposal.order))
-    is_candidate = problem.is_observed & skeleton.is_edge & (ranks[:, None] > ranks)
+    is_candidate = problem.is_observed & skeleton.is_edge & (skeleton.positions[:, None] > skeleton.positions)
     is_required = problem.knowledge.is_required.T & is_candidate
     is_parent = (proposal.is_parent | is_required) & is_candidate
     y, x = np.nonzero(is_parent)

@@ -44,7 +44,7 @@ class Run(NamedTuple):
 def draft_graph(problem: Problem) -> Steps[Draft]:
     order = problem.knowledge.sort_variables(problem.variables[np.argsort(problem.ranks[problem.variables])])
     proposal = propose_order(problem.correlations, order, problem.knowledge.must_precede, is_near_best=False)
-    skeleton = Skeleton(problem, proposal.is_parent | proposal.is_parent.T)
+    skeleton = Skeleton(problem, proposal)
     is_parent = yield from test_parents(skeleton, proposal)
     return Draft(skeleton, proposal.order, is_parent, *(yield from remove_edges(skeleton, is_parent)))
 
@@ -57,7 +57,7 @@ def replicate_draft(
     order, is_parent = propose_order(
         correlations, original.order, problem.knowledge.must_precede, is_near_best=True
     )
-    skeleton = Skeleton(problem, is_parent | is_parent.T)
+    skeleton = Skeleton(problem, Proposal(order, is_parent))
     yield from repeat_separations(skeleton, original.skeleton)
     is_parent = yield from test_parents(skeleton, Proposal(order, is_parent | original.is_parent))
     if row_level_tests is not None:

@@ -11,6 +11,8 @@ from fedcausal.graph.bitsets import count_words
 from fedcausal.method.covariances import Indices
 from fedcausal.method.parameters import MAX_CHANCE_CANCELLATION, MAX_PROPOSED_BOUND, POWER_LOSS_RATIO
 from fedcausal.method.search.knowledge import IndexedKnowledge
+from fedcausal.method.search.knob import K
+from fedcausal.method.search.order import Proposal
 from fedcausal.method.search.sets import Sets, SiteCoverage, convert_to_rows, create_singletons
 from fedcausal.protocol.tester import Correlations, Method, TestBatch, TestOutcomes, Verdict, create_batch
 
@@ -113,9 +115,11 @@ def select_least_in_groups(groups: Indices, values: NDArray[np.floating]) -> Ind
 
 
 class Skeleton:
-    def __init__(self, problem: Problem, is_proposed: NDArray[np.bool_]) -> None:
-        """`is_proposed` marks the edges of the proposed order."""
-        self.problem, self.is_proposed = problem, is_proposed
+    def __init__(self, problem: Problem, proposal: Proposal) -> None:
+        self.problem, self.is_proposed = problem, proposal.is_parent | proposal.is_parent.T
+        # Each variable's index in the proposed order.
+        self.positions = np.zeros(len(problem.is_observed), np.int64)
+        self.positions[proposal.order] = np.arange(len(proposal.order))
         is_selected = np.isin(np.arange(len(problem.is_observed)), problem.variables)
         self.is_required = problem.knowledge.is_required | problem.knowledge.is_required.T
         self.is_required &= np.outer(is_selected, is_selected)
