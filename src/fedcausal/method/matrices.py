@@ -6,12 +6,16 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.runtime.compilation import borrow_arrays
 from fedcausal.runtime.kernels import compile_cached
+from fedcausal.runtime.row_operations import subtract_rows
 
 Matrix = NDArray[np.float64]
 
 # Matrices here are covariances of standardized features, so this is relative to a variance of 1.
 _MIN_PIVOT = 1e-3
+# This many rows stay in the cache while all other rows are updated with them.
+_BLOCK_SIZE = 16
 
 
 def multiply_matrices(first: NDArray[Any], *others: NDArray[Any]) -> Matrix:
@@ -52,39 +56,64 @@ def find_ridges(matrix: Matrix, min_variance: float) -> Matrix:
 
 @compile_cached(error_model="numpy")
 def _reduce_ridges(precision: Matrix, ridges: Matrix, min_variance: float) -> None:
+    """Each change is a rank-one update of `precision`. Rows get the updates of a block together."""
+    size, count = len(ridges), 0
+    diagonal, scales, factors = np.empty(size), np.empty(_BLOCK_SIZE), np.empty(_BLOCK_SIZE)
+    precision, updates, rows = (
+        borrow_arrays(precision),
+        np.empty((_BLOCK_SIZE, size)),
+        np.empty(_BLOCK_SIZE, np.int64),
+    )
+    for index in range(size):
+        diagonal[index] = precision[index, index]
     # Short first steps share a ridge among the rows that need it together.
     for step in (0.25, 0.5, 0.5, 0.5, 1.0, 1.0, 1.0, 1.0):
-        for index in range(len(ridges)):
-            change = max(step * (min_variance - 1 / precision[index, index]), -ridges[index])
-            if abs(change) > min_variance / 16:
-                ridges[index] += change
-                row, scale = precision[index].copy(), change / (1 + change * precision[index, index])
-                for other in range(len(row)):
-                    factor, values = scale * row[other], precision[other]
-                    for column in range(len(row)):
-                        values[column] -= factor * row[column]
+        for index in range(size):
+            change = max(step * (min_variance - 1 / diagonal[index]), -ridges[index])
+            if not abs(change) > min_variance / 16:
+                continue
+            ridges[index] += change
+            update, scale = updates[count], change / (1 + change * diagonal[index])
+            for column in range(size):
+                update[column] = precision[index, column]
+            for earlier in range(count):
+                factors[earlier] = scales[earlier] * updates[earlier, index]
+            subtract_rows(update, updates, 0, rows, factors, count)
+            for column in range(size):
+                diagonal[column] -= scale * update[column] * update[column]
+            scales[count], rows[count], count = scale, count, (count + 1) % _BLOCK_SIZE
+            for row in range(0 if count else size):
+                for earlier in range(_BLOCK_SIZE):
+                    factors[earlier] = scales[earlier] * updates[earlier, row]
+                subtract_rows(precision[row], updates, 0, rows, factors, _BLOCK_SIZE)
 
 
 @compile_cached(error_model="numpy")
 def _add_product(first: Matrix, second: Matrix, result: Matrix) -> None:
-    for row in range(len(first)):
-        for index in range(len(second)):
-            factor = first[row, index]
-            for column in range(second.shape[1] if factor else 0):
-                result[row, column] += factor * second[index, column]
+    first, second, result = borrow_arrays((first, second, result))
+    rows, factors = np.empty(_BLOCK_SIZE, np.int64), np.empty(_BLOCK_SIZE)
+    for start in range(0, len(second), _BLOCK_SIZE):
+        for row in range(len(first)):
+            count = 0
+            for index in range(start, min(start + _BLOCK_SIZE, len(second))):
+                if first[row, index]:
+                    rows[count], factors[count], count = index, -first[row, index], count + 1
+            subtract_rows(result[row], second, 0, rows, factors, count)
 
 
 @compile_cached(error_model="numpy")
 def _eliminate_rows(covariance: Matrix, whitening: Matrix, min_pivot: float) -> None:
     """Apply symmetric Gaussian elimination to `covariance`, and the same row operations to `whitening`."""
-    size = len(covariance)
-    for step in range(size):
-        pivot = max(covariance[step, step], min_pivot)
-        for row in range(step + 1, size):
-            factor = covariance[step, row] / pivot
-            for column in range(row, size):
-                covariance[row, column] -= factor * covariance[step, column]
-            for column in range(step + 1):
-                whitening[row, column] -= factor * whitening[step, column]
-        for column in range(step + 1):
-            whitening[step, column] /= math.sqrt(pivot)
+    covariance, whitening = borrow_arrays((covariance, whitening))
+    size, steps, factors = len(covariance), np.empty(_BLOCK_SIZE, np.int64), np.empty(_BLOCK_SIZE)
+    for start in range(0, size, _BLOCK_SIZE):
+        for row in range(start, size):
+            stop = min(start + _BLOCK_SIZE, row)
+            for step in range(start, stop):
+                steps[step - start] = step
+                factors[step - start] = covariance[step, row] / max(covariance[step, step], min_pivot)
+            subtract_rows(covariance[row, row:], covariance, row, steps, factors, stop - start)
+            subtract_rows(whitening[row, :stop], whitening, 0, steps, factors, stop - start)
+    for row in range(size):
+        for column in range(row + 1):
+            whitening[row, column] /= math.sqrt(max(covariance[row, row], min_pivot))

@@ -10,21 +10,29 @@ from numba.extending import intrinsic
 from fedcausal.runtime.kernels import compile_cached
 
 compile_kernel = compile_cached(error_model="numpy")
-# For a function that only kernels call. It is cached with its callers, wrappers for Python would take
-# most of its compilation time, and a real call would copy hundreds of words of array descriptors.
-compile_subroutine = njit(
-    error_model="numpy", forceinline=True, no_cpython_wrapper=True, no_cfunc_wrapper=True
-)
 # For a large subroutine with one caller, whose callees would otherwise be optimized once more.
 compile_inline = njit(inline="always")
 
 
-def compile_shared_subroutine(function: Callable[..., Any]) -> Any:
-    """Like `compile_subroutine`, for a function that is too large to copy into each of its callers.
+def compile_subroutine(function: Callable[..., Any]) -> Any:
+    """For a function that only kernels call. It is cached with its callers.
 
-    It is compiled once for all constant arguments. numba would compile it again for each value.
+    Wrappers for Python would take most of its compilation time, and a real call would copy hundreds of words
+    of array descriptors.
     """
-    subroutine = njit(error_model="numpy", no_cpython_wrapper=True, no_cfunc_wrapper=True)(function)
+    return _compile_without_wrappers(function, forceinline=True)
+
+
+def compile_shared_subroutine(function: Callable[..., Any]) -> Any:
+    """Like `compile_subroutine`, for a function that is too large to copy into each of its callers."""
+    return _compile_without_wrappers(function, forceinline=False)
+
+
+def _compile_without_wrappers(function: Callable[..., Any], forceinline: bool) -> Any:
+    """Compile once for all constant arguments. numba would compile again for each value."""
+    subroutine = njit(
+        error_model="numpy", forceinline=forceinline, no_cpython_wrapper=True, no_cfunc_wrapper=True
+    )(function)
     compile_with_numba = subroutine.compile
 
     def compile_signature(signature: tuple[Any, ...]) -> object:
