@@ -106,3 +106,19 @@ def test_slow_leader_gets_no_repeated_request(replicas, pending_request):
     leader.update_state(is_paused=False)
     assert pending_request.result(TIMEOUT).text == leader.url
     assert [replica.request_count for replica in replicas] == [1, 0, 0]
+
+
+def test_close_leaves_a_socket_open_while_another_thread_uses_it(replicas):
+    """The next file would get the descriptor number, and the TLS library would consume its bytes."""
+    replica = replicas[0]
+    credential = Credential("north", "site", "token", "test", (replica.url,), AUTHORITY.certificate_pem)
+    replica.update_state(is_paused=True)
+    connection = LeaderConnection(credential, 0.0, 1000)
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(connection.send_request, "GET", "/path", response_timeout=TIMEOUT)
+        replica.wait_until(lambda: replica.request_count)
+        connection.close()
+        replica.update_state(is_paused=False)
+        assert future.result(TIMEOUT).text == replica.url
+    with pytest.raises(RuntimeError, match="the connection is closed"):
+        connection.send_request("GET", "/path")

@@ -4,7 +4,8 @@ import math
 import os
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -92,6 +93,8 @@ class Connection:
         self._route = Route(credential.urls[0])
         # Notified when the route changes.
         self._condition = threading.Condition()
+        self._attempt_count = 0
+        self._is_closed = False
         context = create_client_context(credential.authority_pem)
         try:
             self._client = httpx.Client(
@@ -113,7 +116,28 @@ class Connection:
         return self._route.url
 
     def close(self) -> None:
-        self._client.close()
+        """The sockets stay open until the attempts of other threads have ended.
+
+        OpenSSL keeps a socket's descriptor number, so it would read or write the next file that gets it.
+        """
+        with self._condition:
+            self._is_closed = True
+            if not self._attempt_count:
+                self._client.close()
+
+    @contextmanager
+    def _hold_client(self) -> Iterator[httpx.Client]:
+        with self._condition:
+            if self._is_closed:
+                raise RuntimeError("the connection is closed")
+            self._attempt_count += 1
+        try:
+            yield self._client
+        finally:
+            with self._condition:
+                self._attempt_count -= 1
+                if self._is_closed:
+                    self.close()
 
     def send_request(
         self,
@@ -165,14 +189,17 @@ class Connection:
                 self._condition.wait_for(lambda: self._route is not route, backoff)
 
     def _send_attempt(self, route: Route, request: Request) -> httpx.Response:
-        with self._client.stream(
-            request.method,
-            route.url + request.path,
-            content=request.content,
-            params=request.params,
-            headers={"Content-Type": request.content_type},
-            timeout=httpx.Timeout(request.response_timeout, connect=_CONNECT_TIMEOUT),
-        ) as stream:
+        with (
+            self._hold_client() as client,
+            client.stream(
+                request.method,
+                route.url + request.path,
+                content=request.content,
+                params=request.params,
+                headers={"Content-Type": request.content_type},
+                timeout=httpx.Timeout(request.response_timeout, connect=_CONNECT_TIMEOUT),
+            ) as stream,
+        ):
             return self._read_response(stream)
 
     def _read_response(self, stream: httpx.Response) -> httpx.Response:

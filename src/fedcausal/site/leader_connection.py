@@ -87,7 +87,7 @@ class LeaderConnection(Connection):
     def _poll_leader_url(self, url: str, known_url: str) -> str | None:
         """Return None after a failure."""
         request = Request("GET", messages.LEADER_PATH, _WATCH_TIMEOUT, params={"known_url": known_url})
-        # httpx raises RuntimeError once the client is closed.
+        # RuntimeError is raised once the connection is closed.
         with suppress(
             httpx.TransportError, httpx.InvalidURL, RuntimeError, InputError, UnicodeError, OverflowError
         ):
