@@ -30,6 +30,7 @@ _WITHDRAWAL_TIMEOUT = 5.0
 _MEAN_FAULT_GAPS = (1.0, 2.5, 1.6)
 # The chance that a fault comes with a full disk, an added cohort or a clone.
 _EXTRA_FAULT_PROBABILITY = 0.35
+_NIGHTS_PER_ADDITION = 2
 
 
 class FaultSchedule:
@@ -40,6 +41,7 @@ class FaultSchedule:
         self._random = supervisor.random
         self._extra_random = random.Random(f"{self._plan.seed} extra faults")
         self._has_corrupt_replica = False
+        self._next_night = 0
         self._replacement: Future[bool] | None = None
         # How many more replicas may restart until the replacement is complete; None at any other time.
         self._restart_allowance: int | None = None
@@ -78,7 +80,14 @@ class FaultSchedule:
     def add_cohorts(self) -> None:
         site = self._extra_random.choice(self._plan.growing_sites)
         if self._is_site_ready(site):
+            self._add_records(site)
+
+    def _add_records(self, site: str) -> None:
+        if not self._plan.night_count:
             operations.add_cohorts(self._directory, self._recorder, site)
+        elif paths := self._directory.get_night_paths(site, self._plan.night_count)[self._next_night :]:
+            self._next_night += _NIGHTS_PER_ADDITION
+            operations.add_cohorts(self._directory, self._recorder, site, paths[:_NIGHTS_PER_ADDITION])
 
     def take_snapshot(self, path: Path) -> None:
         site, directory = self._plan.refreshing_site, self._directory
@@ -203,7 +212,7 @@ class FaultSchedule:
         site = self._extra_random.choice([*self._plan.growing_sites, self._choose_site()])
         if self._is_site_ready(site):
             if site in self._plan.growing_sites:
-                operations.add_cohorts(self._directory, self._recorder, site)
+                self._add_records(site)
             self._supervisor.fault_node(site, "full_disk", self._extra_random.uniform(2, 2 * SITE_TIMEOUT))
 
     def _clone_site(self) -> None:

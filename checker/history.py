@@ -77,6 +77,7 @@ ConditionKind = Literal[
     "hung_disk",
     "delayed_link",
     "capped_link",
+    "partition",
     "clock_jump",
     "stopped_workers",
     # The site's directory says so; and the coordinator has also confirmed it.

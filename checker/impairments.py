@@ -1,4 +1,4 @@
-"""Faults that leave a node running: slow and hung disks, slow links, wrong clocks and stopped workers."""
+"""Faults that leave a node running: bad disks and links, partitions, wrong clocks and stopped workers."""
 
 import contextlib
 import os
@@ -39,6 +39,18 @@ class Impairments:
             name = choose([replica, replica, choose(supervisor.plan.eligible_sites)])
             self.impair_node(name, kind, self._random.uniform(2, 12), name == leader)
 
+    def inject_occasional_fault(self) -> None:
+        """Cut off a replica, impair a node, or leave time for searches."""
+        supervisor, draw = self._supervisor, self._random.random()
+        if draw < 0.15:
+            leader = supervisor.find_leader()
+            name = self._random.choice([leader, leader, None]) or self._random.choice([*supervisor.members])
+            self.impair_node(name, "partition", self._random.uniform(1, 8), name == leader)
+        elif draw < 0.4:
+            self.inject_random_fault()
+        else:
+            supervisor.wait_and_recover(1.0)
+
     def impair_node(
         self,
         name: str,
@@ -57,6 +69,7 @@ class Impairments:
             "capped_link": {
                 "link_bytes_per_second": choose([4000, 16_000]) if is_replica else SLOW_SITE_RATE
             },
+            "partition": {"is_partitioned": True},
             "clock_jump": {"clock_offset": choose(CLOCK_OFFSETS)},
         }
         values = values or defaults[kind]

@@ -27,6 +27,8 @@ class Impairment(msgspec.Struct, frozen=True):
     link_delay: float = 0.0
     # In each direction; 0 is unlimited.
     link_bytes_per_second: int = 0
+    # Nothing passes between this replica and the others. Sites and analysts still reach it.
+    is_partitioned: bool = False
     clock_offset: float = 0.0
 
 
@@ -105,6 +107,15 @@ def shorten_maintenance() -> None:
         check_seconds=1.0, snapshot_bytes=16 << 10, collection_seconds=10.0, scrub_seconds=30.0
     )
     replica.MaintenanceSchedule = lambda: schedule  # type: ignore[assignment, misc]
+
+
+def shorten_retention() -> None:
+    """Make a leader pack earlier graphs' evidence, and expire unused data, several times within one run."""
+    from fedcausal.coordinator import maintenance
+    from fedcausal.coordinator.storage import packing
+
+    maintenance.RETENTION, packing.PACK_DELAY = 12.0, 2.0
+    maintenance.EXPIRY_INTERVAL = maintenance.EXPIRY_DELAY = 1.5
 
 
 def shorten_uploads() -> None:

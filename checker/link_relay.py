@@ -18,6 +18,7 @@ Endpoint = tuple[str, int]
 _RECEIVE_BUFFER_BYTES = 32 << 10
 _SEGMENT_BYTES = 1460
 _MAX_QUEUED_CHUNK_COUNT = 256
+_PARTITION_POLL_INTERVAL = 0.05
 
 
 def install_link_relays(monitor: ImpairmentMonitor, replica_ids: Mapping[Endpoint, str]) -> None:
@@ -89,6 +90,7 @@ class _Relay:
         # Each chunk with the monotonic time of its arrival. An empty chunk ends the stream.
         chunks: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(_MAX_QUEUED_CHUNK_COUNT)
         get_impairment = self._monitor.get_impairment
+        is_between_replicas = names[0] in self._replica_ids.values()
 
         async def read_chunks() -> None:
             with contextlib.suppress(OSError):
@@ -110,6 +112,8 @@ class _Relay:
             while (item := await chunks.get())[1]:
                 if (delay := item[0] - time.monotonic()) > 0:
                     await asyncio.sleep(delay)
+                while is_between_replicas and any(get_impairment(name).is_partitioned for name in names):
+                    await asyncio.sleep(_PARTITION_POLL_INTERVAL)
                 writer.write(item[1])
                 await writer.drain()
         reading.cancel()

@@ -37,6 +37,7 @@ Profile = Literal[
     "restore",
     "upgrade",
     "nightly",
+    "combined",
 ]
 _SCENARIOS = {
     "slow_parts": Scenarios.slow_down_parts,
@@ -46,7 +47,7 @@ _SCENARIOS = {
     "upgrade": Scenarios.upgrade_nodes,
     "nightly": Scenarios.add_nights,
 }
-_IMPAIRED_PROFILES = ("impaired", "slow_parts", "clock_jumps", "disk_wipes", "nightly")
+_IMPAIRED_PROFILES = ("impaired", "slow_parts", "clock_jumps", "disk_wipes", "nightly", "combined")
 # Two releases of a pool, and some additions that still wait.
 _NIGHT_COUNT = 34
 
@@ -82,8 +83,9 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
         stack.enter_context(mock.patch.dict(os.environ, no_proxy=",".join(hosts)))
         has_impairments = options.profile in _IMPAIRED_PROFILES
         earlier_python = options.earlier_python if options.profile == "upgrade" else None
-        size = replace(options.size, night_count=_NIGHT_COUNT * (options.profile == "nightly"))
-        plan = prepare_run(directory, seed, size, addresses, has_impairments, earlier_python)
+        is_combined = options.profile == "combined"
+        size = replace(options.size, night_count=_NIGHT_COUNT * (is_combined or options.profile == "nightly"))
+        plan = prepare_run(directory, seed, size, addresses, has_impairments, earlier_python, is_combined)
         recorder = stack.enter_context(contextlib.closing(Recorder(directory.history_directory, "analysts")))
         supervisor = stack.enter_context(contextlib.closing(Supervisor(directory, recorder)))
         for name in [*plan.replica_urls, *plan.lifetime_rhos]:
@@ -93,8 +95,8 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
         workload.wait_for_sites()
         workload.start_readers()
         probes = None
-        if options.profile == "impaired" or options.profile in _SCENARIOS:
-            probes = Probes(directory, recorder, should_report_status=options.profile == "slow_parts")
+        if has_impairments or options.profile in _SCENARIOS:
+            probes = Probes(directory, recorder, options.profile == "slow_parts", should_revoke=is_combined)
             stack.callback(probes.close)
 
         def restart_workload(replace_cluster: Callable[[], None]) -> Workload:
@@ -136,6 +138,15 @@ def _inject_random_faults(workload: Workload, supervisor: Supervisor, options: R
         FaultSchedule(supervisor).inject_mixed_faults(
             should_stop, Impairments(supervisor).inject_random_fault
         )
+    elif options.profile == "combined":
+        workload.start_stored_only_writer()
+        schedule, impairments = FaultSchedule(supervisor), Impairments(supervisor)
+
+        def add_nights_and_impair() -> None:
+            schedule.add_cohorts()
+            impairments.inject_occasional_fault()
+
+        schedule.inject_mixed_faults(lambda: time.time() > deadline, add_nights_and_impair)
     elif options.profile == "site_failures":
         FaultSchedule(supervisor).inject_site_failures(should_stop, SITE_FAILURES_PER_HOUR)
     else:

@@ -46,18 +46,12 @@ def main() -> None:
 def _install_impairments(directory: RunDirectory, plan: RunPlan, name: str) -> None:
     monitor = injection.ImpairmentMonitor(directory.impairments_path, name)
     injection.install_clock_offset(monitor)
-    addresses = plan.replica_addresses | {plan.spare_replica: plan.spare_address}
-    install_link_relays(
-        monitor,
-        {
-            (address.host, port): replica_id
-            for replica_id, address in addresses.items()
-            for port in (address.api_port, address.peer_port)
-        },
-    )
-    if name in addresses:
+    install_link_relays(monitor, plan.replica_endpoints)
+    if name in plan.all_replica_urls:
         injection.install_disk_delays(monitor, directory.get_replica_directory(name))
         injection.shorten_maintenance()
+        if plan.has_short_retention:
+            injection.shorten_retention()
     else:
         injection.install_disk_delays(monitor, directory.get_site_directory(name))
         if plan.seed % 3:

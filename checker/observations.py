@@ -15,7 +15,7 @@ from checker.history import Condition, Exchange, History
 from checker.plan import RunDirectory
 from checker.wire import CanonicalKey, Json, canonicalize_key
 from fedcausal.protocol import site_messages as messages
-from fedcausal.protocol.roster import ANSWER_CODE_VERSION
+from fedcausal.protocol.roster import ANSWER_CODE_VERSION, TEST_CODE_VERSION
 
 # The clocks of two machines may differ by this many seconds.
 CLOCK_TOLERANCE = 0.1
@@ -171,8 +171,7 @@ class Observations:
     @cached_property
     def pools(self) -> dict[str, tuple[str, ...]]:
         """The frozen cohorts in each pool that a site has tried to charge."""
-        appends = self.find_site_requests("POST", messages.LEDGER_PATH, messages.SignedLedgerEntry)
-        entries = (msgspec.msgpack.decode(item.content, type=messages.LedgerEntry) for _, item in appends)
+        entries = (entry for _, entry in self.ledger_entries)
         return {entry.charges[0].cohort_id: entry.member_ids for entry in entries if entry.member_ids}
 
     def list_valid_offers(self, search_id: str, site: str) -> list[messages.Offer]:
@@ -190,8 +189,18 @@ class Observations:
         return {
             search_id: graph
             for search_id, graph in self.graphs.items()
-            if self.earlier_cohorts.keys().isdisjoint(self.list_cohort_ids(graph["roster_version"]))
+            if self.rosters.get(graph["roster_version"], {}).get("test_code_version", TEST_CODE_VERSION)
+            == TEST_CODE_VERSION
         }
+
+    @cached_property
+    def ledger_entries(self) -> list[tuple[str, messages.LedgerEntry]]:
+        """Each entry that a site has tried to append, with the site's name."""
+        appends = self.find_site_requests("POST", messages.LEDGER_PATH, messages.SignedLedgerEntry)
+        contents = dict.fromkeys((exchange.actor, entry.content) for exchange, entry in appends)
+        return [
+            (site, msgspec.msgpack.decode(content, type=messages.LedgerEntry)) for site, content in contents
+        ]
 
     def list_cohort_ids(self, roster_version: str) -> list[str]:
         sites = self.rosters.get(roster_version, {}).get("sites", ())

@@ -24,10 +24,15 @@ _REPLACEMENT_TIMEOUT = 120.0
 
 
 def run_command(
-    directory: RunDirectory, *arguments: object, python: str | None = None, should_check: bool = True
+    directory: RunDirectory,
+    *arguments: object,
+    python: str | None = None,
+    should_check: bool = True,
+    is_relayed: bool = False,
 ) -> str:
     """Run `fedcausal` as the admin, with the release that `python` has, and return its output."""
-    command = [python or sys.executable, "-P", "-m", "fedcausal.cli.main", *map(str, arguments)]
+    module = ["checker.command_main", str(directory.path)] if is_relayed else ["fedcausal.cli.main"]
+    command = [python or sys.executable, "-P", "-m", *module, *map(str, arguments)]
     credential_path = directory.path / "credentials" / "admin.json"
     environment = os.environ | {"FEDCAUSAL_CREDENTIAL": str(credential_path), "COLUMNS": "2000"}
     result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)

@@ -34,6 +34,8 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
     night_count: int = 0
     # Nodes follow the file of impairments, and replicas compact their logs within seconds.
     has_impairments: bool = False
+    # Replicas pack evidence and expire unused data within seconds. Analysts read only published rosters.
+    has_short_retention: bool = False
     # The interpreter of the release that creates the cluster, and that each node runs until its upgrade.
     earlier_python: str | None = None
 
@@ -48,6 +50,16 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def all_replica_urls(self) -> dict[str, str]:
         return self.replica_urls | {self.spare_replica: self.spare_address.url}
+
+    @property
+    def replica_endpoints(self) -> dict[tuple[str, int], str]:
+        """The replica that listens at each host and port."""
+        addresses = self.replica_addresses | {self.spare_replica: self.spare_address}
+        return {
+            (address.host, port): replica_id
+            for replica_id, address in addresses.items()
+            for port in (address.api_port, address.peer_port)
+        }
 
     @property
     def eligible_sites(self) -> list[str]:

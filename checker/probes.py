@@ -1,10 +1,14 @@
-"""The operator's load: a steady stream of small writes, and `fedcausal cluster status`."""
+"""The operator's load: a steady stream of small writes, revocations, and `fedcausal cluster status`."""
 
+import hashlib
 import itertools
 import secrets
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+from msgspec.structs import replace
 
 from checker import operations
 from checker.analyst import READ_TIMEOUT, Analyst
@@ -12,21 +16,31 @@ from checker.history import Recorder, Report
 from checker.plan import RunDirectory
 
 PROBER_NAME = "prober"
+# Sends requests with a token whose revocation was confirmed.
+REVOKED_NAME = "revoked"
 # With a healthy majority, no single slow part may stop writes for longer.
 MAX_WRITE_GAP = 5.0
 _WRITE_INTERVAL = 0.25
 _STATUS_INTERVAL = 1.0
+_REVOCATION_INTERVAL = 1.0
 
 
 class Probes:
     """Each write goes to the next replica and waits for no earlier write, so one replica holds up none."""
 
-    def __init__(self, directory: RunDirectory, recorder: Recorder, should_report_status: bool) -> None:
+    def __init__(
+        self,
+        directory: RunDirectory,
+        recorder: Recorder,
+        should_report_status: bool,
+        should_revoke: bool = False,
+    ) -> None:
         self._directory, self._recorder = directory, recorder
         self._prober = Analyst(PROBER_NAME, directory.read_credential("admin"), recorder, 0)
         self._stop_requested = threading.Event()
-        self._executor = ThreadPoolExecutor(2 + round(MAX_WRITE_GAP / _WRITE_INTERVAL))
+        self._executor = ThreadPoolExecutor(3 + round(MAX_WRITE_GAP / _WRITE_INTERVAL))
         loops = [self._send_writes, *[self._report_statuses] * should_report_status]
+        loops += [self._revoke_tokens] * should_revoke
         self._loops = [self._executor.submit(loop) for loop in loops]
 
     def finish(self) -> None:
@@ -49,8 +63,32 @@ class Probes:
             body = {"role": "analyst", "token_hash": secrets.token_hex(32)}
             self._executor.submit(self._prober.send_request, url, "PUT", path, body, MAX_WRITE_GAP)
 
+    def _revoke_tokens(self) -> None:
+        """Each token is revoked one round after its creation, so a replica may be cut off in between."""
+        admin, earlier = self._directory.read_credential("admin"), None
+        while not self._stop_requested.wait(_REVOCATION_INTERVAL):
+            deadline = time.time() + MAX_WRITE_GAP
+            if earlier and (
+                self._prober.retry_request(
+                    "DELETE", f"/v1/identities/{earlier.name}/token", deadline=deadline
+                )
+                is not None
+            ):
+                with closing(Analyst(REVOKED_NAME, earlier, self._recorder, 0)) as analyst:
+                    for url in analyst.urls:
+                        analyst.send_request(url, "GET", "/v1/sites", timeout=2.0)
+            created = replace(admin, name=f"probe-{secrets.token_hex(6)}", token=secrets.token_hex(32))
+            body = {"role": "analyst", "token_hash": hashlib.sha256(created.token.encode()).hexdigest()}
+            path, deadline = f"/v1/identities/{created.name}", time.time() + MAX_WRITE_GAP
+            earlier = (
+                None if self._prober.retry_request("PUT", path, body, deadline=deadline) is None else created
+            )
+
     def _report_statuses(self) -> None:
+        is_relayed = self._directory.read_plan().has_impairments
         while not self._stop_requested.wait(_STATUS_INTERVAL):
             start = time.time()
-            output = operations.run_command(self._directory, "cluster", "status", should_check=False)
+            output = operations.run_command(
+                self._directory, "cluster", "status", should_check=False, is_relayed=is_relayed
+            )
             self._recorder.record_event(Report("cluster_status", "", start, time.time(), output))

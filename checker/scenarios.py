@@ -25,6 +25,8 @@ _SLOW_PARTS: list[tuple[str, ConditionKind]] = [
     ("site", "capped_link"),
     ("site", "hung_disk"),
 ]
+# 1 Mbit/s, which the replicas' own traffic need not fill.
+_MODERATE_BYTES_PER_SECOND = 125_000
 # A leader first expires unused data 60 s into its term.
 _EXPIRY_DELAY = 66.0
 _REPAIR_BYTES_PER_SECOND = 400_000
@@ -66,6 +68,10 @@ class Scenarios:
             else:
                 self._faults.add_cohorts()
             self._wait_until(lambda: not self._supervisor.recoveries, "the end of the fault")
+        leader, name = self._wait_for_health(), self._random.choice(sorted(self._supervisor.members))
+        rate = {"link_bytes_per_second": _MODERATE_BYTES_PER_SECOND}
+        self._impairments.impair_node(name, "capped_link", _SLOW_PART_DURATION, name == leader, True, **rate)
+        self._wait_until(lambda: not self._supervisor.recoveries, "the end of the fault")
 
     def jump_clocks(self) -> None:
         """Jump clocks both ways, keep the leader's fast during its expiry, then let a day pass everywhere."""

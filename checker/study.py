@@ -69,6 +69,7 @@ def prepare_run(
     replicas: Sequence[ReplicaAddress],
     has_impairments: bool = False,
     earlier_python: str | None = None,
+    has_short_retention: bool = False,
 ) -> RunPlan:
     """The last of `replicas` is the spare."""
     graph = GraphSpec(variable_count=size.variable_count, module_size=4, core_share=0.7)
@@ -108,6 +109,7 @@ def prepare_run(
         growing_sites=growing_sites,
         night_count=size.night_count,
         has_impairments=has_impairments,
+        has_short_retention=has_short_retention,
         earlier_python=earlier_python,
     )
     directory.plan_path.write_bytes(msgspec.json.format(msgspec.json.encode(plan)))

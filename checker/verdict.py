@@ -10,6 +10,7 @@ from checker.exports import Exports
 from checker.history import Fault, History
 from checker.observations import Observations
 from checker.plan import RunDirectory
+from checker.probes import REVOKED_NAME
 from checker.promises import (
     accuracy,
     availability,
@@ -19,9 +20,12 @@ from checker.promises import (
     decided_tests,
     disclosure,
     graphs,
+    quorum,
+    quotas,
     records,
     restores,
     slow_parts,
+    stored_only,
     support,
 )
 from checker.timings import Failover, measure_failovers, measure_publication
@@ -58,13 +62,21 @@ def list_checks(observations: Observations, job_count: int = 1) -> dict[str, Ite
         ),
         "P2": chain(
             check_timelines(graphs.check_graphs, exports),
+            check_timelines(stored_only.check_stored_rosters),
             restores.check_restored_graphs(observations),
             consent.check_withdrawals(observations),
         ),
         "P3": disclosure.check_disclosure(observations, exports),
         "P4": budget.check_budgets(observations, exports),
-        "P5": check_timelines(availability.check_availability, exports),
-        "P6": check_timelines(accuracy.check_reference, exports, job_count),
+        "P5": chain(
+            check_timelines(availability.check_availability),
+            check_timelines(quorum.check_quorums, exports),
+            stored_only.check_stored_progress(observations),
+        ),
+        "P6": chain(
+            check_timelines(quotas.check_skipped_tests),
+            check_timelines(accuracy.check_reference, exports, job_count),
+        ),
         "P7": check_timelines(accuracy.check_site_differences),
         "P8": disclosure.check_repeated_answers(observations, exports),
         "P9": check_timelines(support.check_support, exports),
@@ -136,6 +148,8 @@ def _count_events(observations: Observations) -> dict[str, int]:
         for graph in observations.graphs.values()
         if (roster := observations.rosters.get(graph["roster_version"]))
     )
+    counts.update(f"graphs/{graph['settings']['kind']}" for graph in observations.graphs.values())
+    counts["revoked_requests"] = sum(item.actor == REVOKED_NAME for item in observations.history.exchanges)
     counts["pools"] = len(observations.pools)
     counts["graphs_with_skipped_tests"] = sum(
         bool(item.get("skipped_tests")) for item in observations.graphs.values()

@@ -44,7 +44,7 @@ class Workload:
         self._recorder = recorder
         self._reader_count = reader_count
         self._site_timeout = site_timeout
-        self._executor = ThreadPoolExecutor(reader_count + 3 + 2 * len(self._credential.urls))
+        self._executor = ThreadPoolExecutor(reader_count + 4 + 2 * len(self._credential.urls))
         self._writers: list[Future[None]] = []
         self._readers: list[Future[None]] = []
         self._stop_writing, self._stop_reading = threading.Event(), threading.Event()
@@ -90,6 +90,14 @@ class Workload:
             self._start_analyst(kind, self._submit, kind) for kind in ("official", "exploratory")
         ]
         self._writers.append(self._start_analyst("tester", self._decide_tests))
+
+    def start_stored_only_writer(self) -> None:
+        def submit_after_first_graph(analyst: Analyst) -> None:
+            while not self._graph_ids and not self._stop_writing.wait(0.1):
+                pass
+            self._submit(analyst, "stored_only")
+
+        self._writers.append(self._start_analyst("stored_only", submit_after_first_graph))
 
     def finish(self, is_site_withdrawn: bool = False) -> None:
         """Wait for the unfinished searches, and then read everything again from every replica."""
@@ -165,6 +173,8 @@ class Workload:
             reasons = {site["reason"] for site in status["excluded_sites"]} - {"too_few_records"}
             if status["state"] == "paused" and "over_budget" in reasons and reasons <= self._lasting_reasons:
                 self._call_cluster(analyst, "POST", f"{path}/cancel")
+                if self._plan.has_short_retention:
+                    return
 
     def _start_analyst(self, name: str, run_analyst: Callable[..., None], *arguments: object) -> Future[None]:
         def run_and_close() -> None:
@@ -190,6 +200,8 @@ class Workload:
             if not is_first and analyst.random.random() < 0.2:
                 time.sleep(analyst.random.uniform(0, 0.5))
                 self._call_cluster(analyst, "POST", f"/v1/searches/{search_id}/cancel")
+                if self._plan.has_short_retention:
+                    continue
             self.wait_for_search(analyst, search_id)
 
     def _draw_settings(self, analyst: Analyst, kind: str, is_first: bool) -> Json:
@@ -199,7 +211,7 @@ class Workload:
         if not is_first:
             thresholds = {"alpha": choose([0.001, 0.01, 0.05]), "min_effect": choose([0.002, 0.01, 0.03])}
             settings |= {"thresholds": thresholds, "algorithm": choose(["fci", "fci", "pc"])}
-        if kind == "exploratory" and choose([True, False]):
+        if kind != "official" and choose([True, False]):
             settings["variables"] = sorted(analyst.random.sample(self._variables, len(self._variables) - 4))
         return settings
 
@@ -258,8 +270,14 @@ class Workload:
                 analyst.send_request(url, "POST", f"/v1/rosters/{version}/tests/find", body)
 
     def _learn_status(self, status: Json) -> None:
-        for version in status["roster_versions"]:
+        for version in self._list_lasting_versions(status):
             self._test_keys.setdefault(version, [])
+
+    def _list_lasting_versions(self, status: Json) -> list[str]:
+        """Return the search's roster versions that cannot expire during the run."""
+        if not self._plan.has_short_retention:
+            return list(status["roster_versions"])
+        return [status["roster_version"]] if status["state"] == "published" else []
 
     def _learn_graph(self, published: Json | None) -> None:
         if published and published["search_id"] not in self._graph_ids:
@@ -288,7 +306,7 @@ class Workload:
         published = [status for status in statuses if status["state"] == "published"]
         published.sort(key=lambda status: status["finished_at"])
         paths = [f"/v1/graphs/{status['search_id']}" for status in published]
-        versions = sorted({version for status in statuses for version in status["roster_versions"]})
+        versions = sorted({version for status in statuses for version in self._list_lasting_versions(status)})
         paths += [f"/v1/rosters/{version}" for version in versions]
         paths += [f"/v1/sites/{site}/ledger" for site in self._plan.lifetime_rhos]
         paths.append("/v1/cluster")

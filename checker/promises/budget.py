@@ -12,6 +12,7 @@ import msgspec
 
 from checker.exports import Exports
 from checker.observations import Observations, Release
+from checker.promises.quotas import check_reserves
 from checker.wire import decode_arrays
 from fedcausal.protocol import site_messages as messages
 
@@ -53,6 +54,7 @@ def check_budgets(observations: Observations, exports: Exports) -> Iterator[str]
     for site, ledger in ledgers.items():
         yield from _check_chain(site, ledger)
         yield from _check_spending(observations, exports, site, ledger)
+        yield from check_reserves(site, observations.plan.lifetime_rhos[site], ledger.list_entries())
         for entry in ledger.list_entries():
             for charge in entry.charges:
                 if (key := (site, charge.cohort_id, charge.query_id)) in charges:

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from checker.history import Exchange
 from checker.observations import Observations
+from checker.probes import REVOKED_NAME
 from checker.workload import AUDITOR_NAME
 from fedcausal.protocol import site_messages as messages
 
@@ -11,6 +12,9 @@ from fedcausal.protocol import site_messages as messages
 def check_cluster(observations: Observations) -> Iterator[str]:
     yield from _check_full_disks(observations)
     yield from _check_probe_writes(observations)
+    for exchange in observations.history.exchanges:
+        if exchange.actor == REVOKED_NAME and exchange.is_success:
+            yield f"{exchange} was served after the revocation of its token was confirmed"
     for report in observations.history.reports:
         if report.kind == "absent_segments" and (digests := report.content.split()):
             yield f"{report.node} voted at {report.end:.3f} without {len(digests)} live segments"

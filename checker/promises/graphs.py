@@ -30,7 +30,8 @@ def check_graphs(observations: Observations, exports: Exports) -> Iterator[str]:
     tests = {key: test for _, key, test in reads if test}
     for search_id, graph in observations.graphs.items():
         yield from _check_roster(observations, search_id, graph)
-        yield from _check_snapshots(observations, exports, search_id, graph)
+        if graph["settings"]["kind"] != "stored_only":
+            yield from _check_snapshots(observations, exports, search_id, graph)
         has_default_effect = graph["settings"]["thresholds"]["min_effect"] == Thresholds().min_effect
         names = (*_STATISTICS, "log_p") if has_default_effect else _STATISTICS
         for key, summary in list_graph_tests(graph):
@@ -54,12 +55,18 @@ def _check_statuses(observations: Observations) -> Iterator[str]:
                 yield f"{search_id} was {final['state']} in {final_read} but {status['state']} in {exchange}"
             if not set(status["roster_versions"]) <= set(last_versions):
                 yield f"{search_id} lost one of the roster versions that {exchange} showed"
+    lasting_statuses = {
+        search_id: reads
+        for search_id, reads in observations.statuses.items()
+        if not observations.plan.has_short_retention
+        or observations.last_statuses[search_id]["state"] != "cancelled"
+    }
     for exchange, search_id in observations.find_exchanges(r"/v1/searches/([^/]+).*"):
-        reads = observations.statuses.get(search_id, [])
+        reads = lasting_statuses.get(search_id, [])
         if exchange.status == 404 and reads and reads[0][0].end < exchange.start:
             yield f"search {search_id} was confirmed in {reads[0][0]} but not found in {exchange}"
     for exchange, _, listing in observations.find_responses(r"/v1/searches()"):
-        confirmed = {key for key, reads in observations.statuses.items() if reads[0][0].end < exchange.start}
+        confirmed = {key for key, reads in lasting_statuses.items() if reads[0][0].end < exchange.start}
         if lost_ids := confirmed - {status["search_id"] for status in listing}:
             yield f"confirmed searches {sorted(lost_ids)} are not in {exchange}"
 

@@ -38,7 +38,12 @@ def check_records(observations: Observations, exports: Exports) -> Iterator[str]
                 yield f"graph {search_id} states {stated_count} records of {name}, but rests on {count}"
                 continue
             waiting, offers = statements[name]["waiting"], observations.list_valid_offers(search_id, name)
-            if not any(_is_waiting_stated(exports, offer, paths, waiting) for offer in offers):
+            is_outdated = (
+                graph["settings"]["kind"] == "stored_only" and waiting.get("reason") == "next_search"
+            )
+            if not is_outdated and not any(
+                _is_waiting_stated(exports, offer, paths, waiting) for offer in offers
+            ):
                 yield f"graph {search_id} misstates the records that wait at {name}: {waiting}"
             if _is_overdue(waiting):
                 yield f"graph {search_id} leaves out additions of {name} for too long: {waiting}"

@@ -14,6 +14,7 @@ from checker.exports import Exports
 from checker.history import Condition, Exchange, Fault, Heartbeat, Report
 from checker.observations import Observations
 from checker.plan import CLONE_SUFFIX
+from checker.probes import REVOKED_NAME
 from checker.promises.cluster import list_final_members
 from checker.study import CANARY_IDENTIFIER_PREFIX, CANARY_VALUES
 from checker.wire import decode_arrays
@@ -661,3 +662,68 @@ def exclude_site_on_slow_link(editor):
     editor.append_slow_part("capped_link", site, "healthy")
     editor.time = start + 1
     editor.append_search(excluded_sites=[{"name": site, "reason": "timeout", "detail": ""}])
+
+
+@register_violation("P1", "after the revocation of its token")
+def serve_revoked_token(editor):
+    editor.append_exchange(REVOKED_NAME, "GET", "/v1/sites", response=b"[]")
+
+
+@register_violation("P4", "uses the budget of a planned refresh")
+def spend_reserved_budget(editor):
+    editor.append_entry(query_id="new", rho=0.25)
+
+
+@register_violation("P4", "gives exploratory searches")
+def exceed_exploratory_quota_of_snapshot(editor):
+    editor.append_entry(kind="exploratory", query_id="new", rho=0.07)
+
+
+@register_violation("P6", "skips tests, but no cohort")
+def skip_test_without_a_spent_quota(editor):
+    roster = {"sites": [{"cohorts": [{"cohort_id": "never charged"}]}]}
+    editor.append_read("/v1/rosters/planted", roster)
+    editor.append_search(
+        editor.graph | {"roster_version": "planted", "skipped_tests": [{"x": "a", "y": "b"}]}
+    )
+
+
+@register_violation("P5", "are a quorum")
+def pause_for_one_site(editor):
+    settings = editor.status["settings"] | {"quorum": {"site_fraction": 0.5, "record_fraction": 0.3}}
+    excluded = [{"name": editor.plan.tiny_site, "reason": "over_budget", "detail": ""}]
+    editor.append_search(state="paused", settings=settings, excluded_sites=excluded)
+
+
+@register_violation("P5", "stored-only search planted waits for a site")
+def ask_site_in_stored_only_search(editor):
+    settings = editor.status["settings"] | {"kind": "stored_only"}
+    editor.append_search(settings=settings, progress={"pending_sites": editor.graph["sites"]})
+
+
+@register_violation("P2", "does not have the cohorts of the official graph")
+def drop_site_from_stored_only_search(editor):
+    settings = editor.graph["settings"] | {"kind": "stored_only"}
+    editor.append_search(
+        editor.graph | {"settings": settings, "sites": [], "excluded_sites": []}, settings=settings
+    )
+
+
+@register_violation("P5", "was excluded as snapshot_changed without such a cause")
+def exclude_site_that_dropped_an_unused_pool(editor):
+    """The search started with the release after the dropped one, for which the site must still answer."""
+    site = editor.plan.tiny_site
+    offer = next(offer for item, offer in editor.observations.offers if item.actor == site and offer.cohorts)
+
+    def append_offer(previous_id, current_id):
+        cohorts = (replace(offer.cohorts[0], cohort_id=current_id),)
+        quotas = (messages.CohortQuota(previous_id, 0.1, 0.0),)
+        pooled = replace(offer, cohorts=cohorts, quotas=quotas, frozen_cohorts=offer.cohorts)
+        editor.append_exchange(site, "PUT", messages.OFFER_PATH, messages.encode_message(pooled), 204)
+
+    append_offer("first", "second")
+    editor.append_exchange("official", "PUT", "/v1/searches/planted", b"{}", status=503)
+    submission_time = editor.time
+    append_offer("second", "third")
+    excluded = [{"name": site, "reason": "snapshot_changed", "detail": ""}]
+    editor.append_search(submitted_at=submission_time, excluded_sites=excluded)

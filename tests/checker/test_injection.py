@@ -18,16 +18,15 @@ monitor = injection.ImpairmentMonitor(control_path, "node")
 server = socket.create_server(("127.0.0.1", 0))
 injection.install_clock_offset(monitor)
 injection.install_disk_delays(monitor, directory / "disk")
-link_relay.install_link_relays(monitor, {server.getsockname(): "replica"})
+link_relay.install_link_relays(monitor, {server.getsockname(): "replica", ("127.0.0.1", 0): "node"})
 
 def commit_row():
     with sqlite3.connect(directory / "disk" / "database") as connection:
         connection.execute("CREATE TABLE rows (value)")
         connection.execute("INSERT INTO rows VALUES (1)")
 
-def list_hung_disk():
+def end_impairment_later():
     threading.Timer(0.5, os.replace, [directory / "empty.json", control_path]).start()
-    os.listdir(directory / "disk")
 
 def send_bytes():
     socket.create_connection(server.getsockname()).sendall(bytes(5000))
@@ -43,12 +42,13 @@ start = time.monotonic()
     [
         ('{"fsync_delay": 0.5}', "os.fsync(os.open(directory, os.O_RDONLY))"),
         ('{"fsync_delay": 0.5}', "commit_row()"),
-        ('{"is_disk_hung": true}', "list_hung_disk()"),
+        ('{"is_disk_hung": true}', "end_impairment_later(); os.listdir(directory / 'disk')"),
         ('{"link_delay": 0.5}', "send_bytes()"),
+        ('{"is_partitioned": true}', "end_impairment_later(); send_bytes()"),
         ('{"link_bytes_per_second": 10000}', "send_bytes()"),
         ('{"clock_offset": -3600}', "assert time.time() < true_time - 3000; time.sleep(0.5)"),
     ],
-    ids=["fsync", "sqlite_commit", "hung_disk", "link_delay", "link_rate", "clock"],
+    ids=["fsync", "sqlite_commit", "hung_disk", "link_delay", "partition", "link_rate", "clock"],
 )
 def test_impairment_delays_the_operation(tmp_path, impairment, statement):
     program = f"{PROLOGUE}{statement}\nassert time.monotonic() - start > 0.49"

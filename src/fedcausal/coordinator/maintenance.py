@@ -22,7 +22,9 @@ logger = logging.getLogger(__name__)
 
 # How long data that no published graph rests on is kept, in seconds.
 RETENTION = 30 * 86400.0
-_EXPIRY_INTERVAL = 3600.0
+EXPIRY_INTERVAL = 3600.0
+# Seconds from an election to the first expiry.
+EXPIRY_DELAY = 60.0
 # Keeps a Seal command under the payload limit.
 _MAX_SEALED_SEGMENT_COUNT = 10_000
 # A published search is sealed at once, and other segments at this interval.
@@ -56,7 +58,7 @@ class Maintenance:
         self._services, self._writer, self._store = services, writer, services.store
         self._site_service = site_service
         self._started_at = self._sealed_at = self._expired_at = time.monotonic()
-        self._next_expiry_at = self._started_at + 60
+        self._next_expiry_at = self._started_at + EXPIRY_DELAY
 
     async def seal_segments(self) -> None:
         state = self._store.state
@@ -115,7 +117,7 @@ class Maintenance:
         if now > self._next_expiry_at and self._store.state.is_upgraded:
             elapsed, self._expired_at = now - self._expired_at, now
             await self._writer.commit(ExpireUnusedData(RETENTION, elapsed))
-            self._next_expiry_at = now + _EXPIRY_INTERVAL
+            self._next_expiry_at = now + EXPIRY_INTERVAL
             await self.pack_cold_segments()
 
     async def pack_cold_segments(self) -> None:

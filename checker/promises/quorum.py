@@ -1,0 +1,166 @@
+"""P5 for rosters: a search pauses only below its quorum, and excludes a site only for a cause."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from checker.exports import Exports
+from checker.observations import Observations
+from checker.wire import Json
+
+# A site refuses a leader of the earlier release, and its upgrade changes its cohorts' ids.
+_UPGRADE_REASONS = ("other_release", "site_error", "snapshot_changed")
+# In seconds: a site can refuse a cohort just before it sends the offer without it.
+_OFFER_DELAY = 1.0
+# The quorum is measured on noisy counts.
+_RECORD_FRACTION_TOLERANCE = 0.005
+
+
+def check_quorums(observations: Observations, exports: Exports) -> Iterator[str]:
+    for search_id, graph in observations.graphs.items():
+        if graph["settings"]["kind"] != "stored_only":
+            yield from _check_quorum(observations, exports, search_id, graph)
+    yield from _check_pauses(observations, exports)
+    yield from _check_exclusions(observations)
+
+
+def _check_pauses(observations: Observations, exports: Exports) -> Iterator[str]:
+    """The analysts cancel a search that is paused for lack of budget, so such a pause must be justified."""
+    pauses = {
+        (search_id, frozenset(site["name"] for site in status["excluded_sites"])): status["settings"]
+        for search_id, reads in observations.statuses.items()
+        for _, status in reads
+        if status["state"] == "paused" and status["excluded_sites"]
+    }
+    sites = set(observations.plan.eligible_sites)
+    for (search_id, absent), settings in pauses.items():
+        baselines = sites, sites - {observations.plan.withdrawing_site}
+        if all(_is_certain_quorum(observations, exports, settings, item, absent) for item in baselines):
+            yield f"search {search_id} paused, but the sites other than {sorted(absent)} are a quorum"
+
+
+def _is_certain_quorum(
+    observations: Observations, exports: Exports, settings: Json, submitted: set[str], absent: frozenset[str]
+) -> bool:
+    """A site without a count is taken to be of average size, so no absent site counts for less."""
+    directory, quorum, kept = observations.directory, settings["quorum"], submitted - absent
+    paths = {site: directory.get_export_path(site) for site in submitted}
+    sizes = {site: exports.count_records(path) for site, path in paths.items()}
+    kept_count = sum(sizes[site] for site in kept)
+    for site in submitted.intersection(observations.plan.growing_sites):
+        sizes[site] += exports.count_records(directory.get_addition_paths(site)[0])
+    total_count = sum(sizes[site] if site in kept else max(sizes.values()) for site in submitted)
+    kept_names = {name for site in kept for name in exports.read_columns(paths[site])}
+    return (
+        len(kept) >= quorum["site_fraction"] * len(submitted)
+        and kept_count >= (quorum["record_fraction"] + _RECORD_FRACTION_TOLERANCE) * total_count
+        and all(exports.read_columns(path).keys() <= kept_names for path in paths.values())
+    )
+
+
+def _check_quorum(observations: Observations, exports: Exports, search_id: str, graph: Json) -> Iterator[str]:
+    plan, submitted_at = observations.plan, observations.get_submission_interval(search_id)[1]
+    baselines = [set(plan.eligible_sites)]
+    if any(fault.kind == "withdrawal" and fault.time < submitted_at for fault in observations.history.faults):
+        baselines.append(baselines[0] - {plan.withdrawing_site})
+    failures = [_find_quorum_failure(observations, exports, search_id, graph, sites) for sites in baselines]
+    if all(failures):
+        yield f"search {search_id} published with sites {graph['sites']} instead of pausing: {failures[0]}"
+
+
+def _find_quorum_failure(
+    observations: Observations, exports: Exports, search_id: str, graph: Json, submitted: set[str]
+) -> str | None:
+    quorum, kept = graph["settings"]["quorum"], submitted & set(graph["sites"])
+    if len(kept) < quorum["site_fraction"] * len(submitted) - 1e-9:
+        return f"{len(kept)} of {len(submitted)} sites are below {quorum}"
+    columns = {site: exports.read_columns(observations.directory.get_export_path(site)) for site in submitted}
+    # The coordinator knows a site's size only from its count answer.
+    submitted_at = observations.get_submission_interval(search_id)[0]
+    counted_sites = {
+        release.site
+        for release in observations.releases
+        if release.query["type"] == "count"
+        and release.exchange.is_success
+        and release.exchange.end < submitted_at
+    }
+    if counted_sites | kept >= submitted:
+        sizes = {
+            site: exports.count_records(observations.directory.get_export_path(site)) for site in submitted
+        }
+        # An added cohort counts against the quorum only once its count is known.
+        for site in kept & _list_faulted_nodes(observations, "added_cohort"):
+            sizes[site] += exports.count_records(observations.directory.get_addition_paths(site)[0])
+        fraction = sum(sizes[site] for site in kept) / sum(sizes.values())
+        if fraction < quorum["record_fraction"] - _RECORD_FRACTION_TOLERANCE:
+            return f"{fraction:.1%} of the records are below {quorum}"
+    lost_names = {name for site in submitted for name in columns[site]}
+    lost_names -= {
+        name
+        for site in graph["sites"]
+        for name in exports.read_columns(observations.directory.get_export_path(site))
+    }
+    if lost_names := lost_names & set(graph["settings"]["variables"] or lost_names):
+        return f"variables {sorted(lost_names)} are lost"
+    return None
+
+
+def _list_faulted_nodes(observations: Observations, kind: str) -> set[str]:
+    return {fault.node for fault in observations.history.faults if kind in (fault.kind, fault.detail)}
+
+
+def _check_exclusions(observations: Observations) -> Iterator[str]:
+    """An exclusion needs a cause in the history. No fault here justifies any other reason."""
+    causes: set[tuple[str, str]] = {
+        (exchange.actor, refusal.reason)
+        for exchange, submission in observations.submissions
+        for refusal in submission.refusals
+        if refusal.reason in ("over_budget", "too_few_records")
+    }
+    reasons = {"withdrawal": "withdrawn", "new_snapshot": "snapshot_changed"}
+    causes |= {
+        (fault.node, reasons[fault.kind]) for fault in observations.history.faults if fault.kind in reasons
+    }
+    if observations.rollback:
+        causes |= {(site, "unconfirmed") for site in _list_faulted_nodes(observations, "offline")}
+    upgraded_nodes = _list_faulted_nodes(observations, "upgrade")
+    causes |= {(site, reason) for site in upgraded_nodes for reason in _UPGRADE_REASONS}
+    # A wiped site, or a clone, does not have the cohorts that were added.
+    reverted_sites = _list_faulted_nodes(observations, "wipe") | _list_faulted_nodes(observations, "clone")
+    causes |= {
+        (site, "snapshot_changed")
+        for site in reverted_sites & _list_faulted_nodes(observations, "added_cohort")
+    }
+    exclusions = {
+        (site["name"], site["reason"]): f"{search_id}: {site['detail']}"
+        for search_id, reads in observations.statuses.items()
+        for exchange, status in reads
+        for site in status["excluded_sites"]
+        if site["reason"] != ("not_stored" if status["settings"]["kind"] == "stored_only" else "timeout")
+        and not (
+            site["reason"] == "snapshot_changed"
+            and _was_pool_dropped(observations, search_id, site["name"], exchange.end)
+        )
+    }
+    for site, reason in sorted(exclusions.keys() - causes):
+        yield f"site {site} was excluded as {reason} without such a cause, in {exclusions[site, reason]}"
+
+
+def _was_pool_dropped(observations: Observations, search_id: str, site: str, end: float) -> bool:
+    """A site answers for a pool's current and previous release, so a search can outlive the one it uses."""
+    start = observations.get_submission_interval(search_id)[0]
+    offers = [
+        (item, offer) for item, offer in observations.offers if item.actor == site and offer.frozen_cohorts
+    ]
+    used_ids = {
+        cohort.cohort_id
+        for offer in observations.list_valid_offers(search_id, site)
+        for cohort in offer.cohorts
+    }
+    return any(
+        start < exchange.end
+        and exchange.start < end + _OFFER_DELAY
+        and used_ids.intersection(earlier.answerable_ids)
+        - {item.cohort_id for item in earlier.frozen_cohorts}
+        - set(later.answerable_ids)
+        for (_, earlier), (exchange, later) in pairwise(offers)
+    )
