@@ -21,6 +21,10 @@ class SeparationOracle:
     # Hidden nodes on which every test is conditioned.
     selection_nodes: tuple[int, ...] = ()
 
+    @property
+    def table_precisions(self) -> NDArray[np.float64]:
+        return np.full(len(self.site_variables), 1e300)
+
     def pool_correlations(self, replicate: int) -> Correlations:
         return self._correlations
 

@@ -26,6 +26,7 @@ from fedcausal.runtime.garbage_collection import reduce_collection_frequency
 @dataclass(frozen=True)
 class _AnswerTester:
     site_variables: NDArray[np.bool_]
+    table_precisions: NDArray[np.float64]
     correlations: CorrelationPool
     rule: VerdictRule
 
@@ -42,7 +43,7 @@ def create_tester(
     """Return a tester that decides every test that it runs."""
     engine = inspector.load_engine()
     rule = inspector.create_verdict_rule(thresholds, decide_batch or inspector.decide_batch)
-    return _AnswerTester(engine.site_variables, engine.correlations, rule)
+    return _AnswerTester(engine.site_variables, engine.row_level.table_precisions, engine.correlations, rule)
 
 
 def run_analysis(

@@ -35,7 +35,7 @@ class TestBatch:
     y: NDArray[np.int16]  # shape (count,)
     z: NDArray[np.int16]  # shape (count, width), each row ascending, then NO_VARIABLE
     # Further variables that a site must hold to contribute, laid out like `z`. Two tests with the
-    # same union of x, y, z and restriction use the same sites. The width is usually 0.
+    # same union of x, y, z and restriction use the same sites, and the same table. The width is usually 0.
     restriction: NDArray[np.int16]
     method: Method = Method.MOMENT
 
@@ -111,6 +111,10 @@ class Tester(Protocol):
     @property
     def site_variables(self) -> NDArray[np.bool_]:
         """Shape (site_count, variable_count): which sites hold usable data on which variables."""
+
+    @property
+    def table_precisions(self) -> NDArray[np.float64]:
+        """For each site: the inverse of the variance that the noise of one cell of a table adds to an effect."""
 
     def pool_correlations(self, replicate: int) -> Correlations:
         """May be called from several threads at once."""

@@ -15,13 +15,14 @@ from fedcausal.answers.checks import check_answer
 from fedcausal.coordinator.storage.answer_segments import decode_answer_segment
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.messages import HEADER, Call, InvalidAnswerError, Message, Reply, Task
+from fedcausal.method.rowlevel.engine import create_query
 from fedcausal.protocol.answers import AnswerKey, SignedAnswer
 from fedcausal.protocol.encoding import Arrays, compute_digest, decode_arrays
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import Query, compute_query_id
 from fedcausal.protocol.roster import TEST_CODE_VERSION, Roster
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery, get_row_level_rho
+from fedcausal.protocol.rowlevel_queries import get_row_level_rho
 
 _DECODER: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(Task | Reply)
 _PROGRESS_INTERVAL = 0.1
@@ -177,7 +178,7 @@ class ReplicaAnswerSource:
         """Return the row-level tests that need an answer which the search may not buy."""
         query_ids, rhos = {}, defaultdict[tuple[str, str], dict[str, float]](dict)
         for test, keys in tests.items():
-            query = RowLevelQuery(test.x, test.y, test.given)
+            query = create_query(self._dictionary, test)
             query_id = query_ids[test] = compute_query_id(query)
             for key in keys:
                 cohort = self._cohorts[key.site, key.cohort_id]

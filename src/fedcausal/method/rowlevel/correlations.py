@@ -87,13 +87,15 @@ def compute_regression_correlations(answers: Sequence[Arrays]) -> Correlations:
     )
 
 
-def get_strata(answers: Sequence[Arrays]) -> tuple[Matrix, Matrix]:
-    """Return the counts of table answers with the axes (cohort, x, y, stratum), and their noise deviations.
+def get_strata(counts: Matrix, deviations: Matrix, axes: Sequence[int]) -> tuple[Matrix, Matrix]:
+    """Return tables with the axes (cohort, x, y, stratum), and the deviations of their noise.
 
-    A stratum whose total is within the noise has zeros.
+    `axes` selects x, y and the conditioners among the variables of `counts`. The others are summed over, which
+    is exact because counts are integers. A stratum whose total is within the noise has zeros.
     """
-    counts, deviations = stack_answers(answers, "counts"), stack_answers(answers, "noise_deviation")[:, 0]
-    strata = counts.reshape(*counts.shape[:3], -1)
+    margins = np.einsum(counts, range(counts.ndim), [0, *(axis + 1 for axis in axes)])
+    strata = np.ascontiguousarray(margins).reshape(*margins.shape[:3], -1)
+    deviations = deviations * math.sqrt(counts.size // strata.size)
     limits = np.maximum(_NOISE_MARGIN * deviations * math.sqrt(strata.shape[1] * strata.shape[2]), 1.0)
     return strata * (np.einsum("cijs->cs", strata) > limits[:, None])[:, None, None], deviations
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from fedcausal.method.search.result import Progress, ProgressCallback
 from fedcausal.method.search.skeleton import Request, Result, Steps, create_outcomes
-from fedcausal.protocol.tester import NO_VARIABLE, TestBatch, Tester, TestOutcomes
+from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch, Tester, TestOutcomes
 from fedcausal.runtime.key_index import KeyIndex, hash_keys
 
 
@@ -51,7 +51,10 @@ class Driver:
             requests = {replicate: request for replicate, request in advanced if request is not None}
             if not requests:
                 return results
-            pending = dict(zip(requests, self._run_tests(requests), strict=True))
+            pending = dict.fromkeys(requests)
+            for method in Method:
+                if selected := {key: item for key, item in requests.items() if item.batch.method == method}:
+                    pending.update(zip(selected, self._run_tests(selected), strict=True))
 
     def _run_tests(self, requests: dict[int, Request]) -> list[TestOutcomes]:
         batch = _concatenate_batches([request.batch for request in requests.values()])

@@ -10,10 +10,10 @@ from fedcausal.method.search import iod
 from fedcausal.method.search.audit import audit_edges
 from fedcausal.method.search.driver import Driver
 from fedcausal.method.search.knowledge import IndexedKnowledge
-from fedcausal.method.search.refinement import ROUND_COUNT, Refiner
+from fedcausal.method.search.refinement import refine_draft
 from fedcausal.method.search.report import Reporter
 from fedcausal.method.search.result import ProgressCallback, SearchResult
-from fedcausal.method.search.run import draft_graph, finish_graph, revise_draft
+from fedcausal.method.search.run import draft_graph, finish_graph
 from fedcausal.method.search.sets import SiteCoverage
 from fedcausal.method.search.skeleton import Problem, Steps, create_outcomes, request_tests
 from fedcausal.method.search.support import measure_support
@@ -35,23 +35,16 @@ def search_graph(
     check_settings(settings, dictionary)
     driver = Driver(tester, pool, report_progress)
     problem = driver.run_steps(_define_problem(tester, dictionary, settings))
-    draft, row_level_tests = driver.run_steps(draft_graph(problem)), None
+    draft = driver.run_steps(draft_graph(problem))
     if settings.algorithm == "iod":
         draft = driver.run_steps(iod.test_all_subsets(draft))
-    refiner = Refiner(dictionary, tester.site_variables)
-    for round_index in range(ROUND_COUNT):
-        was_edge, driver.edge_count = draft.skeleton.is_edge.copy(), int(draft.skeleton.is_edge.sum()) // 2
-        row_level_tests = driver.run_steps(
-            refiner.test_edges(draft.skeleton, draft.is_parent, draft.graph, round_index)
-        )
-        draft = driver.run_steps(revise_draft(draft, row_level_tests))
-        if np.array_equal(was_edge, draft.skeleton.is_edge):
-            break
+    driver.edge_count = int(draft.skeleton.is_edge.sum()) // 2
+    draft = driver.run_steps(refine_draft(draft, dictionary, tester))
     run = driver.run_steps(finish_graph(draft))
     graphs = (
         driver.run_steps(iod.find_consistent_graphs(run.skeleton)) if settings.algorithm == "iod" else None
     )
-    support = measure_support(driver, tester, draft, row_level_tests)
+    support = measure_support(driver, tester, draft)
     driver.run_steps(audit_edges(run))
     result = Reporter(dictionary.names, run, support, driver).create_result()
     return result if graphs is None else iod.add_consistent_graphs(result, graphs, dictionary.names)

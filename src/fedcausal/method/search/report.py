@@ -30,7 +30,7 @@ from fedcausal.method.search.skeleton import PairTests, list_pairs
 from fedcausal.method.search.support import Support
 from fedcausal.protocol.graph_document import Conflict, Edge, Grade, MarkName, MarkReason, Separation, TestKey
 from fedcausal.protocol.test_keys import METHOD_NAMES
-from fedcausal.protocol.tester import Verdict
+from fedcausal.protocol.tester import Method, Verdict
 
 MAX_CONFLICTS_PER_VARIABLE = 2
 MARK_NAMES: dict[int, MarkName] = {CIRCLE: "circle", ARROW: "arrow", TAIL: "tail"}
@@ -84,12 +84,18 @@ class Reporter:
 
     def _name_tests(self, tests: PairTests, x: Indices, y: Indices) -> list[TestKey | None]:
         rows = zip(
-            x, y, self._name_sets(tests.sets[x, y]), tests.methods[x, y], tests.is_set[x, y], strict=True
+            x, y, self._name_sets(tests.sets[x, y]), self._name_restrictions(tests, x, y), tests.methods[x, y], tests.is_set[x, y], strict=True
         )
         return [
-            TestKey(self._names[a], self._names[b], given, (), METHOD_NAMES[method]) if is_set else None
-            for a, b, given, method, is_set in rows
+            TestKey(self._names[a], self._names[b], given, restriction, METHOD_NAMES[method]) if is_set else None
+            for a, b, given, restriction, method, is_set in rows
         ]
+
+    def _name_restrictions(self, tests: PairTests, x: Indices, y: Indices) -> list[tuple[str, ...]]:
+        names: list[tuple[str, ...]] = [()] * len(x)
+        for row in np.flatnonzero(tests.methods[x, y] == Method.ROW_LEVEL).tolist():
+            names[row] = self._get_names(sorted(tests.restrictions[x[row], y[row]]))
+        return names
 
     def _list_separations(self) -> tuple[Separation, ...]:
         weakest, pairs = self._skeleton.weakest, list_pairs(self._skeleton.is_separated & ~self._is_listed)
@@ -98,7 +104,7 @@ class Reporter:
                 Separation,
                 *(self._get_names(ends.tolist()) for ends in pairs),
                 self._name_sets(weakest.sets[pairs]),
-                [()] * len(pairs[0]),
+                self._name_restrictions(weakest, *pairs),
                 map(METHOD_NAMES.__getitem__, weakest.methods[pairs].tolist()),
                 weakest.outcomes.effect_upper[pairs].tolist(),
                 weakest.outcomes.site_specific[pairs].tolist(),
@@ -203,11 +209,12 @@ class Reporter:
             self._name_sets(comparison.separators),
             self._name_sets(comparison.connectors),
         )
+        tables = self._name_restrictions(self._skeleton.weakest, triples[:, 0], triples[:, 2])
         for row, triple in enumerate(triples.tolist()):
             (x, middle, y), is_collider = self._get_names(triple), comparison.is_collider[row]
             method = METHOD_NAMES[self._skeleton.weakest.methods[triple[0], triple[2]]]
             restriction = (middle,) * bool(comparison.is_restricted[row])
-            keys.append(TestKey(x, y, separators[row], restriction if is_collider else (), method))
+            keys.append(TestKey(x, y, separators[row], tables[row] or restriction * bool(is_collider), method))
             if comparison.is_indirect[row]:
                 keys += [TestKey(min(end, middle), max(end, middle), separators[row]) for end in (x, y)]
             else:

@@ -17,7 +17,7 @@ from fedcausal.method.search.marks import CIRCLE, Graph
 from fedcausal.method.search.order import Proposal, propose_order
 from fedcausal.method.search.orientation import Orientation, complete_orientation
 from fedcausal.method.search.parents import repeat_separations, test_parents
-from fedcausal.method.search.refinement import RowLevelTests, apply_row_level_tests
+from fedcausal.method.search.row_level import repeat_row_level_tests
 from fedcausal.method.search.separators import NO_OBSTACLE, find_obstacles, remove_edges
 from fedcausal.method.search.skeleton import Problem, Skeleton, Steps
 from fedcausal.protocol.tester import Correlations
@@ -49,9 +49,7 @@ def draft_graph(problem: Problem) -> Steps[Draft]:
     return Draft(skeleton, proposal.order, is_parent, *(yield from remove_edges(skeleton, is_parent)))
 
 
-def replicate_draft(
-    original: Draft, correlations: Correlations, row_level_tests: RowLevelTests | None
-) -> Steps[Draft]:
+def replicate_draft(original: Draft, correlations: Correlations) -> Steps[Draft]:
     """Draft a replicate, starting from the order, the separating sets and the parents of `original`."""
     problem = original.skeleton.problem
     order, is_parent = propose_order(
@@ -60,16 +58,8 @@ def replicate_draft(
     skeleton = Skeleton(problem, Proposal(order, is_parent))
     yield from repeat_separations(skeleton, original.skeleton)
     is_parent = yield from test_parents(skeleton, Proposal(order, is_parent | original.is_parent))
-    if row_level_tests is not None:
-        apply_row_level_tests(skeleton, row_level_tests)
+    yield from repeat_row_level_tests(skeleton, original.skeleton)
     return Draft(skeleton, order, is_parent, *(yield from remove_edges(skeleton, is_parent)))
-
-
-def revise_draft(draft: Draft, row_level_tests: RowLevelTests) -> Steps[Draft]:
-    if not apply_row_level_tests(draft.skeleton, row_level_tests):
-        return draft
-    facts, graph = yield from remove_edges(draft.skeleton, draft.is_parent)
-    return draft._replace(facts=facts, graph=graph)
 
 
 def finish_graph(draft: Draft) -> Steps[Run]:

@@ -11,7 +11,6 @@ from fedcausal.graph.bitsets import count_words
 from fedcausal.method.covariances import Indices
 from fedcausal.method.parameters import MAX_CHANCE_CANCELLATION, MAX_PROPOSED_BOUND, POWER_LOSS_RATIO
 from fedcausal.method.search.knowledge import IndexedKnowledge
-from fedcausal.method.search.knob import K
 from fedcausal.method.search.order import Proposal
 from fedcausal.method.search.sets import Sets, SiteCoverage, convert_to_rows, create_singletons
 from fedcausal.protocol.tester import Correlations, Method, TestBatch, TestOutcomes, Verdict, create_batch
@@ -79,6 +78,8 @@ class PairTests:
         self.sets = np.zeros((*shape, problem.word_count), np.uint64)
         self.methods = np.zeros(shape, np.uint8)
         self.outcomes = create_outcomes(*shape)
+        # Of the pairs whose method is ROW_LEVEL.
+        self.restrictions: dict[tuple[int, int], frozenset[int]] = {}
 
     def store_tests(
         self, x: Indices, y: Indices, sets: Sets, outcomes: TestOutcomes, method: Method = Method.MOMENT

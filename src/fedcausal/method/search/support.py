@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 from fedcausal.method.covariances import Floats
 from fedcausal.method.search.driver import Driver
 from fedcausal.method.search.marks import ARROW, TAIL
-from fedcausal.method.search.refinement import RowLevelTests
 from fedcausal.method.search.run import Draft, finish_graph, replicate_draft
 from fedcausal.method.search.skeleton import Steps
 from fedcausal.protocol.tester import Tester, Verdict
@@ -28,14 +27,12 @@ class Support(NamedTuple):
     tails: Floats
 
 
-def measure_support(
-    driver: Driver, tester: Tester, original: Draft, row_level_tests: RowLevelTests | None
-) -> Support:
-    """A replicate reuses `row_level_tests`, and asks for no others."""
+def measure_support(driver: Driver, tester: Tester, original: Draft) -> Support:
+    """A replicate reuses the row-level tests of `original`, and asks for no others."""
     problem = original.skeleton.problem
 
     def run_replicate(replicate: int) -> Steps[NDArray[np.bool_]]:
-        draft = yield from replicate_draft(original, tester.pool_correlations(replicate), row_level_tests)
+        draft = yield from replicate_draft(original, tester.pool_correlations(replicate))
         skeleton, orientation, _, _ = yield from finish_graph(draft)
         is_dependent = np.where(
             skeleton.doubtful.is_set,

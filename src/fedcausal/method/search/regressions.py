@@ -1,0 +1,84 @@
+"""Chooses the edges whose tests are repeated as regressions at the sites."""
+
+from collections.abc import Iterator
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.method.parameters import MIN_CURVED_CORRELATION, MIN_PROPOSED_EFFECT
+from fedcausal.method.search.marks import ARROW, Graph
+from fedcausal.method.search.row_level import Allowance, RowLevelKey, pack_sets, request_keys
+from fedcausal.method.search.sets import convert_to_rows
+from fedcausal.method.search.skeleton import Skeleton, Steps, list_pairs
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.rowlevel_queries import (
+    MAX_CONDITIONER_COUNT,
+    REGRESSION_COST,
+    RowLevelQuery,
+    is_table_query,
+    is_within_limits,
+)
+from fedcausal.protocol.tester import Method, Verdict
+
+# A regression is a pass over a site's rows for each stage of its fit, so these set the time at large sites.
+_MAX_REGRESSION_COUNT = 16
+
+
+class RegressionPlanner:
+    def __init__(self, dictionary: Dictionary) -> None:
+        self._dictionary = dictionary
+        self._planned: list[RowLevelKey] = []
+
+    def plan_keys(
+        self, skeleton: Skeleton, is_parent: NDArray[np.bool_], graph: Graph, allowance: Allowance, share: float
+    ) -> Steps[list[RowLevelKey]]:
+        """Return new tests of the edges whose effect is small beside what their conditioners explain."""
+        problem, size = skeleton.problem, len(skeleton.is_edge)
+        keys = list(filter(self._is_new_regression, dict.fromkeys(_list_keys(skeleton, is_parent, graph))))
+        x, y = np.array([key[:2] for key in keys], np.int64).reshape(-1, 2).T.copy()
+        sets = pack_sets([key.given for key in keys], size)
+        is_valid = ~(skeleton.find_determined(x, sets) | skeleton.find_determined(y, sets))
+        rows = np.flatnonzero(is_valid & (problem.coverage.count_holders(x, y, sets) > 0))
+        keys, x, y, given = [keys[row] for row in rows], x[rows], y[rows], convert_to_rows(sets[rows])
+        moments = yield request_keys(keys, size, Method.MOMENT)
+        # Interactions and selection create an effect only through conditioners that both ends depend on.
+        associations = problem.marginals.effect.astype(np.float64)
+        paths = np.sqrt(associations[x[:, None], given] * associations[y[:, None], given]) * (given >= 0)
+        explained = np.cumsum(np.pad(paths, ((0, 0), (1, 0))), axis=1)[:, -1] ** 2
+        ratios = moments.effect / (explained + MIN_PROPOSED_EFFECT)
+        # Where moments find an end fixed, a regression would only compare its own errors.
+        is_useful = (moments.verdict != Verdict.UNTESTABLE) & (moments.effect_upper < 1)
+        is_useful &= (explained > 0) | (moments.verdict == Verdict.INDEPENDENT)
+        # A regression has too little power against a U-shape to contradict one.
+        is_useful &= ~(moments.is_nonlinear & (moments.effect_lower > MIN_CURVED_CORRELATION))
+        planned_count = len(self._planned)
+        for row in np.flatnonzero(is_useful)[np.argsort(ratios[is_useful], kind="stable")].tolist():
+            key = keys[row]
+            if len(self._planned) + 1 <= share * _MAX_REGRESSION_COUNT and allowance.charge_query(
+                (key.x, key.y, *key.given), REGRESSION_COST, share
+            ):
+                self._planned.append(key)
+        return self._planned[planned_count:]
+
+    def _is_new_regression(self, key: RowLevelKey) -> bool:
+        x, y, *given = (self._dictionary.names[variable] for variable in (key.x, key.y, *key.given))
+        query = RowLevelQuery(x, y, tuple(given))
+        is_regression = is_within_limits(self._dictionary, query) and not is_table_query(self._dictionary, query)
+        return is_regression and key not in self._planned
+
+
+def _list_keys(skeleton: Skeleton, is_parent: NDArray[np.bool_], graph: Graph) -> Iterator[RowLevelKey]:
+    """Yield each edge with its weakest test's set, and with each end's possible parents."""
+    associations = skeleton.problem.marginals.effect
+    may_be_parent = skeleton.is_edge & (graph.marks != ARROW)
+    # Many neighbours with circles may all be children, which as proxies would hide their parent's edge.
+    has_few = may_be_parent.sum(axis=1, keepdims=True) <= 3
+    is_member = may_be_parent & (has_few | is_parent | (graph.marks.T == ARROW))
+    pairs = list_pairs(skeleton.is_edge & ~skeleton.is_required)
+    max_count = min(MAX_CONDITIONER_COUNT, skeleton.problem.max_depth)
+    for x, y, tested in zip(*pairs, convert_to_rows(skeleton.weakest.sets[pairs]), strict=True):
+        pools = [np.flatnonzero(is_member[b]) for a, b in ((x, y), (y, x)) if may_be_parent[b, a]]
+        for pool in (tested[tested >= 0], *pools):
+            pool = pool[(pool != x) & (pool != y)]
+            given = pool[np.argsort(-associations[x, pool] * associations[y, pool], kind="stable")]
+            yield RowLevelKey(int(x), int(y), frozenset(given[:max_count].tolist()))

@@ -1,0 +1,133 @@
+"""Chooses contingency tables, and searches each for the sets that separate its pairs.
+
+Moments miss the interactions of a discrete variable's parents. A table of the variable and its neighbours has
+them all, and one answer serves every test among its variables. See journal/family-tables.md.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from itertools import combinations
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.method.covariances import Floats, Indices
+from fedcausal.method.parameters import MIN_PROPOSED_EFFECT
+from fedcausal.method.search.knob import K
+from fedcausal.method.search.marks import ARROW, Graph
+from fedcausal.method.search.row_level import Allowance, RowLevelKey, list_set_members
+from fedcausal.method.search.skeleton import Skeleton, list_pairs
+from fedcausal.protocol.rowlevel_queries import MAX_CONDITIONER_COUNT, MAX_TABLE_CELL_COUNT, TABLE_COST
+from fedcausal.protocol.tester import Method, Verdict
+
+
+class Trial(NamedTuple):
+    """A pair, and the members of a table among which its separator is sought."""
+
+    x: int
+    y: int
+    members: frozenset[int]
+    # Members that are in every set.
+    fixed: frozenset[int]
+    table: frozenset[int] = frozenset()
+
+    def create_key(self, given: frozenset[int]) -> RowLevelKey:
+        return RowLevelKey(self.x, self.y, given, self.table - given - {self.x, self.y})
+
+    def list_first_keys(self, skeleton: Skeleton) -> list[RowLevelKey]:
+        """Return the tests given all members, given each two, and given the set of a doubtful test."""
+        pair, free = (min(self.x, self.y), max(self.x, self.y)), sorted(self.members - self.fixed)
+        sets = [self.members, *map(self.fixed.union, combinations(free, 2))]
+        if skeleton.doubtful.is_set[pair]:
+            sets.append(list_set_members(skeleton.doubtful.sets[pair]) & self.members | self.fixed)
+        return list(map(self.create_key, sets))
+
+    def list_next_keys(self, given: frozenset[int]) -> list[RowLevelKey]:
+        return [self.create_key(given ^ {member}) for member in sorted(self.members - self.fixed)]
+
+
+class TablePlanner:
+    def __init__(self, level_counts: Indices, site_variables: NDArray[np.bool_], precisions: Floats) -> None:
+        """`precisions` has, for each site, the inverse variance that one cell's noise adds to an effect."""
+        self._level_counts, self._site_variables, self._precisions = level_counts, site_variables, precisions
+        self._tables: list[frozenset[int]] = []
+        self._planned: set[Trial] = set()
+
+    def plan_trials(self, skeleton: Skeleton, graph: Graph, allowance: Allowance, share: float) -> list[Trial]:
+        """Return new trials, the most urgent first, while `share` of the allowance covers their tables."""
+        candidates = [*self._list_edge_trials(skeleton, graph)]
+        if share < 1:
+            # A restored edge needs a later round, in which its ends' tables can refute it.
+            candidates += self._list_separation_trials(skeleton)
+        trials = []
+        for _, trial in sorted(candidates, key=lambda candidate: candidate[0]):
+            variables = trial.members | {trial.x, trial.y}
+            if trial in self._planned:
+                continue
+            tables = [table for table in self._tables if table >= variables]
+            table = min(tables, key=self._compute_variance, default=variables)
+            if not tables or self._compute_variance(table) > max(
+                self._compute_variance(variables), self._get_variance_limit(skeleton, trial.x, trial.y)
+            ):
+                if not allowance.charge_query(variables, TABLE_COST, share):
+                    continue
+                self._tables.append(table := variables)
+            self._planned.add(trial)
+            trials.append(trial._replace(table=table))
+        return trials
+
+    def _compute_variance(self, variables: frozenset[int] | Sequence[int]) -> float:
+        """Return the variance that a table's noise adds to an effect, or infinity without such a table."""
+        indices = list(variables)
+        cell_count = math.prod(self._level_counts[indices].tolist())
+        precision = math.fsum(self._precisions[self._site_variables[:, indices].all(axis=1)])
+        return cell_count / precision if precision and cell_count <= MAX_TABLE_CELL_COUNT else math.inf
+
+    @staticmethod
+    def _get_variance_limit(skeleton: Skeleton, x: int, y: int) -> float:
+        return (float(skeleton.weakest.outcomes.effect_upper[min(x, y), max(x, y)]) / K("VL",20)) ** 2
+
+    def _list_edge_trials(self, skeleton: Skeleton, graph: Graph) -> Iterator[tuple[float, Trial]]:
+        """Yield each end's most relevant neighbours. An effect that is small beside theirs is urgent."""
+        problem, weakest, is_discrete = skeleton.problem, skeleton.weakest, self._level_counts > 0
+        associations, effects = problem.marginals.effect, weakest.outcomes.effect + weakest.outcomes.effect.T
+        is_edge = skeleton.is_edge & np.outer(is_discrete, is_discrete)
+        max_count = min(MAX_CONDITIONER_COUNT, problem.max_depth)
+        for y, x in np.argwhere(is_edge & ~skeleton.is_required).tolist():
+            is_allowed = is_edge[y] & problem.knowledge.may_precede[:, y] & (np.arange(len(is_edge)) != x)
+            neighbors = np.flatnonzero(is_allowed)
+            paths = np.sqrt(effects[y, neighbors] * (associations[x, neighbors] + K("AO",MIN_PROPOSED_EFFECT)))
+            paths *= np.where(graph.marks[y, neighbors] == ARROW, K("CH",0.5), 1)
+            members, explained, limit = [], 0.0, self._get_variance_limit(skeleton, x, y)
+            for index in np.argsort(-paths, kind="stable").tolist():
+                variance = self._compute_variance([x, y, *members, neighbors[index]])
+                if len(members) < max_count and variance < (limit if len(members) >= 2 else math.inf):
+                    members.append(int(neighbors[index]))
+                    explained += float(paths[index])
+            # Given one discrete variable, moments are exact.
+            is_restored = weakest.methods[min(x, y), max(x, y)] == Method.ROW_LEVEL
+            if len(members) >= 2 or (is_restored and self._compute_variance([x, y]) < math.inf):
+                urgency = float(effects[x, y]) / (explained**2 + MIN_PROPOSED_EFFECT)
+                yield urgency, Trial(x, y, frozenset(members), self._select_fixed(skeleton, x, y, members) if is_restored else frozenset())
+
+    @staticmethod
+    def _select_fixed(skeleton: Skeleton, x: int, y: int, members: Sequence[int]) -> frozenset[int]:
+        """An effect that changes sign with a member shows only given it. A common effect depends on both ends."""
+        is_related = (skeleton.problem.marginals.verdict[[x, y]] == Verdict.DEPENDENT).all(axis=0)
+        return frozenset(member for member in members if not is_related[member] and K("FX",1))
+
+    def _list_separation_trials(self, skeleton: Skeleton) -> Iterator[tuple[float, Trial]]:
+        """An effect that differs in sign between strata leaves a trace, and weak false edges near it."""
+        weakest, is_discrete = skeleton.weakest, self._level_counts > 0
+        is_weak = np.triu(skeleton.is_edge) & (weakest.outcomes.effect < MIN_PROPOSED_EFFECT)
+        is_near = (is_weak | is_weak.T).astype(np.float32) @ skeleton.is_edge.astype(np.float32) > 0
+        is_near = (is_near | is_near.T) & skeleton.problem.marginals.is_significant
+        is_open = (is_near | weakest.outcomes.is_significant) & np.outer(is_discrete, is_discrete)
+        is_open &= skeleton.is_separated & (weakest.methods == Method.MOMENT)
+        for x, y in np.column_stack(list_pairs(is_open)).tolist():
+            members = list_set_members(weakest.sets[x, y])
+            if 0 < len(members) <= MAX_CONDITIONER_COUNT and self._compute_variance([x, y, *members]) < math.inf:
+                effect, upper = weakest.outcomes.effect[x, y], weakest.outcomes.effect_upper[x, y]
+                urgency = -effect if weakest.outcomes.is_significant[x, y] else K("SU",1) - effect / upper
+                yield float(urgency), Trial(x, y, members, self._select_fixed(skeleton, x, y, list(members)))
