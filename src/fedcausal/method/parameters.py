@@ -75,6 +75,8 @@ MAX_PROPOSED_BOUND = 0.12
 MAX_CHANCE_CANCELLATION = 0.15
 # An edge is audited if its interval reaches this share above its effect.
 MIN_AUDITED_MARGIN = 0.05
+# A table gains members while its noise is this many times smaller than the effect that it examines.
+TABLE_NOISE_RATIO = 20.0
 # Of two contradicting facts, one is kept only if it is this many times as strong.
 CONFLICT_RATIO = 2.0
 # A variable with less of its variance left than this, given a few others, is named in the notes.

@@ -81,7 +81,7 @@ def decide_triples(skeleton: Skeleton, triples: Indices) -> Steps[Facts]:
     positions = skeleton.positions
     is_expected = (positions[middle] > np.maximum(positions[x], positions[y])) == is_collider
     is_expected &= ~skeleton.is_proposed[x, y]
-    is_expected |= (skeleton.weakest.methods[x, y] == Method.ROW_LEVEL) & (K("RE",1)>0)
+    is_expected |= (skeleton.weakest.methods[x, y] == Method.ROW_LEVEL)
     strengths = lower * _compute_null_densities(separations) * np.where(is_expected, 1, K("PO",.05))
     is_decided &= strengths > K("BF",2)
     if K("OLDS",0): strengths = lower / np.maximum(separations.effect_upper, 1e-6)

@@ -26,11 +26,12 @@ def refine_draft(draft: Draft, dictionary: Dictionary, tester: Tester) -> Steps[
         trials = tables.plan_trials(skeleton, draft.graph, allowance, share)
         keys = yield from regressions.plan_keys(skeleton, draft.is_parent, draft.graph, allowance, share)
         keys = yield from _search_tables(skeleton, trials, keys)
-        apply_row_level_tests(skeleton, keys, (yield request_keys(keys, len(was_edge), Method.ROW_LEVEL)))
-        if np.array_equal(was_edge, skeleton.is_edge):
-            break
-        facts, graph = yield from remove_edges(skeleton, draft.is_parent)
-        draft = draft._replace(facts=facts, graph=graph)
+        outcomes = yield request_keys(keys, len(was_edge), Method.ROW_LEVEL)
+        apply_row_level_tests(skeleton, keys, outcomes)
+        tables.record_outcomes(keys, outcomes)
+        if not np.array_equal(was_edge, skeleton.is_edge):
+            facts, graph = yield from remove_edges(skeleton, draft.is_parent)
+            draft = draft._replace(facts=facts, graph=graph)
     return draft
 
 

@@ -68,7 +68,7 @@ def _store_keys(
     """Store one selected test for each pair: the weakest, or the smallest separator. Return those pairs."""
     x, y, sets = _convert_keys(keys, len(tests.is_set))
     rows = np.flatnonzero(is_stored)
-    ranks = np.where(outcomes.verdict == Verdict.DEPENDENT, outcomes.effect_lower, outcomes.effect_upper + count_members(sets)*K("SM",1))
+    ranks = np.where(outcomes.verdict == Verdict.DEPENDENT, outcomes.effect_lower, outcomes.effect_upper + count_members(sets))
     rows = rows[select_least(x[rows], y[rows], ranks[rows])]
     tests.store_tests(x[rows], y[rows], sets[rows], outcomes.select_rows(rows), Method.ROW_LEVEL)
     for key in map(keys.__getitem__, rows.tolist()):
@@ -85,14 +85,19 @@ def apply_row_level_tests(skeleton: Skeleton, keys: Sequence[RowLevelKey], outco
     x, y, sets = _convert_keys(keys, len(skeleton.is_edge))
     is_edge, weakest = skeleton.is_edge[x, y], skeleton.weakest.get_tests(x, y)[1]
     shown = np.where(weakest.verdict == Verdict.DEPENDENT, weakest.effect, weakest.effect_upper / 2)
-    # Leaving out a site is no evidence against moments.
-    is_contrary = is_edge & np.isin(outcomes.verdict, (Verdict.INDEPENDENT, Verdict.INCONCLUSIVE)) & ~outcomes.site_specific
-    is_contrary &= ~outcomes.is_significant & (outcomes.effect + K("DZ",2) * outcomes.error < shown)
     # An edge of the proposed order needs more power.
     limits = np.maximum(shown, skeleton.problem.marginals.effect[x, y]) / (1 + skeleton.is_proposed[x, y])
-    is_removed = is_contrary & (outcomes.verdict == Verdict.INDEPENDENT) & (2 * outcomes.effect < shown)
-    is_removed &= outcomes.effect + outcomes.bias + K("RZ",NOTABLE_Z) * outcomes.error < np.minimum(shown, limits)
+    limits = np.minimum(shown, limits) - outcomes.bias - NOTABLE_Z * outcomes.error
+    # Leaving out a site is no evidence against moments.
+    is_contrary = is_edge & np.isin(outcomes.verdict, (Verdict.INDEPENDENT, Verdict.INCONCLUSIVE))
+    is_contrary &= ~outcomes.site_specific & ~outcomes.is_significant
+    # Where a test has the power to remove an edge, another draw of its noise might.
+    is_contrary &= (2 * outcomes.effect < shown) | (limits > K("LP",0))
+    is_removed = is_contrary & (outcomes.verdict == Verdict.INDEPENDENT)
+    is_removed &= outcomes.effect < np.minimum(shown / 2, limits)
     is_removed &= ~_find_mutual_removals(keys, is_removed)
+    is_tighter = (outcomes.verdict == Verdict.INDEPENDENT) & (outcomes.effect_upper < weakest.effect_upper)
+    is_removed |= is_tighter & ~is_edge
     # The spread of residuals can differ for other reasons than an edge.
     is_shown = (outcomes.verdict == Verdict.DEPENDENT) & ~outcomes.is_nonlinear
     is_refuted = np.zeros_like(skeleton.is_edge)
@@ -114,7 +119,7 @@ def _find_mutual_removals(keys: Sequence[RowLevelKey], is_removed: NDArray[np.bo
     for x, y, given, _ in compress(keys, is_removed):
         needed[x, y] = needed[y, x] = needed.get((x, y), given) & given
     pairs = {(a, b) for (a, b), members in needed.items() if any(b in needed.get((a, c), ()) for c in members)}
-    return np.array([(x, y) in pairs or (y, x) in pairs for x, y, *_ in keys], np.bool_)& (K("MU",1)>0)
+    return np.array([(x, y) in pairs or (y, x) in pairs for x, y, *_ in keys], np.bool_)
 
 
 def repeat_row_level_tests(skeleton: Skeleton, original: Skeleton) -> Steps[None]:

@@ -13,13 +13,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.method.covariances import Floats, Indices
-from fedcausal.method.parameters import MIN_PROPOSED_EFFECT
-from fedcausal.method.search.knob import K
+from fedcausal.method.parameters import MIN_PROPOSED_EFFECT, TABLE_NOISE_RATIO
 from fedcausal.method.search.marks import ARROW, Graph
 from fedcausal.method.search.row_level import Allowance, RowLevelKey, list_set_members
 from fedcausal.method.search.skeleton import Skeleton, list_pairs
 from fedcausal.protocol.rowlevel_queries import MAX_CONDITIONER_COUNT, MAX_TABLE_CELL_COUNT, TABLE_COST
-from fedcausal.protocol.tester import Method, Verdict
+from fedcausal.protocol.tester import Method, TestOutcomes, Verdict
 
 
 class Trial(NamedTuple):
@@ -28,8 +27,6 @@ class Trial(NamedTuple):
     x: int
     y: int
     members: frozenset[int]
-    # Members that are in every set.
-    fixed: frozenset[int]
     table: frozenset[int] = frozenset()
 
     def create_key(self, given: frozenset[int]) -> RowLevelKey:
@@ -37,14 +34,14 @@ class Trial(NamedTuple):
 
     def list_first_keys(self, skeleton: Skeleton) -> list[RowLevelKey]:
         """Return the tests given all members, given each two, and given the set of a doubtful test."""
-        pair, free = (min(self.x, self.y), max(self.x, self.y)), sorted(self.members - self.fixed)
-        sets = [self.members, *map(self.fixed.union, combinations(free, 2))]
+        pair = min(self.x, self.y), max(self.x, self.y)
+        sets = [self.members, *map(frozenset, combinations(sorted(self.members), 2))]
         if skeleton.doubtful.is_set[pair]:
-            sets.append(list_set_members(skeleton.doubtful.sets[pair]) & self.members | self.fixed)
+            sets.append(list_set_members(skeleton.doubtful.sets[pair]) & self.members)
         return list(map(self.create_key, sets))
 
     def list_next_keys(self, given: frozenset[int]) -> list[RowLevelKey]:
-        return [self.create_key(given ^ {member}) for member in sorted(self.members - self.fixed)]
+        return [self.create_key(given ^ {member}) for member in sorted(self.members)]
 
 
 class TablePlanner:
@@ -52,6 +49,8 @@ class TablePlanner:
         """`precisions` has, for each site, the inverse variance that one cell's noise adds to an effect."""
         self._level_counts, self._site_variables, self._precisions = level_counts, site_variables, precisions
         self._tables: list[frozenset[int]] = []
+        # For each trial's pair: the least upper bound of its last tests, or 0 if one showed no dependence.
+        self._bounds: dict[tuple[int, int], float] = {}
         self._planned: set[Trial] = set()
 
     def plan_trials(self, skeleton: Skeleton, graph: Graph, allowance: Allowance, share: float) -> list[Trial]:
@@ -77,6 +76,11 @@ class TablePlanner:
             trials.append(trial._replace(table=table))
         return trials
 
+    def record_outcomes(self, keys: Sequence[RowLevelKey], outcomes: TestOutcomes) -> None:
+        """Tables can show a larger effect than moments do, which then allows a larger table."""
+        bounds = (outcomes.effect_upper * (outcomes.verdict == Verdict.DEPENDENT)).tolist()
+        self._bounds.update((key[:2], bound) for bound, key in sorted(zip(bounds, keys, strict=True), key=lambda item: -item[0]))
+
     def _compute_variance(self, variables: frozenset[int] | Sequence[int]) -> float:
         """Return the variance that a table's noise adds to an effect, or infinity without such a table."""
         indices = list(variables)
@@ -84,9 +88,9 @@ class TablePlanner:
         precision = math.fsum(self._precisions[self._site_variables[:, indices].all(axis=1)])
         return cell_count / precision if precision and cell_count <= MAX_TABLE_CELL_COUNT else math.inf
 
-    @staticmethod
-    def _get_variance_limit(skeleton: Skeleton, x: int, y: int) -> float:
-        return (float(skeleton.weakest.outcomes.effect_upper[min(x, y), max(x, y)]) / K("VL",20)) ** 2
+    def _get_variance_limit(self, skeleton: Skeleton, x: int, y: int) -> float:
+        pair = min(x, y), max(x, y)
+        return (max(float(skeleton.weakest.outcomes.effect_upper[pair]), self._bounds.get((x, y), 0)) / TABLE_NOISE_RATIO) ** 2
 
     def _list_edge_trials(self, skeleton: Skeleton, graph: Graph) -> Iterator[tuple[float, Trial]]:
         """Yield each end's most relevant neighbours. An effect that is small beside theirs is urgent."""
@@ -97,8 +101,8 @@ class TablePlanner:
         for y, x in np.argwhere(is_edge & ~skeleton.is_required).tolist():
             is_allowed = is_edge[y] & problem.knowledge.may_precede[:, y] & (np.arange(len(is_edge)) != x)
             neighbors = np.flatnonzero(is_allowed)
-            paths = np.sqrt(effects[y, neighbors] * (associations[x, neighbors] + K("AO",MIN_PROPOSED_EFFECT)))
-            paths *= np.where(graph.marks[y, neighbors] == ARROW, K("CH",0.5), 1)
+            paths = np.sqrt(effects[y, neighbors] * (associations[x, neighbors] + MIN_PROPOSED_EFFECT))
+            paths *= np.where(graph.marks[y, neighbors] == ARROW, 0.5, 1)
             members, explained, limit = [], 0.0, self._get_variance_limit(skeleton, x, y)
             for index in np.argsort(-paths, kind="stable").tolist():
                 variance = self._compute_variance([x, y, *members, neighbors[index]])
@@ -109,13 +113,7 @@ class TablePlanner:
             is_restored = weakest.methods[min(x, y), max(x, y)] == Method.ROW_LEVEL
             if len(members) >= 2 or (is_restored and self._compute_variance([x, y]) < math.inf):
                 urgency = float(effects[x, y]) / (explained**2 + MIN_PROPOSED_EFFECT)
-                yield urgency, Trial(x, y, frozenset(members), self._select_fixed(skeleton, x, y, members) if is_restored else frozenset())
-
-    @staticmethod
-    def _select_fixed(skeleton: Skeleton, x: int, y: int, members: Sequence[int]) -> frozenset[int]:
-        """An effect that changes sign with a member shows only given it. A common effect depends on both ends."""
-        is_related = (skeleton.problem.marginals.verdict[[x, y]] == Verdict.DEPENDENT).all(axis=0)
-        return frozenset(member for member in members if not is_related[member] and K("FX",1))
+                yield urgency, Trial(x, y, frozenset(members))
 
     def _list_separation_trials(self, skeleton: Skeleton) -> Iterator[tuple[float, Trial]]:
         """An effect that differs in sign between strata leaves a trace, and weak false edges near it."""
@@ -127,7 +125,9 @@ class TablePlanner:
         is_open &= skeleton.is_separated & (weakest.methods == Method.MOMENT)
         for x, y in np.column_stack(list_pairs(is_open)).tolist():
             members = list_set_members(weakest.sets[x, y])
+            if self._compute_variance([x, y, *members]) == math.inf or len(members) > MAX_CONDITIONER_COUNT:
+                members = frozenset(member for member in members if skeleton.is_edge[member, [x, y]].any())
             if 0 < len(members) <= MAX_CONDITIONER_COUNT and self._compute_variance([x, y, *members]) < math.inf:
                 effect, upper = weakest.outcomes.effect[x, y], weakest.outcomes.effect_upper[x, y]
-                urgency = -effect if weakest.outcomes.is_significant[x, y] else K("SU",1) - effect / upper
-                yield float(urgency), Trial(x, y, members, self._select_fixed(skeleton, x, y, list(members)))
+                urgency = -effect if weakest.outcomes.is_significant[x, y] else 1 - effect / upper
+                yield float(urgency), Trial(x, y, members)
