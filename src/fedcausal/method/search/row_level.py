@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 from fedcausal.graph.bitsets import pack_words
 from fedcausal.method.covariances import Indices
 from fedcausal.method.parameters import NOTABLE_Z
-from fedcausal.method.search.knob import K
 from fedcausal.method.search.sets import Sets, convert_to_rows, count_members
 from fedcausal.method.search.skeleton import PairTests, Request, Skeleton, Steps, order_pairs, select_least
 from fedcausal.protocol.rowlevel_queries import get_allowance
@@ -92,7 +91,7 @@ def apply_row_level_tests(skeleton: Skeleton, keys: Sequence[RowLevelKey], outco
     is_contrary = is_edge & np.isin(outcomes.verdict, (Verdict.INDEPENDENT, Verdict.INCONCLUSIVE))
     is_contrary &= ~outcomes.site_specific & ~outcomes.is_significant
     # Where a test has the power to remove an edge, another draw of its noise might.
-    is_contrary &= (2 * outcomes.effect < shown) | (limits > K("LP",0))
+    is_contrary &= (2 * outcomes.effect < shown) | (limits > 0)
     is_removed = is_contrary & (outcomes.verdict == Verdict.INDEPENDENT)
     is_removed &= outcomes.effect < np.minimum(shown / 2, limits)
     is_removed &= ~_find_mutual_removals(keys, is_removed)
