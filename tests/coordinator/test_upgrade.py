@@ -5,7 +5,8 @@ import pytest
 
 from fedcausal.coordinator import setup, upgrade
 from fedcausal.coordinator.state import machine
-from fedcausal.coordinator.state.commands.searches import SubmitSearch
+from fedcausal.coordinator.state.commands.searches import CancelSearch, SetSchedule, SubmitSearch
+from fedcausal.coordinator.state.records import READABLE_FORMAT_VERSIONS, STATE_FORMAT_VERSION, State
 from fedcausal.protocol import api
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
@@ -29,16 +30,17 @@ def test_site_of_another_release_is_named_and_never_charged(cluster, sites):
     assert not sites[0].charge_counts
 
 
-def test_leader_writes_the_earlier_format_until_no_replica_needs_it(tmp_path, monkeypatch):
+@pytest.mark.parametrize("earlier_version", READABLE_FORMAT_VERSIONS[:-1])
+def test_leader_writes_the_earlier_format_until_no_replica_needs_it(tmp_path, monkeypatch, earlier_version):
     outdated_urls, entry_versions = set(), []
     fetch_version, apply_entry = upgrade.ClusterUpgrade._fetch_version, machine.CoordinatorStateMachine.apply
 
     def encode_earlier_state(state):
         SubmitSearch("unfinished", SearchSettings(), "analyst").apply(state)
-        return machine.encode_state(msgspec.structs.replace(state, format_version=1))
+        return machine.encode_state(msgspec.structs.replace(state, format_version=earlier_version))
 
     async def report_version(self, url):
-        return 1 if url in outdated_urls else await fetch_version(self, url)
+        return earlier_version if url in outdated_urls else await fetch_version(self, url)
 
     def record_entry(self, slot, payload):
         entry_versions.append(msgspec.msgpack.decode(payload)[0])
@@ -57,13 +59,27 @@ def test_leader_writes_the_earlier_format_until_no_replica_needs_it(tmp_path, mo
         connection = cluster.connect_to(cluster.find_leader_id())
         with pytest.raises(UnavailableError, match="being upgraded"):
             api.SUBMIT_SEARCH.call(connection, SearchSettings(), search_id="new")
-        assert set(entry_versions) == {1}
+        assert set(entry_versions) == {earlier_version}
         assert not site.charge_counts
         site.choose_action = lambda batch: "compute"
         outdated_urls.clear()
         wait_until(lambda: "waiting for the sites" in cluster.get_status("unfinished").pause_reason)
-        assert entry_versions[-1] == 2
+        assert entry_versions[-1] == STATE_FORMAT_VERSION
         site.choose_action = lambda batch: "answer"
         api.CANCEL_SEARCH.call(cluster.analyst, search_id="unfinished")
         assert cluster.wait_for_graph(cluster.submit_search()).sites == ("site",)
         site.stop()
+
+
+def test_command_has_the_same_effect_before_and_after_the_upgrade_from_format_2():
+    """Otherwise an upgraded replica would diverge from one that still runs the earlier release."""
+    states = [
+        State("dictionary", {}, {}, {}, format_version=version) for version in (2, STATE_FORMAT_VERSION)
+    ]
+    other_settings = SearchSettings(max_depth=1)
+    for state in states:
+        SubmitSearch("first", SearchSettings(), "analyst", changes_official=True).apply(state)
+        SubmitSearch("demoted", other_settings, "analyst").apply(state)
+        CancelSearch("first", "admin").apply(state)
+        SetSchedule("nightly", api.Schedule("02:00", other_settings), "analyst", True).apply(state)
+    assert msgspec.structs.replace(states[0], format_version=STATE_FORMAT_VERSION) == states[1]

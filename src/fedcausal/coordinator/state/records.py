@@ -11,8 +11,9 @@ from fedcausal.protocol.roster import WaitingRecords
 
 # Of snapshots and log entries. A cluster keeps its version until UpgradeFormat, and until then every
 # entry must have the same effect on a replica of the previous release.
-STATE_FORMAT_VERSION = 2
-READABLE_FORMAT_VERSIONS = (1, 2)
+# It also rises with the version of tests or graphs, which a replica of the previous release cannot serve.
+STATE_FORMAT_VERSION = 3
+READABLE_FORMAT_VERSIONS = (1, 2, 3)
 
 
 class Identity(msgspec.Struct):
@@ -156,6 +157,7 @@ class State(msgspec.Struct):
 
     @property
     def is_upgraded(self) -> bool:
+        """A command must compare `format_version` instead, since its effect is the same in every release."""
         return self.format_version == STATE_FORMAT_VERSION
 
     def get_search(self, search_id: str) -> SearchRecord:

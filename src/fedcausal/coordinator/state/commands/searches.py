@@ -41,7 +41,7 @@ class SubmitSearch(Command, frozen=True):
             return
         if self.search_id in state.retired_search_ids:
             raise InputError(f"search id {self.search_id!r} was in use before a restore; choose another")
-        may_differ = self.changes_official or not state.is_upgraded
+        may_differ = self.changes_official or state.format_version == 1
         settings = (
             self.settings if may_differ or not list_official_differences(state, self.settings) else demoted
         )
@@ -184,7 +184,7 @@ class CancelSearch(Command, frozen=True):
     def apply(self, state: State) -> None:
         search = state.get_search(self.search_id)
         if search.is_active:
-            if state.is_upgraded:
+            if state.format_version > 1:
                 search.status = replace(search.status, cancelled_by=self.cancelled_by)
             _finish_search(state, search, "cancelled")
 
@@ -231,7 +231,7 @@ class SetSchedule(Command, frozen=True):
             raise InputError(f"the cluster already has {MAX_SCHEDULE_COUNT} schedules")
         else:
             is_changed = previous is None or previous.schedule != self.schedule
-            if self.schedule.settings.kind == "official" and state.is_upgraded:
+            if self.schedule.settings.kind == "official" and state.format_version > 1:
                 self._record_settings(state, self.schedule.settings)
             if is_changed:
                 state.schedules[self.name] = ScheduleState(self.schedule, state.clock, self.set_by)

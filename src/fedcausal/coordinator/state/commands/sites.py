@@ -69,7 +69,7 @@ class AppendLedgerEntry(Command, frozen=True):
             if cohort_id in site.cohorts:
                 site.cohorts[cohort_id].spent_rho += rho
         for cohort_id, rho in self.row_level_charges.items():
-            if cohort_id in site.cohorts and state.is_upgraded:
+            if cohort_id in site.cohorts and state.format_version > 1:
                 site.cohorts[cohort_id].row_level_rho += rho
                 site.cohorts[cohort_id].exploratory_rho += rho * self.is_exploratory
 
