@@ -14,10 +14,13 @@ from fedcausal.method.kernel.combination import Estimates, Shape, allocate_estim
 from fedcausal.method.moments import Moments, SlotCounts
 from fedcausal.method.records import RECORD_DTYPE, Records
 from fedcausal.protocol.tester import TestBatch
+from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.runtime.kernels import compile_cached
 
-# The work of a chunk, in cells. An elimination counts as its conditioners squared.
-_CHUNK_WORK = 8192
+# The work of a chunk, in cells. Smaller chunks make the threads wait for the interpreter lock, and larger
+# ones leave the cache.
+_MIN_CHUNK_WORK, _MAX_CHUNK_WORK = 2048, 32768
+_CHUNKS_PER_CORE = 4
 
 
 @dataclass(frozen=True)
@@ -31,11 +34,17 @@ class BatchRunner:
     pool: Executor
 
     def compute_records(self, batch: TestBatch) -> Records:
-        order = np.lexsort(batch.z.T) if batch.z.shape[1] else np.arange(len(batch))
+        sets = np.ascontiguousarray(batch.z).view(f"S{batch.z[:1].nbytes}") if batch.z.size else batch.x * 0
+        order = np.argsort(sets.ravel(), kind="stable")
         batch = batch.select_rows(order)
-        is_first = np.append(True, (batch.z[1:] != batch.z[:-1]).any(axis=1))[: len(batch)]
-        work = self._count_cells(batch) + is_first * (batch.z >= 0).sum(axis=1) ** 2
-        bounds = np.flatnonzero(np.diff(np.cumsum(work) // _CHUNK_WORK, prepend=-1, append=-1))
+        work = self._count_cells(batch)
+        first_rows = np.flatnonzero(np.append(True, (batch.z[1:] != batch.z[:-1]).any(axis=1))[: len(batch)])
+        # An elimination of n primary slots costs about as much as n * n / 16 cells.
+        slot_counts = np.append(self.slot_counts.primary, 0).astype(np.int16)[batch.z[first_rows]]
+        work[first_rows] += slot_counts.sum(axis=1) ** 2 // 16
+        chunk_work = work.sum() // (_CHUNKS_PER_CORE * count_usable_cores())
+        chunk_indices = np.cumsum(work) // np.clip(chunk_work, _MIN_CHUNK_WORK, _MAX_CHUNK_WORK)
+        bounds = np.flatnonzero(np.diff(chunk_indices, prepend=-1, append=-1))
         records = np.zeros(len(batch), RECORD_DTYPE)
 
         def run_chunk(rows: slice) -> None:
