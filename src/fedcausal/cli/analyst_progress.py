@@ -1,4 +1,4 @@
-"""A search's progress on standard error: one line for each phase and depth."""
+"""A search's progress on standard error: one line for each phase and change of state."""
 
 import time
 from typing import TYPE_CHECKING
@@ -32,7 +32,10 @@ class ProgressDisplay:
         self._console = create_console(stderr=True)
         self._spinner = self._console.status("") if self._console.is_terminal else None
         self._start_time = time.monotonic()
-        self._shown_steps: set[object] = set()
+        # The search returns to earlier phases many times, and each gets one line.
+        self._shown_phases: set[str] = set()
+        # The line of the current state, or None while the search runs.
+        self._shown_state: str | None = None
         self._excluded_sites: set[str] = set()
 
     def __enter__(self) -> "ProgressDisplay":
@@ -45,8 +48,9 @@ class ProgressDisplay:
             self._spinner.stop()
 
     def show_progress(self, progress: "SearchProgress") -> None:
-        self._shown_steps -= {step for step in self._shown_steps if isinstance(step, str)}
-        self._show_step((progress.phase,), describe_progress(progress))
+        self._show_text(describe_progress(progress), is_new=progress.phase not in self._shown_phases)
+        self._shown_phases.add(progress.phase)
+        self._shown_state = None
 
     def show_status(self, status: "SearchStatus") -> None:
         for site in status.excluded_sites:
@@ -57,16 +61,16 @@ class ProgressDisplay:
             self.show_progress(status.progress)
         else:
             text = f"paused: {status.pause_reason}" if status.state == "paused" else status.state
+            self._show_text(text, is_new=text != self._shown_state)
+            self._shown_state = text
             # What follows a pause is shown again.
-            self._shown_steps &= {text}
-            self._show_step(text, text)
+            self._shown_phases.clear()
 
-    def _show_step(self, step: object, text: str) -> None:
+    def _show_text(self, text: str, is_new: bool) -> None:
         from rich.text import Text
 
         text = escape_controls(text)
         if self._spinner:
             self._spinner.update(Text(text))
-        if step not in self._shown_steps:
-            self._shown_steps.add(step)
+        if is_new:
             self._console.print(f"{time.monotonic() - self._start_time:7.1f} s  {text}", style="dim")
