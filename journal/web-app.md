@@ -31,11 +31,29 @@ A reload of a dead replica's URL still fails. A service worker could serve the p
 
 ## The dossier
 
+A regulator's archive or mail viewer may run no script, so the file must be static. The app's panel, the app's printout and the
+report show the same evidence, and its logic may exist only once.
+
 | Option | Why not, or why |
 |---|---|
-| Static HTML from Python | Needs no JavaScript, but the forest plot and every section would exist in two languages, and the offline report could not print one |
 | A print style sheet for the panel | No roster, settings or commands, and collapsed parts are missing |
-| **One JavaScript module for the file, the app's printout and the report's** | Chosen. A test compares the printed text of the first two. The cost: the file needs JavaScript; its PDF does not |
+| One JavaScript module for the file and both printouts | Release 0.2.0. The file was blank without scripts. It also had its own number format, so its digits differed from those of `explain`, with which it tells the reader to compare |
+| Python for the file, JavaScript for the panel | The forest plot and every section in two languages |
+| A JavaScript engine inside Python | A native dependency in every replica. Not built |
+| Templates that both languages fill | Positions and numbers would still be computed twice, or in advance as below. Not built |
+| **Python renders one `article`; the panel copies its evidence** | Chosen. The panel only closes the marked `details` and turns premises into links. The terminal's forest plot shares the axis. A test compares the printed text of the file and the app |
+
+The first version rejected static HTML because "the offline report could not print one". It can: the report holds each pair's HTML
+in compressed blocks of 32, and the roster once. The price is rendering in advance. For 572 edges and 500 separations at 40 sites
+(91,000 plot rows, 52 MB of HTML), on a busy core, alternating:
+
+| Report | CPU seconds | Size |
+|---|---|---|
+| Explanations as JSON | 10.3, 7.2, 8.1 | 4.8 MB |
+| HTML, gzip level 1 | 10.1, 9.4, 7.9 | 8.9 MB |
+
+The timing noise hides the difference; under a profiler, rendering is 30% of the new total. Gzip level 4 makes the blocks 21% smaller
+for 0.1 s, and is used. The heading is text (`age --> lab_07`) and every plotted number is in a cell, because mail viewers remove SVG.
 
 The first plan had a worker task and an endpoint that filtered out sites which withhold their evidence. A combined row gives such
 a site away by subtraction, so the concealment moved into `PairExplainer`, and the route only joins two cached responses.
@@ -51,7 +69,7 @@ small SVG in each row. A test prints 200 sites and 60 covariates and finds every
   return, choose Official. The form now resets on a return to the page.
 - **Disable the button during a request, against double clicks.** Not built: a response can arrive between the two clicks.
   The search id belongs to the form's content instead, and changes only with an edit.
-- **Format the heading separately from the plot.** One dossier showed 1.33 and 1.32 for the same bound. Both now use the axis's format.
+- **Format the heading separately from the plot.** One dossier showed 1.33 and 1.32 for the same bound. All now use the terminal's format.
 - **Count every line toward a hub.** With graded edges, NHANES had 351 lines and 21 hubs among 44 variables, so nearly every edge was
   faded. Doubtful edges no longer count. They are drawn faintly and not hidden, since a missing line reads as a separation.
 

@@ -49,9 +49,9 @@ def trust_authority(home_directory, authority_pem):
 
 
 @contextmanager
-def open_page(browser, url, other_urls=()):
+def open_page(browser, url, other_urls=(), runs_scripts=True):
     """Fail on a script error, a violation of the content security policy or a request to another origin."""
-    context = browser.new_context(viewport={"width": 1500, "height": 900})
+    context = browser.new_context(viewport={"width": 1500, "height": 900}, java_script_enabled=runs_scripts)
     context.set_default_timeout(300_000)
     page, problems = context.new_page(), []
     allowed_prefixes = (url.split("#")[0], *other_urls, "data:", "blob:")

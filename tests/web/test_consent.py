@@ -2,23 +2,19 @@ import base64
 import gzip
 import json
 import re
+from itertools import chain
 
 from fedcausal.client import Client
 from tests.client.commands import run_command, start_small_cluster
 from tests.coordinator.harness import wait_until
 
 
-def list_sites_with_effects(path):
-    encoded = re.search(r'id="report-data"[^>]*>([^<]*)', path.read_text(encoding="utf-8"))[1]
-    data = json.loads(gzip.decompress(base64.b64decode(encoded)))
-    explanations = data.get("explanations") or [data["explanation"]]
-    effects = [
-        effect
-        for entry in explanations
-        for part in (entry, *entry["adjustments"])
-        for effect in part["effects"]
-    ]
-    return {row["site"] for effect in effects for row in effect["sites"]}
+def decompress_json(encoded):
+    return json.loads(gzip.decompress(base64.b64decode(encoded)))
+
+
+def list_sites_with_effects(html):
+    return set(re.findall(r'class="plot-row"><td><bdi>([^<]*)', html))
 
 
 def test_report_and_dossier_follow_each_stewards_current_consent(tmp_path):
@@ -26,11 +22,13 @@ def test_report_and_dossier_follow_each_stewards_current_consent(tmp_path):
 
     def list_report_sites():
         client.download_report(path)
-        return list_sites_with_effects(path)
+        data = decompress_json(re.search(r'id="report-data"[^>]*>([^<]*)', path.read_text("utf-8"))[1])
+        blocks = [decompress_json(block["content"]) for block in data["dossier_blocks"]]
+        return list_sites_with_effects("".join(chain.from_iterable(blocks)))
 
     def list_dossier_sites():
         client.download_dossier("age", "sex", path)
-        return list_sites_with_effects(path)
+        return list_sites_with_effects(path.read_text("utf-8"))
 
     with (
         start_small_cluster(tmp_path, replica_count=3) as cluster,

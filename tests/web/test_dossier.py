@@ -1,3 +1,4 @@
+import re
 import shlex
 
 import pytest
@@ -10,7 +11,7 @@ from tests.client.commands import run_command
 from tests.evidence.signed_search import run_small_search
 from tests.graph.formats.documents import HOSTILE_NAMES, build_document, build_edge
 from tests.web.browser import get_printed_text, open_page, pick_variables
-from tests.web.offline_files import write_dossier, write_report
+from tests.web.offline_files import write_dossier, write_page, write_report
 
 _LIST_CENTRES = """elements => elements.map((element) => {
   const { left, right } = element.getBoundingClientRect();
@@ -51,10 +52,10 @@ def measure_offsets(page):
 def test_forest_plot_keeps_each_sign(browser, tmp_path):
     sites = [(-0.28, -0.3, -0.26), (0.14, 0.1, 0.18)]
     with open_page(browser, write_effect_dossier(tmp_path, "slope", sites, (-0.07, -0.2, 0.06))) as page:
-        values = [text.replace("-", "\N{MINUS SIGN}") for text in ("-0.280", "0.140", "-0.070")]
+        values = ["-0.28 (-0.3 to -0.26)", "0.14 (0.1 to 0.18)", "-0.07 (-0.2 to 0.06)"]
         expect(page.locator(":is(.plot-row, .combined) td:nth-child(3)")).to_have_text(values)
         expect(page.locator(".absent")).to_have_text("rural does not hold a.")
-        expect(page.locator(".result")).to_have_text(f"{values[2]} (\N{MINUS SIGN}0.200 to 0.060)")
+        expect(page.locator(".result")).to_have_text(values[2])
         negative, positive, combined = measure_offsets(page)
         assert positive > 10
         assert (negative, combined) == pytest.approx((-2 * positive, -positive / 2), abs=1)
@@ -67,6 +68,30 @@ def test_odds_ratios_have_a_logarithmic_axis_around_one(browser, tmp_path):
         quarter, fourfold, twofold, combined = measure_offsets(page)
         assert fourfold > 50
         assert (quarter, twofold, combined) == pytest.approx((-fourfold, fourfold / 2, 0), abs=1)
+
+
+@pytest.mark.parametrize(
+    ("measure", "interval"),
+    [
+        ("odds_ratio", (1e-200, 0.0, 1e300)),
+        ("odds_ratio", (1.0, 1.0, 1.0)),
+        ("slope", (3e-15, -1e-15, 7e-15)),
+    ],
+)
+def test_extreme_intervals_stay_on_the_axis(tmp_path, measure, interval):
+    write_effect_dossier(tmp_path, measure, [interval], interval)
+    positions = re.findall(r' x[12]?="([^"]*)%"', (tmp_path / "dossier.html").read_text("utf-8"))
+    assert positions and all(0 <= float(position) <= 100 for position in positions)
+
+
+def test_dossier_is_readable_without_style_and_drawings(browser, tmp_path):
+    """Mail viewers remove both."""
+    write_effect_dossier(tmp_path, "slope", [(-0.28, -0.3, -0.26)], (-0.28, -0.3, -0.26))
+    content = (tmp_path / "dossier.html").read_text("utf-8")
+    url = write_page(tmp_path / "mail.html", re.sub(r"(?s)<style.*?</style>|<svg.*?</td>", "", content))
+    with open_page(browser, url, runs_scripts=False) as page:
+        printed_text = get_printed_text(page)
+    assert "a --> b" in printed_text and "s0 -0.28 (-0.3 to -0.26) 10,000" in printed_text
 
 
 def test_long_roster_and_conditioning_set_print_whole(browser, tmp_path):
@@ -98,7 +123,9 @@ def test_dossier_and_printed_report_hold_the_evidence(browser, tmp_path, monkeyp
         expect(page.locator(".panel .mark")).to_have_count(2)
         printed_text = get_printed_text(page)
         assert [text for text in expected_texts if text not in printed_text] == []
-    with open_page(browser, write_dossier(tmp_path, search.graph, explanation, search.roster)) as page:
+    url = write_dossier(tmp_path, search.graph, explanation, search.roster)
+    with open_page(browser, url, runs_scripts=False) as page:
+        assert page.locator("script, details:not([open])").count() == 0
         expect(page.locator(".adjustment")).to_have_count(2)
         printed_text = get_printed_text(page)
         assert [text for text in expected_texts if text not in printed_text] == []
@@ -113,6 +140,7 @@ def test_names_stay_text_in_the_page_and_its_commands(browser, tmp_path):
     document = build_document([build_edge(names[0], "-->", names[1])])
     explanation = PairExplainer(document).explain_pair(*names)
     with open_page(browser, write_dossier(tmp_path, document, explanation)) as page:
-        expect(page.locator("h1 bdi")).to_have_text(names)
+        expect(page.locator("h1")).to_have_text(" --> ".join(names))
+        expect(page).to_have_title(f"Dossier: {' --> '.join(names)}")
         assert shlex.split(page.locator("pre").last.text_content())[-3:] == ["--", *names]
         assert page.locator("img").count() == 0

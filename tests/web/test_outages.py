@@ -16,7 +16,7 @@ def check_failover(app, stop_replica, restore_replica):
     page, banners = app.page, app.page.locator(".banners")
     stop_replica()
     show_pair(page, "age", "sex")
-    expect(page.locator(".panel h2 bdi")).to_have_count(2)
+    expect(page.locator(".panel .evidence")).to_be_visible()
     expect(banners).to_contain_text("the page uses another")
     expect(page.locator("header .badge")).to_have_text("official")
     origin, fragment = banners.get_by_role("link").get_attribute("href").split("/#")
@@ -55,7 +55,7 @@ def check_total_outage(app, serving_replica):
 
     for replica in app.cluster.replicas.values():
         replica.start()
-    expect(page.locator(".panel h2 bdi")).to_have_count(2)
+    expect(page.locator(".panel .evidence")).to_be_visible()
     expect(page.locator(".banners")).to_be_empty()
     expect(page.locator("header .badge")).to_have_text("official")
 

@@ -110,7 +110,12 @@ def test_support_leanings_and_grades(browser, tmp_path):
         expect(page.locator(".legend")).to_contain_text("A causes B, or selection")
         pick_variables(page, "a", "b")
         expect(page.locator(".panel .edge-support")).to_have_text("Support 100%")
-        expect(page.locator(".panel .mark-support")).to_have_text(["leans to tail 62%", "support 99%"])
+        expect(page.locator(".panel .mark-support")).to_have_text(
+            [
+                "It leans toward a tail, in 62% of the replicates, too few to publish it.",
+                re.compile("^Support: "),
+            ]
+        )
         pick_variables(page, "b", "c")
         expect(page.locator(".panel .badges").first.locator(".badge")).to_have_text(
             ["unresolved", "doubtful"]
@@ -150,7 +155,7 @@ def test_unresolved_edge_leads_with_its_doubtful_test(browser, tmp_path):
     graph = replace(search.graph, edges=(replace(edge, status="unresolved", doubtful_test=key),))
     with open_page(browser, write_report(tmp_path, graph, search.roster, search.inspector)) as page:
         pick_variables(page, edge.source, edge.target)
-        section = page.locator(".panel > section").first
+        section = page.locator(".panel section").first
         expect(section.locator("h3")).to_contain_text("doubt", ignore_case=True)
         expect(section.locator(".name-set").first).to_have_text("Unadjusted.")
 

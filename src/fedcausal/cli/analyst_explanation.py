@@ -1,7 +1,5 @@
 """Prints explanations, effects and adjustment sets. Commands import this module when they run."""
 
-import math
-from collections import defaultdict
 from collections.abc import Sequence
 
 from fedcausal.cli.analyst_output import print_heading, print_line, print_table
@@ -12,6 +10,8 @@ from fedcausal.evidence.explanation import Explanation
 from fedcausal.evidence.findings import ExplainedTest
 from fedcausal.evidence.wording import MARK_LEGEND, MAX_LISTED_NAME_COUNT, join_names
 from fedcausal.graph.formats.pairs import isolate_name
+from fedcausal.web.forest_plot import group_absent_sites
+from fedcausal.web.plot_axis import Axis
 
 _PLOT_WIDTH = 33
 _TEST_LEGEND = (
@@ -91,33 +91,23 @@ def _print_test(test: ExplainedTest) -> None:
 
 
 def _print_forest_plot(effect: Effect) -> None:
-    is_ratio = effect.measure == "odds_ratio"
-    convert = math.log if is_ratio else float
+    axis = Axis([*effect.sites, effect.combined], effect.measure == "odds_ratio")
     rows: list[tuple[str, float, Interval]] = [
         (isolate_name(r.site), r.record_count, r) for r in effect.sites
     ]
     if len(rows) > 1:
         rows.append(("Combined", sum(row.record_count for row in effect.sites), effect.combined))
-    # The axis covers every estimate and the combined interval. A wider interval is cut.
-    values = [
-        0.0,
-        *map(convert, (effect.combined.lower, effect.combined.upper, *(r.estimate for r in effect.sites))),
-    ]
-    low, span = min(values), max(values) - min(values) or 1.0
 
     def draw_interval(interval: Interval) -> str:
-        values = 0.0, *map(convert, (interval.lower, interval.estimate, interval.upper))
-        null, lower, center, upper = (round(2 + (value - low) / span * (_PLOT_WIDTH - 5)) for value in values)
+        values = axis.null_value, interval.lower, interval.estimate, interval.upper
+        null, lower, center, upper = (round(axis.compute_position(v) * (_PLOT_WIDTH - 1)) for v in values)
         cells = ["-" if lower <= index <= upper else " " for index in range(_PLOT_WIDTH)]
         cells[null], cells[center] = "|", "o"
         return "".join(cells)
 
     print_table(
-        ("Site", "Records", "Estimate (95% interval)", f"| is {int(is_ratio)}"),
+        ("Site", "Records", "Estimate (95% interval)", f"| is {axis.null_value:g}"),
         [(name, f"{count:,.0f}", format_interval(row), draw_interval(row)) for name, count, row in rows],
     )
-    absences = defaultdict(list)
-    for absent in effect.absent_sites:
-        absences[absent.description].append(absent.site)
-    for description, sites in absences.items():
+    for description, sites in group_absent_sites(effect.absent_sites).items():
         print_line(f"Not shown ({description}): {join_names(sites)}", style="dim")

@@ -4,22 +4,22 @@ from collections import Counter
 
 import msgspec
 
-from fedcausal.evidence.noise_free import is_noise_free
-from fedcausal.evidence.wording import describe_conflicts, describe_waiting
+from fedcausal.evidence.wording import describe_conflicts
 from fedcausal.graph.formats.bends import compute_bends
 from fedcausal.graph.formats.layout import HUB_DEGREE, compute_layout
 from fedcausal.graph.formats.pairs import format_edge, orient_pair
 from fedcausal.protocol.graph_document import Edge, Grade, GraphDocument, MarkName
-from fedcausal.protocol.roster import ExcludedSite, Roster
-from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.roster import Roster
+from fedcausal.web.provenance import (
+    Provenance,
+    Publication,
+    build_provenance,
+    create_roster,
+    describe_origin,
+    describe_settings,
+)
 
 _MAX_CONFLICT_COUNT = 100
-
-
-class Publication(msgspec.Struct, frozen=True):
-    search_id: str
-    published_at: float
-    possibly_not_latest: bool = False
 
 
 class NodeView(msgspec.Struct, frozen=True):
@@ -61,27 +61,10 @@ class EdgeView(msgspec.Struct, frozen=True):
     target_leaning: Leaning | None
 
 
-class SiteView(msgspec.Struct, frozen=True):
-    name: str
-    noisy_record_count: int
-    variable_count: int
-    cohort_count: int
-    waiting: str
-
-
-class Provenance(msgspec.Struct, frozen=True):
-    """The search and the sites that a graph comes from."""
-
-    # None for a reference run, which no coordinator published.
-    publication: Publication | None
-    roster_version: str
-    settings: SearchSettings
-    sites: list[SiteView]
-    excluded_sites: tuple[ExcludedSite, ...]
-    is_noise_free: bool
-
-
 class GraphView(Provenance, frozen=True, kw_only=True):
+    origin: str
+    settings_description: str
+    roster_html: str
     nodes: list[NodeView]
     hub_degree: int = HUB_DEGREE
     edges: list[EdgeView]
@@ -99,8 +82,12 @@ def build_graph_view(graph: GraphDocument, roster: Roster, publication: Publicat
     untested_counts = Counter(name for pair in graph.never_observed for name in pair)
     nodes = compute_layout(graph)
     bends = compute_bends(nodes, [orient_pair(edge) for edge in graph.edges])
+    provenance = build_provenance(graph, roster, publication)
     return GraphView(
-        **msgspec.structs.asdict(build_provenance(graph, roster, publication)),
+        **msgspec.structs.asdict(provenance),
+        origin=describe_origin(publication),
+        settings_description=describe_settings(graph.settings),
+        roster_html=str(create_roster(provenance)),
         nodes=[
             NodeView(
                 *node,
@@ -110,7 +97,7 @@ def build_graph_view(graph: GraphDocument, roster: Roster, publication: Publicat
             )
             for node in nodes
         ],
-        edges=list(map(build_edge_view, graph.edges, bends)),
+        edges=list(map(_build_edge_view, graph.edges, bends)),
         separated_count=len(graph.separated),
         never_observed_count=len(graph.never_observed),
         test_count=graph.test_count,
@@ -121,24 +108,7 @@ def build_graph_view(graph: GraphDocument, roster: Roster, publication: Publicat
     )
 
 
-def build_provenance(graph: GraphDocument, roster: Roster, publication: Publication | None) -> Provenance:
-    waiting = {site.name: describe_waiting(site.waiting) for site in graph.site_records or ()}
-    sites = [
-        SiteView(
-            site.name,
-            site.noisy_record_count,
-            len(site.variable_names),
-            len(site.cohorts),
-            waiting.get(site.name, ""),
-        )
-        for site in roster.sites
-    ]
-    return Provenance(
-        publication, graph.roster_version, graph.settings, sites, graph.excluded_sites, is_noise_free(graph)
-    )
-
-
-def build_edge_view(edge: Edge, bend: float = 0.0) -> EdgeView:
+def _build_edge_view(edge: Edge, bend: float) -> EdgeView:
     pair, test = orient_pair(edge), edge.weakest_test
     leanings = {
         edge.source: _build_leaning(edge.source_leaning, edge.source_support),

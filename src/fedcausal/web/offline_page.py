@@ -1,11 +1,14 @@
-"""One HTML file with a module of the web app, its imports and its data. The file makes no request."""
+"""One HTML file with its style, and any scripts and data. The file makes no request."""
 
 import base64
 import gzip
 import hashlib
 import re
 from collections.abc import Sequence
+from html import escape
 from pathlib import Path
+
+from fedcausal.web.markup import Html
 
 _STATIC_DIRECTORY = Path(__file__).resolve().parent / "static"
 _IMPORT_STATEMENT = re.compile(r'^import \{[^}]*\} from "([\w./-]+\.js)";\n', re.MULTILINE)
@@ -16,34 +19,55 @@ _PAGE = """<!doctype html>
 <meta http-equiv="Content-Security-Policy" content="default-src 'none'; img-src data:; \
 style-src {style_hash}; script-src {script_hashes}">
 <meta name="viewport" content="width=device-width, initial-scale=1">
-<title>fedcausal {name}</title>
+<title>{title}</title>
 <link rel="icon" href="data:image/svg+xml;base64,{icon}">
 <style id="__________cytoscape_stylesheet">{style}</style>
 </head>
-<body>
-<noscript>This {name} needs JavaScript. The command fedcausal explain prints the same evidence.</noscript>
-<script id="report-data" type="application/gzip">{data}</script>
-{libraries}
-<script type="module">{script}</script>
+<body class="{body_class}">
+{body}
 </body>
 </html>
 """
+_APP_BODY = """<noscript>This {name} needs JavaScript.
+The command fedcausal dossier writes a page that does not.</noscript>
+<script id="report-data" type="application/gzip">{data}</script>
+{libraries}
+<script type="module">{script}</script>"""
 
 
-def render_offline_page(name: str, data_json: bytes, library_paths: Sequence[str] = ()) -> str:
+def render_static_page(title: str, content: Html) -> str:
+    return _render_page(title, "document", content, ())
+
+
+def render_app_page(name: str, data_json: bytes, library_paths: Sequence[str]) -> str:
     """The entry point is static/`name`.js, which gets `data_json` from `readPageData`."""
-    style, libraries = _read_asset("style.css"), list(map(_read_asset, library_paths))
+    libraries = list(map(_read_asset, library_paths))
     script = _bundle_modules(_STATIC_DIRECTORY / f"{name}.js", set())
-    return _PAGE.format(
+    body = _APP_BODY.format(
         name=name,
         # Base64 keeps users' text out of the HTML parser.
-        data=_encode_base64(gzip.compress(data_json, compresslevel=1, mtime=0)),
+        data=_encode_base64(compress_json(data_json)),
+        libraries="".join(f"<script>{library}</script>" for library in libraries),
+        script=script,
+    )
+    return _render_page(f"fedcausal {name}", "app", body, [*libraries, script])
+
+
+def compress_json(content: bytes) -> bytes:
+    """`decompressJson` in static/common/page_data.js reads the result, in Base64."""
+    return gzip.compress(content, compresslevel=4, mtime=0)
+
+
+def _render_page(title: str, body_class: str, body: str, scripts: Sequence[str]) -> str:
+    style = _read_asset("style.css")
+    return _PAGE.format(
+        title=escape(title),
         icon=_encode_base64(_read_asset("icon.svg").encode()),
         style=style,
         style_hash=_format_source_hash(style),
-        libraries="".join(f"<script>{library}</script>" for library in libraries),
-        script=script,
-        script_hashes=" ".join(map(_format_source_hash, [*libraries, script])),
+        script_hashes=" ".join(map(_format_source_hash, scripts)) or "'none'",
+        body_class=body_class,
+        body=body,
     )
 
 

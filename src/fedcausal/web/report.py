@@ -1,30 +1,49 @@
 """report.html: the web app's graph view, with its assets and data, in one file that makes no request."""
 
 import heapq
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.explanation import Explanation, PairExplainer
+from fedcausal.evidence.stability import EdgeStability
 from fedcausal.method.inspection import Inspector
 from fedcausal.protocol.graph_document import Edge, GraphDocument
 from fedcausal.protocol.roster import Roster
 from fedcausal.runtime.garbage_collection import reduce_collection_frequency
-from fedcausal.web.graph_view import GraphView, Publication, build_graph_view
-from fedcausal.web.offline_page import render_offline_page
+from fedcausal.web.dossier import create_dossier
+from fedcausal.web.graph_view import GraphView, build_graph_view
+from fedcausal.web.offline_page import compress_json, render_app_page
+from fedcausal.web.provenance import Provenance, Publication, create_provenance_sections
 
 # Every edge has an explanation. Adjustment sets and unadjusted effects double its cost, so only this many
 # have them too (journal/web-app.md).
 _MAX_COMPLETE_EDGE_COUNT = 500
 # This many separated pairs have an explanation; the rest have their separating set.
 _MAX_EXPLAINED_SEPARATION_COUNT = 500
+# The browser decompresses only the block of the selected pair.
+_DOSSIERS_PER_BLOCK = 32
+_ABRIDGEMENT_NOTICE = (
+    "The report abridges this pair's evidence. The commands fedcausal explain and fedcausal dossier give all "
+    "of it, from evidence.zip."
+)
+
+
+class _DossierBlock(msgspec.Struct):
+    pairs: list[tuple[str, str]]
+    # A compressed JSON array with each pair's HTML.
+    content: bytes
 
 
 class _ReportData(msgspec.Struct):
     view: GraphView
-    explanations: list[Explanation]
+    dossier_blocks: list[_DossierBlock]
+    provenance_html: str
+    abridgement_notice: str
+    stabilities: list[EdgeStability]
     # Variable indices x, y and the separating set, the effect's upper bound, and the flag borderline.
     separations: list[tuple[int, int, list[int], float, bool]]
 
@@ -39,12 +58,25 @@ def render_report(
 ) -> str:
     """The file is passed on like a bundle, so it conceals what depends on `withheld_sites`."""
     graph = Concealment(roster, withheld_sites).conceal_graph(graph)
+    view = build_graph_view(graph, roster, publication)
+    explanations = _explain_pairs(graph, PairExplainer(graph, inspector, withheld_sites, roster))
     data = _ReportData(
-        view=build_graph_view(graph, roster, publication),
-        explanations=_explain_pairs(graph, PairExplainer(graph, inspector, withheld_sites, roster)),
+        view=view,
+        dossier_blocks=[
+            _build_dossier_block(view, explanations[start : start + _DOSSIERS_PER_BLOCK])
+            for start in range(0, len(explanations), _DOSSIERS_PER_BLOCK)
+        ],
+        provenance_html=str(create_provenance_sections(view)),
+        abridgement_notice=_ABRIDGEMENT_NOTICE,
+        stabilities=[entry.stability for entry in explanations if entry.stability],
         separations=_list_separations(graph),
     )
-    return render_offline_page("report", msgspec.json.encode(data), ["vendor/cytoscape.min.js"])
+    return render_app_page("report", msgspec.json.encode(data), ["vendor/cytoscape.min.js"])
+
+
+def _build_dossier_block(provenance: Provenance, explanations: Sequence[Explanation]) -> _DossierBlock:
+    dossiers = [str(create_dossier(provenance, explanation, None)) for explanation in explanations]
+    return _DossierBlock([(e.x, e.y) for e in explanations], compress_json(msgspec.json.encode(dossiers)))
 
 
 def _explain_pairs(graph: GraphDocument, explainer: PairExplainer) -> list[Explanation]:
@@ -56,7 +88,8 @@ def _explain_pairs(graph: GraphDocument, explainer: PairExplainer) -> list[Expla
     )
     edges = sorted(graph.edges, key=_rank_edge)
     complete = explainer.explain_findings(edges[:_MAX_COMPLETE_EDGE_COUNT], is_complete=True)
-    return [*complete, *explainer.explain_findings([*edges[_MAX_COMPLETE_EDGE_COUNT:], *separations])]
+    abridged = explainer.explain_findings([*edges[_MAX_COMPLETE_EDGE_COUNT:], *separations])
+    return [*complete, *(replace(entry, notices=(*entry.notices, _ABRIDGEMENT_NOTICE)) for entry in abridged)]
 
 
 def _rank_edge(edge: Edge) -> tuple[bool, float]:

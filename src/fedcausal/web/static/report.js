@@ -1,36 +1,19 @@
 // The entry point of report.html. web/report.py inlines it with its imports and the data.
-import { createBadge, createElement, setChildren } from "./common/dom.js";
-import { describeOrigin } from "./common/format.js";
+import { createBadge, createElement, createParagraph, parseHtml, setChildren } from "./common/dom.js";
 import { getPairKey } from "./common/marks.js";
-import { readPageData } from "./common/page_data.js";
+import { decompressJson, readPageData } from "./common/page_data.js";
 import { createRosterCard } from "./common/roster.js";
 import { Shell } from "./common/shell.js";
 
-const EMPTY_EXPLANATION = {
-  notices: [],
-  effects: [],
-  adjustments: [],
-  tests: [],
-  marks: [],
-  conflicts: [],
-  stability_sentences: [],
-};
-
-/** For a pair whose full explanation is not in the file. */
+/** For a pair whose dossier is not in the file. */
 function summarizePair({ view, separations }, x, y) {
   const getName = (index) => view.nodes[index].name;
   const separation = separations.find(([a, b]) => [x, y].includes(getName(a)) && [x, y].includes(getName(b)));
-  const empty = { ...EMPTY_EXPLANATION, x, y };
   if (!separation) {
     const paragraphs = [
       "No site holds usable data on both. The missing edge is not evidence that they are unrelated.",
     ];
-    return {
-      ...empty,
-      status: "never_observed",
-      headline: `${x} and ${y} are never observed together`,
-      paragraphs,
-    };
+    return { status: "never_observed", headline: `${x} and ${y} are never observed together`, paragraphs };
   }
   const [, , given, upperBound, isBorderline] = separation;
   const condition = given.length ? `After adjusting for ${given.map(getName).join(", ")}` : "Unadjusted";
@@ -43,27 +26,45 @@ function summarizePair({ view, separations }, x, y) {
     `${condition}, ${finding}.`,
     ...(isBorderline ? ["Without the privacy noise, the result could differ."] : []),
   ];
-  return { ...empty, status: "separated", headline: `${x} and ${y} are separated`, paragraphs };
+  return { status: "separated", headline: `${x} and ${y} are separated`, paragraphs };
 }
 
-/** A complete explanation has adjustments. */
-function addAbridgementNotice(explanation) {
-  if (explanation.adjustments.length > 0) return explanation;
-  const notice =
-    "The report abridges this pair's evidence. The commands fedcausal explain and fedcausal dossier give all of it, from evidence.zip.";
-  return { ...explanation, notices: [...explanation.notices, notice] };
+function createSummaryDossier(data, x, y) {
+  const { status, headline, paragraphs } = summarizePair(data, x, y);
+  const evidence = [createParagraph(data.abridgement_notice, "notice"), paragraphs.map((text) => createParagraph(text))];
+  return createElement(
+    "article",
+    { class: "dossier", "data-status": status },
+    createParagraph(data.view.origin, "muted origin"),
+    createElement("h1", {}, headline),
+    createElement("div", { class: "evidence" }, evidence),
+    createElement("div", { class: "provenance" }),
+  );
+}
+
+async function readStoredDossier({ dossier_blocks: blocks }, x, y) {
+  for (const { pairs, content } of blocks) {
+    const index = pairs.findIndex((pair) => getPairKey(...pair) === getPairKey(x, y));
+    if (index >= 0) return parseHtml((await decompressJson(content))[index]).querySelector("article");
+  }
+  return null;
+}
+
+async function getDossier(data, x, y) {
+  const dossier = (await readStoredDossier(data, x, y)) ?? createSummaryDossier(data, x, y);
+  setChildren(dossier.querySelector(".provenance"), parseHtml(data.provenance_html));
+  return dossier;
 }
 
 function showReport(data) {
   const { view } = data;
-  const explanations = new Map(data.explanations.map((entry) => [getPairKey(entry.x, entry.y), entry]));
   const shell = new Shell({ sites: () => createRosterCard(view) });
   setChildren(
     shell.status,
     createElement(
       "span",
       { class: "muted" },
-      `${describeOrigin(view)} · roster ${view.roster_version.slice(0, 12)}`,
+      `${view.origin} · roster ${view.roster_version.slice(0, 12)}`,
     ),
     view.settings.kind !== "official" && createBadge("exploratory"),
     view.is_noise_free && createBadge("not private", "failed"),
@@ -71,9 +72,8 @@ function showReport(data) {
   );
   shell.setSource({
     view,
-    explainPair: async (x, y) =>
-      addAbridgementNotice(explanations.get(getPairKey(x, y)) ?? summarizePair(data, x, y)),
-    getStability: async () => data.explanations.map((entry) => entry.stability).filter(Boolean),
+    getDossier: (x, y) => getDossier(data, x, y),
+    getStability: async () => data.stabilities,
   });
   shell.render();
 }

@@ -72,6 +72,10 @@ export async function getJson(path, parameters, timeoutMs) {
   return new Response(await sendRequest("GET", path, { parameters, timeoutMs })).json();
 }
 
+export async function getText(path, parameters) {
+  return (await sendRequest("GET", path, { parameters })).text();
+}
+
 export async function sendJson(method, path, body) {
   return new Response(await sendRequest(method, path, { body })).json();
 }

@@ -1,4 +1,5 @@
-import { downloadFile, getGraphPath, getJson } from "./api.js";
+import { parseHtml } from "../common/dom.js";
+import { downloadFile, getGraphPath, getJson, getText } from "./api.js";
 
 /** Load a published graph as a source for `Shell`. `runAction` gets the promise of each download. */
 export async function loadGraphSource(searchId, runAction) {
@@ -7,7 +8,7 @@ export async function loadGraphSource(searchId, runAction) {
   return {
     view,
     searchId: view.publication.search_id,
-    explainPair: (x, y) => getJson(getPath("explanation"), { x, y }),
+    getDossier: async (x, y) => parseHtml(await getText(getPath("panel.html"), { x, y })).querySelector("article"),
     getStability: () => getJson(getPath("stability")),
     downloadDossier: (x, y) =>
       runAction(downloadFile(getPath("dossier.html"), `dossier-${x}-${y}.html`, { x, y })),

@@ -58,6 +58,11 @@ export function createSvgElement(tag, attributes = {}, ...children) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
+/** Only for markup from the modules of fedcausal.web, which escape users' text. */
+export function parseHtml(html) {
+  return Object.assign(document.createElement("template"), { innerHTML: html }).content;
+}
+
 /** A user's name for something, isolated from the direction of the surrounding text. */
 export function createName(name) {
   return createElement("bdi", {}, name);

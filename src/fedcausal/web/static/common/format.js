@@ -18,16 +18,3 @@ export function formatShare(share) {
 export function formatTime(seconds) {
   return `${new Date(seconds * 1000).toISOString().slice(0, 16).replace("T", " ")} UTC`;
 }
-
-export function describeSettings({ algorithm, thresholds, max_depth: maxDepth }) {
-  const depth = maxDepth === null ? "of any size" : `of up to ${formatQuantity(maxDepth, "variable")}`;
-  return (
-    `${algorithm.toUpperCase()} with alpha ${thresholds.alpha}, minimum effect ${thresholds.min_effect} ` +
-    `and conditioning sets ${depth}`
-  );
-}
-
-export function describeOrigin({ publication }) {
-  if (!publication) return "Local run";
-  return `Search ${publication.search_id}, published ${formatTime(publication.published_at)}`;
-}

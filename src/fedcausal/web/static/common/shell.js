@@ -24,7 +24,7 @@ export class Shell {
   }
 
   /**
-   * `source` is null, or has `view`, `explainPair(x, y)`, `getStability()` and,
+   * `source` is null, or has `view`, `getDossier(x, y)`, `getStability()` and,
    * optionally, `downloadDossier(x, y)`. Call `render` next.
    */
   setSource(source) {

@@ -8,10 +8,9 @@ import {
   setChildren,
 } from "../common/dom.js";
 import { getPairKey } from "../common/marks.js";
-import { createDossier } from "../evidence/dossier_page.js";
-import { createPairPanel } from "../evidence/pair_panel.js";
 import { EdgeFilter } from "./edge_filter.js";
 import { GraphCanvas } from "./graph_canvas.js";
+import { createPairPanel } from "./pair_panel.js";
 import { createOverviewPanel, createVariablePanel } from "./summary_panels.js";
 
 // A smaller graph is readable as a whole, so it is not cut to a neighbourhood by default.
@@ -150,18 +149,15 @@ export class GraphPage {
   }
 
   async showPair() {
-    const { selection, view, source, select } = this;
+    const { selection, source, select } = this;
     this.showPanel(createParagraph("Loading the evidence…", "muted"));
     const edge = this.edges.get(getPairKey(...selection));
     const actions = [
       createButton("Print dossier", () => print()),
       source.downloadDossier && createButton("Download dossier", () => source.downloadDossier(...selection)),
     ];
-    const parts = await source.explainPair(...selection).then(
-      (explanation) => [
-        createPairPanel(explanation, edge, view.settings, select, actions),
-        createDossier({ provenance: view, edge, explanation }),
-      ],
+    const parts = await source.getDossier(...selection).then(
+      (dossier) => [createPairPanel(dossier, selection, edge, select, actions), dossier],
       (error) => [createError(error)],
     );
     if (this.selection === selection) this.showPanel(...parts);

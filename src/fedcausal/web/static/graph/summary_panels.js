@@ -7,7 +7,7 @@ import {
   createParagraph,
   createSection,
 } from "../common/dom.js";
-import { describeSettings, formatCompactCount, formatCount, formatQuantity } from "../common/format.js";
+import { formatCompactCount, formatCount, formatQuantity } from "../common/format.js";
 import { createEdgeIcon, createSupportBar, getEdgeKind } from "../common/marks.js";
 
 const LISTED_VARIABLE_COUNT = 8;
@@ -47,7 +47,7 @@ export function createOverviewPanel(view, select) {
       createStatistic(formatCount(view.never_observed_count), "never observed"),
     ),
     createParagraph(
-      `${describeSettings(view.settings)} separated ${formatQuantity(view.separated_count, "pair")} in ` +
+      `${view.settings_description} separated ${formatQuantity(view.separated_count, "pair")} in ` +
         `${formatQuantity(view.test_count, "test")}.`,
     ),
     createParagraph(`Roster ${view.roster_version}`, "muted"),
