@@ -1,14 +1,9 @@
-import base64
-import gzip
-import json
-import re
-
-import msgspec
 import pytest
 
 import fedcausal
 from fedcausal.client import SearchFailedError, build_test_frame, build_test_key
 from fedcausal.protocol.errors import InputError, NotFoundError
+from fedcausal.web.evidence_sections import create_evidence
 from tests.client.commands import run_command, start_small_cluster
 
 
@@ -86,12 +81,12 @@ def test_download_verifies_and_explains_as_the_cluster_does(graph, tmp_path):
 
 def test_dossier_from_the_cluster_and_from_a_bundle(client, graph, tmp_path):
     edge, path = graph.document.edges[0], tmp_path / "dossier.html"
-    expected = json.loads(msgspec.json.encode(client.explain_pair(edge.source, edge.target)))
+    explanation = client.explain_pair(edge.source, edge.target)
+    expected = create_evidence(explanation, graph.document.settings.thresholds.min_effect)
     client.download_results(graph.search_id, tmp_path)
     for source in ("latest", tmp_path):
         assert run_command("dossier", edge.source, edge.target, "-g", source, "-o", path).exit_code == 0
-        encoded = re.search(r'type="application/gzip">([^<]*)', path.read_text(encoding="utf-8"))[1]
-        assert json.loads(gzip.decompress(base64.b64decode(encoded)))["explanation"] == expected
+        assert expected in path.read_text(encoding="utf-8")
         path.unlink()
     for output, name, exit_code in ((tmp_path / "graph.json", edge.target, 2), (path, "absent", 5)):
         assert run_command("dossier", edge.source, name, "-g", tmp_path, "-o", output).exit_code == exit_code
