@@ -134,6 +134,21 @@ def test_draft_keeps_codes_as_levels(tmp_path):
     )
 
 
+def test_draft_tells_numeric_diagnoses_from_amounts(tmp_path):
+    code_names = ["principal_diagnosis", "Diagnosis1", "diag_cd", "PDX"]
+    amount_names = ["age_at_dx", "days_since_diagnosis", "cd4"]
+    codes = ["250.01", "414", "401.9"]
+    result = draft_rows(
+        tmp_path / "export.csv",
+        ",".join([*code_names, *amount_names, "reason"]),
+        lambda n: ",".join([codes[n % 3]] * 4 + [str(20 + n % 170)] * 3 + [codes[n % 3]]),
+    )
+    types = dict(line.split(",")[:2] for line in result.stdout.splitlines()[1:])
+    assert {name for name, kind in types.items() if kind == "categorical"} == set(code_names)
+    assert {name for name, kind in types.items() if kind == "continuous"} == {*amount_names, "reason"}
+    assert re.findall("'(.*)' is drafted as continuous, but has only 3", result.stderr) == ["reason"]
+
+
 @pytest.mark.parametrize("first_row", ["83,63.3,F", "Smith,NA,M", "Smith,unknown,F"])
 def test_draft_takes_no_names_from_a_patient(tmp_path, first_row):
     def format_row(n):

@@ -45,12 +45,16 @@ from fedcausal.site.data.text_part import TextPart
 _NAME_COLUMN = re.compile(r"(.*_)?(name|surname)")
 _IDENTIFIER_COLUMN = re.compile(r"(.*_)?(id|uuid)")
 # Its numbers are labels, not amounts.
-_CODE_COLUMN = re.compile(r"(.*_)?(id|code|icd_?(9|10)?(cm)?|diag|dx|cpt|drg|zip)_?[0-9]*")
+_CODE_COLUMN = re.compile(r"(.*_)?(id|code|icd_?(9|10)?(cm)?|cpt|drg|zip)_?[0-9]*|.*_cd")
+# It holds codes too, unless its name has a word for an amount, as age_at_diagnosis does.
+_DIAGNOSIS_COLUMN = re.compile(r"(.*_)?(diag|diagnosis|[ps]?dx|proc|procedure)_?[0-9]*")
+_AMOUNT_WORD = re.compile(r"(^|_)(age|time|(year|month|week|day|hour)s?|n|num|number|count|cost)_")
 _ICD9_CODE = re.compile(r"[VE][0-9]{2,3}(\.?[0-9]{1,2})?|0[0-9]{2}(\.?[0-9]{1,2})?")
 _ROLL_UP_ADVICE = (
     "to use codes, declare groups of them as levels and set `prefixes` or `codes` in the mapping file"
 )
 _MAX_ORDINAL_LEVEL_COUNT = 10
+_MAX_REVIEWED_VALUE_COUNT = 30
 _MIN_UNIQUE_ROW_COUNT = 20
 # The dictionary is public, so it names no value of fewer rows.
 _MIN_LEVEL_ROW_COUNT = 10
@@ -193,7 +197,9 @@ def _list_non_numbers(profile: _ColumnProfile) -> list[str]:
 
 
 def _holds_codes(profile: _ColumnProfile) -> bool:
-    has_code_name = _CODE_COLUMN.fullmatch(fold_column_name(profile.name))
+    name = fold_column_name(profile.name)
+    is_diagnosis = _DIAGNOSIS_COLUMN.fullmatch(name) and not _AMOUNT_WORD.search(name)
+    has_code_name = is_diagnosis or _CODE_COLUMN.fullmatch(name)
     return bool(has_code_name) or any(map(_ICD9_CODE.fullmatch, profile.value_counts))
 
 
@@ -268,6 +274,11 @@ def _list_review_notes(variable: Variable, profile: _ColumnProfile) -> list[str]
         notes.append("is drafted as categorical, because its numbers look like codes")
     if variable.type == "continuous" and (texts := _list_non_numbers(profile)):
         notes.append(f"has text such as {texts[0]!r}; add it to `codes` or `missing` in the mapping file")
+    if variable.type == "continuous" and len(profile.value_counts) <= _MAX_REVIEWED_VALUE_COUNT:
+        notes.append(
+            f"is drafted as continuous, but has only {len(profile.value_counts)} distinct values; make it "
+            "categorical if they are codes"
+        )
     rare_texts = sorted(profile.value_counts.keys() - profile.list_common_texts())
     if rare_texts and variable.type == "categorical":
         notes.append(
