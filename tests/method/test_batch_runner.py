@@ -56,7 +56,7 @@ def test_concurrent_callers_of_every_batch_size_get_their_own_records(study, bat
 
 
 def test_chunk_size_changes_no_record(study, batch, expected, monkeypatch):
-    monkeypatch.setattr(batch_module, "_CHUNK_WORK", 37)
+    monkeypatch.setattr(batch_module, "_MAX_CHUNK_WORK", 37)
     engine = TestEngine(study.roster, study, thread_count=2)
     assert engine.compute_records(batch).tobytes() == expected.tobytes()
 
