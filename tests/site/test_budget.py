@@ -121,6 +121,28 @@ def test_pool_is_released_on_its_day_and_survives_a_clock_error(network, coordin
     assert site.get_spending().rho == pytest.approx(0.00125 + 0.075 / 7)
 
 
+def test_merge_uses_only_what_the_snapshot_has_left_and_survives_a_loss_of_state(network, coordinator):
+    site = network.create_site().start()
+    first_id = coordinator.wait_for_offer().cohorts[0].cohort_id
+    coordinator.request_answers(SCREENING_QUERIES)
+    exhaust_quota(coordinator, "exploratory")
+    for seed in range(1, 91):
+        add_cohort(site.path, generate_table(seed, 300), is_known_disjoint=True)
+    (merge,) = coordinator.wait_for_offer(lambda offer: len(offer.frozen_cohorts) == 91).cohorts
+    assert 0.06 < merge.noise_plan.search_rho <= 0.2 - site.get_spending().rho
+    assert coordinator.request_answers(ROW_LEVEL_QUERIES[-1:], first_id).reason == "unknown_cohort"
+    answers = coordinator.request_answers(SCREENING_QUERIES, merge.cohort_id)
+    assert decode_arrays(answers[CountQuery()])["record_count"][0] == pytest.approx(47_000, abs=150)
+    site.stop()
+    shutil.rmtree(site.directory.state_directory)
+    coordinator.offer = None
+    site.start()
+    assert coordinator.wait_for_offer().cohorts == (merge,)
+    assert coordinator.request_answers(SCREENING_QUERIES, merge.cohort_id) == answers
+    assert exhaust_quota(coordinator, "official", merge.cohort_id).reason == "quota_exhausted"
+    assert 0.18 < site.get_spending().rho <= 0.2
+
+
 @pytest.mark.parametrize("change", ["refresh", "noise_plan", "min_record_count", "variables", "new_secret"])
 def test_no_change_resets_the_budget_or_shares_noise(network, coordinator, change, monkeypatch):
     count_noise_keys, derive_noise_key = set(), SiteKeys.derive_noise_key
@@ -192,4 +214,5 @@ def test_year_of_nightly_searches_stays_within_the_default_budget(network, coord
         expected_count = 20_000 + 400 * (night % 91 - offer.waiting.addition_count)
         assert released_count == pytest.approx(expected_count, abs=300)
     report = build_ledger_report(site.path)
-    assert 5 * 0.075 < report.spent_rho <= 5 * 0.125 < report.lifetime_rho
+    # Each full quarter also pays for a merge, from its own fifth of the budget.
+    assert 9 * 0.06 < report.spent_rho <= 4 * 0.2 + 0.125 < report.lifetime_rho

@@ -4,18 +4,22 @@ from collections import Counter
 import pytest
 
 from fedcausal.protocol.roster import NoisePlan
-from fedcausal.site.release_schedule import DAY, POLICY, FrozenCohort, build_schedule
+from fedcausal.site.release_schedule import DAY, POLICY, FrozenCohort, History, Policy, build_schedule
 
 
-def run_nights(counts, first_day=0, get_clock_error=lambda: 0, is_searched=lambda: True):
+def run_nights(
+    counts, first_day=0, get_clock_error=lambda: 0, is_searched=lambda: True, merge_share=0.0, policy=POLICY
+):
     """Yield each night's schedule and the pools that are paid after its search."""
-    cohorts, paid_pools = [], set()
+    cohorts, paid_pools, first = [], set(), History.first
     for night, count in enumerate(counts):
         cohorts.append(FrozenCohort(count, (first_day + night + 0.1 + get_clock_error()) * DAY))
         now = (first_day + night + 0.2 + get_clock_error()) * DAY
-        schedule = build_schedule(cohorts, sorted(paid_pools), 100, NoisePlan(), now)
+        history = History(sorted(paid_pools), first, merge_share * (first.kind != "merge"))
+        schedule = build_schedule(cohorts, history, 100, NoisePlan(), now, policy)
         assert schedule.due_at > now
-        paid_pools |= {item.members for item in schedule.releases if item.is_pool and is_searched()}
+        paid_pools |= {item.members for item in schedule.releases if item.kind == "pool" and is_searched()}
+        first = schedule.releases[0]
         yield schedule, paid_pools
 
 
@@ -30,9 +34,31 @@ def test_nightly_additions_count_within_the_interval_in_one_pool(first_day):
         previous = schedule
 
 
+def test_offset_selects_the_release_days():
+    schedules = [schedule for schedule, _ in run_nights([1_000_000] + [10_000] * 40, policy=Policy(offset=5))]
+    assert [
+        night for night in range(1, 41) if schedules[night].releases != schedules[night - 1].releases
+    ] == [5, 19, 33]
+
+
+def test_site_that_grew_much_merges_after_a_quarter_and_then_starts_a_new_pool():
+    schedules = [schedule for schedule, _ in run_nights([1_000_000] + [10_000] * 115, merge_share=0.75)]
+    assert [item.kind for item in schedules[97].releases] == ["single", "pool"]
+    (merge,) = schedules[98].releases
+    assert (merge.members, merge.kind, merge.rho_share) == (tuple(range(98)), "merge", 0.75)
+    assert schedules[98].superseded is None
+    assert [item.members for item in schedules[115].releases] == [merge.members, tuple(range(98, 112))]
+
+
+@pytest.mark.parametrize(("nightly_count", "merge_share"), [(1_000, 1.0), (10_000, 0.25)])
+def test_merge_that_would_gain_little_precision_is_not_made(nightly_count, merge_share):
+    nights = run_nights([1_000_000] + [nightly_count] * 100, merge_share=merge_share)
+    assert all(schedule.releases[0].members == (0,) for schedule, _ in nights)
+
+
 def test_large_addition_counts_at_once_and_alone():
     schedule, _ = list(run_nights([1_000_000, 10_000, 200_000]))[-1]
-    assert [(item.members, item.is_pool) for item in schedule.releases] == [((0,), False), ((2,), False)]
+    assert [(item.members, item.kind) for item in schedule.releases] == [((0,), "single"), ((2,), "single")]
     assert schedule.waiting == (1,)
 
 
@@ -55,6 +81,6 @@ def test_no_clock_error_or_missed_search_adds_a_release_to_a_patient(seed):
         release_counts = Counter(index for members in paid_pools for index in members)
         assert max(release_counts.values(), default=0) <= POLICY.release_count
         assert release_counts.keys() <= {
-            index for item in schedule.releases if item.is_pool for index in item.members
+            index for item in schedule.releases if item.kind == "pool" for index in item.members
         }
     assert max(release_counts.values()) > 1

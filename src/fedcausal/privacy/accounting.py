@@ -127,6 +127,15 @@ class Accountant:
             snapshot_count = len(self._rho.frozen_units.keys() - {snapshot_index})
             return EarlierSpending(snapshot_count, *(units / _UNITS_PER_RHO for units in rhos))
 
+    def find_largest_rho(
+        self, snapshot_index: int, frozen_ids: Iterable[str], kind: "SearchKind" = "official"
+    ) -> float:
+        """Return the most that a patient of `frozen_ids` has paid. Every charge counts as official."""
+        totals = self._exploratory_rho if kind == "exploratory" else self._rho
+        with self._lock:
+            units = totals.frozen_units.get(snapshot_index, {})
+            return max(units.get(cohort_id, 0) for cohort_id in frozen_ids) / _UNITS_PER_RHO
+
     def list_pools(self, snapshot_index: int) -> list[tuple[str, ...]]:
         """Return the members of each pool that has been charged under the index."""
         with self._lock:

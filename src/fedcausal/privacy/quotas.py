@@ -25,6 +25,14 @@ class SnapshotBudget:
         exploratory_rho = max(self.exploratory_rho - paid_rho, 0.0)
         return CohortQuota(cohort_id, rho / release_count, exploratory_rho / release_count)
 
+    def create_merge_quota(
+        self, cohort_id: str, search_rho: float, paid_rho: float, paid_exploratory_rho: float
+    ) -> CohortQuota:
+        """Return the quota of a release that replaces others. One official search comes first."""
+        rho = max(self.rho - paid_rho, 0.0)
+        exploratory_rho = min(self.exploratory_rho - paid_exploratory_rho, rho - search_rho)
+        return CohortQuota(cohort_id, rho, max(exploratory_rho, 0.0))
+
 
 def divide_budget(budget: Budget, search_rho: float, earlier: EarlierSpending) -> SnapshotBudget:
     """A snapshot gets an equal part of what remains, and at least `search_rho`. Unused budget carries over.

@@ -2,16 +2,18 @@
 
 Privacy noise has a fixed size for each release, and every release is a stratum that a search pays for. So
 small additions wait, and join one growing pool that is released again as a whole. A patient is in at most
-`release_count` releases of a pool, each with that fraction of `search_rho`. journal/continual-release.md
-compares the alternatives.
+`release_count` releases of a pool, each with that fraction of `search_rho`. A site that has grown much in a
+quarter releases all its records as one merged cohort, with the budget that the snapshot has left.
+journal/continual-release.md compares the alternatives.
 
 The schedule reads only noisy counts, which are charged, and the times of the additions, which are public.
-It continues from the pools in the ledger, so no clock error undoes a release or adds one to a patient's.
+It continues from the releases in the ledger, so no clock error undoes a release or adds one to a patient's.
 """
 
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Literal
 
 from fedcausal.privacy.mechanism import compute_noise_scale
 from fedcausal.protocol.queries import RHO_SHARES, CountQuery
@@ -22,16 +24,22 @@ DAY = 86400
 _MAX_USEFUL_NOISE = 0.15
 # Above the count gate's margin, in standard deviations.
 _GATE_MARGIN = 8
+# A merge must divide the variance of the noise on a correlation by at least this factor.
+_MIN_MERGE_GAIN = 1.5
 
 
 @dataclass(frozen=True)
 class Policy:
-    # In days. Every site releases on the same days, so the roster, and the graph, change on few nights.
+    # In days. A site releases on the days since the epoch that leave the remainder `offset`.
     interval: int = 14
+    # By default each site has its own, so that the graph gets a few sites' new records every night.
+    offset: int | None = None
     # A pool is released this many times, which covers a quarter. Then the next pool begins.
     release_count: int = 7
     # An addition with this share of the earlier records is released at once, alone.
     large_share: float = 0.125
+    # A release can be a merge once there are this many additions, or days since the first one.
+    merge_age: float = 84
 
 
 POLICY = Policy()
@@ -48,7 +56,9 @@ class FrozenCohort:
 class Release:
     # Indices of frozen cohorts.
     members: tuple[int, ...]
-    is_pool: bool
+    kind: Literal["single", "pool", "merge"] = "single"
+    # Its share of `search_rho`.
+    rho_share: float = 1.0
 
 
 @dataclass(frozen=True)
@@ -68,20 +78,33 @@ def get_pool_plan(plan: NoisePlan, policy: Policy = POLICY) -> NoisePlan:
     return NoisePlan(plan.search_rho / policy.release_count, plan.min_record_count)
 
 
+@dataclass(frozen=True)
+class History:
+    """What the ledger holds for one snapshot."""
+
+    # The members of each charged release of a pool.
+    pools: Sequence[tuple[int, ...]] = ()
+    # The first cohort, or the last merge that was charged.
+    first: Release = Release((0,))
+    # The share of `search_rho` that a new merge can have.
+    merge_share: float = 0.0
+
+
 def build_schedule(
     cohorts: Sequence[FrozenCohort],
-    paid_pools: Sequence[tuple[int, ...]],
+    history: History,
     variable_count: int,
     plan: NoisePlan,
     now: float,
     policy: Policy = POLICY,
 ) -> Schedule:
-    """`cohorts` are those of one snapshot, oldest first. `paid_pools` are releases in the ledger."""
+    """`cohorts` are those of one snapshot, oldest first."""
     counts = [cohort.noisy_record_count for cohort in cohorts]
+    first = history.first
     # Each pool's releases so far.
-    pools = _group_releases(paid_pools)
+    pools = _group_releases([members for members in history.pools if min(members) >= len(first.members)])
     pooled = {index for releases in pools for index in releases[-1]}
-    singles, waiting, due_at = [0], list[int](), math.inf
+    singles, waiting, due_at = list[int](), list[int](), math.inf
     min_pool_count = get_min_record_count(variable_count, get_pool_plan(plan, policy), counts[0])
     # One more than nightly additions give between two release days. A backlog is released sooner.
     backlog_count, recent_count = policy.interval + 1, 0
@@ -92,7 +115,25 @@ def build_schedule(
     def count_missing_records() -> int:
         return 0 if is_pool_open() else max(min_pool_count - sum(counts[index] for index in waiting), 0)
 
-    indices = sorted(set(range(1, len(cohorts))) - pooled)
+    def list_releases() -> list[Release]:
+        pool_releases = (Release(releases[-1], "pool", 1 / policy.release_count) for releases in pools)
+        return [first, *(Release((index,)) for index in singles), *pool_releases]
+
+    def is_merge_due(stop: int) -> bool:
+        """Whether to merge the cohorts before `stop`. Precision is the rho times the squared record count."""
+        start = len(first.members)
+        age = max(stop - start, (cohorts[stop - 1].frozen_at - cohorts[start].frozen_at) / DAY)
+        precision = sum(
+            release.rho_share * sum(counts[index] for index in release.members) ** 2
+            for release in list_releases()
+        )
+        return (
+            age >= policy.merge_age
+            and max(pooled, default=0) < stop
+            and history.merge_share * sum(counts[:stop]) ** 2 > _MIN_MERGE_GAIN * precision
+        )
+
+    indices = sorted(set(range(len(first.members), len(cohorts))) - pooled)
     for index in indices:
         earlier_count = sum(counts[:index])
         min_count = get_min_record_count(variable_count, plan, earlier_count)
@@ -106,18 +147,21 @@ def build_schedule(
         if next_time < due_at and recent_count < backlog_count:
             continue
         recent_count = 0
-        if count_missing_records():
+        if is_merge_due(index + 1):
+            first, singles, pools = Release(tuple(range(index + 1)), "merge", history.merge_share), [], []
+        elif count_missing_records():
             due_at = _find_release_time(next_time, policy)
             continue
-        if is_pool_open():
+        elif is_pool_open():
             pools[-1].append((*pools[-1][-1], *waiting))
         else:
             pools.append([tuple(waiting)])
         waiting, due_at = [], math.inf
-    releases = [Release((index,), False) for index in singles] + [Release(item[-1], True) for item in pools]
     return Schedule(
-        releases=tuple(sorted(releases, key=lambda release: release.members)),
-        superseded=Release(pools[-1][-2], True) if pools and pools[-1][1:] else None,
+        releases=tuple(sorted(list_releases(), key=lambda release: release.members)),
+        superseded=Release(pools[-1][-2], "pool", 1 / policy.release_count)
+        if pools and pools[-1][1:]
+        else None,
         waiting=tuple(waiting),
         missing_record_count=count_missing_records(),
         missing_addition_count=backlog_count - recent_count,
@@ -137,7 +181,8 @@ def _group_releases(paid_pools: Sequence[tuple[int, ...]]) -> list[list[tuple[in
 
 
 def _find_release_time(after: float, policy: Policy) -> float:
-    return (after // (policy.interval * DAY) + 1) * policy.interval * DAY
+    period, offset = policy.interval * DAY, (policy.offset or 0) * DAY
+    return ((after - offset) // period + 1) * period + offset
 
 
 def get_min_record_count(variable_count: int, plan: NoisePlan, earlier_count: int) -> int:
