@@ -164,3 +164,9 @@ def test_graph_states_the_records_that_count_and_those_that_wait(consortium, mod
     )
     assert new_count - old_count == pytest.approx(15_000, rel=0.2)
     consortium.check_evidence(graph, tmp_path / "evidence.zip")
+    assert not waiting.baseline and graph.document.baseline.roster_version == base.roster_version
+    assert not consortium.client.run_search(alpha=0.05).document.baseline
+    assert consortium.client.run_search().document == graph.document
+    assert consortium.client.run_search(kind="stored_only").document.edges == graph.document.edges
+    withdraw_site(consortium.sites[model.site_names[1]].path)
+    assert not consortium.client.run_search(kind="stored_only").document.baseline

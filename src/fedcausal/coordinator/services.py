@@ -12,6 +12,7 @@ from fedcausal.coordinator.consent import conceal_graph, conceal_roster
 from fedcausal.coordinator.searches.costs import select_skipped_queries
 from fedcausal.coordinator.searches.standby import Standby, select_followed_search
 from fedcausal.coordinator.sites.ledgers import Ledgers
+from fedcausal.coordinator.state.official_settings import find_previous_search
 from fedcausal.coordinator.state.records import SearchRecord
 from fedcausal.coordinator.state.store import Store
 from fedcausal.coordinator.storage.answer_index import AnswerIndex
@@ -114,6 +115,17 @@ class Services:
             roster=self.get_roster_view(status.roster_version, publication.test_segment_count),
         )
 
+    def build_search_task(self, status: SearchStatus) -> messages.RunSearch:
+        assert status.roster_version is not None
+        previous = find_previous_search(self.store.state, status)
+        return messages.RunSearch(
+            self.get_roster_view(status.roster_version),
+            status.excluded_sites,
+            status.settings,
+            self.store.state.get_search(status.search_id).waiting,
+            self.build_graph_reference(previous, possibly_not_latest=False) if previous else None,
+        )
+
     async def keep_spare_worker(self) -> None:
         """Followers keep one too, so that a search continues at once after a failover."""
         while True:
@@ -133,7 +145,8 @@ class Services:
                 self._standby = None
                 if status and should_follow() and self.store.state.is_upgraded:
                     read_state = partial(self.handle_search_call, status.settings.kind, ())
-                    self._standby = Standby(self.store, self.compute_pool, read_state, status)
+                    task = self.build_search_task(status)
+                    self._standby = Standby(self.store, self.compute_pool, read_state, status, task)
         finally:
             if self._standby:
                 self._standby.task.cancel()

@@ -1,6 +1,6 @@
-"""What a search could not use: records that wait at sites, and row-level tests that no quota covered.
+"""A search's inputs besides roster and settings: waiting records, skipped row-level tests and a baseline.
 
-Like the excluded sites, these are inputs that the graph states, so that a replay can repeat them. Neither
+Like the excluded sites, these are inputs that the graph states, so that a replay can repeat them. None
 changes a record: a row-level test is decided from every stratum that holds its variables, or not at all.
 """
 
@@ -12,6 +12,7 @@ import numpy as np
 from fedcausal.method.inspection import Inspector
 from fedcausal.method.records import RECORD_DTYPE, Records
 from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.baseline import Baseline
 from fedcausal.protocol.graph_document import GraphDocument, SiteRecords, TestKey
 from fedcausal.protocol.roster import Roster, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings
@@ -27,11 +28,13 @@ class Availability:
     # By site name.
     waiting: Mapping[str, WaitingRecords] = field(default_factory=dict)
     select_skipped_tests: SkipSelector | None = None
+    baseline: Baseline | None = None
 
     @classmethod
     def from_graph(cls, graph: GraphDocument) -> "Availability":
         skipped_tests = frozenset(graph.skipped_tests or ())
-        return cls({site.name: site.waiting for site in graph.site_records or ()}, lambda _: skipped_tests)
+        waiting = {site.name: site.waiting for site in graph.site_records or ()}
+        return cls(waiting, lambda _: skipped_tests, graph.baseline or None)
 
     def list_site_records(self, roster: Roster) -> tuple[SiteRecords, ...]:
         return tuple(

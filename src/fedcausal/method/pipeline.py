@@ -78,6 +78,7 @@ def build_graph(
         settings,
         report_progress,
         engine.pool if engine.thread_count > 1 else None,
+        availability.baseline,
     )
     site_records, skipped_tests = availability.list_site_records(roster), decider.skipped_tests
     return GraphDocument(
@@ -95,6 +96,8 @@ def build_graph(
         consistent_graphs=result.consistent_graphs,
         site_records=site_records,
         skipped_tests=skipped_tests,
+        baseline=availability.baseline or msgspec.UNSET,
+        search_state=result.state or msgspec.UNSET,
     )
 
 

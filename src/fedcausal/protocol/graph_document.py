@@ -1,9 +1,10 @@
-"""The content of graph.json: a function of roster, exclusions, settings and decided tests alone."""
+"""The content of graph.json: a function of the inputs that it states and of decided tests alone."""
 
 from typing import Literal
 
 import msgspec
 
+from fedcausal.protocol.baseline import Baseline, SearchState
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import ExcludedSite, WaitingRecords
@@ -128,6 +129,10 @@ class GraphDocument(msgspec.Struct, frozen=True, kw_only=True):
     site_records: tuple[SiteRecords, ...] | msgspec.UnsetType = msgspec.UNSET
     # Row-level tests that the search selected and did not run, for lack of quota or of stored answers.
     skipped_tests: tuple[TestKey, ...] | msgspec.UnsetType = msgspec.UNSET
+    # Unset if the search started from no earlier graph.
+    baseline: Baseline | msgspec.UnsetType = msgspec.UNSET
+    # For the next search's baseline. Unset before test code version 3.
+    search_state: SearchState | msgspec.UnsetType = msgspec.UNSET
 
 
 class _Versioned(msgspec.Struct):

@@ -52,9 +52,7 @@ class SearchAttempt:
         """
         self._check_departures()
         self._tracker.update_progress(phase="loading", depth=None, pending_sites=())
-        view = self._services.get_roster_view(self._roster_version)
-        waiting = self._services.store.state.get_search(self._status.search_id).waiting
-        task = messages.RunSearch(view, self._status.excluded_sites, self._status.settings, waiting)
+        task = self._services.build_search_task(self._status)
         try:
             if standby := self._services.take_standby(self._status):
                 graph = await standby.take_over(self._handle_call)
@@ -72,7 +70,7 @@ class SearchAttempt:
                 commit.add_done_callback(_discard_outcome)
         self._check_departures()
         # Another search may have decided some of the same keys first, and the earliest record wins.
-        expected = (*(standby.test_segments if standby else view.test_segments), *self._new_segments)
+        expected = (*(standby.test_segments if standby else task.roster.test_segments), *self._new_segments)
         actual = self._services.get_roster_view(self._roster_version, len(expected)).test_segments
         return graph if actual == expected else None
 

@@ -3,6 +3,8 @@
 import asyncio
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from fedcausal.coordinator.state.records import State
 from fedcausal.coordinator.state.store import Store
 from fedcausal.coordinator.workers import messages
@@ -22,24 +24,23 @@ def select_followed_search(state: State) -> SearchStatus | None:
 class Standby:
     """It decides no test and asks no site before `take_over`."""
 
-    def __init__(self, store: Store, pool: WorkerPool, read_state: CallHandler, status: SearchStatus) -> None:
+    def __init__(
+        self,
+        store: Store,
+        pool: WorkerPool,
+        read_state: CallHandler,
+        status: SearchStatus,
+        search: messages.RunSearch,
+    ) -> None:
         assert status.roster_version is not None
         self._store, self._read_state = store, read_state
         self._status, self._roster_version = status, status.roster_version
-        roster = store.state.get_roster(self._roster_version)
         # The test segments that the worker was given, in log order.
-        self.test_segments = list(roster.test_segments)
+        self.test_segments = list(search.roster.test_segments)
         self._last_progress: messages.ShowProgress | None = None
         self._leader_handler: CallHandler | None = None
         self._takeover = asyncio.Event()
-        view = messages.RosterView(roster.digest, tuple(self.test_segments))
-        search = messages.RunSearch(
-            view,
-            status.excluded_sites,
-            status.settings,
-            store.state.get_search(status.search_id).waiting,
-            is_following=True,
-        )
+        search = replace(search, is_following=True)
         self.task = asyncio.create_task(pool.run_task(search, self._handle_call))
         # A standby ends with an error whenever its search changes, so the error is not logged.
         self.task.add_done_callback(lambda _: self.has_failed)

@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from fedcausal.coordinator.state.records import State
-from fedcausal.protocol.api import OfficialSettings
+from fedcausal.coordinator.state.records import SearchRecord, State
+from fedcausal.protocol.api import OfficialSettings, SearchStatus
 from fedcausal.protocol.settings import SearchSettings
 
 _FORMAT_1_DEFAULT_DEPTH = 6
@@ -25,6 +25,23 @@ def get_official_settings(state: State) -> OfficialSettings | None:
 def list_official_differences(state: State, settings: SearchSettings) -> tuple[str, ...]:
     official = get_official_settings(state)
     return _list_differences(official.settings, settings) if official else ()
+
+
+def find_previous_search(state: State, status: SearchStatus) -> SearchRecord | None:
+    """Return the official search with the same settings whose graph the search continues from.
+
+    It was published before the submission, so a failover selects the same one. One with the same roster comes
+    first, so that a repeated search gives the same graph. Nothing derived from a site that has left is used.
+    """
+    searches = [
+        search
+        for search in state.iterate_official_searches()
+        if (search.status.finished_at or 0) <= status.submitted_at
+        and not _list_differences(search.status.settings, status.settings)
+    ]
+    repeated = [search for search in searches if search.status.roster_version == status.roster_version]
+    previous = next(iter(repeated or searches), None)
+    return None if previous is None or any(map(state.has_left, previous.status.sites)) else previous
 
 
 def record_official_settings(state: State, settings: SearchSettings, changed_by: str) -> None:

@@ -66,6 +66,8 @@ class RunSearch(Message, frozen=True):
     excluded_sites: tuple[ExcludedSite, ...]
     settings: SearchSettings
     waiting: dict[str, WaitingRecords] = {}
+    # The official graph that the search may continue from.
+    previous: GraphReference | None = None
     # Wait for tests with FollowTests instead of computing them, until its reply is empty.
     is_following: bool = False
 

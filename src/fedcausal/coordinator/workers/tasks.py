@@ -20,6 +20,7 @@ from fedcausal.evidence.releases import is_recomputable
 from fedcausal.evidence.stability import assess_edges
 from fedcausal.graph.formats.export import export_graph
 from fedcausal.method.availability import Availability
+from fedcausal.method.baseline import select_baseline
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.inspection import InspectedTest, Inspector
 from fedcausal.method.pipeline import run_analysis
@@ -109,6 +110,11 @@ class TaskRunner:
         self._get_explainer.cache_clear()
         roster = self._read_roster(task.roster)
         check_test_code_version(roster)
+        baseline = None
+        if previous := task.previous:
+            baseline = select_baseline(
+                roster, self._read_roster(previous.roster), self._load_graph(previous.digest)
+            )
         source = ReplicaAnswerSource(self._channel, roster)
         segments = unpack_segments(self._channel.read_segments(task.roster.test_segments))
         decided_tests = (
@@ -124,7 +130,7 @@ class TaskRunner:
             decided_tests,
             report_progress,
             self._thread_count,
-            Availability(task.waiting, source.select_skipped_tests),
+            Availability(task.waiting, source.select_skipped_tests, baseline),
         )
 
     def _compute_tests(self, inspector: Inspector, keys: tuple[TestKey, ...]) -> None:

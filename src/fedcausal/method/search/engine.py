@@ -1,6 +1,7 @@
 """The causal search: a deterministic function of its settings, the pooled correlations and its tests."""
 
 from concurrent.futures import Executor
+from dataclasses import replace
 
 import numpy as np
 
@@ -8,6 +9,7 @@ from fedcausal.graph.bitsets import count_words
 from fedcausal.method.covariances import Indices
 from fedcausal.method.search import iod
 from fedcausal.method.search.audit import audit_edges
+from fedcausal.method.search.continuation import add_hysteresis, describe_state, resume_draft
 from fedcausal.method.search.driver import Driver
 from fedcausal.method.search.knowledge import IndexedKnowledge
 from fedcausal.method.search.refinement import ROUND_COUNT, Refiner
@@ -18,6 +20,7 @@ from fedcausal.method.search.sets import SiteCoverage
 from fedcausal.method.search.skeleton import Problem, Steps, create_outcomes, request_tests
 from fedcausal.method.search.support import measure_support
 from fedcausal.method.search.validation import check_settings, select_variables
+from fedcausal.protocol.baseline import Baseline
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import MAX_GIVEN_COUNT
@@ -30,12 +33,14 @@ def search_graph(
     settings: SearchSettings,
     report_progress: ProgressCallback | None = None,
     pool: Executor | None = None,
+    baseline: Baseline | None = None,
 ) -> SearchResult:
     """Run the search. Replicates share the threads of `pool`, which have no effect on the result."""
     check_settings(settings, dictionary)
     driver = Driver(tester, pool, report_progress)
     problem = driver.run_steps(_define_problem(tester, dictionary, settings))
-    draft, row_level_tests = driver.run_steps(draft_graph(problem)), None
+    draft = driver.run_steps(resume_draft(problem, baseline) if baseline else draft_graph(problem))
+    row_level_tests = None
     if settings.algorithm == "iod":
         draft = driver.run_steps(iod.test_all_subsets(draft))
     refiner = Refiner(dictionary, tester.site_variables)
@@ -53,7 +58,10 @@ def search_graph(
     )
     support = measure_support(driver, tester, draft, row_level_tests)
     driver.run_steps(audit_edges(run))
-    result = Reporter(dictionary.names, run, support, driver).create_result()
+    result = Reporter(
+        dictionary.names, run, support, add_hysteresis(support, baseline), driver
+    ).create_result()
+    result = replace(result, state=describe_state(draft))
     return result if graphs is None else iod.add_consistent_graphs(result, graphs, dictionary.names)
 
 

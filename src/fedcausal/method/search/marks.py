@@ -57,6 +57,8 @@ class Reasons(NamedTuple):
     opponents: Indices
     # Ends at which no collider counts any more.
     is_blocked: NDArray[np.bool_]
+    # For each end: the only mark that it may get, or 0 for any.
+    permitted: NDArray[np.int8]
     # The number of marks set, and of conflicts, since the orientation last started.
     counts: Indices
 
@@ -67,6 +69,8 @@ def set_mark(
 ) -> None:
     """Conclude `mark` at b. If the end has the opposite mark, discard the weakest fact of the weaker side."""
     end, strength, fact = graph.ends[a, b], np.inf, NO_FACT
+    if reasons.permitted[end] and reasons.permitted[end] != mark:
+        return
     for entry in evidence:
         if entry & 3 == PREMISE and reasons.strengths[entry >> 2] < strength:
             strength, fact = reasons.strengths[entry >> 2], reasons.weakest_facts[entry >> 2]

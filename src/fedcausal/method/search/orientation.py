@@ -37,15 +37,6 @@ from fedcausal.runtime.kernels import compile_cached
 _MAX_ROUND_COUNT = 8
 
 
-class Orientation(NamedTuple):
-    graph: Graph
-    reasons: Reasons
-    log: Indices
-    facts: Facts
-    # The triples (x, middle, y) of discriminating paths that are not decided yet.
-    requests: Indices
-
-
 class _Premises(NamedTuple):
     # [cause, effect]
     is_required: NDArray[np.bool_]
@@ -54,6 +45,17 @@ class _Premises(NamedTuple):
     is_separated: NDArray[np.bool_]
     is_certain: NDArray[np.bool_]
     allows_confounding: bool
+
+
+class Orientation(NamedTuple):
+    graph: Graph
+    reasons: Reasons
+    log: Indices
+    facts: Facts
+    # The triples (x, middle, y) of discriminating paths that are not decided yet.
+    requests: Indices
+    # The colliders, the facts of paths, and the premises that the rules were given.
+    inputs: tuple[Indices, Indices, _Premises]
 
 
 def orient_edges(
@@ -92,6 +94,7 @@ def orient_edges(
         fact_strengths=facts.strengths.copy(),
         opponents=np.full((len(x), 2), NO_FACT),
         is_blocked=np.zeros(len(heads), np.bool_),
+        permitted=np.zeros(len(heads), np.int8),
         counts=np.zeros(2, np.int64),
     )
     premises = _Premises(
@@ -102,10 +105,19 @@ def orient_edges(
         is_certain,
         skeleton.problem.allows_confounding,
     )
-    colliders = by_strength[facts.is_collider[by_strength]]
-    log, keys = _apply_rules(graph, reasons, facts, colliders, np.flatnonzero(~is_triple), premises)
+    inputs = by_strength[facts.is_collider[by_strength]], np.flatnonzero(~is_triple), premises
+    log, keys = _apply_rules(graph, reasons, facts, *inputs)
     requests = np.column_stack(np.unravel_index(np.unique(keys), (len(is_edge),) * 3))
-    return Orientation(graph, reasons, log, facts, requests)
+    return Orientation(graph, reasons, log, facts, requests, inputs)
+
+
+def restrict_orientation(orientation: Orientation, is_kept: NDArray[np.bool_]) -> Orientation:
+    """Derive the marks of the ends `is_kept` again, with no other mark as a premise. Some may not follow."""
+    graph = orientation.graph._replace(marks=orientation.graph.marks.copy())
+    permitted = np.where(is_kept, graph.marks[graph.sources, graph.heads], CIRCLE).astype(np.int8)
+    reasons = Reasons._make(column.copy() for column in orientation.reasons)._replace(permitted=permitted)
+    log, _ = _apply_rules(graph, reasons, orientation.facts, *orientation.inputs)
+    return orientation._replace(graph=graph, reasons=reasons, log=log)
 
 
 def complete_orientation(

@@ -4,7 +4,6 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby, islice
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedcausal.method.covariances import Indices
 from fedcausal.method.parameters import MIN_SUPPORT
@@ -22,6 +21,7 @@ from fedcausal.method.search.marks import (
     TAIL,
     VARIABLE,
 )
+from fedcausal.method.search.orientation import Orientation, restrict_orientation
 from fedcausal.method.search.result import SearchResult
 from fedcausal.method.search.run import Run
 from fedcausal.method.search.separators import NO_OBSTACLE
@@ -42,13 +42,16 @@ _DOUBT_TEMPLATES = {
 
 
 class Reporter:
-    def __init__(self, names: Sequence[str], run: Run, support: Support, driver: Driver) -> None:
+    def __init__(
+        self, names: Sequence[str], run: Run, support: Support, deciding: Support, driver: Driver
+    ) -> None:
+        """`support` is reported, and `deciding` is compared with the thresholds."""
         self._names, self._run, self._support, self._driver = names, run, support, driver
         self._skeleton, self._orientation = run.skeleton, run.orientation
         # A separation is withheld if most replicates lack it, or if too many of them show a dependence.
-        is_disputed = (support.listed > 0.5) | (1 - support.dependent <= MIN_SUPPORT)
+        is_disputed = (deciding.listed > 0.5) | (1 - deciding.dependent <= MIN_SUPPORT)
         self._is_listed = run.skeleton.is_edge | (run.skeleton.problem.is_observed & is_disputed)
-        self._is_published = self._select_marks()
+        self._published = self._select_marks(deciding)
 
     def create_result(self) -> SearchResult:
         problem, (x, y) = self._skeleton.problem, list_pairs(self._is_listed)
@@ -150,28 +153,23 @@ class Reporter:
             doubtful_test=doubtful_test,
         )
 
-    def _select_marks(self) -> NDArray[np.bool_]:
-        """Return the ends whose mark is knowledge, or has enough support and only published premises."""
-        graph, reasons, log, *_ = self._orientation
+    def _select_marks(self, support: Support) -> Orientation:
+        """Keep each mark that is knowledge, or has enough support and follows from such marks."""
+        graph, reasons, *_ = self._orientation
         ends = graph.sources, graph.heads
         marks = graph.marks[ends]
-        shares = np.where(marks == ARROW, self._support.arrows[ends], self._support.tails[ends])
+        shares = np.where(marks == ARROW, support.arrows[ends], support.tails[ends])
         is_knowledge = reasons.entries[:, 0] >= KNOWLEDGE_REQUIRED
-        is_published = (marks != CIRCLE) & ((shares >= MIN_SUPPORT) | is_knowledge)
-        # The log has a mark after its premises.
-        for end in np.argsort(reasons.entries[:, 1]).tolist():
-            evidence = log[reasons.entries[end, 1] : reasons.entries[end, 2]]
-            is_published[end] &= is_published[evidence[evidence & 3 == PREMISE] >> 2].all()
-        return is_published
+        return restrict_orientation(self._orientation, (shares >= MIN_SUPPORT) | is_knowledge)
 
     def _describe_end(
         self, a: int, b: int
     ) -> tuple[MarkName, MarkReason | None, MarkName | None, float | None]:
         """Return the mark at b, its reason, and the leaning with its support."""
-        graph, reasons, log, *_ = self._orientation
+        graph, reasons, log, *_ = self._published
         shares = {ARROW: float(self._support.arrows[a, b]), TAIL: float(self._support.tails[a, b])}
         mark, end = int(graph.marks[a, b]), graph.ends[a, b]
-        if mark and self._is_published[end]:
+        if mark in (ARROW, TAIL):
             rule, start, stop = reasons.entries[end].tolist()
             share = 1.0 if rule >= KNOWLEDGE_REQUIRED else shares[mark]
             return (
@@ -276,7 +274,7 @@ class Reporter:
         return list(map(self._describe_conflict, listed)), len(discarded) - len(listed)
 
     def _describe_conflict(self, fact: int) -> Conflict:
-        graph, reasons, _, facts, _ = self._orientation
+        graph, reasons, _, facts, *_ = self._orientation
         opponent, end = reasons.opponents[fact].tolist()
         involved = np.array([fact] if opponent == NO_FACT else [fact, opponent])
         statements = [

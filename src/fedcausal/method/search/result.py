@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from fedcausal.protocol.baseline import SearchState
 from fedcausal.protocol.graph_document import Conflict, Edge, Separation, TestKey
 
 
@@ -38,3 +39,4 @@ class SearchResult:
     notes: tuple[str, ...]
     test_count: int
     consistent_graphs: tuple[tuple[Edge, ...], ...] = ()
+    state: SearchState | None = None

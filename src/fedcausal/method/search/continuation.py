@@ -1,0 +1,109 @@
+"""Continues a search from a baseline, so that a graph changes only where the new tests say so.
+
+A new search is chaotic: orders of equal cost give other separating sets, and those give other marks. Here the
+baseline proposes the order and the sets, and every one is tested again. See journal/nightly-stability.md.
+"""
+
+from collections.abc import Sequence
+from itertools import chain
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.graph.bitsets import pack_words
+from fedcausal.method.covariances import Floats, Indices
+from fedcausal.method.parameters import MIN_SUPPORT
+from fedcausal.method.search.order import Proposal, propose_order
+from fedcausal.method.search.parents import test_parents
+from fedcausal.method.search.run import Draft
+from fedcausal.method.search.separators import remove_edges
+from fedcausal.method.search.skeleton import Problem, Skeleton, Steps, request_tests
+from fedcausal.method.search.support import Support
+from fedcausal.protocol.baseline import Baseline, SearchState, Variables
+from fedcausal.protocol.errors import InputError
+
+# Instead of MIN_SUPPORT, a mark that the baseline states needs the first share, and any other the second.
+MIN_RETAINED_SUPPORT, MIN_NEW_SUPPORT = 0.5, 0.9
+
+
+def resume_draft(problem: Problem, baseline: Baseline) -> Steps[Draft]:
+    """Like `draft_graph`. The order is the baseline's; the proposed edges follow the current correlations."""
+    _check_baseline(problem, baseline)
+    size, order = len(problem.is_observed), np.array(baseline.state.order, np.int64)
+    proposal = propose_order(problem.correlations, order, problem.knowledge.must_precede, is_near_best=True)
+    skeleton = Skeleton(problem, proposal.is_parent | proposal.is_parent.T)
+    sets = pack_words(_mark_members([given for given, _ in baseline.separators], size))
+    sets = sets.repeat([len(pairs) // 2 for _, pairs in baseline.separators], axis=0)
+    x, y = _split_pairs(tuple(chain.from_iterable(pairs for _, pairs in baseline.separators)))
+    rows = np.flatnonzero(skeleton.is_edge[x, y])
+    x, y, sets = x[rows], y[rows], sets[rows]
+    skeleton.record_separations(x, y, sets, (yield request_tests(x, y, sets, "parents")))
+    is_parent = yield from test_parents(
+        skeleton, Proposal(order, _mark_members(baseline.state.parents, size))
+    )
+    return Draft(skeleton, order, is_parent, *(yield from remove_edges(skeleton, is_parent)))
+
+
+def describe_state(draft: Draft) -> SearchState:
+    parents = tuple(tuple(np.flatnonzero(row).tolist()) for row in draft.is_parent)
+    return SearchState(tuple(draft.order.tolist()), parents)
+
+
+def add_hysteresis(support: Support, baseline: Baseline | None) -> Support:
+    """Shift each share towards what the baseline states, so that one near a threshold changes nothing."""
+    if baseline is None:
+        return support
+
+    def shift_shares(shares: Floats, pairs: Variables, gain: float, loss: float) -> Floats:
+        shifts = np.full(shares.shape, -loss)
+        shifts[_split_pairs(pairs)] = gain
+        # Rounding keeps a share that lands on a threshold there.
+        return np.round(shares + shifts, 6)
+
+    edges = (*baseline.edges, *baseline.edges[::-1])
+    gain, loss = MIN_SUPPORT - MIN_RETAINED_SUPPORT, MIN_NEW_SUPPORT - MIN_SUPPORT
+    return Support(
+        listed=shift_shares(support.listed, edges, gain, gain),
+        # Its threshold is near 0.
+        dependent=shift_shares(support.dependent, edges, gain / 2, gain / 2),
+        arrows=shift_shares(support.arrows, baseline.arrows, gain, loss),
+        tails=shift_shares(support.tails, baseline.tails, gain, loss),
+    )
+
+
+def _split_pairs(pairs: Variables) -> tuple[Indices, Indices]:
+    return np.array(pairs[::2], np.int64), np.array(pairs[1::2], np.int64)
+
+
+def _mark_members(groups: Sequence[Variables], size: int) -> NDArray[np.bool_]:
+    is_member = np.zeros((len(groups), size), np.bool_)
+    for row, members in zip(is_member, groups, strict=True):
+        row[list(members)] = True
+    return is_member
+
+
+def _check_baseline(problem: Problem, baseline: Baseline) -> None:
+    """A baseline can come from a bundle or a graph file, and compiled kernels do not check their indices."""
+    state, variables = baseline.state, problem.variables.tolist()
+    pair_lists = [
+        baseline.edges,
+        baseline.arrows,
+        baseline.tails,
+        *(pairs for _, pairs in baseline.separators),
+    ]
+    groups = [
+        *pair_lists,
+        *state.parents,
+        *(given for given, _ in baseline.separators),
+    ]
+    if not (
+        sorted(state.order) == sorted(variables)
+        and len(state.parents) == len(problem.is_observed)
+        and set(chain.from_iterable(groups)) <= set(variables)
+        and all(len(pairs) % 2 == 0 for pairs in pair_lists)
+        and all(
+            set(given).isdisjoint(pairs) and len(given) <= problem.max_depth
+            for given, pairs in baseline.separators
+        )
+    ):
+        raise InputError("the graph's baseline does not fit the variables and max_depth of the search")

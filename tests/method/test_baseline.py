@@ -1,0 +1,89 @@
+"""A search that continues from an earlier graph."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedcausal.method.availability import Availability
+from fedcausal.method.baseline import select_baseline
+from fedcausal.method.decided_tests import DecidedTests
+from fedcausal.method.pipeline import run_analysis
+from fedcausal.method.search.continuation import add_hysteresis
+from fedcausal.method.search.support import Support
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.graph_document import decode_graph, encode_graph
+from fedcausal.protocol.settings import SearchSettings
+from tests.method.studies import Study
+
+EDGES = {("a", "c"), ("b", "c"), ("c", "d"), ("d", "e"), ("e", "f")}
+
+
+def generate_columns(seed, edges=EDGES):
+    generator = np.random.default_rng(seed)
+    columns = {name: generator.normal(size=60_000) for name in "abcdef"}
+    for cause, effect in sorted(edges, key=max):
+        columns[effect] += 0.6 * columns[cause]
+    return columns
+
+
+def continue_search(study, availability):
+    return run_analysis(study.roster, (), SearchSettings(), study, DecidedTests(), None, 1, availability)
+
+
+def list_marks(graph):
+    return {(edge.source, edge.target): (edge.source_mark, edge.target_mark) for edge in graph.edges}
+
+
+@pytest.fixture(scope="module")
+def first():
+    study = Study([generate_columns(0)])
+    return study.roster, study.search_graph()
+
+
+@pytest.fixture(scope="module")
+def grown():
+    return Study([generate_columns(0), generate_columns(1)], site_indices=[0, 0])
+
+
+def test_continued_graph_keeps_its_sets_and_states_all_that_a_replay_needs(first, grown):
+    graph = continue_search(grown, Availability(baseline=select_baseline(grown.roster, *first)))
+    assert list_marks(graph) == list_marks(first[1]) and set(list_marks(graph)) == EDGES
+    assert graph.search_state.order == first[1].search_state.order
+    assert [item.given for item in graph.separated] == [item.given for item in first[1].separated]
+    assert graph.separated != first[1].separated
+    assert continue_search(grown, Availability.from_graph(decode_graph(encode_graph(graph)))) == graph
+    assert select_baseline(grown.roster, grown.roster, graph) == graph.baseline
+
+
+@pytest.mark.parametrize("edges", [EDGES | {("a", "f")}, EDGES - {("d", "e")}])
+def test_baseline_hides_no_new_edge_and_keeps_no_refuted_one(first, edges):
+    study = Study([generate_columns(seed, edges) for seed in (1, 2)], site_indices=[0, 0])
+    graph = continue_search(study, Availability(baseline=select_baseline(study.roster, *first)))
+    assert graph.baseline and set(list_marks(graph)) == edges
+
+
+def test_search_starts_anew_without_additions_or_after_much_growth(first, grown):
+    (site,) = grown.roster.sites
+    larger = replace(site, cohorts=tuple(replace(item, noisy_record_count=10**6) for item in site.cohorts))
+    refreshed = replace(site, cohorts=site.cohorts[1:])
+    for roster in (
+        replace(grown.roster, sites=(larger,)),
+        replace(grown.roster, sites=(refreshed,)),
+        replace(grown.roster, test_code_version=0),
+    ):
+        assert select_baseline(roster, *first) is None
+
+
+def test_share_near_its_threshold_keeps_what_the_baseline_states(first, grown):
+    baseline = replace(select_baseline(grown.roster, *first), edges=(0, 1), arrows=(0, 1), tails=())
+    shifted = add_hysteresis(Support(*np.full((4, 6, 6), 0.5)), baseline)
+    assert np.argwhere(shifted.arrows >= 0.8).tolist() == [[0, 1]]
+    assert np.argwhere(shifted.listed > 0.5).tolist() == [[0, 1], [1, 0]]
+    assert (add_hysteresis(Support(*np.full((4, 6, 6), 0.9)), baseline).tails == 0.8).all()
+
+
+@pytest.mark.parametrize("fields", [{"edges": (0, 6)}, {"tails": (1,)}, {"separators": (((0,), (0, 1)),)}])
+def test_baseline_with_invalid_indices_is_refused(first, grown, fields):
+    baseline = replace(select_baseline(grown.roster, *first), **fields)
+    with pytest.raises(InputError, match="baseline does not fit"):
+        continue_search(grown, Availability(baseline=baseline))
