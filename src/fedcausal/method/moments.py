@@ -8,16 +8,17 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.method.covariances import Floats, Indices, convert_gram
+from fedcausal.answers.features import NO_MASK
+from fedcausal.method.covariances import Covariances, Floats, Indices, convert_gram
 from fedcausal.method.parameters import (
     BASE_CURVATURE,
     CREDIBLE_Z,
     NEGLIGIBLE_CORRELATION,
     NOTABLE_Z,
-    SELECTION_WEIGHT,
     TAIL_WEIGHT,
 )
 from fedcausal.method.selection import correct_selection
+from fedcausal.method.subgroups import extend_subgroups, measure_subgroup_shares
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.roster import Cohort
@@ -44,8 +45,10 @@ class Moments(NamedTuple):
     curvatures: Floats
     # Shape (variable, variable). An inverse count of 0 marks a pair that too few records have.
     inverse_counts: NDArray[np.float32]
-    # The error that selection by missing values can leave in the pair's covariances.
-    pair_biases: NDArray[np.float32]
+    # The standard deviation of the privacy noise on the pair's covariances, for noise gains of 1.
+    pair_noises: NDArray[np.float32]
+    # By how many standard deviations the means of either move where the other is observed.
+    pair_shifts: NDArray[np.float32]
     record_count: float
     noise_deviation: float
 
@@ -74,6 +77,8 @@ def build_moments(dictionary: Dictionary, cohort: Cohort, marginal_answer: Array
     is_categorical = np.array([variable.type == "categorical" for variable in variables], np.bool_)
     is_discrete = np.array([variable.is_discrete for variable in variables], np.bool_)
     covariances = convert_gram(answer, is_categorical, cohort.noise_plan.min_record_count)
+    shares = measure_subgroup_shares(dictionary.subgroups, variables, marginal_answer)
+    covariances = extend_subgroups(covariances, shares)
     owners, counts = covariances.owners, covariances.pair_counts
     inverse_counts = (counts > 0) / np.maximum(counts, 1)
     degrees = np.where(is_categorical[owners], 1, covariances.slots + 1)
@@ -98,7 +103,7 @@ def build_moments(dictionary: Dictionary, cohort: Cohort, marginal_answer: Array
     tail_weights *= (is_nonlinear & ~is_discrete)[owners]
     covariances = covariances.select_features(kept)
     with SHORT_CALL_LOCK:
-        shifts = correct_selection(covariances, variables, marginal_answer)
+        shifts = correct_selection(covariances, variables, marginal_answer, shares < 1)
     positions = np.full(len(dictionary.names), ABSENT, np.int64)
     positions[indices] = np.where(np.diff(covariances.starts) > 0, np.arange(len(indices)), ABSENT)
     return Moments(
@@ -110,12 +115,26 @@ def build_moments(dictionary: Dictionary, cohort: Cohort, marginal_answer: Array
         tail_weights=tail_weights[kept],
         curvatures=curvatures,
         inverse_counts=inverse_counts.astype(np.float32),
-        pair_biases=(SELECTION_WEIGHT * shifts * (1 + np.maximum.outer(curvatures, curvatures))).astype(
-            np.float32
-        ),
+        pair_noises=_compute_pair_noises(covariances, noises, answer["mask_kinds"]).astype(np.float32),
+        pair_shifts=shifts.astype(np.float32),
         record_count=covariances.record_count,
         noise_deviation=covariances.noise_deviation,
     )
+
+
+def _compute_pair_noises(covariances: Covariances, noises: Floats, mask_kinds: NDArray[np.uint8]) -> Floats:
+    """Add the noise on a pair's record count, which scales its covariances, to `noises`.
+
+    A correlation c is a sum, divided by n_ab and multiplied by sqrt(n_aa n_bb). Each of the three counts has
+    its own noise if a mask gives it, which adds c^2, c^2 / 4 and c^2 / 4 times the variance of the sum's.
+    """
+    features = np.flatnonzero(np.diff(covariances.owners, prepend=-1))
+    owners, squares = covariances.owners[features], np.zeros_like(noises)
+    squares[np.ix_(owners, owners)] = np.minimum(covariances.matrix[np.ix_(features, features)] ** 2, 1)
+    np.fill_diagonal(squares, 0)
+    has_mask = (mask_kinds != NO_MASK) * 1.0
+    factors = np.add.outer(has_mask, has_mask) / 4 + np.outer(has_mask, has_mask)
+    return noises * np.sqrt(1 + factors * squares)
 
 
 @compile_cached(error_model="numpy")

@@ -24,9 +24,9 @@ RIDGE_RATIO = 10.0
 # The curvature of a variable that is not jointly normal with the others, besides its skewness.
 BASE_CURVATURE = 0.4
 # Two conditioners interact in X and in Y, also through mediators, which additive regressions leave.
-INTERACTION_WEIGHT = 0.25
+INTERACTION_WEIGHT = 0.35
 # The error of a pair's covariance, for each standard deviation by which selection moves its means.
-SELECTION_WEIGHT = 0.06
+SELECTION_WEIGHT = 0.11
 # Selection moves the polynomials of a variable this many times as far as its mean.
 NONLINEAR_RATIO = 3.0
 # The share of a continuous conditioner's linear effect that lies beyond its clipped range.

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.answers.features import build_feature_maps
 from fedcausal.answers.marginals import decode_marginals
@@ -38,19 +39,22 @@ class _Regression(NamedTuple):
 
 
 def correct_selection(
-    covariances: Covariances, variables: Sequence[Variable], marginal_answer: Arrays
+    covariances: Covariances,
+    variables: Sequence[Variable],
+    marginal_answer: Arrays,
+    is_subgroup: NDArray[np.bool_],
 ) -> Floats:
-    """Correct `covariances.matrix` in place.
+    """Correct `covariances.matrix` in place. The missing values of a subgroup's variable hide nothing.
 
     Return, for each pair, by how many standard deviations either's means move where the other is observed.
     """
     shifts, counts = _measure_shifts(covariances), covariances.pair_counts.diagonal()
-    is_selective = shifts.max(axis=1, initial=0) > MIN_SELECTIVE_SHIFT
+    is_selective = (shifts.max(axis=1, initial=0) > MIN_SELECTIVE_SHIFT) & ~is_subgroup
     is_selective &= covariances.noise_deviation < MAX_CORRECTED_NOISE * counts
     is_selective &= (counts < covariances.record_count) & (np.diff(covariances.starts) > 0)
     if is_selective.any():
         marginals = decode_marginals(variables, marginal_answer)
-        is_complete = ~is_selective & (2 * counts > covariances.record_count)
+        is_complete = ~is_selective & ~is_subgroup & (2 * counts > covariances.record_count)
         # A faulty site's moments can hold a variable that its marginals suppress.
         is_complete &= [
             bool(item.level_counts.any() if item.variable.is_discrete else item.observed_count)

@@ -7,7 +7,7 @@ Annals of Statistics 2020) with additive regressions, computed within each strat
 
     a, b   variables                      n      the stratum's records
     f, g   features                       n_ab   the records that have both a and b
-    C      covariances of the features.   s      the standard deviation of the privacy noise on a sum
+    C      covariances of the features.   s_ab   the standard deviation of the privacy noise on a covariance
            One variable's are orthonormal G_f    the factor by which scaling f multiplied the noise's variance
 
 A variable's primary features are its linear one, or all its level contrasts if it is categorical.
@@ -29,6 +29,7 @@ from fedcausal.method.parameters import (
     OUTLIER_RATIO,
     RIDGE_RATIO,
     SECOND_SITE_RATIO,
+    SELECTION_WEIGHT,
     VARIANCE_TOLERANCE,
 )
 from fedcausal.method.records import RECORD_DTYPE
@@ -51,11 +52,20 @@ class StratumEstimate(NamedTuple):
     noise_share: float
 
 
+class Conditioners(NamedTuple):
+    """The features of Z, in the order of their elimination."""
+
+    features: Indices
+    # C_ZZ, with a corrected diagonal.
+    matrix: Floats
+    # The part of that correction which only limits the noise.
+    ridges: Floats
+
+
 class Residuals(NamedTuple):
     """The residuals of one end's features, given Z. Each has variance 1, or is 0 if Z fixes the feature."""
 
-    # Of the end, then of Z.
-    variables: Indices
+    variable: int
     features: Indices
     # Shape (residual, feature of the stratum): residual i is the sum over f of weights[i, f] * feature f.
     weights: Floats
@@ -76,10 +86,9 @@ def estimate_stratum(
 
     Each entry of C is from the records that have its two variables, and has its own noise. To first order,
 
-        var r_ij = 1 / n + sum_fg k_fg u_if^2 v_jg^2 (1 / n_ab - 1 / n + m G_f G_g s^2 / n_ab^2),
+        var r_ij = 1 / n + sum_fg k_fg u_if^2 v_jg^2 (1 / n_ab - 1 / n + G_f G_g s_ab^2),
 
     where f belongs to a and g to b. k_fg is 2 if both are in Z, since C is symmetric, and otherwise 1.
-    m is 1.5 if the test has missing values, because the masks have noise too, and otherwise 1.
     """
     positions = moments.positions[[x, y, *given]]
     inverse_counts = moments.inverse_counts.astype(np.float64)
@@ -90,9 +99,9 @@ def estimate_stratum(
     test_inverse_counts[[0, 1], [0, 1]] = 0
     record_count = 1 / test_inverse_counts.max()
 
-    matrix, noise_trace = regularize_conditioners(moments, positions[2:])
+    conditioners = regularize_conditioners(moments, positions[2:])
     u, v = (
-        compute_residuals(moments, matrix, moments.positions[end], slot_counts.target[end], positions[2:])
+        compute_residuals(moments, conditioners, moments.positions[end], slot_counts.target[end])
         for end in (x, y)
     )
     owners = _list_owners(moments)
@@ -101,10 +110,9 @@ def estimate_stratum(
         return None
 
     entry_inverse_counts, k = inverse_counts[np.ix_(owners, owners)], 1 + np.outer(is_given, is_given)
-    m = 1.5 if 1.001 * record_count < moments.record_count else 1.0
     sampling = np.maximum(entry_inverse_counts - 1 / moments.record_count, 0)
-    noise = m * np.outer(moments.noise_gains, moments.noise_gains)
-    noise *= (moments.noise_deviation * entry_inverse_counts) ** 2
+    noise = np.outer(moments.noise_gains, moments.noise_gains)
+    noise *= moments.pair_noises[np.ix_(owners, owners)] ** 2
     noise_variances = u.weights**2 @ (k * noise) @ v.weights.T**2
     variances = 1 / moments.record_count + u.weights**2 @ (k * sampling) @ v.weights.T**2 + noise_variances
 
@@ -112,13 +120,13 @@ def estimate_stratum(
     groups = is_secondary[0][:, None].astype(np.int64) + is_secondary[1]
     cells = np.ix_(moments.slots[u.features], moments.slots[v.features])
     effects, precisions, noise_shares = np.zeros((3, *groups.shape))
-    effects[cells] = np.clip(u.own_weights @ matrix @ v.weights.T, -1, 1)
+    effects[cells] = np.clip(u.own_weights @ moments.matrix @ v.weights.T, -1, 1)
     precisions[cells] = np.outer(u.weights.any(axis=1), v.weights.any(axis=1)) / variances
     noise_shares[cells] = noise_variances / variances
     main_precisions = precisions * (groups == MAIN)
     if not main_precisions.any():
         return None
-    bounds = bound_bias(moments, u, v, slot_counts.primary[[x, y]], noise_trace)
+    bounds = bound_bias(moments, conditioners, u, v, slot_counts.primary[[x, y]])
     noise_share = noise_shares.flat[main_precisions.argmax()]
     return StratumEstimate(effects, precisions, groups, bounds, record_count, noise_share)
 
@@ -127,106 +135,96 @@ def _list_owners(moments: Moments) -> Indices:
     return np.repeat(np.arange(len(moments.starts) - 1), np.diff(moments.starts))
 
 
-def regularize_conditioners(moments: Moments, given: Indices) -> tuple[Floats, float]:
-    """Return C with a ridge on those features of Z that need one, and the noise trace t.
+def regress_feature(moments: Moments, conditioners: Conditioners, f: int) -> tuple[Floats, float, float]:
+    """Return the coefficients beta = P C_Zf, with P = C_ZZ^-1, the residual variance, and its error.
 
-    Z's features are eliminated in turn, those of the variable with the most first. With n_Z and N_Z the least
-    and the greatest n_ab within Z, the ridge raises the pivot d_f, the variance left of f, to at least
+    The noise on C_Zf seems to explain a part of f, which is added back:
 
-        min(RIDGE_RATIO * (DIAGONAL_NOISE_RATIO * G_f s / n_Z + sqrt(1 / n_Z - 1 / N_Z)), 1 / 2) + 1e-4,
+        variance = 1 - C_fZ beta + G_f sum_g G_g s_ab^2 P_gg,
+        error = DIAGONAL_NOISE_RATIO (G_f s_aa + sum_g beta_g^2 G_g s_ab)
+                + 2 sqrt(sum_g beta_g^2 (2 / n_ab - 1 / n_aa - 1 / n_bb)).
 
-    a multiple of its error. Noise in C_ZZ biases its inverse by about t = sum_f G_f s^2 / (n_Z^2 d_f).
+    The last term is the disagreement between covariances that are from different records.
     """
-    matrix, noise_trace = moments.matrix.astype(np.float64), 0.0
-    if not len(given):
-        return matrix, noise_trace
-    inverse_counts = moments.inverse_counts[np.ix_(given, given)].astype(np.float64)
-    noise, mismatch = moments.noise_deviation * inverse_counts.max(), np.sqrt(np.ptp(inverse_counts))
-    remainder = matrix.copy()
+    owners, z, inverse = _list_owners(moments), conditioners.features, np.linalg.inv(conditioners.matrix)
+    a, b, gains, inverse_counts = owners[f], owners[z], moments.noise_gains, moments.inverse_counts
+    betas, noises = inverse @ moments.matrix[z, f], moments.pair_noises[a].astype(np.float64)
+    variance = moments.matrix[f, f] - betas @ moments.matrix[z, f]
+    variance += gains[f] * (gains[z] * noises[b] ** 2) @ inverse.diagonal()
+    mismatches = 2 * inverse_counts[a, b].astype(np.float64) - inverse_counts[a, a] - inverse_counts[b, b]
+    error = DIAGONAL_NOISE_RATIO * (gains[f] * noises[a] + betas**2 @ (gains[z] * noises[b]))
+    return betas, variance, error + 2 * np.sqrt(betas**2 @ mismatches.clip(0))
+
+
+def regularize_conditioners(moments: Moments, given: Indices) -> Conditioners:
+    """Regress each feature of Z on those before it. Those of the variable with the most features are first.
+
+    The diagonal is set so that the feature's pivot is its residual variance. A ridge raises that to at least
+
+        min(RIDGE_RATIO * error, 1 / 2) + 1e-4.
+    """
+    conditioners = Conditioners(np.empty(0, np.int64), np.empty((0, 0)), np.empty(0))
     for a in given[np.argsort(-np.diff(moments.starts)[given], kind="stable")]:
         for f in range(moments.starts[a], moments.starts[a + 1]):
-            error = DIAGONAL_NOISE_RATIO * moments.noise_gains[f] * noise + mismatch
-            pivot = max(remainder[f, f], min(RIDGE_RATIO * error, 0.5) + 1e-4)
-            matrix[f, f] += pivot - remainder[f, f]
-            remainder = remainder - np.outer(remainder[f], remainder[f]) / pivot
-            noise_trace += moments.noise_gains[f] * noise**2 / pivot
-    return matrix, noise_trace
+            betas, variance, error = regress_feature(moments, conditioners, f)
+            pivot = max(variance, min(RIDGE_RATIO * error, 0.5) + 1e-4)
+            features, matrix, ridges = conditioners
+            column = moments.matrix[features, f][:, None]
+            matrix = np.block([[matrix, column], [column.T, pivot + betas @ column]])
+            conditioners = Conditioners(np.append(features, f), matrix, np.append(ridges, pivot - variance))
+    return conditioners
 
 
-def compute_residuals(
-    moments: Moments, matrix: Floats, end: int, slot_count: int, given: Indices
-) -> Residuals:
-    """Regress each feature i of `end` on Z: beta_i = C_ZZ^-1 C_Zi, with residual variance 1 - C_iZ beta_i.
-
-    Z fixes the feature if that variance is under MIN_RESIDUAL_VARIANCE, or under NOTABLE_Z times its error
-
-        DIAGONAL_NOISE_RATIO * s (G_i / n_XX + sum_f beta_if^2 G_f / min(n_Z, n_Xa))
-        + sqrt(1 / n_min - 1 / n_max),
-
-    where n_min is the least of n_Z and all n_Xa, and n_max the greatest of N_Z and n_XX.
-    """
-    owners, inverse_counts = _list_owners(moments), moments.inverse_counts.astype(np.float64)
-    features, z = np.flatnonzero(owners == end)[:slot_count], np.flatnonzero(np.isin(owners, given))
-    betas = np.linalg.solve(matrix[np.ix_(z, z)], matrix[np.ix_(z, features)]).T
-    variances = 1 - (betas * matrix[np.ix_(features, z)]).sum(axis=1)
-
-    within = inverse_counts[np.ix_(given, given)]
-    across = np.maximum(inverse_counts[end, owners[z]], within.max(initial=0))
-    gains = moments.noise_gains[features] * inverse_counts[end, end] + betas**2 @ (
-        moments.noise_gains[z] * across
-    )
-    mismatch = np.sqrt(max(across.max(initial=0) - within.min(initial=inverse_counts[end, end]), 0))
-    errors = DIAGONAL_NOISE_RATIO * moments.noise_deviation * gains + mismatch
-    is_free = variances > np.maximum(NOTABLE_Z * errors, MIN_RESIDUAL_VARIANCE)
-
-    scales = (is_free / np.sqrt(np.where(is_free, variances, 1)))[:, None]
-    own_weights = np.eye(len(matrix))[features] * scales
-    weights = own_weights.copy()
-    weights[:, z] = -betas * scales
-    return Residuals(np.append(end, given), features, weights, own_weights)
+def compute_residuals(moments: Moments, conditioners: Conditioners, end: int, slot_count: int) -> Residuals:
+    """Z fixes a feature if it leaves under MIN_RESIDUAL_VARIANCE, or under NOTABLE_Z times the error."""
+    features = np.arange(moments.starts[end], moments.starts[end + 1])[:slot_count]
+    weights, own_weights = np.zeros((2, len(features), len(moments.matrix)))
+    for row, f in enumerate(features):
+        betas, variance, error = regress_feature(moments, conditioners, f)
+        if variance > max(NOTABLE_Z * error, MIN_RESIDUAL_VARIANCE):
+            weights[row, f] = own_weights[row, f] = 1 / np.sqrt(variance)
+            weights[row, conditioners.features] = -betas / np.sqrt(variance)
+    return Residuals(end, features, weights, own_weights)
 
 
 def bound_bias(
-    moments: Moments, u: Residuals, v: Residuals, primary_counts: Indices, noise_trace: float
+    moments: Moments, conditioners: Conditioners, u: Residuals, v: Residuals, primary_counts: Indices
 ) -> Floats:
     """Return, for each group, the effect that errors of the additive model could give under independence.
 
     Let E_a(W) = sum_i sum_(f of a) W_f u_if^2 be the energy of conditioner a in X, and F_a(W) that in Y. The
-    sum is over primary features i for MAIN, and over all for NONLINEAR. With P_a = E_a(1) F_a(1), the
-    bound adds
+    sum is over primary features i for MAIN, and over all for NONLINEAR. U_f = 1 / P_ff is the variance of f
+    that the rest of Z leaves, so E_a(U) does not grow where conditioners are collinear. With
+    S_a = E_a(U) F_a(U), the bound adds
 
-        noise         t sum_a sqrt(E_a(G) F_a(G))
-        tails         sum_a sqrt(E_a(T) F_a(T)), where T is `Moments.tail_weights`
-        interactions  INTERACTION_WEIGHT min(K, 1) (sum_(a < b) P_a P_b)^(1/4)
-        selection     R sqrt(B_XY^2 + sum_a (B_Xa^2 F_a(1) + B_Ya^2 E_a(1)) + max_ab B_ab^2 sum_a P_a)
+        omissions     sum_a sqrt(E_a(W) F_a(W)), with W = U * `Moments.tail_weights` + the ridge
+        interactions  INTERACTION_WEIGHT min(K, 1) (sum_(a < b) S_a S_b)^(1/4)
+        selection     SELECTION_WEIGHT R sqrt(D_XY^2 + sum_a (D_Xa^2 F_a(U) + D_Ya^2 E_a(U)))
 
-    B is `Moments.pair_biases`, and c is `Moments.curvatures`. For MAIN, K = c_X c_Y and R = 1. For NONLINEAR,
+    D is `Moments.pair_shifts`, and c is `Moments.curvatures`. For MAIN, K = c_X c_Y and R = 1. For NONLINEAR,
     K = 1.5 (c_X [Y has polynomials] + c_Y [X has polynomials]) and R = NONLINEAR_RATIO.
     The form is a second-order expansion. Its weights are calibrated on simulations, so it is not a theorem.
     """
-    x, y, given = u.variables[0], v.variables[0], u.variables[1:]
-    is_member, biases = _list_owners(moments)[:, None] == given, moments.pair_biases.astype(np.float64)
+    x, y, z, shifts = u.variable, v.variable, conditioners.features, moments.pair_shifts.astype(np.float64)
+    owners = _list_owners(moments)[z]
+    given = np.unique(owners)
     x_curvature, y_curvature = moments.curvatures[[x, y]]
     has_polynomials = np.array([len(u.features), len(v.features)]) > primary_counts
     curvatures = x_curvature * y_curvature, 1.5 * has_polynomials @ [y_curvature, x_curvature]
-    kinds = np.array([np.ones(len(is_member)), moments.noise_gains, moments.tail_weights])
+    unique_variances = 1 / np.linalg.inv(conditioners.matrix).diagonal()
+    kinds = np.array([unique_variances, unique_variances * moments.tail_weights[z] + conditioners.ridges])
     bounds = np.zeros(2)
     for group, (x_stop, y_stop) in ((MAIN, primary_counts), (NONLINEAR, (None, None))):
-        x_energies = kinds * (u.weights[:x_stop] ** 2).sum(axis=0) @ is_member
-        y_energies = kinds * (v.weights[:y_stop] ** 2).sum(axis=0) @ is_member
-        products, noise_products, tail_products = x_energies * y_energies
+        x_energies = kinds * (u.weights[:x_stop, z] ** 2).sum(axis=0) @ (owners[:, None] == given)
+        y_energies = kinds * (v.weights[:y_stop, z] ** 2).sum(axis=0) @ (owners[:, None] == given)
+        products, omitted_products = x_energies * y_energies
         interactions = np.triu(np.outer(products, products), 1).sum()
-        selection = (
-            biases[x, y] ** 2
-            + biases[x, given] ** 2 @ y_energies[0]
-            + biases[y, given] ** 2 @ x_energies[0]
-            + biases[np.ix_(given, given)].max(initial=0) ** 2 * products.sum()
-        )
+        selection = shifts[x, y] ** 2 + shifts[x, given] ** 2 @ y_energies[0]
+        selection += shifts[y, given] ** 2 @ x_energies[0]
         bounds[group] = (
-            noise_trace * np.sqrt(noise_products).sum()
-            + np.sqrt(tail_products).sum()
+            np.sqrt(omitted_products).sum()
             + INTERACTION_WEIGHT * min(curvatures[group], 1) * interactions**0.25
-            + (NONLINEAR_RATIO if group == NONLINEAR else 1) * np.sqrt(selection)
+            + SELECTION_WEIGHT * (NONLINEAR_RATIO if group == NONLINEAR else 1) * np.sqrt(selection)
         )
     return bounds
 

@@ -18,13 +18,15 @@ from fedcausal.method.parameters import (
     NONLINEAR_RATIO,
     NOTABLE_Z,
     RIDGE_RATIO,
+    SELECTION_WEIGHT,
 )
 from fedcausal.protocol.tester import NO_VARIABLE
 from fedcausal.runtime.compilation import compile_shared_subroutine
 from fedcausal.runtime.kernels import compile_cached
 
-# Sums of squared coefficients are plain, weighted by noise gains, or weighted by tail weights.
-_PLAIN, _NOISE, _TAIL = range(3)
+# A sum of squared coefficients is plain, or weighted by noise gains, by the variances that the other
+# conditioners leave, or by what the regression omits.
+_PLAIN, _NOISE, _UNIQUE, _OMITTED = range(4)
 
 
 class Chunk(NamedTuple):
@@ -54,13 +56,23 @@ class _Regressions(NamedTuple):
     coefficients: Floats
     # 1 / the residual variance, or 0 for a feature that Z fixes.
     precisions: Floats
-    # Shape (3, variable of Z): sums of squared coefficients, over the residual variance.
+    # Shape (4, variable of Z): sums of squared coefficients, over the residual variance.
     energies: Floats
     # Shape (2, variable of Z): the variance that a unit of another target's energy there adds to a cell,
     # by sampling and by noise.
     exposures: Floats
-    # The sum, over Z's features, of the noise's variance over their pivot.
-    noise_trace: float
+
+
+class _System(NamedTuple):
+    """The normal equations: a row for each feature of Z, and a column for those and the targets' features."""
+
+    # For each column: its variable's position, and its noise gain.
+    owners: NDArray[np.uint64]
+    gains: Floats
+    matrix: Floats
+    # For each row: its ridge, and its entry on the diagonal of the inverse of the rows eliminated so far.
+    ridges: Floats
+    inverse_diagonal: Floats
 
 
 @compile_cached(error_model="numpy")
@@ -71,7 +83,6 @@ def estimate_cells(
     given, targets = np.empty(chunk.z.shape[1], np.int64), np.empty(len(starts), np.int64)
     # For each position: its first column in the regressions, and its column count.
     columns, widths = np.full(len(starts), ABSENT), np.zeros(len(starts), np.int64)
-    target_features = np.empty(len(moments.matrix), np.int64)
     is_held = np.zeros(len(chunk.x), np.bool_)
     stop = 0
     while stop < len(chunk.x):
@@ -89,15 +100,11 @@ def estimate_cells(
                         starts[position + 1] - starts[position], slot_counts.target[variable]
                     )
                     columns[position], targets[target_count] = column_count, position
-                    for rank in range(widths[position]):
-                        target_features[column_count + rank] = starts[position] + rank
                     target_count, column_count = target_count + 1, column_count + widths[position]
         if not target_count:
             continue
         group_given, group_targets = given[:given_count], targets[:target_count]
-        regressions = _regress_targets(
-            moments, group_given, group_targets, widths, target_features[:column_count]
-        )
+        regressions = _regress_targets(moments, group_given, group_targets, widths, column_count)
         _fill_cells(
             moments,
             slot_counts,
@@ -149,81 +156,98 @@ def _list_conditioners(moments: Moments, row: NDArray[np.int16], given: Indices)
 
 
 @compile_shared_subroutine
+def _assess_variance(moments: Moments, system: _System, row_count: int, column: int) -> tuple[float, float]:
+    """Return the bias and the error of the variance that the first `row_count` features leave of `column`."""
+    owners, gains, matrix, _, inverse_diagonal = system
+    a = owners[column]
+    inverse_counts, noises = moments.inverse_counts, moments.pair_noises[a]
+    bias, mismatch, error = 0.0, 0.0, gains[column] * noises[a]
+    for row in range(row_count):
+        b, square = owners[row], matrix[row, column] * matrix[row, column]
+        noise = gains[row] * noises[b]
+        bias += noise * noises[b] * inverse_diagonal[row]
+        error += noise * square
+        mismatch += square * max(
+            2.0 * inverse_counts[a, b] - inverse_counts[a, a] - inverse_counts[b, b], 0.0
+        )
+    return gains[column] * bias, DIAGONAL_NOISE_RATIO * error + 2 * math.sqrt(mismatch)
+
+
+@compile_shared_subroutine
+def _eliminate_conditioners(moments: Moments, system: _System) -> None:
+    """Apply Gauss-Jordan elimination. Above the pivot, a column holds its coefficients on earlier ones."""
+    _, _, matrix, ridges, inverse_diagonal = system
+    for step in range(len(matrix)):
+        bias, error = _assess_variance(moments, system, step, step)
+        variance = matrix[step, step] + bias
+        pivot = max(variance, min(RIDGE_RATIO * error, 0.5) + 1e-4)
+        ridges[step] = pivot - variance
+        inverse_pivot = inverse_diagonal[step] = 1 / pivot
+        for row in range(step):
+            inverse_diagonal[row] += matrix[row, step] * matrix[row, step] * inverse_pivot
+        pivot_row = matrix[step, step + 1 :]
+        for column in range(len(pivot_row)):
+            pivot_row[column] *= inverse_pivot
+        for row in range(len(matrix)):
+            factor = matrix[row, step]
+            if row != step and abs(factor) > 1e-6:
+                equation = matrix[row, step + 1 :]
+                for column in range(len(pivot_row)):
+                    equation[column] -= factor * pivot_row[column]
+
+
+@compile_shared_subroutine
 def _regress_targets(
-    moments: Moments, given: Indices, targets: Indices, widths: Indices, target_features: Indices
+    moments: Moments, given: Indices, targets: Indices, widths: Indices, width: int
 ) -> _Regressions:
-    starts, inverse_counts, noise = moments.starts, moments.inverse_counts, moments.noise_deviation
-    least_inverse_count = 1 / moments.record_count
-    size, width, given_inverse_count, given_least_inverse_count = 0, len(target_features), 0.0, 1.0
+    starts, inverse_counts, noises = moments.starts, moments.inverse_counts, moments.pair_noises
+    size, least_inverse_count = 0, 1 / moments.record_count
     for a in given:
         size += starts[a + 1] - starts[a]
-        for b in given:
-            given_inverse_count = max(given_inverse_count, inverse_counts[a, b])
-            given_least_inverse_count = min(given_least_inverse_count, inverse_counts[a, b])
-    features, row = np.empty(size + width, np.uint64), 0
-    for a in given:
-        for feature in range(starts[a], starts[a + 1]):
-            features[row], row = feature, row + 1
-    for column in range(width):
-        features[size + column] = target_features[column]
-    system, covariances = np.empty((size, size + width)), np.empty((size, width))
+    features, owners = np.empty(size + width, np.uint64), np.empty(size + width, np.uint64)
+    gains, column = np.empty(size + width), 0
+    for index in range(len(given) + len(targets)):
+        a = given[index] if index < len(given) else targets[index - len(given)]
+        for feature in range(starts[a], starts[a + 1] if index < len(given) else starts[a] + widths[a]):
+            features[column], owners[column], gains[column] = feature, a, moments.noise_gains[feature]
+            column += 1
+    matrix, covariances = np.empty((size, size + width)), np.empty((size, width))
     for row in range(size):
-        source, equation = moments.matrix[features[row]], system[row]
+        source, equation = moments.matrix[features[row]], matrix[row]
         for column in range(size + width):
             equation[column] = source[features[column]]
         for column in range(width):
             covariances[row, column] = equation[size + column]
-
-    # Covariances over different sets of records disagree by their sampling error.
-    mismatch = math.sqrt(max(given_inverse_count - given_least_inverse_count, 0.0))
-    noise_trace = 0.0
-    for step in range(size):
-        error = noise * given_inverse_count * moments.noise_gains[features[step]]
-        min_pivot = min(RIDGE_RATIO * (DIAGONAL_NOISE_RATIO * error + mismatch), 0.5) + 1e-4
-        inverse_pivot = 1 / max(system[step, step], min_pivot)
-        noise_trace += error * noise * given_inverse_count * inverse_pivot
-        pivot_row = system[step, step + 1 :]
-        for column in range(len(pivot_row)):
-            pivot_row[column] *= inverse_pivot
-        for row in range(size):
-            factor = system[row, step]
-            if row != step and abs(factor) > 1e-6:
-                equation = system[row, step + 1 :]
-                for column in range(len(pivot_row)):
-                    equation[column] -= factor * pivot_row[column]
+    system = _System(owners, gains, matrix, np.empty(size), np.empty(size))
+    _eliminate_conditioners(moments, system)
 
     coefficients, variances = np.empty((size, width)), np.ones(width)
-    energies, row = np.zeros((3, len(given), width)), 0
+    energies, row = np.zeros((4, len(given), width)), 0
     for index, a in enumerate(given):
         for feature in range(starts[a], starts[a + 1]):
-            gain, tail_weight = moments.noise_gains[feature], moments.tail_weights[feature]
+            gain, unique_variance = gains[row], 1 / system.inverse_diagonal[row]
+            omitted_variance = moments.tail_weights[feature] * unique_variance + system.ridges[row]
             for column in range(width):
-                coefficient = coefficients[row, column] = system[row, size + column]
+                coefficient = coefficients[row, column] = matrix[row, size + column]
                 variances[column] -= coefficient * covariances[row, column]
                 energies[_PLAIN, index, column] += coefficient * coefficient
                 energies[_NOISE, index, column] += coefficient * coefficient * gain
-                energies[_TAIL, index, column] += coefficient * coefficient * tail_weight
+                energies[_UNIQUE, index, column] += coefficient * coefficient * unique_variance
+                energies[_OMITTED, index, column] += coefficient * coefficient * omitted_variance
             row += 1
 
-    precisions, exposures, column = np.empty(width), np.zeros((2, len(given), width)), 0
-    for target in targets:
-        for _ in range(widths[target]):
-            gain = moments.noise_gains[target_features[column]]
-            # The error of the residual variance.
-            error, greatest = gain * inverse_counts[target, target], given_inverse_count
-            least = min(given_least_inverse_count, inverse_counts[target, target])
-            for index, a in enumerate(given):
-                greatest = max(greatest, inverse_counts[target, a])
-                error += energies[_NOISE, index, column] * max(given_inverse_count, inverse_counts[target, a])
-            error = DIAGONAL_NOISE_RATIO * noise * error + math.sqrt(max(greatest - least, 0.0))
-            is_free = variances[column] > max(NOTABLE_Z * error, MIN_RESIDUAL_VARIANCE)
-            precision = precisions[column] = 1 / variances[column] if is_free else 0.0
-            for index, a in enumerate(given):
-                inverse_count = np.float64(inverse_counts[target, a])
-                exposures[_PLAIN, index, column] = max(inverse_count - least_inverse_count, 0.0) * precision
-                exposures[_NOISE, index, column] = (noise * inverse_count) ** 2 * gain * precision
-            column += 1
-    for kind in range(3):
+    precisions, exposures = np.empty(width), np.zeros((2, len(given), width))
+    for column in range(width):
+        target, gain = owners[size + column], gains[size + column]
+        bias, error = _assess_variance(moments, system, size, size + column)
+        variance = variances[column] + bias
+        is_free = variance > max(NOTABLE_Z * error, MIN_RESIDUAL_VARIANCE)
+        precision = precisions[column] = 1 / variance if is_free else 0.0
+        for index, a in enumerate(given):
+            inverse_count = np.float64(inverse_counts[target, a])
+            exposures[_PLAIN, index, column] = max(inverse_count - least_inverse_count, 0.0) * precision
+            exposures[_NOISE, index, column] = np.float64(noises[target, a]) ** 2 * gain * precision
+    for kind in range(4):
         for index in range(len(given)):
             for column in range(width):
                 energies[kind, index, column] *= precisions[column]
@@ -231,11 +255,11 @@ def _regress_targets(
         for other, b in enumerate(given):
             # The errors are symmetric, so an entry between two conditioners counts twice.
             sampling = 2 * max(inverse_counts[a, b] - least_inverse_count, 0.0)
-            privacy = 2 * (noise * inverse_counts[a, b]) ** 2
+            privacy = 2 * np.float64(noises[a, b]) ** 2
             for column in range(width):
                 exposures[_PLAIN, index, column] += sampling * energies[_PLAIN, other, column]
                 exposures[_NOISE, index, column] += privacy * energies[_NOISE, other, column]
-    return _Regressions(covariances, coefficients, precisions, energies, exposures, noise_trace)
+    return _Regressions(covariances, coefficients, precisions, energies, exposures)
 
 
 @compile_shared_subroutine
@@ -254,13 +278,12 @@ def _fill_cells(
     stratum: int,
 ) -> None:
     """The cells are those of Y's primary slots with each of X's slots, then those of Y's other slots."""
-    covariances, coefficients, precisions, energies, exposures, noise_trace = regressions
-    inverse_counts, biases, noise = moments.inverse_counts, moments.pair_biases, moments.noise_deviation
-    least_inverse_count, given_inverse_count, given_bias = 1 / moments.record_count, 0.0, 0.0
+    covariances, coefficients, precisions, energies, exposures = regressions
+    inverse_counts, shifts, noises = moments.inverse_counts, moments.pair_shifts, moments.pair_noises
+    least_inverse_count, given_inverse_count = 1 / moments.record_count, 0.0
     for a in given:
         for b in given:
             given_inverse_count = max(given_inverse_count, inverse_counts[a, b])
-            given_bias = max(given_bias, biases[a, b])
     for test in range(first, stop):
         if not is_held[test]:
             continue
@@ -287,19 +310,17 @@ def _fill_cells(
                 for row in range(len(covariances)):
                     covariance -= covariances[row, x_column] * coefficients[row, y_column]
                 sampling = max(pair_inverse_count - least_inverse_count, 0.0) * y_precision
-                privacy = (noise * pair_inverse_count) ** 2 * moments.noise_gains[y_feature] * y_precision
+                privacy = np.float64(noises[x, y]) ** 2 * moments.noise_gains[y_feature] * y_precision
                 shared_sampling = shared_privacy = 0.0
                 for index, a in enumerate(given):
                     own_inverse_count = np.float64(inverse_counts[x, a])
                     sampling += (
                         max(own_inverse_count - least_inverse_count, 0.0) * energies[_PLAIN, index, y_column]
                     )
-                    privacy += (noise * own_inverse_count) ** 2 * energies[_NOISE, index, y_column]
+                    privacy += np.float64(noises[x, a]) ** 2 * energies[_NOISE, index, y_column]
                     shared_sampling += energies[_PLAIN, index, x_column] * exposures[_PLAIN, index, y_column]
                     shared_privacy += energies[_NOISE, index, x_column] * exposures[_NOISE, index, y_column]
                 privacy = privacy * moments.noise_gains[x_feature] * x_precision + shared_privacy
-                # Noise in the masks adds to that of a covariance over incomplete variables.
-                privacy *= 1.5 if inverse_count > 1.001 * least_inverse_count else 1.0
                 precision = 1 / (least_inverse_count + sampling * x_precision + shared_sampling + privacy)
                 effect = covariance * math.sqrt(x_precision * y_precision)
                 # Inconsistent covariances can overflow; the comparisons are false for NaN.
@@ -330,23 +351,23 @@ def _fill_cells(
         # A nonlinear cell has a polynomial, in which any two effects interact.
         nonlinear_curvature = 1.5 * (x_curvature * (y_stop > y_middle) + y_curvature * (x_stop > x_middle))
         for group in range(2):
-            bias, selection, total, interactions = 0.0, np.float64(biases[x, y]) ** 2, 0.0, 0.0
+            bias, selection, total, interactions = 0.0, np.float64(shifts[x, y]) ** 2, 0.0, 0.0
             for index, a in enumerate(given):
-                for kind in range(3):
-                    x_energy = y_energy = 0.0
-                    for column in range(x_start, x_stop if group else x_middle):
-                        x_energy += energies[kind, index, column]
-                    for column in range(y_start, y_stop if group else y_middle):
-                        y_energy += energies[kind, index, column]
-                    product = x_energy * y_energy
-                    if kind == _PLAIN:
-                        interactions, total = interactions + product * total, total + product
-                        selection += biases[x, a] ** 2 * y_energy + biases[y, a] ** 2 * x_energy
-                    else:
-                        bias += math.sqrt(product) * (noise_trace if kind == _NOISE else 1.0)
+                x_energy = y_energy = x_omitted = y_omitted = 0.0
+                for column in range(x_start, x_stop if group else x_middle):
+                    x_energy += energies[_UNIQUE, index, column]
+                    x_omitted += energies[_OMITTED, index, column]
+                for column in range(y_start, y_stop if group else y_middle):
+                    y_energy += energies[_UNIQUE, index, column]
+                    y_omitted += energies[_OMITTED, index, column]
+                product = x_energy * y_energy
+                interactions, total = interactions + product * total, total + product
+                selection += shifts[x, a] ** 2 * y_energy + shifts[y, a] ** 2 * x_energy
+                bias += math.sqrt(x_omitted * y_omitted)
             curvature = min(nonlinear_curvature if group else x_curvature * y_curvature, 1.0)
             bias += INTERACTION_WEIGHT * curvature * math.sqrt(math.sqrt(interactions))
-            selection_bias = math.sqrt(selection + given_bias * given_bias * total)
-            figures[group] = bias + selection_bias * (1 + (NONLINEAR_RATIO - 1) * group)
+            figures[group] = bias + SELECTION_WEIGHT * math.sqrt(selection) * (
+                1 + (NONLINEAR_RATIO - 1) * group
+            )
         if figures[0] + figures[1] < np.inf:
             figures[2], figures[3] = 1 / inverse_count, noise_share

@@ -1,0 +1,55 @@
+"""Extends a variable that exists only in a declared subgroup to all records.
+
+Outside its subgroup the variable is not hidden: it has no effect. So its features are 0 there. Covariances
+from the subgroup alone would remove its effect from the other records too, which creates dependences.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedcausal.answers.marginals import decode_marginals
+from fedcausal.method.covariances import Covariances, Floats
+from fedcausal.protocol.dictionary import Subgroup, Variable
+from fedcausal.protocol.encoding import Arrays
+
+
+def measure_subgroup_shares(
+    subgroups: Sequence[Subgroup], variables: Sequence[Variable], marginal_answer: Arrays
+) -> Floats:
+    """Return, for each variable of the cohort, the share of the records for which it exists.
+
+    Without counts of the selector's levels, every missing value is taken to lie outside the subgroup.
+    """
+    shares, positions = np.ones(len(variables)), {item.name: index for index, item in enumerate(variables)}
+    held = [subgroup for subgroup in subgroups if subgroup.name in positions]
+    marginals = decode_marginals(variables, marginal_answer) if held else []
+    for subgroup in held:
+        own = marginals[positions[subgroup.name]]
+        inside, total = own.observed_count, own.observed_count + own.missing_count
+        if subgroup.selector in positions:
+            selector = marginals[positions[subgroup.selector]]
+            if count := int(selector.level_counts[np.isin(selector.variable.levels, subgroup.levels)].sum()):
+                inside, total = count, int(selector.level_counts.sum())
+        shares[positions[subgroup.name]] = inside / total if inside else 1.0
+    return shares
+
+
+def extend_subgroups(covariances: Covariances, shares: Floats) -> Covariances:
+    """Count the records outside a subgroup as observed, and scale the features to variance 1 over all."""
+    is_partial, counts, owners = shares < 1, covariances.pair_counts, covariances.owners
+    if not is_partial.any():
+        return covariances
+    # The share of the records in both subgroups follows from how often both variables are observed.
+    own_counts = np.maximum(counts.diagonal(), 1)
+    overlaps = np.maximum(counts, 1) * max(covariances.record_count, 1) / np.outer(own_counts, own_counts)
+    pair_shares = np.outer(shares, shares) * np.where(np.outer(is_partial, is_partial), overlaps, 1)
+    pair_shares = np.minimum(pair_shares, np.minimum.outer(shares, shares))
+    np.fill_diagonal(pair_shares, shares)
+    factors = (pair_shares / np.sqrt(np.outer(shares, shares))).astype(np.float32)
+    return covariances._replace(
+        matrix=covariances.matrix * factors[np.ix_(owners, owners)],
+        noise_gains=covariances.noise_gains / shares[owners],
+        pair_counts=np.minimum(counts / pair_shares, np.maximum(counts, covariances.record_count)),
+        mean_shifts=covariances.mean_shifts * np.sqrt(shares[owners]),
+    )
