@@ -29,14 +29,15 @@ def declare_discrete(name, level_count, variable_type="categorical"):
     return Variable(name, variable_type, tuple(map(str, range(level_count))))
 
 
-def infer_dictionary(sites, declared=()):
+def infer_dictionary(sites, declared=(), subgroups=()):
     """A variable that is not declared is binary if its values are booleans, and else continuous."""
     variables = {
         name: declare_discrete(name, 2, "binary") if values.dtype == bool else Variable(name, "continuous")
         for columns in sites
         for name, values in columns.items()
     }
-    return build_dictionary({**variables, **{variable.name: variable for variable in declared}}.values())
+    variables.update((variable.name, variable) for variable in declared)
+    return build_dictionary(variables.values(), subgroups=subgroups)
 
 
 def build_table(columns, dictionary, block_row_count=8192):
@@ -70,8 +71,8 @@ def answer_queries(table, dictionary, noise_seed=0, thread_count=1, wrap_mechani
 class Study:
     """`sites` holds each cohort's columns. `site_indices` groups the cohorts; by default each is a site."""
 
-    def __init__(self, sites, declared=(), noise_seed=0, site_indices=None, thread_count=1):
-        self.dictionary = infer_dictionary(sites, declared)
+    def __init__(self, sites, declared=(), noise_seed=0, site_indices=None, thread_count=1, subgroups=()):
+        self.dictionary = infer_dictionary(sites, declared, subgroups)
         self.tables = [build_table(columns, self.dictionary) for columns in sites]
         self.answers, self.requested_keys, cohorts = [], [], {}
         for index, table in enumerate(self.tables):
