@@ -23,8 +23,8 @@ def refine_draft(draft: Draft, dictionary: Dictionary, tester: Tester) -> Steps[
     regressions = RegressionPlanner(dictionary)
     for share in _ROUND_SHARES:
         was_edge = skeleton.is_edge.copy()
-        trials = tables.plan_trials(skeleton, draft.graph, allowance, share)
         keys = yield from regressions.plan_keys(skeleton, draft.is_parent, draft.graph, allowance, share)
+        trials = tables.plan_trials(skeleton, draft.graph, allowance, share)
         keys = yield from _search_tables(skeleton, trials, keys)
         outcomes = yield request_keys(keys, len(was_edge), Method.ROW_LEVEL)
         apply_row_level_tests(skeleton, keys, outcomes)
