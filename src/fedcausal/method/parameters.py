@@ -77,7 +77,9 @@ MAX_CHANCE_CANCELLATION = 0.15
 MIN_AUDITED_MARGIN = 0.05
 # A table gains members while its noise is this many times smaller than the effect that it examines.
 TABLE_NOISE_RATIO = 20.0
-# Of two contradicting facts, one is kept only if it is this many times as strong.
+# The prior odds of a fact that contradicts the proposed order, relative to one that agrees with it.
+UNEXPECTED_FACT_ODDS = 0.05
+# A fact must be this many times as likely as a cancellation, and as strong as a fact that contradicts it.
 CONFLICT_RATIO = 2.0
 # A variable with less of its variance left than this, given a few others, is named in the notes.
 MAX_DETERMINED_VARIANCE = 0.02

@@ -36,6 +36,10 @@ class GaussianTester:
     # Of the draw that a replicate adds to each effect.
     standard_error: float = 0.0
 
+    @property
+    def table_precisions(self):
+        return np.ones(len(self.site_variables))
+
     def pool_correlations(self, replicate):
         count = self.site_variables.shape[1]
         covariance = self.covariance[:count, :count]

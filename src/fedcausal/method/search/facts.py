@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.method.covariances import Floats, Indices
-from fedcausal.method.search.knob import K
+from fedcausal.method.parameters import CONFLICT_RATIO, CREDIBLE_Z, UNEXPECTED_FACT_ODDS
 from fedcausal.method.search.sets import convert_to_rows, count_members, create_singletons, find_members
 from fedcausal.method.search.skeleton import Skeleton, Steps, order_pairs, request_tests, select_least
 from fedcausal.protocol.tester import NO_VARIABLE, Method, TestOutcomes, Verdict
@@ -19,7 +19,7 @@ class Facts(NamedTuple):
     triples: Indices
     # A collider is an ancestor of neither end. A non-collider is an ancestor of one.
     is_collider: NDArray[np.bool_]
-    # The lower bound of the dependent test over the upper bound of the independent one. 0 if undecided.
+    # The odds that the separation is real, and no cancellation. 0 if undecided.
     strengths: NDArray[np.float64]
 
     def select_rows(self, rows: NDArray[np.bool_] | Indices) -> "Facts":
@@ -77,20 +77,25 @@ def decide_triples(skeleton: Skeleton, triples: Indices) -> Steps[Facts]:
     lower[direct], lower[indirect] = lowers[0], lowers[2] * lowers[3]
     separations = skeleton.weakest.get_tests(x, y)[1]
     separations.store_rows((repeated,), outcomes.select_rows(slice(bounds[0], bounds[1])))
-    is_decided = (separations.verdict == Verdict.INDEPENDENT) & (lower > K("LU",1)*separations.effect_upper)
+    is_decided = (separations.verdict == Verdict.INDEPENDENT) & (lower > separations.effect_upper)
+    # The order is the sparsest that moments allow, so a moment test that contradicts it is more often wrong.
     positions = skeleton.positions
     is_expected = (positions[middle] > np.maximum(positions[x], positions[y])) == is_collider
     is_expected &= ~skeleton.is_proposed[x, y]
     is_expected |= (skeleton.weakest.methods[x, y] == Method.ROW_LEVEL)
-    strengths = lower * _compute_null_densities(separations) * np.where(is_expected, 1, K("PO",.05))
-    is_decided &= strengths > K("BF",2)
-    if K("OLDS",0): strengths = lower / np.maximum(separations.effect_upper, 1e-6)
+    strengths = lower * _compute_null_densities(separations) * np.where(is_expected, 1, UNEXPECTED_FACT_ODDS)
+    is_decided &= strengths > CONFLICT_RATIO
     return Facts(triples, is_collider, np.where(is_decided, strengths, 0.0))
 
 
 def _compute_null_densities(outcomes: TestOutcomes) -> Floats:
-    deviations = np.maximum(outcomes.error + outcomes.bias * K("BS",.25), 1e-7).astype(np.float64)
-    powers = 1 + (np.maximum(outcomes.effect - outcomes.bias*K("BN",1), 0) / deviations) ** 2 / 16
+    """Return exp(-z^2 / 2) / deviation, the density of each estimate if its true effect is 0.
+
+    Paths that cancel by chance spread an estimate over about the size of the dependent test's effect, so that
+    effect times this density is a Bayes factor. The power stands in for exp, whose last bits vary by machine.
+    """
+    deviations = np.maximum(outcomes.error + outcomes.bias / CREDIBLE_Z, 1e-7).astype(np.float64)
+    powers = 1 + (np.maximum(outcomes.effect - outcomes.bias, 0) / deviations) ** 2 / 16
     for _ in range(3):
         powers = powers * powers
     return 1 / (deviations * powers)

@@ -6,7 +6,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.method.parameters import MIN_CURVED_CORRELATION, MIN_PROPOSED_EFFECT
-from fedcausal.method.search.knob import K
 from fedcausal.method.search.marks import ARROW, Graph
 from fedcausal.method.search.row_level import Allowance, RowLevelKey, pack_sets, request_keys
 from fedcausal.method.search.sets import convert_to_rows
@@ -42,7 +41,7 @@ class RegressionPlanner:
         rows = np.flatnonzero(is_valid & (problem.coverage.count_holders(x, y, sets) > 0))
         keys, x, y, given = [keys[row] for row in rows], x[rows], y[rows], convert_to_rows(sets[rows])
         moments = yield request_keys(keys, size, Method.MOMENT)
-        if K("RR",1): skeleton.record_tests(x, y, sets[rows], moments)
+        skeleton.record_tests(x, y, sets[rows], moments)
         # Interactions and selection create an effect only through conditioners that both ends depend on.
         associations = problem.marginals.effect.astype(np.float64)
         paths = np.sqrt(associations[x[:, None], given] * associations[y[:, None], given]) * (given >= 0)

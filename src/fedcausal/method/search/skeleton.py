@@ -160,10 +160,8 @@ class Skeleton:
         self.weakest.store_tests(x[rows], y[rows], sets[rows], weighed.select_rows(rows), method)
         rows = rows[(verdicts[rows] == Verdict.INDEPENDENT) & ~self.is_required[x[rows], y[rows]]]
         self.is_edge[x[rows], y[rows]] = self.is_edge[y[rows], x[rows]] = False
-        # After a dependence, only a test that shows none, and under half of it, is a reason for doubt.
-        is_contrary = (2 * outcomes.effect < shown) & (~outcomes.is_significant | (K("SG",1)>0))
-        # So is an independent test with a wide bound, if it leaves no more than a chance cancellation would.
-        is_contrary |= is_weak & (outcomes.effect < MAX_CHANCE_CANCELLATION * shown)
+        # After a dependence, only a test with under half of it is a reason for doubt.
+        is_contrary = 2 * outcomes.effect < shown
         is_doubtful = (verdicts >= Verdict.INCONCLUSIVE) & (is_contrary | (shown == np.inf))
         rows = np.flatnonzero(is_doubtful & self.is_edge[x, y])
         rows = rows[select_least(x[rows], y[rows], outcomes.effect_upper[rows])]

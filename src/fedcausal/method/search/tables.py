@@ -20,6 +20,9 @@ from fedcausal.method.search.skeleton import Skeleton, list_pairs
 from fedcausal.protocol.rowlevel_queries import MAX_CONDITIONER_COUNT, MAX_TABLE_CELL_COUNT, TABLE_COST
 from fedcausal.protocol.tester import Method, TestOutcomes, Verdict
 
+# The time of a test grows with the cube of X's and Y's level counts.
+_MAX_END_LEVEL_COUNT = 64
+
 
 class Trial(NamedTuple):
     """A pair, and the members of a table among which its separator is sought."""
@@ -62,7 +65,7 @@ class TablePlanner:
         trials = []
         for _, trial in sorted(candidates, key=lambda candidate: candidate[0]):
             variables = trial.members | {trial.x, trial.y}
-            if trial in self._planned:
+            if trial in self._planned or self._level_counts[[trial.x, trial.y]].max() > _MAX_END_LEVEL_COUNT:
                 continue
             tables = [table for table in self._tables if table >= variables]
             table = min(tables, key=self._compute_variance, default=variables)
