@@ -8,8 +8,11 @@ previous graph, and is not searched again. benchmarks/nightly_cluster.py runs re
 """
 
 import argparse
+import operator
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from itertools import starmap
 
 import numpy as np
 
@@ -17,6 +20,7 @@ from benchmarks.answer_cache import search_tables
 from benchmarks.scoring import get_marks
 from fedcausal.coordinator.searches.costs import select_unaffordable_queries
 from fedcausal.method.availability import Availability
+from fedcausal.method.baseline import select_baseline
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.pipeline import run_analysis
 from fedcausal.privacy.accounting import Accountant, get_charged_rho
@@ -79,8 +83,10 @@ class Site:
         )
         self.plan = plan_site(frozen, snapshot, self._keys, self._approval, self.accountant, night * DAY)
         self.cohorts = {item.cohort.cohort_id: item for item in self.plan.offered}
-        if frozen[-1].cohort.cohort_id not in self.cohorts:
-            self._charge_queries(frozen[-1], [CountQuery()])
+        for item in frozen[1:]:
+            cohort_id = item.cohort.cohort_id
+            if cohort_id not in self.cohorts and not self.accountant.get_cohort_rho(cohort_id):
+                self._charge_queries(item, [CountQuery()])
         cohorts = []
         for cohort_id, item in self.cohorts.items():
             self.release_answers(cohort_id, [MomentQuery()])
@@ -140,7 +146,7 @@ class Consortium:
 
 
 def measure_change(old, new):
-    """Return the share of edges, and of stated marks, that only one of the graphs has."""
+    """Return the share of edges, and of stated marks, that only one graph has; and of changed statuses."""
     shares = []
     for list_claims in (
         lambda edges: {frozenset((edge.source, edge.target)) for edge in edges},
@@ -148,54 +154,76 @@ def measure_change(old, new):
     ):
         before, after = list_claims(old.edges), list_claims(new.edges)
         shares.append(len(before ^ after) / max(len(before), 1))
-    return shares
+    statuses = {(edge.source, edge.target): edge.status for edge in old.edges}
+    count = sum(statuses.get((edge.source, edge.target), edge.status) != edge.status for edge in new.edges)
+    return [*shares, count / max(len(statuses), 1)]
+
+
+def describe_changes(label, changes):
+    changes = np.array(changes)
+    figures = (
+        f"{name} mean {column.mean():.2%}, most {column.max():.1%}, {(column > 0.01).sum()} above 1%"
+        for name, column in zip(("edges", "marks", "statuses"), changes.T, strict=True)
+    )
+    return f"  changes on {len(changes)} nights {label}: {'; '.join(figures)}"
 
 
 def run_nights(design, plan_site, tables, model, new_pair, options, pool):
     consortium, truth = Consortium(tables, model.dictionary, model.seed, pool), build_truth(model)
-    sites, graph, changes, delays, found_nights = consortium.sites.values(), None, [], [], []
-    for night in range(options.nights + 1):
+    sites, changes, delays = consortium.sites.values(), defaultdict(list), []
+    roster = graph = searched_night = None
+    for night in options.search_nights or range(options.nights + 1):
+        previous_roster, previous = roster, graph
         offers = pool.map(lambda site, night=night: site.offer_cohorts(night, plan_site), sites)
-        roster, previous = Roster(model.dictionary, tuple(offers)), graph
+        roster = Roster(model.dictionary, tuple(offers))
         delays.append(sum(site.plan.waiting.noisy_record_count or 0 for site in sites))
-        if graph is None or roster.version != graph.roster_version:
+        if roster != previous_roster:
             start_time, consortium.answer_seconds = time.perf_counter(), 0.0
-            availability = Availability({}, consortium.select_skipped_tests)
+            is_continued = previous and not options.no_baseline
+            baseline = select_baseline(roster, previous_roster, previous) if is_continued else None
+            availability = Availability({}, consortium.select_skipped_tests, baseline)
             graph = run_analysis(
                 roster, (), SearchSettings(), consortium, DecidedTests(), None, options.threads, availability
             )
             seconds = time.perf_counter() - start_time - consortium.answer_seconds
-        changes.append(measure_change(previous or graph, graph))
-        if any({edge.source, edge.target} == set(new_pair) for edge in graph.edges):
-            found_nights.append(night)
-        f1 = score_edges(graph.edges, truth).adjacency.f1
-        if night in (1, 90, options.nights) or (options.verbose and graph is not previous):
-            megabytes = (
-                sum(len(body) for site in sites for item in site.bodies.values() for body in item.values())
-                / 1e6
-            )
-            print(
-                f"  night {night}: {sum(len(site.cohorts) for site in sites)} strata, "
-                f"search {seconds:.1f} s, answers {megabytes:.1f} MB, {len(graph.edges)} edges, F1 {f1:.3f}, "
-                f"skipped {len(graph.skipped_tests)}, "
-                f"changed edges {changes[-1][0]:.1%}, marks {changes[-1][1]:.1%}",
-                flush=True,
-            )
-    changes = np.array(changes[1:])
-    added_count = sum(table.row_count for site in tables.values() for table in site[1:])
-    pass_count = sum(site.pass_row_count - tables[site.name][0].row_count for site in sites) / added_count
+        change, score = measure_change(previous or graph, graph), score_edges(graph.edges, truth)
+        if searched_night == night - 1:
+            first_cohorts = [[site.cohorts[0] for site in item.sites] for item in (previous_roster, roster)]
+            changes["without a merge" if operator.eq(*first_cohorts) else "with a merge"].append(change)
+        searched_night = night
+        bodies = [body for site in sites for item in site.bodies.values() for body in item.values()]
+        statuses = [edge.status for edge in graph.edges if {edge.source, edge.target} == set(new_pair)]
+        print(
+            f"  night {night}: {sum(len(site.cohorts) for site in sites)} strata, search {seconds:.0f} s, "
+            f"answers {sum(map(len, bodies)) / 1e6:.1f} MB, {len(graph.edges)} edges, "
+            f"F1 {score.adjacency.f1:.3f}, {score.marks.arrowhead_count + score.marks.tail_count} marks, "
+            f"skipped {len(graph.skipped_tests)}; changed edges {change[0]:.1%}, marks {change[1]:.1%}, "
+            f"statuses {change[2]:.1%}" + "".join(f"; new edge {status}" for status in statuses),
+            flush=True,
+        )
+    added_counts = [sum(site[night].row_count for site in tables.values()) for night in range(1, night + 1)]
+    pass_count = sum(site.pass_row_count - tables[site.name][0].row_count for site in sites)
     print(
-        f"{design}: F1 {f1:.3f}; mean delay {sum(delays) / added_count:.1f} nights; "
-        f"most rho {max(site.accountant.get_spending().rho for site in sites):.3f}; "
-        f"{pass_count:.1f} passes for each added record; "
-        f"changed edges mean {changes[:, 0].mean():.2%}, most {changes[:, 0].max():.1%}; "
-        f"marks mean {changes[:, 1].mean():.2%}, most {changes[:, 1].max():.1%}; "
-        f"nights above 1%: {(changes.max(axis=1) > 0.01).sum()}"
-        + (
-            f"; new edge from night {min(found_nights, default=None)}, on {len(found_nights)} nights"
-            if new_pair
-            else ""
-        ),
+        f"{design}: F1 {score.adjacency.f1:.3f}; mean delay {np.mean(delays) / np.mean(added_counts):.1f} "
+        f"nights; most rho {max(site.accountant.get_spending().rho for site in sites):.3f}; "
+        f"{pass_count / sum(added_counts):.1f} passes for each added record",
+        *starmap(describe_changes, changes.items()),
+        sep="\n",
+        flush=True,
+    )
+
+
+def score_snapshot(model, tables, thread_count):
+    refreshed = {name: ConcatenatedTable(parts, model.dictionary) for name, parts in tables.items()}
+    graphs = [
+        search_tables(model.dictionary, refreshed, noise_seed, thread_count).graph
+        for noise_seed in (model.seed, model.seed + 1)
+    ]
+    scores = [f"{score_edges(graph.edges, build_truth(model)).adjacency.f1:.3f}" for graph in graphs]
+    edge_share, mark_share, _ = measure_change(*graphs)
+    print(
+        f"seed {model.seed}, one snapshot of all records: F1 {' and '.join(scores)} under two "
+        f"draws of the noise, differing in {edge_share:.1%} of edges and {mark_share:.1%} of marks",
         flush=True,
     )
 
@@ -213,7 +241,9 @@ def compare_designs(designs, description):
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--growth", type=float, default=1.0, help="added records, relative to the snapshot")
     parser.add_argument("--seeds", type=int, nargs="+", default=[301])
-    parser.add_argument("--verbose", action="store_true", help="print every night with a new roster")
+    parser.add_argument("--search-nights", type=int, nargs="+", metavar="NIGHT", help="by default all")
+    parser.add_argument("--no-baseline", action="store_true", help="start every search anew")
+    parser.add_argument("--no-snapshot", action="store_true", help="omit the search of one fresh snapshot")
     options = parser.parse_args()
     scenario = get_scenario("registry", variable_count=options.variables, total_row_count=options.rows)
     for seed in options.seeds:
@@ -226,21 +256,11 @@ def compare_designs(designs, description):
 
         with ThreadPoolExecutor(options.threads) as pool:
             tables = dict(zip(sizes, pool.map(draw_tables, sizes), strict=True))
-            refreshed = {name: ConcatenatedTable(parts, model.dictionary) for name, parts in tables.items()}
-            graphs = [
-                search_tables(model.dictionary, refreshed, noise, options.threads).graph
-                for noise in (seed, seed + 1)
-            ]
-            scores = [f"{score_edges(graph.edges, build_truth(model)).adjacency.f1:.3f}" for graph in graphs]
-            edge_share, mark_share = measure_change(*graphs)
-            print(
-                f"seed {seed}, one snapshot of all records: F1 {' and '.join(scores)} under two "
-                f"draws of the noise, differing in {edge_share:.1%} of edges and {mark_share:.1%} of marks",
-                flush=True,
-            )
+            if not options.no_snapshot:
+                score_snapshot(model, tables, options.threads)
             for design in options.designs:
                 run_nights(design, designs[design], tables, model, new_pair, options, pool)
 
 
 if __name__ == "__main__":
-    compare_designs({"growing_pool": plan_releases}, __doc__)
+    compare_designs({"merged": plan_releases}, __doc__)

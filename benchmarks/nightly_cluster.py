@@ -3,11 +3,13 @@
 python -m benchmarks.nightly_cluster [--nights 365] [--refreshes 4] [--absence 0.05] [--exploratory 10]
 
 Each night every site that is present adds its new patients, and an official search runs. Exploratory searches
-of random subsets follow. An absent site's service is stopped. Nights take no time, so a pool is released at
-every 15th addition instead of on a date. It exits with 1 if budget is exceeded or excludes a site.
+of random subsets follow. An absent site's service is stopped. The sites' release clock advances by a day each
+night. It exits with 1 if budget is exceeded, excludes a site, or leaves an official search without a test.
 """
 
 import argparse
+import logging
+import multiprocessing
 import random
 import sys
 import tempfile
@@ -16,7 +18,9 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from multiprocessing.managers import BaseManager
 from pathlib import Path
+from unittest import mock
 
 from benchmarks.continual_release import draw_addition_sizes, draw_additions
 from fedcausal.client import Client, SearchFailedError
@@ -26,13 +30,14 @@ from fedcausal.simulation.local_study import derive_site_secret
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.site.enrolment import approve_study, enrol_site, get_default_approval
+from fedcausal.site.release_schedule import DAY
 from fedcausal.site.service import serve_site
 from fedcausal.site.snapshots import add_cohort, take_snapshot
 from fedcausal.site.table import ConcatenatedTable, load_table
 
 
 class Site:
-    """The real service, in a thread of this process."""
+    """The real service, in a thread."""
 
     def __init__(self, path, credential, model, row_counts):
         self.path, self.name, self._dictionary = path, credential.name, model.dictionary
@@ -68,6 +73,42 @@ class Site:
         self.cohort_count, self.is_refresh_due = 1 if self.is_refresh_due else self.cohort_count + 1, False
 
 
+class SiteGroup:
+    """The sites of one process. It is also their release clock, in place of the `time` module."""
+
+    def __init__(self, directory, credentials, model, sizes):
+        # Refusals for lack of quota are expected.
+        logging.disable(logging.WARNING)
+        self._night, self._pool = 0, ThreadPoolExecutor(len(credentials))
+        for module_name in ("offer", "reports", "snapshots"):
+            mock.patch(f"fedcausal.site.{module_name}.time", self).start()
+        self._sites = [Site(directory / item.name, item, model, sizes[item.name]) for item in credentials]
+
+    def time(self):
+        return (self._night + 0.5) * DAY
+
+    def start_night(self, night, absent_names, refreshing_names, is_searched):
+        """Return the name and the number of frozen cohorts of each site that is present."""
+        present = [site for site in self._sites if site.name not in absent_names]
+        list(self._pool.map(Site.stop_service, [site for site in self._sites if site not in present]))
+        self._night = night
+        for site in self._sites:
+            site.is_refresh_due |= site.name in refreshing_names
+        for site in present:
+            if night:
+                site.freeze_records(night)
+            if is_searched:
+                site.start_service()
+        return [(site.name, site.cohort_count) for site in present]
+
+
+class SiteManager(BaseManager):
+    pass
+
+
+SiteManager.register("SiteGroup", SiteGroup)
+
+
 def run_search(client, **settings):
     """Return the final status, or the first paused one."""
     search_id = client.submit_search(**settings).search_id
@@ -98,25 +139,23 @@ def read_peak_megabytes(process_id):
     return max(sizes, default=0)
 
 
-def run_nights(cluster, client, sites, model, options, pool):
+def run_nights(cluster, client, groups, model, options, pool):
     generator, counts, directory = random.Random(model.seed), Counter(), cluster.directory
     (replica,) = cluster.replicas.values()
     interval = options.nights // (options.refreshes + 1) + 1
-    refresh_nights = {site.name: generator.randrange(options.refresh_spread) for site in sites}
+    refresh_delays = {name: generator.randrange(options.refresh_spread) for name in model.site_names}
     for night in range(options.nights + 1):
-        absent = [site for site in sites if night and generator.random() < options.absence]
-        present = [site for site in sites if site not in absent]
-        for site in sites:
-            site.is_refresh_due |= night >= interval and (night - refresh_nights[site.name]) % interval == 0
-        list(pool.map(Site.stop_service, absent))
-        if night:
-            list(pool.map(lambda site, night=night: site.freeze_records(night), present))
-        if options.only_reported and night not in options.report:
+        absent = [name for name in model.site_names if night and generator.random() < options.absence]
+        refreshing = [
+            name for name, delay in refresh_delays.items() if night >= interval and night % interval == delay
+        ]
+        is_searched = night in options.report or not options.only_reported
+        started = [pool.submit(group.start_night, night, absent, refreshing, is_searched) for group in groups]
+        expected = {item for future in started for item in future.result()}
+        if not is_searched:
             continue
-        list(map(Site.start_service, present))
-        expected = {(site.name, site.cohort_count) for site in present}
         while expected - {(site.name, len(site.cohorts)) for site in client.list_sites()}:
-            time.sleep(0.25)
+            time.sleep(0.05)
         read_peak_megabytes(replica.get_pid())
         status = run_search(client, site_timeout=options.site_timeout if absent else 300)
         megabytes = read_peak_megabytes(replica.get_pid())
@@ -128,9 +167,9 @@ def run_nights(cluster, client, sites, model, options, pool):
             generator.sample(model.dictionary.names, options.variables // 2)
             for _ in range(options.exploratory)
         ]
-        for names in subsets:
-            trial = run_search(client, kind="exploratory", variables=names, site_timeout=options.site_timeout)
-            counts[f"exploratory {trial.state}"] += 1
+        settings = {"kind": "exploratory", "site_timeout": options.site_timeout}
+        trials = [pool.submit(run_search, client, variables=names, **settings) for names in subsets]
+        counts.update(f"exploratory {trial.result().state}" for trial in trials)
         rho = max(site.spent_rho for site in client.list_sites())
         if night in options.report or night == options.nights:
             client.download_evidence(directory / "evidence.zip")
@@ -146,7 +185,8 @@ def run_nights(cluster, client, sites, model, options, pool):
                 f"worker {megabytes:.0f} MB; bundle {size / 1e6:.1f} MB; most rho {rho:.3f}; {dict(counts)}",
                 flush=True,
             )
-    return rho <= 1.0 and not counts["exclusions (over_budget)"] + counts["official failed"]
+    failures = ("exclusions (over_budget)", "official failed", "official with skipped tests")
+    return rho <= 1.0 and not any(map(counts.__getitem__, failures))
 
 
 def main():
@@ -159,7 +199,7 @@ def main():
         "variables": 12,
         "rows": 1_000_000,
     }
-    for name, default in (defaults | {"seed": 301, "threads": 4}).items():
+    for name, default in (defaults | {"seed": 301, "threads": 4, "site-processes": 4}).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--absence", type=float, default=0.05)
     parser.add_argument(
@@ -182,9 +222,13 @@ def main():
         cluster = stack.enter_context(LocalCluster(directory / "cluster", thread_count=options.threads))
         client = stack.enter_context(Client(cluster.get_credential_path()))
         pool = stack.enter_context(ThreadPoolExecutor(10))
-        sites = [Site(directory / name, cluster.read_credential(name), model, sizes[name]) for name in sizes]
-        stack.callback(lambda: list(pool.map(Site.stop_service, sites)))
-        sys.exit(0 if run_nights(cluster, client, sites, model, options, pool) else 1)
+        credentials, groups = list(map(cluster.read_credential, sizes)), []
+        for index in range(options.site_processes):
+            manager = stack.enter_context(SiteManager(ctx=multiprocessing.get_context("spawn")))
+            groups.append(
+                manager.SiteGroup(directory, credentials[index :: options.site_processes], model, sizes)
+            )
+        sys.exit(0 if run_nights(cluster, client, groups, model, options, pool) else 1)
 
 
 if __name__ == "__main__":

@@ -110,6 +110,8 @@ def test_refusal_for_lack_of_quota_skips_tests_and_excludes_no_site(consortium, 
     consortium.start_sites(lifetime_rho=0.075)
     document = consortium.client.run_search().document
     assert len(document.sites) == 2 and document.skipped_tests
+    pairs = {(key.x, key.y) for key in document.skipped_tests}
+    assert {edge.status for edge in document.edges if (edge.source, edge.target) in pairs} == {"unresolved"}
 
 
 def test_stored_only_search_needs_no_site_and_no_budget(consortium, model, tmp_path):

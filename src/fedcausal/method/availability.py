@@ -8,12 +8,13 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedcausal.method.inspection import Inspector
 from fedcausal.method.records import RECORD_DTYPE, Records
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.baseline import Baseline
-from fedcausal.protocol.graph_document import GraphDocument, SiteRecords, TestKey
+from fedcausal.protocol.graph_document import Edge, GraphDocument, SiteRecords, TestKey
 from fedcausal.protocol.roster import Roster, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import list_keys
@@ -73,6 +74,20 @@ class SkippingDecider:
         if len(rows):
             records[rows] = self._inspector.decide_batch(batch.select_rows(rows))
         return records
+
+
+def withhold_edges(
+    edges: Sequence[Edge], settings: SearchSettings, skipped_tests: Sequence[TestKey]
+) -> tuple[Edge, ...]:
+    """An official graph calls no pair adjacent that a skipped test could have separated."""
+    keys = {(key.x, key.y): key for key in skipped_tests if settings.kind == "official"}
+    reason = "a site's quota does not cover a row-level test of the pair"
+    return tuple(
+        replace(edge, status="unresolved", status_reason=reason, grade="probable", doubtful_test=key)
+        if edge.status == "adjacent" and (key := keys.get((edge.source, edge.target)))
+        else edge
+        for edge in edges
+    )
 
 
 def describe_availability(

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.method.availability import Availability, SkippingDecider, describe_availability
+from fedcausal.method.availability import Availability, SkippingDecider, describe_availability, withhold_edges
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.inspection import Inspector
 from fedcausal.method.pooling import CorrelationPool
@@ -87,7 +87,7 @@ def build_graph(
         excluded_sites=tuple(sorted(excluded_sites, key=lambda site: site.name)),
         variables=result.variables,
         settings=settings,
-        edges=_attach_weakest_tests(result, inspector, settings),
+        edges=withhold_edges(_attach_weakest_tests(result, inspector, settings), settings, skipped_tests),
         separated=result.separated,
         never_observed=result.never_observed,
         conflicts=result.conflicts,
