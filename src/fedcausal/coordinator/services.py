@@ -12,7 +12,6 @@ from fedcausal.coordinator.consent import conceal_graph, conceal_roster
 from fedcausal.coordinator.searches.costs import select_skipped_queries
 from fedcausal.coordinator.searches.standby import Standby, select_followed_search
 from fedcausal.coordinator.sites.ledgers import Ledgers
-from fedcausal.coordinator.state.official_settings import find_previous_search
 from fedcausal.coordinator.state.records import SearchRecord
 from fedcausal.coordinator.state.store import Store
 from fedcausal.coordinator.storage.answer_index import AnswerIndex
@@ -117,12 +116,13 @@ class Services:
 
     def build_search_task(self, status: SearchStatus) -> messages.RunSearch:
         assert status.roster_version is not None
-        previous = find_previous_search(self.store.state, status)
+        search = self.store.state.get_search(status.search_id)
+        previous = self.store.state.searches.get(search.previous_id)
         return messages.RunSearch(
             self.get_roster_view(status.roster_version),
             status.excluded_sites,
             status.settings,
-            self.store.state.get_search(status.search_id).waiting,
+            search.waiting,
             self.build_graph_reference(previous, possibly_not_latest=False) if previous else None,
         )
 

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from fedcausal.coordinator.state.records import SearchRecord, State
+from fedcausal.coordinator.state.records import State
 from fedcausal.protocol.api import OfficialSettings, SearchStatus
 from fedcausal.protocol.settings import SearchSettings
 
@@ -27,21 +27,20 @@ def list_official_differences(state: State, settings: SearchSettings) -> tuple[s
     return _list_differences(official.settings, settings) if official else ()
 
 
-def find_previous_search(state: State, status: SearchStatus) -> SearchRecord | None:
-    """Return the official search with the same settings whose graph the search continues from.
+def find_previous_id(state: State, status: SearchStatus) -> str:
+    """Return the official search with the same settings whose graph the search continues from, if any.
 
-    It was published before the submission, so a failover selects the same one. One with the same roster comes
-    first, so that a repeated search gives the same graph. Nothing derived from a site that has left is used.
+    One with the same roster comes first, so that a repeated search gives the same graph. Nothing derived
+    from a site that has left is used.
     """
-    searches = [
-        search
+    statuses = [
+        search.status
         for search in state.iterate_official_searches()
-        if (search.status.finished_at or 0) <= status.submitted_at
-        and not _list_differences(search.status.settings, status.settings)
+        if not _list_differences(search.status.settings, status.settings)
     ]
-    repeated = [search for search in searches if search.status.roster_version == status.roster_version]
-    previous = next(iter(repeated or searches), None)
-    return None if previous is None or any(map(state.has_left, previous.status.sites)) else previous
+    repeated = [item for item in statuses if item.roster_version == status.roster_version]
+    previous = next(iter(repeated or statuses), None)
+    return "" if previous is None or any(map(state.has_left, previous.sites)) else previous.search_id
 
 
 def record_official_settings(state: State, settings: SearchSettings, changed_by: str) -> None:

@@ -114,6 +114,8 @@ class SearchRecord(msgspec.Struct):
     waiting: dict[str, WaitingRecords] = {}
     # The retention clock when the search finished.
     used_at: float | None = None
+    # The search whose graph it continues from, as of its roster. Empty for none.
+    previous_id: str = ""
 
     @property
     def replaces_official(self) -> bool:

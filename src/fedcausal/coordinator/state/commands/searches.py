@@ -6,7 +6,11 @@ from msgspec import field
 from msgspec.structs import replace
 
 from fedcausal.coordinator.state.commands.base import Command, ConflictError
-from fedcausal.coordinator.state.official_settings import list_official_differences, record_official_settings
+from fedcausal.coordinator.state.official_settings import (
+    find_previous_id,
+    list_official_differences,
+    record_official_settings,
+)
 from fedcausal.coordinator.state.records import Publication, RosterState, ScheduleState, SearchRecord, State
 from fedcausal.protocol.api import LATEST, Schedule, SearchProgress, SearchState, SearchStatus
 from fedcausal.protocol.errors import InputError
@@ -99,6 +103,8 @@ class CommitRoster(Command, frozen=True):
             excluded_sites=self.excluded_sites,
             pause_reason="",
         )
+        if state.format_version >= 3:
+            search.previous_id = find_previous_id(state, search.status)
 
 
 class PauseSearch(Command, frozen=True):
