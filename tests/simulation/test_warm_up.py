@@ -1,10 +1,15 @@
-import runpy
-
 from fedcausal.graph.formats.layout_kernels import run_auction
 from fedcausal.method.description import _describe_sites
+from fedcausal.method.search.candidates import propose_separators
+from fedcausal.method.search.order import _search_order
+from fedcausal.method.search.orientation import _apply_rules
+from fedcausal.simulation.warm_up import TASKS
 
 
-def test_warm_up_reaches_the_last_kernels_of_a_report():
+def test_warm_up_compiles_the_signatures_of_a_search_and_reaches_the_last_kernels_of_a_report():
     # `run` ignores a warm-up that fails, so only this test would show it.
-    runpy.run_module("fedcausal.simulation.warm_up", run_name="__main__")
+    for task in TASKS:
+        task()
+
     assert run_auction.signatures and _describe_sites.signatures
+    assert [len(kernel.signatures) for kernel in (_search_order, _apply_rules, propose_separators)] == [1] * 3

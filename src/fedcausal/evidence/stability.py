@@ -94,7 +94,7 @@ def describe_stability(stability: EdgeStability) -> list[str]:
     if stability.site_count <= 1:
         sentences.append("The weakest test rests on one site, so no site can be left out of it.")
     elif sites := stability.critical_sites:
-        names = sites[0] if len(sites) == 1 else f"any one of {join_names(sites)}"
+        names = join_names(sites) if len(sites) == 1 else f"any one of {join_names(sites)}"
         sentences.append(f"Without {names}, the effect is no longer credibly above the minimum.")
     else:
         sentences.append(

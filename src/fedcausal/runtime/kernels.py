@@ -10,6 +10,7 @@ import llvmlite.binding as llvm
 import numba
 from numba.core.compiler_lock import global_compiler_lock
 
+from fedcausal.runtime.garbage_collection import reduce_collection_frequency
 from fedcausal.runtime.kernel_cache import create_entry_directory, hash_sources, open_entry
 
 # The instruction sets that numba compiles for, such as "+avx2,-avx512bw".
@@ -32,7 +33,9 @@ def compile_cached(**options: object) -> Callable[[Callable[..., Any]], Any]:
         # Hashed on import, because an upgrade may replace the files before the kernel's first call.
         source_hash = hash_sources(path, function.__module__)
 
+        # The cycle collector would take a quarter of the compiler's time.
         @global_compiler_lock
+        @reduce_collection_frequency()
         def compile_signature(signature: object) -> object:
             if signature in kernel.signatures:
                 return compile_with_numba(signature)

@@ -1,17 +1,22 @@
 """Compiles the kernels of a search's later phases while the nodes compile those that they need earlier.
 
-numba compiles one kernel at a time in a process, so this runs in its own. See journal/end-to-end-speed.md.
+numba compiles one kernel at a time in a process, so each task runs in its own. See journal/search-time.md.
 """
+
+import multiprocessing
 
 import numpy as np
 
 from fedcausal.graph.formats.component_layout import draw_component
-from fedcausal.graph.oracle import SeparationOracle
-from fedcausal.method.search.engine import search_graph
+from fedcausal.method.search.candidates import Edges, find_ancestry, propose_separators
+from fedcausal.method.search.facts import NO_FACTS
+from fedcausal.method.search.order import propose_order
+from fedcausal.method.search.orientation import Premises, apply_premises, create_graph
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.tester import Correlations
+from fedcausal.runtime.arithmetic import compute_logarithm
 from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.site.table import MemoryTable
 from fedcausal.web.report import render_report
@@ -21,31 +26,40 @@ _NODE_COUNT = 100
 _DICTIONARY = Dictionary(
     (Variable("a", "binary", ("0", "1")), Variable("b", "continuous"), Variable("c", "continuous"))
 )
+_CORRELATIONS = Correlations(np.arange(3), np.eye(2), np.zeros((2, 2)))
+_NO_PAIRS = np.zeros((2, 2), np.bool_)
 
 
-def create_sample_sites() -> PooledSites:
+def compile_row_level_kernels() -> None:
+    """Also run a whole search and its report, for the small kernels."""
     a, b, c = np.random.default_rng(0).standard_normal((3, _ROW_COUNT), np.float32)
     table = MemoryTable({"a": (a > 0).astype(np.uint8), "b": b, "c": a + b + c})
-    return PooledSites(_DICTIONARY, {"site": table}, thread_count=1)
+    sites = PooledSites(_DICTIONARY, {"site": table}, thread_count=1)
+    sites.get_answers([AnswerKey("site", "cohort", RowLevelQuery("a", "b", ("c",)))])
+    result = run_reference(sites)
+    render_report(result.graph, result.inspector.roster, result.inspector)
 
 
-def search_sample_oracle() -> None:
-    """Needs no test kernel, which a coordinator's worker is compiling."""
-    dag = np.eye(6, k=1, dtype=bool)
-    dag[0, 2] = dag[1, 4] = True
-    dictionary = Dictionary(tuple(Variable(name, "continuous") for name in "abcdef"))
-    search_graph(SeparationOracle(dag, np.ones((1, len(dag)), bool)), dictionary, SearchSettings())
-
-
-def draw_sample_graph() -> None:
+def compile_order_and_layout() -> None:
+    propose_order(_CORRELATIONS, np.arange(2), _NO_PAIRS, is_near_best=True)
     chain = np.eye(_NODE_COUNT, k=1, dtype=bool)
     draw_component(chain | chain.T, np.full((_NODE_COUNT, 2), 50.0))
 
 
+def compile_rules() -> None:
+    apply_premises(_NO_PAIRS, NO_FACTS, Premises._make([_NO_PAIRS] * 5 + [True]), 0)
+
+
+def compile_separators() -> None:
+    graph, effects = create_graph(_NO_PAIRS, NO_FACTS, np.arange(0)), _NO_PAIRS.astype(np.float32)
+    edges = Edges(_NO_PAIRS, _NO_PAIRS, effects, effects, _NO_PAIRS.astype(np.uint64))
+    propose_separators(graph, find_ancestry(graph, _NO_PAIRS), edges, _CORRELATIONS, _NO_PAIRS, 0, True)
+
+
+TASKS = (compile_row_level_kernels, compile_order_and_layout, compile_rules, compile_separators)
+
 if __name__ == "__main__":
-    sites = create_sample_sites()
-    sites.get_answers([AnswerKey("site", "cohort", RowLevelQuery("a", "b", ("c",)))])
-    search_sample_oracle()
-    draw_sample_graph()
-    result = run_reference(sites)
-    render_report(result.graph, result.inspector.roster, result.inspector)
+    # The forked processes share the cost of the imports and of numba's initialization.
+    compute_logarithm(1.0)
+    for task in TASKS:
+        multiprocessing.get_context("fork").Process(target=task).start()

@@ -50,7 +50,8 @@ def format_edge(edge: Edge | Pair) -> str:
 
 
 def format_support(share: float | None) -> str:
-    return "" if share is None else f"{share:.0%}"
+    """Round down, so that only every replicate gives 100%."""
+    return "" if share is None else f"{int(100 * share + 1e-4)}%"
 
 
 def get_end_support(edge: Edge, variable: str) -> tuple[MarkName | None, float | None]:

@@ -31,13 +31,14 @@ from fedcausal.method.search.rules import (
     apply_rules_6_and_7,
 )
 from fedcausal.method.search.skeleton import Skeleton, Steps
+from fedcausal.runtime.compilation import borrow_arrays
 from fedcausal.runtime.kernels import compile_cached
 
 # Rounds of tests for discriminating paths.
 _MAX_ROUND_COUNT = 8
 
 
-class _Premises(NamedTuple):
+class Premises(NamedTuple):
     # [cause, effect]
     is_required: NDArray[np.bool_]
     may_precede: NDArray[np.bool_]
@@ -55,49 +56,15 @@ class Orientation(NamedTuple):
     # The triples (x, middle, y) of discriminating paths that are not decided yet.
     requests: Indices
     # The colliders, the facts of paths, and the premises that the rules were given.
-    inputs: tuple[Indices, Indices, _Premises]
+    inputs: tuple[Indices, Indices, Premises]
 
 
 def orient_edges(
     skeleton: Skeleton, facts: Facts, is_certain: NDArray[np.bool_], path_count: int = 0
 ) -> Orientation:
     """`is_certain` marks the edges that R4 and PC may take to exist. The last `path_count` facts are R4's."""
-    is_edge, knowledge, (x, middle, y) = skeleton.is_edge, skeleton.problem.knowledge, facts.triples.T
-    sources, heads = map(np.ascontiguousarray, np.nonzero(is_edge))
-    ends = np.zeros(is_edge.shape, np.int32)
-    ends[sources, heads] = np.arange(len(heads))
-    is_triple = is_edge[x, middle] & is_edge[middle, y]
-    is_remote = facts.is_collider & (is_edge[x, middle] ^ is_edge[middle, y])
-    is_remote[len(x) - path_count :] = False
-    by_strength = np.flatnonzero((is_triple | is_remote) & (facts.strengths > 0))
-    by_strength = by_strength[np.argsort(-facts.strengths[by_strength], kind="stable")]
-    rows = by_strength[~facts.is_collider[by_strength]].repeat(2)
-    first, last = (
-        facts.triples[rows, np.arange(len(rows)) % 2 * 2],
-        facts.triples[rows, 2 - np.arange(len(rows)) % 2 * 2],
-    )
-    step_ends = ends[first, middle[rows]]
-    order = np.argsort(step_ends, kind="stable")
-    graph = Graph(
-        starts=np.searchsorted(sources, np.arange(len(is_edge) + 1)),
-        sources=sources,
-        heads=heads,
-        ends=ends,
-        marks=np.zeros(is_edge.shape, np.int8),
-        step_starts=np.searchsorted(step_ends[order], np.arange(len(heads) + 1)),
-        steps=np.column_stack((last[order], rows[order])),
-    )
-    reasons = Reasons(
-        entries=np.zeros((len(heads), 3), np.int64),
-        weakest_facts=np.full(len(heads), NO_FACT),
-        strengths=np.zeros(len(heads)),
-        fact_strengths=facts.strengths.copy(),
-        opponents=np.full((len(x), 2), NO_FACT),
-        is_blocked=np.zeros(len(heads), np.bool_),
-        permitted=np.zeros(len(heads), np.int8),
-        counts=np.zeros(2, np.int64),
-    )
-    premises = _Premises(
+    knowledge = skeleton.problem.knowledge
+    premises = Premises(
         knowledge.is_required,
         knowledge.may_precede,
         knowledge.is_forbidden | ~knowledge.may_precede,
@@ -105,10 +72,54 @@ def orient_edges(
         is_certain,
         skeleton.problem.allows_confounding,
     )
+    return apply_premises(skeleton.is_edge, facts, premises, path_count)
+
+
+def apply_premises(
+    is_edge: NDArray[np.bool_], facts: Facts, premises: Premises, path_count: int
+) -> Orientation:
+    x, middle, y = facts.triples.T
+    is_triple = is_edge[x, middle] & is_edge[middle, y]
+    is_remote = facts.is_collider & (is_edge[x, middle] ^ is_edge[middle, y])
+    is_remote[len(x) - path_count :] = False
+    by_strength = np.flatnonzero((is_triple | is_remote) & (facts.strengths > 0))
+    by_strength = by_strength[np.argsort(-facts.strengths[by_strength], kind="stable")]
+    graph = create_graph(is_edge, facts, by_strength[~facts.is_collider[by_strength]])
+    end_count = len(graph.heads)
+    reasons = Reasons(
+        entries=np.zeros((end_count, 3), np.int64),
+        weakest_facts=np.full(end_count, NO_FACT),
+        strengths=np.zeros(end_count),
+        fact_strengths=facts.strengths.copy(),
+        opponents=np.full((len(x), 2), NO_FACT),
+        is_blocked=np.zeros(end_count, np.bool_),
+        permitted=np.zeros(end_count, np.int8),
+        counts=np.zeros(2, np.int64),
+    )
     inputs = by_strength[facts.is_collider[by_strength]], np.flatnonzero(~is_triple), premises
     log, keys = _apply_rules(graph, reasons, facts, *inputs)
     requests = np.column_stack(np.unravel_index(np.unique(keys), (len(is_edge),) * 3))
     return Orientation(graph, reasons, log, facts, requests, inputs)
+
+
+def create_graph(is_edge: NDArray[np.bool_], facts: Facts, noncolliders: Indices) -> Graph:
+    """Return a graph without marks, whose steps are the rows `noncolliders` of `facts`."""
+    sources, heads = map(np.ascontiguousarray, np.nonzero(is_edge))
+    ends = np.zeros(is_edge.shape, np.int32)
+    ends[sources, heads] = np.arange(len(heads))
+    rows = noncolliders.repeat(2)
+    columns = np.arange(len(rows)) % 2 * 2
+    step_ends = ends[facts.triples[rows, columns], facts.triples[rows, 1]]
+    order = np.argsort(step_ends, kind="stable")
+    return Graph(
+        starts=np.searchsorted(sources, np.arange(len(is_edge) + 1)),
+        sources=sources,
+        heads=heads,
+        ends=ends,
+        marks=np.zeros(is_edge.shape, np.int8),
+        step_starts=np.searchsorted(step_ends[order], np.arange(len(heads) + 1)),
+        steps=np.column_stack((facts.triples[rows, 2 - columns][order], rows[order])),
+    )
 
 
 def restrict_orientation(orientation: Orientation, is_kept: NDArray[np.bool_]) -> Orientation:
@@ -135,9 +146,10 @@ def complete_orientation(
 
 @compile_cached()
 def _apply_rules(
-    graph: Graph, reasons: Reasons, facts: Facts, colliders: Indices, paths: Indices, premises: _Premises
+    graph: Graph, reasons: Reasons, facts: Facts, colliders: Indices, paths: Indices, premises: Premises
 ) -> tuple[Indices, Indices]:
     """A mark is credited to the first rule in this order that gives it."""
+    graph, reasons, facts, premises = borrow_arrays((graph, reasons, facts, premises))
     size, counts, evidence, log, requests = len(graph.marks), reasons.counts, [0], [0], [0]
     path_facts = {-1: -1}
     for fact in paths:
