@@ -196,7 +196,7 @@ def _fill_lane(
 def _eliminate_features(
     lanes: Floats, x_count: int, end_count: int, start: int, stop: int, offset: int, count: int
 ) -> None:
-    """Eliminate the last features, `start` to `stop`, in `count` lanes. The results go to lane `offset` on."""
+    """Eliminate the last features, `start` to `stop`, in `count` lanes, and write lanes `offset` on."""
     lanes, inverse_pivots = borrow_arrays(lanes), np.empty(count)
     for row in range(stop if offset else 0):
         for column in range(row + 1):
