@@ -190,13 +190,17 @@ class Client:
         return self._call(api.GET_SEARCH, search_id=search_id)
 
     def list_searches(
-        self, limit: int | None = 100, offset: int = 0, state: api.SearchState | None = None
+        self,
+        limit: int | None = None,
+        offset: int = 0,
+        state: api.SearchState | None = None,
+        allow_stale: bool = False,
     ) -> list[api.SearchStatus]:
-        """Newest first. A `limit` of None lists all."""
+        """Newest first. With `allow_stale`, a replica without a quorum lists its own state."""
         statuses: dict[str, api.SearchStatus] = {}
         while limit is None or len(statuses) < limit:
             page_size = _PAGE_SIZE if limit is None else min(_PAGE_SIZE, limit - len(statuses))
-            page = self._call(api.LIST_SEARCHES, api.SearchListRequest(offset, page_size, state))
+            page = self._call(api.LIST_SEARCHES, api.SearchListRequest(offset, page_size, state, allow_stale))
             # A search that is submitted meanwhile shifts the pages, so one can repeat.
             statuses |= {status.search_id: status for status in page}
             offset += len(page)

@@ -109,6 +109,7 @@ def check_lists_hold_every_search(app):
     for index in range(105):
         app.client.submit_search(search_id=f"trial-{index}", kind="exploratory")
         app.client.cancel_search(f"trial-{index}")
+    assert len(app.client.list_searches()) == 108
     app.open_tab("searches")
     page.reload()
     page.get_by_role("button", name="Show more").click()

@@ -2,6 +2,7 @@
 
 from playwright.sync_api import expect
 
+from tests.client.commands import run_command
 from tests.web.app_session import start_app
 from tests.web.browser import pick_variables
 
@@ -36,8 +37,13 @@ def check_lost_quorum(app, other_replicas):
     app.open_tab("searches")
     expect(page.locator("tbody tr")).to_have_count(2)
     expect(page.locator("main")).to_contain_text("may be out of date")
+    result = run_command("search", "list", "--credential", app.cluster.get_credential_path())
+    assert "strict" in result.stdout and "may be out of date" in result.stderr
     app.open_tab("changes")
     expect(page.locator("main")).to_contain_text("min_effect")
+    app.open_tab("graph")
+    show_pair(page, "age", "sex")
+    expect(page.locator(".panel .evidence")).to_be_visible()
 
 
 def check_total_outage(app, serving_replica):

@@ -6,7 +6,7 @@ from playwright.sync_api import expect
 
 from fedcausal.evidence.noise_free import mark_noise_free
 from fedcausal.graph.formats.layout import HUB_DEGREE
-from fedcausal.protocol.graph_document import TestKey, TestSummary
+from fedcausal.protocol.graph_document import MarkReason, TestKey, TestSummary
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.web.report import render_report
 from tests.evidence.signed_search import run_small_search
@@ -43,6 +43,15 @@ def test_click_on_an_edge_shows_its_evidence(browser, tmp_path):
         expect(page.locator("tbody")).to_contain_text("stable")
         page.get_by_role("link", name="sites").click()
         expect(page.locator("tbody tr")).to_have_count(len(search.roster.sites))
+
+
+def test_premise_links_to_its_edge(browser, tmp_path):
+    reason = MarkReason("R1", ("a", "b", "c"), premises=(("a", "b"),))
+    edges = [build_edge("a", "o->", "b"), build_edge("b", "-->", "c", source_reason=reason)]
+    with open_page(browser, write_report(tmp_path, build_document(edges))) as page:
+        pick_variables(page, "b", "c")
+        page.get_by_role("button", name="the mark at b on its edge with a").click()
+        expect(page.locator(".panel h2 bdi")).to_have_text(["a", "b"])
 
 
 def test_pairs_without_an_edge_and_filters(browser, tmp_path):

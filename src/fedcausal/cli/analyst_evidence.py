@@ -101,7 +101,9 @@ def adjust_command(
 def write_dossier_command(
     x: str,
     y: str,
-    output: Annotated[Path, typer.Option("--output", "-o", help="The file to write.")] = Path("dossier.html"),
+    output: Annotated[Path, typer.Option("--output", "-o", dir_okay=False, help="The file to write.")] = Path(
+        "dossier.html"
+    ),
     graph: GraphOption = "latest",
     credential: CredentialOption = None,
 ) -> None:

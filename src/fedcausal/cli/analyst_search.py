@@ -14,7 +14,7 @@ from fedcausal.cli.analyst_options import (
 )
 from fedcausal.cli.analyst_output import format_time, print_json, print_line, print_table, print_warning
 from fedcausal.cli.analyst_progress import ProgressDisplay, describe_progress
-from fedcausal.protocol.errors import InputError, NotFoundError
+from fedcausal.protocol.errors import InputError, NotFoundError, UnavailableError
 
 if TYPE_CHECKING:
     from fedcausal.client import Client
@@ -94,8 +94,16 @@ def list_searches(
     as_json: JsonOption = False,
 ) -> None:
     """List searches, newest first."""
+    from fedcausal.client import Client
+
     state: SearchState | None = "published" if is_published else None
-    statuses = _create_client(credential).list_searches(None if lists_all else limit + 1, offset, state)
+    arguments = None if lists_all else limit + 1, offset, state
+    try:
+        # Asks each replica once.
+        statuses = Client(credential, retry_timeout=0).list_searches(*arguments)
+    except UnavailableError:
+        statuses = Client(credential).list_searches(*arguments, allow_stale=True)
+        print_warning("no replica had a quorum, so this list may be out of date")
     if not lists_all and len(statuses) > limit:
         statuses.pop()
         print_line(f"There are more: pass --offset {offset + limit}, or --all", style="dim", stderr=True)
