@@ -90,6 +90,15 @@ def withhold_edges(
     )
 
 
+def describe_baseline(baseline: Baseline | None) -> list[str]:
+    if baseline is None:
+        return []
+    return [
+        f"This search continued from the graph of roster {baseline.roster_version}, and repeated its tests "
+        "on the current records. A mark of that graph stays while half of the replicates give it."
+    ]
+
+
 def describe_availability(
     settings: SearchSettings, sites: Sequence[SiteRecords], skipped_tests: Sequence[TestKey]
 ) -> list[str]:

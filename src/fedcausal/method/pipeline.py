@@ -7,7 +7,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.method.availability import Availability, SkippingDecider, describe_availability, withhold_edges
+from fedcausal.method.availability import (
+    Availability,
+    SkippingDecider,
+    describe_availability,
+    describe_baseline,
+    withhold_edges,
+)
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.inspection import Inspector
 from fedcausal.method.pooling import CorrelationPool
@@ -91,7 +97,12 @@ def build_graph(
         separated=result.separated,
         never_observed=result.never_observed,
         conflicts=result.conflicts,
-        notes=(*describe_availability(settings, site_records, skipped_tests), *engine.notes, *result.notes),
+        notes=(
+            *describe_availability(settings, site_records, skipped_tests),
+            *engine.notes,
+            *result.notes,
+            *describe_baseline(availability.baseline),
+        ),
         test_count=result.test_count,
         consistent_graphs=result.consistent_graphs,
         site_records=site_records,

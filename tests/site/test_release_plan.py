@@ -1,0 +1,56 @@
+"""Each patient's total under the planned releases, summed without the accountant."""
+
+import random
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+
+from fedcausal.privacy.accounting import Accountant
+from fedcausal.privacy.keys import SiteKeys
+from fedcausal.protocol.site_messages import Charge
+from fedcausal.site.directory import Approval, CohortEntry, Snapshot
+from fedcausal.site.release_plan import PlannedCohort, plan_releases
+from fedcausal.site.release_schedule import DAY
+from tests.site.harness import DICTIONARY
+
+APPROVAL = Approval(DICTIONARY.names)
+
+
+def plan_night(keys, row_counts, accountant):
+    frozen = [
+        PlannedCohort(
+            keys.describe_cohort(str(night), DICTIONARY, DICTIONARY.names, APPROVAL.noise_plan),
+            SimpleNamespace(row_count=count, block_count=1, variable_names=DICTIONARY.names),
+        )
+        for night, count in enumerate(row_counts)
+    ]
+    entries = tuple(CohortEntry("0", "", night * DAY) for night in range(len(frozen)))
+    return plan_releases(
+        frozen, Snapshot(DICTIONARY, entries), keys, APPROVAL, accountant, entries[-1].frozen_at
+    )
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_use_of_the_quotas_charges_a_patient_more_than_the_part_of_the_snapshot(seed):
+    """Until the merge, queries use at most half of a quota. From then on they use all of it."""
+    generator, keys, accountant = random.Random(seed), SiteKeys(bytes([seed]) * 32), Accountant()
+    row_counts = [100_000] + [generator.choice([0, 500, 2000, 3000]) for _ in range(130)]
+    totals, is_merged = Counter(), False
+    for night in range(0, len(row_counts), 5):
+        plan = plan_night(keys, row_counts[: night + 1], accountant)
+        is_merged |= bool(plan.offered[0].member_ids)
+        members = [key for item in plan.offered for key in item.member_ids or [item.cohort.cohort_id]]
+        assert len(set(members)) == len(members) == night + 1 - plan.waiting.addition_count
+        for item, quota in zip((*plan.offered, *plan.superseded), plan.quotas, strict=True):
+            target_rho = quota.rho * (1 if is_merged else generator.uniform(0.4, 0.5))
+            rho = max(target_rho - accountant.get_cohort_rho(quota.cohort_id), 0)
+            accountant.add_charges(0, "official", [Charge(quota.cohort_id, "", rho, 0, b"")], item.member_ids)
+            totals.update(dict.fromkeys(item.member_ids or [quota.cohort_id], rho))
+    assert is_merged and max(totals.values()) == pytest.approx(0.2, abs=1e-12)
+    assert accountant.get_spending().rho == pytest.approx(max(totals.values()), abs=1e-12)
+
+
+def test_sites_release_on_different_days():
+    plans = [plan_night(SiteKeys(bytes([index]) * 32), [100_000, 10], Accountant()) for index in range(40)]
+    assert len({plan.schedule.due_at for plan in plans}) >= 10
