@@ -7,7 +7,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.method.availability import Availability, SkippingDecider, describe_availability
+from fedcausal.method.availability import (
+    Availability,
+    SkippingDecider,
+    describe_availability,
+    describe_baseline,
+    withhold_edges,
+)
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.inspection import Inspector
 from fedcausal.method.pooling import CorrelationPool
@@ -88,11 +94,16 @@ def build_graph(
         excluded_sites=tuple(sorted(excluded_sites, key=lambda site: site.name)),
         variables=result.variables,
         settings=settings,
-        edges=_attach_weakest_tests(result, inspector, settings),
+        edges=withhold_edges(_attach_weakest_tests(result, inspector, settings), settings, skipped_tests),
         separated=result.separated,
         never_observed=result.never_observed,
         conflicts=result.conflicts,
-        notes=(*describe_availability(settings, site_records, skipped_tests), *engine.notes, *result.notes),
+        notes=(
+            *describe_availability(settings, site_records, skipped_tests),
+            *engine.notes,
+            *result.notes,
+            *describe_baseline(availability.baseline),
+        ),
         test_count=result.test_count,
         consistent_graphs=result.consistent_graphs,
         site_records=site_records,
