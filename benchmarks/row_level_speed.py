@@ -28,6 +28,7 @@ import numpy as np
 
 from fedcausal.method.rowlevel.engine import combine_answers
 from fedcausal.protocol.dictionary import build_dictionary
+from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import CountQuery, MarginalQuery
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.simulation.synthetic.study import write_parquet
@@ -84,7 +85,8 @@ def time_tests(dictionary, cohorts, queries, builds_plans=False):
                 plan_regression.cache_clear()
             answers.append(answer_batch(queries))
         for query, own_answers in zip(queries, zip(*answers, strict=True), strict=True):
-            combine_answers(dictionary, query, list(own_answers), range(len(cohorts)))
+            key = TestKey(query.x, query.y, query.given)
+            next(combine_answers(dictionary, query, list(own_answers), range(len(cohorts)), [key]))
         durations.append((time.process_time() - start) / len(queries))
     return statistics.median(durations)
 

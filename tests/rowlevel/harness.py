@@ -7,6 +7,7 @@ import numpy as np
 from fedcausal.method.rowlevel.engine import combine_answers
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import CountQuery, MarginalQuery
 from fedcausal.protocol.roster import Cohort, NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
@@ -64,7 +65,8 @@ def run_test(dictionary, sites, query, noise_seed=None):
         )[0]
         for index, columns in enumerate(sites)
     ]
-    return combine_answers(dictionary, query, answers, range(len(sites))).record
+    key = TestKey(query.x, query.y, query.given)
+    return next(combine_answers(dictionary, query, answers, range(len(sites)), [key])).record
 
 
 def draw_response(generator, variable_type, predictor):

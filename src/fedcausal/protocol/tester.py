@@ -114,7 +114,7 @@ class Tester(Protocol):
 
     @property
     def table_precisions(self) -> NDArray[np.float64]:
-        """For each site: the inverse of the variance that the noise of one cell of a table adds to an effect."""
+        """For each site: the inverse of the variance that the noise of a table's cell adds to an effect."""
 
     def pool_correlations(self, replicate: int) -> Correlations:
         """May be called from several threads at once."""

@@ -132,7 +132,10 @@ def test_imprecise_separation_does_not_exclude_a_set_without_a_verdict():
         return outcomes
 
     edited = SimpleNamespace(
-        site_variables=tester.site_variables, pool_correlations=tester.pool_correlations, run_tests=run_tests
+        site_variables=tester.site_variables,
+        table_precisions=tester.table_precisions,
+        pool_correlations=tester.pool_correlations,
+        run_tests=run_tests,
     )
     result = run_search(edited, list("abcd"))
     assert {edge.source + edge.target: edge.status for edge in result.edges}["ac"] == "unresolved"

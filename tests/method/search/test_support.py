@@ -17,9 +17,8 @@ class SwitchedOracle:
     other: object
     switched_count: int
 
-    @property
-    def site_variables(self):
-        return self.oracle.site_variables
+    def __getattr__(self, name):
+        return getattr(self.oracle, name)
 
     def pool_correlations(self, replicate):
         return (self.other if 0 < replicate <= self.switched_count else self.oracle).pool_correlations(0)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from string import ascii_uppercase
 from typing import NamedTuple
 
 import numpy as np
@@ -90,10 +91,11 @@ def compute_regression_correlations(answers: Sequence[Arrays]) -> Correlations:
 def get_strata(counts: Matrix, deviations: Matrix, axes: Sequence[int]) -> tuple[Matrix, Matrix]:
     """Return tables with the axes (cohort, x, y, stratum), and the deviations of their noise.
 
-    `axes` selects x, y and the conditioners among the variables of `counts`. The others are summed over, which
-    is exact because counts are integers. A stratum whose total is within the noise has zeros.
+    `axes` selects x, y and the conditioners among those of `counts`. Summing over the others is exact,
+    because counts are integers. A stratum whose total is within the noise has zeros.
     """
-    margins = np.einsum(counts, range(counts.ndim), [0, *(axis + 1 for axis in axes)])
+    letters = ascii_uppercase[: counts.ndim - 1]
+    margins = np.einsum(f"c{letters}->c{''.join(letters[axis] for axis in axes)}", counts)
     strata = np.ascontiguousarray(margins).reshape(*margins.shape[:3], -1)
     deviations = deviations * math.sqrt(counts.size // strata.size)
     limits = np.maximum(_NOISE_MARGIN * deviations * math.sqrt(strata.shape[1] * strata.shape[2]), 1.0)

@@ -93,18 +93,24 @@ class RowLevelEngine:
         for index, key in enumerate(keys):
             names = frozenset((key.x, key.y, *key.given, *key.restriction))
             groups[create_query(self.roster.dictionary, key), names].append(index)
-        answer_keys = [item for indices in groups.values() for item in self.list_answer_keys(keys[indices[0]])]
+        answer_keys = [
+            item for indices in groups.values() for item in self.list_answer_keys(keys[indices[0]])
+        ]
         stream = iter(self.source.get_answers(answer_keys) if answer_keys else ())
         for (query, _), indices in groups.items():
             site_indices = [stratum.site_index for stratum in self._select_strata(query, keys[indices[0]])]
             answers = list(islice(stream, len(site_indices)))
-            tests = combine_answers(self.roster.dictionary, query, answers, site_indices, [keys[i] for i in indices])
+            tests = combine_answers(
+                self.roster.dictionary, query, answers, site_indices, [keys[i] for i in indices]
+            )
             yield from zip(indices, tests, strict=True)
 
     def _select_strata(self, query: RowLevelQuery, key: TestKey) -> list[Stratum]:
         if not is_within_limits(self.roster.dictionary, query):
             return []
-        variables = [self.roster.dictionary.get_index(name) for name in (*query.variable_names, *key.restriction)]
+        variables = [
+            self.roster.dictionary.get_index(name) for name in (*query.variable_names, *key.restriction)
+        ]
         return [
             self.strata[index]
             for index in np.flatnonzero(self.stratum_variables[:, variables].all(axis=1)).tolist()
@@ -112,7 +118,7 @@ class RowLevelEngine:
 
 
 def create_query(dictionary: Dictionary, key: TestKey) -> RowLevelQuery:
-    """Return the table of all the key's variables, whatever their roles, or else the query of the test alone."""
+    """Return the table of all the key's variables, whatever their roles, or else the test's own query."""
     x, y, *others = sorted({key.x, key.y, *key.given, *key.restriction})
     table = RowLevelQuery(x, y, tuple(others))
     is_table = is_table_query(dictionary, table) and is_within_limits(dictionary, table)
@@ -151,7 +157,9 @@ def combine_answers(
             np.arange(count) * (not dictionary.get_variable(name).is_discrete)
             for name, count in zip((query.x, query.y), strata.effects.shape[1:], strict=True)
         )
-        yield from [_combine_correlations(strata, np.add.outer(x_ranks, y_ranks).ravel(), site_indices)] * len(keys)
+        yield from [
+            _combine_correlations(strata, np.add.outer(x_ranks, y_ranks).ravel(), site_indices)
+        ] * len(keys)
 
 
 def _rate_record(record: np.void) -> float:
@@ -175,15 +183,17 @@ def _combine_correlations(
         _pool_misfits(misfits[:, group], 1 / variances[:, group])
         for group in (slice(main_count), slice(main_count, None))
     ]
-    return RowLevelTest._make(combine_effects(
-        effects,
-        variances,
-        noise,
-        np.tile(group_misfits, (len(record_counts), 1)),
-        record_counts,
-        np.array(site_indices),
-        main_count,
-    ))
+    return RowLevelTest._make(
+        combine_effects(
+            effects,
+            variances,
+            noise,
+            np.tile(group_misfits, (len(record_counts), 1)),
+            record_counts,
+            np.array(site_indices),
+            main_count,
+        )
+    )
 
 
 def _pool_misfits(misfits: Matrix, precisions: Matrix) -> float:

@@ -82,7 +82,7 @@ def decide_triples(skeleton: Skeleton, triples: Indices) -> Steps[Facts]:
     positions = skeleton.positions
     is_expected = (positions[middle] > np.maximum(positions[x], positions[y])) == is_collider
     is_expected &= ~skeleton.is_proposed[x, y]
-    is_expected |= (skeleton.weakest.methods[x, y] == Method.ROW_LEVEL)
+    is_expected |= skeleton.weakest.methods[x, y] == Method.ROW_LEVEL
     strengths = lower * _compute_null_densities(separations) * np.where(is_expected, 1, UNEXPECTED_FACT_ODDS)
     is_decided &= strengths > CONFLICT_RATIO
     return Facts(triples, is_collider, np.where(is_decided, strengths, 0.0))

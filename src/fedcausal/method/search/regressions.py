@@ -30,7 +30,12 @@ class RegressionPlanner:
         self._planned: list[RowLevelKey] = []
 
     def plan_keys(
-        self, skeleton: Skeleton, is_parent: NDArray[np.bool_], graph: Graph, allowance: Allowance, share: float
+        self,
+        skeleton: Skeleton,
+        is_parent: NDArray[np.bool_],
+        graph: Graph,
+        allowance: Allowance,
+        share: float,
     ) -> Steps[list[RowLevelKey]]:
         """Return new tests of the edges whose effect is small beside what their conditioners explain."""
         problem, size = skeleton.problem, len(skeleton.is_edge)
@@ -48,7 +53,9 @@ class RegressionPlanner:
         explained = np.cumsum(np.pad(paths, ((0, 0), (1, 0))), axis=1)[:, -1] ** 2
         ratios = moments.effect / (explained + MIN_PROPOSED_EFFECT)
         # Where moments find an end fixed, a regression would only compare its own errors.
-        is_useful = skeleton.is_edge[x, y] & (moments.verdict != Verdict.UNTESTABLE) & (moments.effect_upper < 1)
+        is_useful = (
+            skeleton.is_edge[x, y] & (moments.verdict != Verdict.UNTESTABLE) & (moments.effect_upper < 1)
+        )
         is_useful &= (explained > 0) | (moments.verdict == Verdict.INDEPENDENT)
         # A regression has too little power against a U-shape to contradict one.
         is_useful &= ~(moments.is_nonlinear & (moments.effect_lower > MIN_CURVED_CORRELATION))
@@ -64,7 +71,9 @@ class RegressionPlanner:
     def _is_new_regression(self, key: RowLevelKey) -> bool:
         x, y, *given = (self._dictionary.names[variable] for variable in (key.x, key.y, *key.given))
         query = RowLevelQuery(x, y, tuple(given))
-        is_regression = is_within_limits(self._dictionary, query) and not is_table_query(self._dictionary, query)
+        is_regression = is_within_limits(self._dictionary, query) and not is_table_query(
+            self._dictionary, query
+        )
         return is_regression and key not in self._planned
 
 

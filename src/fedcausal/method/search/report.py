@@ -87,10 +87,18 @@ class Reporter:
 
     def _name_tests(self, tests: PairTests, x: Indices, y: Indices) -> list[TestKey | None]:
         rows = zip(
-            x, y, self._name_sets(tests.sets[x, y]), self._name_restrictions(tests, x, y), tests.methods[x, y], tests.is_set[x, y], strict=True
+            x,
+            y,
+            self._name_sets(tests.sets[x, y]),
+            self._name_restrictions(tests, x, y),
+            tests.methods[x, y],
+            tests.is_set[x, y],
+            strict=True,
         )
         return [
-            TestKey(self._names[a], self._names[b], given, restriction, METHOD_NAMES[method]) if is_set else None
+            TestKey(self._names[a], self._names[b], given, restriction, METHOD_NAMES[method])
+            if is_set
+            else None
             for a, b, given, restriction, method, is_set in rows
         ]
 
@@ -212,7 +220,9 @@ class Reporter:
             (x, middle, y), is_collider = self._get_names(triple), comparison.is_collider[row]
             method = METHOD_NAMES[self._skeleton.weakest.methods[triple[0], triple[2]]]
             restriction = (middle,) * bool(comparison.is_restricted[row])
-            keys.append(TestKey(x, y, separators[row], tables[row] or restriction * bool(is_collider), method))
+            keys.append(
+                TestKey(x, y, separators[row], tables[row] or restriction * bool(is_collider), method)
+            )
             if comparison.is_indirect[row]:
                 keys += [TestKey(min(end, middle), max(end, middle), separators[row]) for end in (x, y)]
             else:

@@ -67,7 +67,11 @@ def _store_keys(
     """Store one selected test for each pair: the weakest, or the smallest separator. Return those pairs."""
     x, y, sets = _convert_keys(keys, len(tests.is_set))
     rows = np.flatnonzero(is_stored)
-    ranks = np.where(outcomes.verdict == Verdict.DEPENDENT, outcomes.effect_lower, outcomes.effect_upper + count_members(sets))
+    ranks = np.where(
+        outcomes.verdict == Verdict.DEPENDENT,
+        outcomes.effect_lower,
+        outcomes.effect_upper + count_members(sets),
+    )
     rows = rows[select_least(x[rows], y[rows], ranks[rows])]
     tests.store_tests(x[rows], y[rows], sets[rows], outcomes.select_rows(rows), Method.ROW_LEVEL)
     for key in map(keys.__getitem__, rows.tolist()):
@@ -107,7 +111,9 @@ def apply_row_level_tests(skeleton: Skeleton, keys: Sequence[RowLevelKey], outco
     is_settled &= (skeleton.doubtful.get_tests(x, y)[0] == sets).all(axis=1)
     skeleton.doubtful.is_set[order_pairs(x[is_settled], y[is_settled])] = False
     is_weaker = (weakest.verdict != Verdict.DEPENDENT) | (outcomes.effect_lower < weakest.effect_lower)
-    _set_edges(skeleton, _store_keys(skeleton.weakest, keys, outcomes, is_restored | is_settled & is_weaker), True)
+    _set_edges(
+        skeleton, _store_keys(skeleton.weakest, keys, outcomes, is_restored | is_settled & is_weaker), True
+    )
     _store_keys(skeleton.doubtful, keys, outcomes, is_contrary)
     _set_edges(skeleton, _store_keys(skeleton.weakest, keys, outcomes, is_removed), False)
 
@@ -117,7 +123,9 @@ def _find_mutual_removals(keys: Sequence[RowLevelKey], is_removed: NDArray[np.bo
     needed: dict[tuple[int, int], frozenset[int]] = {}
     for x, y, given, _ in compress(keys, is_removed):
         needed[x, y] = needed[y, x] = needed.get((x, y), given) & given
-    pairs = {(a, b) for (a, b), members in needed.items() if any(b in needed.get((a, c), ()) for c in members)}
+    pairs = {
+        (a, b) for (a, b), members in needed.items() if any(b in needed.get((a, c), ()) for c in members)
+    }
     return np.array([(x, y) in pairs or (y, x) in pairs for x, y, *_ in keys], np.bool_)
 
 

@@ -56,7 +56,9 @@ class TablePlanner:
         self._bounds: dict[tuple[int, int], float] = {}
         self._planned: set[Trial] = set()
 
-    def plan_trials(self, skeleton: Skeleton, graph: Graph, allowance: Allowance, share: float) -> list[Trial]:
+    def plan_trials(
+        self, skeleton: Skeleton, graph: Graph, allowance: Allowance, share: float
+    ) -> list[Trial]:
         """Return new trials, the most urgent first, while `share` of the allowance covers their tables."""
         candidates = [*self._list_edge_trials(skeleton, graph)]
         if share < 1:
@@ -82,7 +84,10 @@ class TablePlanner:
     def record_outcomes(self, keys: Sequence[RowLevelKey], outcomes: TestOutcomes) -> None:
         """Tables can show a larger effect than moments do, which then allows a larger table."""
         bounds = (outcomes.effect_upper * (outcomes.verdict == Verdict.DEPENDENT)).tolist()
-        self._bounds.update((key[:2], bound) for bound, key in sorted(zip(bounds, keys, strict=True), key=lambda item: -item[0]))
+        self._bounds.update(
+            (key[:2], bound)
+            for bound, key in sorted(zip(bounds, keys, strict=True), key=lambda item: -item[0])
+        )
 
     def _compute_variance(self, variables: frozenset[int] | Sequence[int]) -> float:
         """Return the variance that a table's noise adds to an effect, or infinity without such a table."""
@@ -93,7 +98,10 @@ class TablePlanner:
 
     def _get_variance_limit(self, skeleton: Skeleton, x: int, y: int) -> float:
         pair = min(x, y), max(x, y)
-        return (max(float(skeleton.weakest.outcomes.effect_upper[pair]), self._bounds.get((x, y), 0)) / TABLE_NOISE_RATIO) ** 2
+        return (
+            max(float(skeleton.weakest.outcomes.effect_upper[pair]), self._bounds.get((x, y), 0))
+            / TABLE_NOISE_RATIO
+        ) ** 2
 
     def _list_edge_trials(self, skeleton: Skeleton, graph: Graph) -> Iterator[tuple[float, Trial]]:
         """Yield each end's most relevant neighbours. An effect that is small beside theirs is urgent."""
@@ -106,7 +114,8 @@ class TablePlanner:
             neighbors = np.flatnonzero(is_allowed)
             paths = np.sqrt(effects[y, neighbors] * (associations[x, neighbors] + MIN_PROPOSED_EFFECT))
             paths *= np.where(graph.marks[y, neighbors] == ARROW, 0.5, 1)
-            members, explained, limit = [], 0.0, self._get_variance_limit(skeleton, x, y)
+            members: list[int] = []
+            explained, limit = 0.0, self._get_variance_limit(skeleton, x, y)
             for index in np.argsort(-paths, kind="stable").tolist():
                 variance = self._compute_variance([x, y, *members, neighbors[index]])
                 if len(members) < max_count and variance < (limit if len(members) >= 2 else math.inf):
@@ -130,7 +139,10 @@ class TablePlanner:
             members = list_set_members(weakest.sets[x, y])
             if self._compute_variance([x, y, *members]) == math.inf or len(members) > MAX_CONDITIONER_COUNT:
                 members = frozenset(member for member in members if skeleton.is_edge[member, [x, y]].any())
-            if 0 < len(members) <= MAX_CONDITIONER_COUNT and self._compute_variance([x, y, *members]) < math.inf:
+            if (
+                0 < len(members) <= MAX_CONDITIONER_COUNT
+                and self._compute_variance([x, y, *members]) < math.inf
+            ):
                 effect, upper = weakest.outcomes.effect[x, y], weakest.outcomes.effect_upper[x, y]
                 urgency = -effect if weakest.outcomes.is_significant[x, y] else 1 - effect / upper
                 yield float(urgency), Trial(x, y, members)
