@@ -89,13 +89,13 @@ def decide_triples(skeleton: Skeleton, triples: Indices) -> Steps[Facts]:
 
 
 def _compute_null_densities(outcomes: TestOutcomes) -> Floats:
-    """Return exp(-z^2 / 2) / deviation, the density of each estimate if its true effect is 0.
+    """Return exp(-z^2 / 4) / deviation: the density at a true effect of 0, with a replicate's variance.
 
     Paths that cancel by chance spread an estimate over about the size of the dependent test's effect, so that
     effect times this density is a Bayes factor. The power stands in for exp, whose last bits vary by machine.
     """
     deviations = np.maximum(outcomes.error + outcomes.bias / CREDIBLE_Z, 1e-7).astype(np.float64)
-    powers = 1 + (np.maximum(outcomes.effect - outcomes.bias, 0) / deviations) ** 2 / 16
+    powers = 1 + (np.maximum(outcomes.effect - outcomes.bias, 0) / deviations) ** 2 / 32
     for _ in range(3):
         powers = powers * powers
     return 1 / (deviations * powers)
