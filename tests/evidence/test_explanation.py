@@ -106,7 +106,10 @@ def test_unresolved_edge_starts_with_its_doubtful_test():
     edge = next(edge for edge in search.graph.edges if edge.weakest_test.key.given)
     key = TestKey(edge.weakest_test.key.x, edge.weakest_test.key.y)
     graph = replace(search.graph, edges=(replace(edge, status="unresolved", doubtful_test=key),))
-    first, second = PairExplainer(graph, search.inspector).explain_pair(edge.source, edge.target).tests
+    explanation = PairExplainer(graph, search.inspector).explain_pair(edge.source, edge.target)
+    first, second = explanation.tests
+    assert first.summary.verdict == "dependent" and "The doubt comes from the replicates" in first.sentence
+    assert "None separated it" not in " ".join(explanation.paragraphs)
     assert (first.title, first.summary.key, second.title) == ("Doubtful test", key, "Weakest test")
 
 

@@ -18,6 +18,7 @@ if TYPE_CHECKING:
     from fedcausal.method.inspection import Inspector
 
 _ROW_LEVEL_TITLE = "Row-level test"
+_DOUBTFUL_TITLE = "Doubtful test"
 
 Finding = Edge | Separation
 RowLevelKeys = dict[tuple[str, str], TestKey]
@@ -152,6 +153,11 @@ class Evidence:
         sentence = wording.describe_test(summary, self._thresholds)
         if title == _ROW_LEVEL_TITLE and summary.verdict == "independent":
             sentence += " It could have missed the effect that the other tests show, so the edge stays."
+        if title == _DOUBTFUL_TITLE and summary.verdict == "dependent":
+            sentence += (
+                " No test of the pair comes closer to failing. The doubt comes from the replicates: with "
+                "resampled sites and other noise, too many find no dependence."
+            )
         absent_sites = sorted({*holding_sites} - {row.site for row in sites}) if sites else []
         site_sentence = wording.describe_absent_sites(summary, len(holding_sites), absent_sites)
         return ExplainedTest(title, wording.describe_key(key), sentence, summary, sites, site_sentence)
@@ -187,7 +193,7 @@ def list_deciding_tests(finding: Finding) -> dict[TestKey, str]:
     """Return the title of each test that gives the pair its state, the decisive one first."""
     if isinstance(finding, Separation):
         return {convert_to_key(finding): "Separating test"}
-    titles = {finding.doubtful_test: "Doubtful test"} if finding.doubtful_test else {}
+    titles = {finding.doubtful_test: _DOUBTFUL_TITLE} if finding.doubtful_test else {}
     if finding.weakest_test:
         titles.setdefault(finding.weakest_test.key, "Weakest test")
     return titles

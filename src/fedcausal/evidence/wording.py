@@ -183,8 +183,11 @@ def describe_edge(edge: Edge, algorithm: str) -> list[str]:
         paragraphs = [doubt, f"If it exists: {paragraphs[0]}"]
     search = (
         f"The search ran {format_count(edge.test_count, 'test')} of this pair, adjusting for up to "
-        f"{format_count(edge.searched_depth, 'variable')} at once. None separated it."
+        f"{format_count(edge.searched_depth, 'variable')} at once."
     )
+    # A test may have separated an unresolved pair, or one whose edge is required.
+    if edge.status == "adjacent" and "required" not in edge.flags:
+        search += " None separated it."
     return [*paragraphs, search, *describe_flags(edge.flags)]
 
 

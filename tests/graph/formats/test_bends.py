@@ -13,3 +13,9 @@ def test_edge_curves_around_a_node_on_the_shorter_side(offset):
     assert straight == 0 and backward == -forward
     # A quadratic curve reaches half the distance of its control point.
     assert forward * offset < 0 and abs(forward / 2 - offset) > NODE_HEIGHT / 2
+
+
+def test_short_edge_curves_around_a_wide_node():
+    nodes = [Node(name, name, 0, y, 104) for name, y in (("a", 0), ("b", 79), ("c", 158))]
+    [bend] = compute_bends(nodes, [Pair("a", "c", "tail", "arrow", "adjacent")])
+    assert abs(bend) / 2 > 104 / 2

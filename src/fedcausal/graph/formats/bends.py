@@ -10,6 +10,7 @@ from fedcausal.graph.formats.pairs import Pair
 # In pixels, in order of preference.
 _BENDS = np.array([0, *(sign * size for size in range(24, 200, 24) for sign in (1, -1))], np.float32)
 _CLEARANCE = 6
+# Of the edge's length. A larger bend must clear every node.
 _MAX_BEND_SHARE = 0.6
 
 
@@ -33,8 +34,8 @@ def compute_bends(nodes: Sequence[Node], pairs: Sequence[Pair]) -> list[float]:
         is_between = (positions.real > 0) & (positions.real < 1)
         along, across = positions.real[is_between], length * positions.imag[is_between]
         radii = (widths[is_between] * abs(chord.imag) + NODE_HEIGHT * abs(chord.real)) / (2 * length)
-        candidates = _BENDS[abs(_BENDS) <= _MAX_BEND_SHARE * length]
-        distances = abs(np.outer(candidates, 2 * along * (1 - along)) - across)
+        distances = abs(np.outer(_BENDS, 2 * along * (1 - along)) - across)
         costs = 4 * (distances < radii).sum(axis=1) + (distances < radii + _CLEARANCE).sum(axis=1)
-        bends.append(float(candidates[costs.argmin()]))
+        is_allowed = (abs(_BENDS) <= _MAX_BEND_SHARE * length) | (costs == 0)
+        bends.append(float(_BENDS[is_allowed][costs[is_allowed].argmin()]))
     return bends
