@@ -10,19 +10,20 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.method.covariances import DIAGONAL_NOISE_RATIO, Floats, Indices
+from fedcausal.method.covariances import Floats, Indices
+from fedcausal.method.kernel.elimination import System, align_length, assess_variance, solve_regressions
 from fedcausal.method.moments import ABSENT, Moments, SlotCounts
 from fedcausal.method.parameters import (
     INTERACTION_WEIGHT,
     MIN_RESIDUAL_VARIANCE,
     NONLINEAR_RATIO,
     NOTABLE_Z,
-    RIDGE_RATIO,
     SELECTION_WEIGHT,
 )
 from fedcausal.protocol.tester import NO_VARIABLE
-from fedcausal.runtime.compilation import compile_shared_subroutine
+from fedcausal.runtime.compilation import borrow_arrays, compile_shared_subroutine
 from fedcausal.runtime.kernels import compile_cached
+from fedcausal.runtime.row_operations import subtract_rows
 
 # A sum of squared coefficients is plain, or weighted by noise gains, by the variances that the other
 # conditioners leave, or by what the regression omits.
@@ -63,22 +64,11 @@ class _Regressions(NamedTuple):
     exposures: Floats
 
 
-class _System(NamedTuple):
-    """The normal equations: a row for each feature of Z, and a column for those and the targets' features."""
-
-    # For each column: its variable's position, and its noise gain.
-    owners: NDArray[np.uint64]
-    gains: Floats
-    matrix: Floats
-    # For each row: its ridge, and its entry on the diagonal of the inverse of the rows eliminated so far.
-    ridges: Floats
-    inverse_diagonal: Floats
-
-
 @compile_cached(error_model="numpy")
 def estimate_cells(
     moments: Moments, slot_counts: SlotCounts, chunk: Chunk, cells: Cells, stratum: int
 ) -> None:
+    moments, slot_counts, chunk, cells = borrow_arrays((moments, slot_counts, chunk, cells))
     positions, starts = moments.positions, moments.starts
     given, targets = np.empty(chunk.z.shape[1], np.int64), np.empty(len(starts), np.int64)
     # For each position: its first column in the regressions, and its column count.
@@ -156,47 +146,6 @@ def _list_conditioners(moments: Moments, row: NDArray[np.int16], given: Indices)
 
 
 @compile_shared_subroutine
-def _assess_variance(moments: Moments, system: _System, row_count: int, column: int) -> tuple[float, float]:
-    """Return the bias and the error of the variance that the first `row_count` features leave of `column`."""
-    owners, gains, matrix, _, inverse_diagonal = system
-    a = owners[column]
-    inverse_counts, noises = moments.inverse_counts, moments.pair_noises[a]
-    bias, mismatch, error = 0.0, 0.0, gains[column] * noises[a]
-    for row in range(row_count):
-        b, square = owners[row], matrix[row, column] * matrix[row, column]
-        noise = gains[row] * noises[b]
-        bias += noise * noises[b] * inverse_diagonal[row]
-        error += noise * square
-        mismatch += square * max(
-            2.0 * inverse_counts[a, b] - inverse_counts[a, a] - inverse_counts[b, b], 0.0
-        )
-    return gains[column] * bias, DIAGONAL_NOISE_RATIO * error + 2 * math.sqrt(mismatch)
-
-
-@compile_shared_subroutine
-def _eliminate_conditioners(moments: Moments, system: _System) -> None:
-    """Apply Gauss-Jordan elimination. Above the pivot, a column holds its coefficients on earlier ones."""
-    _, _, matrix, ridges, inverse_diagonal = system
-    for step in range(len(matrix)):
-        bias, error = _assess_variance(moments, system, step, step)
-        variance = matrix[step, step] + bias
-        pivot = max(variance, min(RIDGE_RATIO * error, 0.5) + 1e-4)
-        ridges[step] = pivot - variance
-        inverse_pivot = inverse_diagonal[step] = 1 / pivot
-        for row in range(step):
-            inverse_diagonal[row] += matrix[row, step] * matrix[row, step] * inverse_pivot
-        pivot_row = matrix[step, step + 1 :]
-        for column in range(len(pivot_row)):
-            pivot_row[column] *= inverse_pivot
-        for row in range(len(matrix)):
-            factor = matrix[row, step]
-            if row != step and abs(factor) > 1e-6:
-                equation = matrix[row, step + 1 :]
-                for column in range(len(pivot_row)):
-                    equation[column] -= factor * pivot_row[column]
-
-
-@compile_shared_subroutine
 def _regress_targets(
     moments: Moments, given: Indices, targets: Indices, widths: Indices, width: int
 ) -> _Regressions:
@@ -204,31 +153,24 @@ def _regress_targets(
     size, least_inverse_count = 0, 1 / moments.record_count
     for a in given:
         size += starts[a + 1] - starts[a]
-    features, owners = np.empty(size + width, np.uint64), np.empty(size + width, np.uint64)
-    gains, column = np.empty(size + width), 0
+    middle, target_count, width = align_length(size), width, align_length(width)
+    features, owners = np.zeros(middle + width, np.uint64), np.empty(middle + width, np.uint64)
+    gains, own_counts, column = np.empty(middle + width), np.empty(middle + width), 0
     for index in range(len(given) + len(targets)):
         a = given[index] if index < len(given) else targets[index - len(given)]
+        column = middle if index == len(given) else column
         for feature in range(starts[a], starts[a + 1] if index < len(given) else starts[a] + widths[a]):
             features[column], owners[column], gains[column] = feature, a, moments.noise_gains[feature]
-            column += 1
-    matrix, covariances = np.empty((size, size + width)), np.empty((size, width))
-    for row in range(size):
-        source, equation = moments.matrix[features[row]], matrix[row]
-        for column in range(size + width):
-            equation[column] = source[features[column]]
-        for column in range(width):
-            covariances[row, column] = equation[size + column]
-    system = _System(owners, gains, matrix, np.empty(size), np.empty(size))
-    _eliminate_conditioners(moments, system)
-
-    coefficients, variances = np.empty((size, width)), np.ones(width)
+            own_counts[column], column = inverse_counts[a, a], column + 1
+    system = System(features, owners, gains, own_counts, np.empty(size), np.empty(size))
+    (covariances, coefficients), variances = solve_regressions(moments, system), np.ones(width)
     energies, row = np.zeros((4, len(given), width)), 0
     for index, a in enumerate(given):
         for feature in range(starts[a], starts[a + 1]):
             gain, unique_variance = gains[row], 1 / system.inverse_diagonal[row]
             omitted_variance = moments.tail_weights[feature] * unique_variance + system.ridges[row]
             for column in range(width):
-                coefficient = coefficients[row, column] = matrix[row, size + column]
+                coefficient = coefficients[row, column]
                 variances[column] -= coefficient * covariances[row, column]
                 energies[_PLAIN, index, column] += coefficient * coefficient
                 energies[_NOISE, index, column] += coefficient * coefficient * gain
@@ -236,10 +178,10 @@ def _regress_targets(
                 energies[_OMITTED, index, column] += coefficient * coefficient * omitted_variance
             row += 1
 
-    precisions, exposures = np.empty(width), np.zeros((2, len(given), width))
-    for column in range(width):
-        target, gain = owners[size + column], gains[size + column]
-        bias, error = _assess_variance(moments, system, size, size + column)
+    precisions, exposures = np.zeros(width), np.zeros((2, len(given), width))
+    for column in range(target_count):
+        target, gain = owners[middle + column], gains[middle + column]
+        bias, error = assess_variance(moments, system, middle + column, coefficients[:, column])
         variance = variances[column] + bias
         is_free = variance > max(NOTABLE_Z * error, MIN_RESIDUAL_VARIANCE)
         precision = precisions[column] = 1 / variance if is_free else 0.0
@@ -251,14 +193,14 @@ def _regress_targets(
         for index in range(len(given)):
             for column in range(width):
                 energies[kind, index, column] *= precisions[column]
+    rows, sampling, privacy = np.arange(len(given)), np.empty(len(given)), np.empty(len(given))
     for index, a in enumerate(given):
         for other, b in enumerate(given):
             # The errors are symmetric, so an entry between two conditioners counts twice.
-            sampling = 2 * max(inverse_counts[a, b] - least_inverse_count, 0.0)
-            privacy = 2 * np.float64(noises[a, b]) ** 2
-            for column in range(width):
-                exposures[_PLAIN, index, column] += sampling * energies[_PLAIN, other, column]
-                exposures[_NOISE, index, column] += privacy * energies[_NOISE, other, column]
+            sampling[other] = -2 * max(inverse_counts[a, b] - least_inverse_count, 0.0)
+            privacy[other] = -2 * np.float64(noises[a, b]) ** 2
+        subtract_rows(exposures[_PLAIN, index], energies[_PLAIN], 0, rows, sampling, len(given))
+        subtract_rows(exposures[_NOISE, index], energies[_NOISE], 0, rows, privacy, len(given))
     return _Regressions(covariances, coefficients, precisions, energies, exposures)
 
 
