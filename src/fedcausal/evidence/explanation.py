@@ -117,20 +117,27 @@ class PairExplainer:
 
     def explain_findings(self, findings: Sequence[Finding], is_complete: bool = False) -> list[Explanation]:
         """Unless `is_complete`, omit adjustments, unadjusted effects and the effects of separated pairs."""
+        evidence = self.load_evidence(findings)
+        return [self.explain_finding(finding, evidence, is_complete) for finding in findings]
+
+    def load_evidence(self, findings: Sequence[Finding]) -> Evidence:
+        """Read the tests and scales of many findings at once."""
         findings = list(map(self._concealment.conceal_finding, findings))
-        thresholds = self._graph.settings.thresholds
-        evidence = Evidence(findings, thresholds, self._inspector, self._row_level_keys, self._concealment)
         if self._estimator:
             self._estimator.load_scales(
                 {n for f in findings if isinstance(f, Edge) for n in (f.source, f.target)}
             )
-        explanations = [
+        thresholds = self._graph.settings.thresholds
+        return Evidence(findings, thresholds, self._inspector, self._row_level_keys, self._concealment)
+
+    def explain_finding(self, finding: Finding, evidence: Evidence, is_complete: bool) -> Explanation:
+        finding = self._concealment.conceal_finding(finding)
+        explanation = (
             self._explain_edge(finding, evidence)
             if isinstance(finding, Edge)
             else self._explain_separation(finding, evidence)
-            for finding in findings
-        ]
-        return list(map(self._complete_explanation, explanations, findings)) if is_complete else explanations
+        )
+        return self._complete_explanation(explanation, finding) if is_complete else explanation
 
     def estimate_effects(self, exposure: str, outcome: str, given: Sequence[str] = ()) -> list[Effect]:
         """Raise InputError, with the cause, if no site supports an estimate."""

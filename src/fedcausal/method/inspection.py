@@ -39,14 +39,14 @@ class Inspector:
         self.roster = roster
         self.decided_tests = decided_tests
         self.source = source
-        self._thread_count = thread_count
+        self.thread_count = thread_count
         self._engine: TestEngine | None = None
         self._engine_lock = threading.Lock()
 
     def load_engine(self) -> TestEngine:
         with self._engine_lock:
             if self._engine is None:
-                self._engine = TestEngine(self.roster, self.source, thread_count=self._thread_count)
+                self._engine = TestEngine(self.roster, self.source, thread_count=self.thread_count)
             return self._engine
 
     def decide_batch(self, batch: TestBatch) -> Records:
