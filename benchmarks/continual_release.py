@@ -134,15 +134,17 @@ class Consortium:
         for site in self.sites.values():
             for quota in site.plan.quotas:
                 remaining_rhos[quota.cohort_id] = quota.rho - site.accountant.get_cohort_rho(quota.cohort_id)
-        for test, keys in tests.items():
+        queries = {test: keys[0].query for test, keys in tests.items() if keys}
+        for keys in tests.values():
             for key in keys:
                 site = self.sites[key.site]
                 if key.query not in site.bodies[key.cohort_id]:
                     rho = site.get_query_rho(site.cohorts[key.cohort_id].cohort, key.query)
-                    costs.setdefault(key.cohort_id, {})[test] = rho
-        return select_unaffordable_queries(
-            tests, list(costs.values()), [remaining_rhos[key] for key in costs]
+                    costs.setdefault(key.cohort_id, {})[key.query] = rho
+        skipped = select_unaffordable_queries(
+            dict.fromkeys(queries.values()), list(costs.values()), [remaining_rhos[key] for key in costs]
         )
+        return [test for test, query in queries.items() if query in skipped]
 
 
 def measure_change(old, new):
