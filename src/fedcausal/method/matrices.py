@@ -8,14 +8,16 @@ from numpy.typing import NDArray
 
 from fedcausal.runtime.compilation import borrow_arrays
 from fedcausal.runtime.kernels import compile_cached
-from fedcausal.runtime.row_operations import subtract_rows
+from fedcausal.runtime.row_operations import align_length, allocate_rows, subtract_rows
 
 Matrix = NDArray[np.float64]
 
 # Matrices here are covariances of standardized features, so this is relative to a variance of 1.
 _MIN_PIVOT = 1e-3
 # This many rows stay in the cache while all other rows are updated with them.
-_BLOCK_SIZE = 16
+_BLOCK_SIZE = 24
+# So many of their columns fit the first level of the cache.
+_TILE_WIDTH = 128
 
 
 def multiply_matrices(first: NDArray[Any], *others: NDArray[Any]) -> Matrix:
@@ -56,14 +58,10 @@ def find_ridges(matrix: Matrix, min_variance: float) -> Matrix:
 
 @compile_cached(error_model="numpy")
 def _reduce_ridges(precision: Matrix, ridges: Matrix, min_variance: float) -> None:
-    """Each change is a rank-one update of `precision`. Rows get the updates of a block together."""
-    size, count = len(ridges), 0
-    diagonal, scales, factors = np.empty(size), np.empty(_BLOCK_SIZE), np.empty(_BLOCK_SIZE)
-    precision, updates, rows = (
-        borrow_arrays(precision),
-        np.empty((_BLOCK_SIZE, size)),
-        np.empty(_BLOCK_SIZE, np.int64),
-    )
+    """Each change is a rank-one update of `precision`, whose upper triangle gets a block of them at once."""
+    precision, size, count = borrow_arrays(precision), len(ridges), 0
+    diagonal, rows = np.empty(size), np.arange(_BLOCK_SIZE)
+    updates, factors = allocate_rows(_BLOCK_SIZE, align_length(size)), np.empty((size, _BLOCK_SIZE))
     for index in range(size):
         diagonal[index] = precision[index, index]
     # Short first steps share a ridge among the rows that need it together.
@@ -73,19 +71,18 @@ def _reduce_ridges(precision: Matrix, ridges: Matrix, min_variance: float) -> No
             if not abs(change) > min_variance / 16:
                 continue
             ridges[index] += change
-            update, scale = updates[count], change / (1 + change * diagonal[index])
+            update, scale = updates[count, :size], change / (1 + change * diagonal[index])
             for column in range(size):
-                update[column] = precision[index, column]
-            for earlier in range(count):
-                factors[earlier] = scales[earlier] * updates[earlier, index]
-            subtract_rows(update, updates, 0, rows, factors, count)
+                update[column] = precision[min(index, column), max(index, column)]
+            subtract_rows(update, updates, 0, rows, factors[index], count)
             for column in range(size):
-                diagonal[column] -= scale * update[column] * update[column]
-            scales[count], rows[count], count = scale, count, (count + 1) % _BLOCK_SIZE
-            for row in range(0 if count else size):
-                for earlier in range(_BLOCK_SIZE):
-                    factors[earlier] = scales[earlier] * updates[earlier, row]
-                subtract_rows(precision[row], updates, 0, rows, factors, _BLOCK_SIZE)
+                factors[column, count] = scale * update[column]
+                diagonal[column] -= factors[column, count] * update[column]
+            count = (count + 1) % _BLOCK_SIZE
+            for start in range(0, 0 if count else size, _TILE_WIDTH):
+                stop = min(start + _TILE_WIDTH, size)
+                for row in range(stop):
+                    subtract_rows(precision[row, start:stop], updates, start, rows, factors[row], _BLOCK_SIZE)
 
 
 @compile_cached(error_model="numpy")

@@ -2,16 +2,32 @@
 
 from typing import Any
 
+import numpy as np
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
+from numpy.typing import NDArray
 
+from fedcausal.runtime.compilation import compile_subroutine
 from fedcausal.runtime.simd import broadcast_value, get_array_data
 
 # `subtract_rows` is fastest on a multiple of this many values.
 ROW_ALIGNMENT = 8
 _LANE_COUNTS = (4 * ROW_ALIGNMENT, 2 * ROW_ALIGNMENT, ROW_ALIGNMENT, 1)
+
+
+@compile_subroutine
+def align_length(length: int) -> int:
+    return (length + ROW_ALIGNMENT - 1) & -ROW_ALIGNMENT
+
+
+@compile_subroutine
+def allocate_rows(count: int, length: int) -> NDArray[np.float64]:
+    """Return an uninitialized matrix that starts at a cache line, so that no vector spans two of them."""
+    values = np.empty(count * length + ROW_ALIGNMENT)
+    start = -np.int64(values.ctypes.data) // 8 % ROW_ALIGNMENT
+    return values[start : start + count * length].reshape(count, length)
 
 
 @intrinsic

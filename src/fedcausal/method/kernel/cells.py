@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.method.covariances import Floats, Indices
-from fedcausal.method.kernel.elimination import System, align_length, assess_variance, solve_regressions
+from fedcausal.method.kernel.elimination import System, assess_variance, solve_regressions
 from fedcausal.method.moments import ABSENT, Moments, SlotCounts
 from fedcausal.method.parameters import (
     INTERACTION_WEIGHT,
@@ -23,7 +23,7 @@ from fedcausal.method.parameters import (
 from fedcausal.protocol.tester import NO_VARIABLE
 from fedcausal.runtime.compilation import borrow_arrays, compile_shared_subroutine
 from fedcausal.runtime.kernels import compile_cached
-from fedcausal.runtime.row_operations import subtract_rows
+from fedcausal.runtime.row_operations import align_length, subtract_rows
 
 # A sum of squared coefficients is plain, or weighted by noise gains, by the variances that the other
 # conditioners leave, or by what the regression omits.

@@ -13,7 +13,7 @@ from fedcausal.method.covariances import DIAGONAL_NOISE_RATIO, Floats
 from fedcausal.method.moments import Moments
 from fedcausal.method.parameters import RIDGE_RATIO
 from fedcausal.runtime.compilation import borrow_arrays, compile_shared_subroutine, compile_subroutine
-from fedcausal.runtime.row_operations import ROW_ALIGNMENT, subtract_rows
+from fedcausal.runtime.row_operations import ROW_ALIGNMENT, align_length, allocate_rows, subtract_rows
 
 # The features of one variable are orthogonal, apart from the rounding to float32.
 _MAX_SKIPPED_FACTOR = 1e-6
@@ -32,19 +32,6 @@ class System(NamedTuple):
     # For each feature of Z: its ridge, and its entry on the diagonal of the inverse of C_ZZ.
     ridges: Floats
     inverse_diagonal: Floats
-
-
-@compile_subroutine
-def align_length(length: int) -> int:
-    return (length + ROW_ALIGNMENT - 1) & -ROW_ALIGNMENT
-
-
-@compile_subroutine
-def _allocate_rows(count: int, length: int) -> Floats:
-    """Return an uninitialized matrix that starts at a cache line, so that no vector spans two of them."""
-    values = np.empty(count * length + ROW_ALIGNMENT)
-    start = -np.int64(values.ctypes.data) // 8 % ROW_ALIGNMENT
-    return values[start : start + count * length].reshape(count, length)
 
 
 @compile_subroutine
@@ -75,7 +62,7 @@ def solve_regressions(moments: Moments, system: System) -> tuple[Floats, Floats]
     middle = align_length(size)
     covariances, coefficients = np.empty((size, stop - middle)), np.empty((size, stop - middle))
     # Row f of `residuals` is feature f less its regression on earlier ones. `equations` has its covariances.
-    equations, residuals = _allocate_rows(size, stop), _allocate_rows(size, middle)
+    equations, residuals = allocate_rows(size, stop), allocate_rows(size, middle)
     inverse_pivots, factors, rows = np.empty(size), np.empty(size), np.empty(size, np.int64)
     for row in range(size):
         start, count = row - row % ROW_ALIGNMENT, 0
