@@ -100,7 +100,13 @@ def test_edge_that_a_common_effect_cancels_is_kept():
 
 
 def test_causal_order_adds_no_edge_for_a_hidden_confounder():
+    """With few records, a cancelled edge explains the second collider as well, so its marks are circles."""
     assert list_marks(search_case(CASES["latent_confounder"], SMALL).graph) == {
+        ("a", "circle", "arrow", "b"),
+        ("b", "arrow", "circle", "c"),
+        ("c", "circle", "circle", "d"),
+    }
+    assert list_marks(search_case(CASES["latent_confounder"], (300_000,) * 3).graph) == {
         ("a", "circle", "arrow", "b"),
         ("b", "arrow", "arrow", "c"),
         ("c", "arrow", "circle", "d"),

@@ -5,6 +5,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from fedcausal.method.rowlevel.engine import create_query
 from fedcausal.method.search.engine import search_graph
 from fedcausal.protocol.dictionary import build_dictionary
 from fedcausal.protocol.graph_document import TestKey
@@ -28,8 +29,9 @@ class RecordingSites(PooledSites):
         self.round_trips = []
 
     def get_answers(self, keys):
-        if row_level_keys := {key for key in keys if isinstance(key.query, RowLevelQuery)}:
-            self.round_trips.append(row_level_keys)
+        row_level_keys = {key for key in keys if isinstance(key.query, RowLevelQuery)}
+        if new_keys := row_level_keys.difference(*self.round_trips):
+            self.round_trips.append(new_keys)
         return super().get_answers(keys)
 
 
@@ -111,7 +113,7 @@ class BiasedOracle:
 
     def __init__(self, oracle, pair, effect, margin):
         self.oracle, self.site_variables = oracle, oracle.site_variables
-        self.pool_correlations = oracle.pool_correlations
+        self.pool_correlations, self.table_precisions = oracle.pool_correlations, oracle.table_precisions
         self.pair, self.effect, self.margin = pair, effect, margin
 
     def run_tests(self, batch, replicates):
@@ -124,7 +126,13 @@ class BiasedOracle:
             verdict[is_biased], effect[is_biased], upper[is_biased] = Verdict.DEPENDENT, 0.05, 0.05
         else:
             effect[is_biased], upper[is_biased] = self.effect, self.effect + self.margin
-        return outcomes._replace(verdict=verdict, effect=effect, effect_lower=effect, effect_upper=upper)
+        return outcomes._replace(
+            verdict=verdict,
+            effect=effect,
+            effect_lower=effect,
+            effect_upper=upper,
+            error=(upper - effect) / 4,
+        )
 
 
 @pytest.mark.parametrize(
@@ -145,7 +153,7 @@ class InconclusiveOracle:
 
     def __init__(self, oracle, pair):
         self.oracle, self.site_variables, self.pair = oracle, oracle.site_variables, pair
-        self.pool_correlations = oracle.pool_correlations
+        self.pool_correlations, self.table_precisions = oracle.pool_correlations, oracle.table_precisions
 
     def run_tests(self, batch, replicates):
         outcomes = self.oracle.run_tests(batch)
@@ -172,3 +180,36 @@ def test_edge_whose_effect_nearly_cancels_between_strata_is_restored():
     y = generator.random(len(a)) < 0.3 + 0.3 * a + np.where(a, 0.1035, -0.0965) * x
     _, pairs = search_columns({"a": a, "x": x, "y": y}, ["binary"] * 3)
     assert pairs == {"ax", "ay", "xy"}
+
+
+def test_edge_that_a_weak_row_level_test_contradicts_is_unresolved():
+    oracle, names = create_oracle("a>x a>y b>x b>y")
+    dictionary = build_dictionary(create_variable(name, "binary") for name in names)
+    tester = BiasedOracle(oracle, (names.index("x"), names.index("y")), 0, 0.11)
+    edge = search_graph(tester, dictionary, SearchSettings()).edges[-1]
+    assert (edge.source, edge.target, edge.status) == ("x", "y", "unresolved")
+    assert (edge.doubtful_test.given, edge.doubtful_test.method) == (("a", "b"), "row_level")
+
+
+def test_tests_of_one_table_share_its_answer(first_search):
+    result, round_trips = first_search
+    keys = [item for item in result.graph.separated if item.method == "row_level" and item.restriction]
+    queries = {create_query(result.inspector.roster.dictionary, key) for key in keys}
+    assert keys
+    assert queries <= {key.query for key in set.union(*round_trips)}
+    batches = result.inspector.decided_tests.list_batches(0, len(result.inspector.decided_tests))
+    test_count = sum(len(batch) for batch in batches if batch.method == Method.ROW_LEVEL)
+    assert test_count > 5 * len({key.query for key in set.union(*round_trips)})
+
+
+def test_summing_over_a_variable_gives_the_test_without_it():
+    generator = np.random.default_rng(3)
+    a, b, c = generator.random((3, 50_000)) < 0.5
+    x, y = (generator.random(len(a)) < 0.2 + 0.5 * (a & b) + 0.1 * c for _ in range(2))
+    columns = {"a": a, "b": b, "c": c, "x": x, "y": y}
+    dictionary = build_dictionary(create_variable(name, "binary") for name in columns)
+    inspector = run_reference(PooledSites(dictionary, {"site": create_table(dictionary, columns)})).inspector
+    keys = [TestKey("x", "y", ("b",), restriction, "row_level") for restriction in ((), ("a", "c"))]
+    direct, summed = inspector.load_engine().row_level.compute_records(keys)
+    assert direct["effect"] > 0.1
+    assert direct == summed

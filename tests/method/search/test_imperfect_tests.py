@@ -213,11 +213,20 @@ def test_colliders_that_disagree_around_a_cycle_are_shown_with_their_tests():
     assert all(conflict.tests for conflict in result.conflicts)
 
 
+class OverconfidentTester(EditedTester):
+    """Reports each independence as exact, so that a hidden dependence gives a strong fact."""
+
+    def run_tests(self, batch, replicates):
+        outcomes = self.inner.run_tests(batch, replicates)
+        is_kept = outcomes.verdict != Verdict.INDEPENDENT
+        return outcomes._replace(effect=outcomes.effect * is_kept, error=outcomes.error / 100)
+
+
 @pytest.mark.parametrize("algorithm", ["fci", "pc"])
 def test_contradictory_tests_give_a_valid_graph(algorithm):
     conflict_count = 0
     for seed in range(8):
-        result = run_search(create_random_tester(seed), algorithm=algorithm)
+        result = run_search(OverconfidentTester(create_random_tester(seed), []), algorithm=algorithm)
         marks = get_marks(result.edges)
         tails = nx.DiGraph((b, a) for (a, b), mark in marks.items() if mark == "tail")
         tails.add_nodes_from(range(40))

@@ -6,12 +6,15 @@ So it never removes an edge. See journal/separators.md.
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
-from fedcausal.graph.bitsets import unpack_words
+from fedcausal.graph.bitsets import pack_words, unpack_words
 from fedcausal.method.covariances import Indices
 from fedcausal.method.parameters import MIN_AUDITED_MARGIN
+from fedcausal.method.search.candidates import find_ancestry
+from fedcausal.method.search.marks import Graph
 from fedcausal.method.search.run import Run
-from fedcausal.method.search.sets import Sets, count_members, create_singletons
+from fedcausal.method.search.sets import count_members, create_singletons
 from fedcausal.method.search.skeleton import (
     Skeleton,
     Steps,
@@ -25,21 +28,26 @@ _MAX_MEMBER_COUNT = 8
 _MAX_STEP_COUNT = 5
 
 
-def audit_edges(run: Run) -> Steps[None]:
+def audit_edges(run: Run, supported: Graph) -> Steps[None]:
     """Add or remove the member that lowers the effect most, while any does.
 
     A descent starts from the weakest test's set, from no member, and from the more relevant half of them.
+    By the marks of `supported`, known ancestors in the weakest set stay, and known non-ancestors never join.
     """
     skeleton, problem, weakest = run.skeleton, run.skeleton.problem, run.skeleton.weakest.outcomes
     is_imprecise = weakest.effect_upper > (1 + MIN_AUDITED_MARGIN) * weakest.effect
     is_open = run.is_certain & ~skeleton.is_required & (skeleton.weakest.methods == Method.MOMENT)
     x, y = list_pairs(is_open & is_imprecise)
     sets = skeleton.weakest.sets[x, y]
-    members = _rank_members(skeleton, x, y, sets)
-    halves = np.zeros_like(sets)
+    ancestry = find_ancestry(supported, problem.knowledge.may_precede)
+    is_given = unpack_words(sets, len(ancestry.is_known))
+    is_fixed = is_given & (ancestry.is_known.T[x] | ancestry.is_known.T[y])
+    is_free = (is_given | ancestry.is_possible.T[x] | ancestry.is_possible.T[y]) & ~is_fixed
+    members, fixed = _rank_members(skeleton, x, y, is_given, is_free), pack_words(is_fixed)
+    halves = fixed.copy()
     for column in members.T[: _MAX_MEMBER_COUNT // 2]:
         halves[column >= 0] |= create_singletons(column[column >= 0], problem.word_count)
-    sets, pairs = np.vstack((sets, np.zeros_like(sets), halves)), np.tile(np.arange(len(x)), 3)
+    sets, pairs = np.vstack((sets, fixed, halves)), np.tile(np.arange(len(x)), 3)
     x, y, members = x[pairs], y[pairs], members[pairs]
     effects, is_valid = np.ones(len(x)), members >= 0
     for _ in range(_MAX_STEP_COUNT):
@@ -64,13 +72,15 @@ def audit_edges(run: Run) -> Steps[None]:
         is_valid &= (np.isin(np.arange(len(x)), descents[rows]) & ~np.isin(pairs, pairs[found]))[:, None]
 
 
-def _rank_members(skeleton: Skeleton, x: Indices, y: Indices, sets: Sets) -> Indices:
-    """Return the variables that both ends depend on most, neighbours and `sets` first, and then -1."""
+def _rank_members(
+    skeleton: Skeleton, x: Indices, y: Indices, is_given: NDArray[np.bool_], is_free: NDArray[np.bool_]
+) -> Indices:
+    """Return the variables that both ends depend on most, neighbours and given ones first, and then -1."""
     problem, effects = skeleton.problem, skeleton.weakest.outcomes.effect
     strengths = np.maximum(problem.marginals.effect, effects + effects.T)
-    is_near = unpack_words(sets, len(effects)) | skeleton.is_edge[x] | skeleton.is_edge[y]
+    is_near = is_given | skeleton.is_edge[x] | skeleton.is_edge[y]
     is_allowed = problem.knowledge.may_precede.T[x] | problem.knowledge.may_precede.T[y]
-    is_allowed &= problem.is_observed[x] & problem.is_observed[y]
+    is_allowed &= is_free & problem.is_observed[x] & problem.is_observed[y]
     relevance = np.where(is_allowed, strengths[x] * strengths[y] + is_near, -1)
     members = np.argsort(-relevance, axis=1, kind="stable")[:, :_MAX_MEMBER_COUNT]
     return np.where(np.take_along_axis(relevance, members, axis=1) >= 0, members, -1)

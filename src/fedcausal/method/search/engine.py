@@ -18,7 +18,7 @@ from fedcausal.method.search.result import ProgressCallback, SearchResult
 from fedcausal.method.search.run import draft_graph, finish_graph
 from fedcausal.method.search.sets import SiteCoverage
 from fedcausal.method.search.skeleton import Problem, Steps, create_outcomes, request_tests
-from fedcausal.method.search.support import measure_support
+from fedcausal.method.search.support import measure_support, select_marks
 from fedcausal.method.search.validation import check_settings, select_variables
 from fedcausal.protocol.baseline import Baseline
 from fedcausal.protocol.dictionary import Dictionary
@@ -49,10 +49,9 @@ def search_graph(
         driver.run_steps(iod.find_consistent_graphs(run.skeleton)) if settings.algorithm == "iod" else None
     )
     support = measure_support(driver, tester, draft)
-    driver.run_steps(audit_edges(run))
-    result = Reporter(
-        dictionary.names, run, support, add_hysteresis(support, baseline), driver
-    ).create_result()
+    deciding = add_hysteresis(support, baseline)
+    driver.run_steps(audit_edges(run, select_marks(run.orientation, deciding).graph))
+    result = Reporter(dictionary.names, run, support, deciding, driver).create_result()
     result = replace(result, state=describe_state(draft))
     return result if graphs is None else iod.add_consistent_graphs(result, graphs, dictionary.names)
 

@@ -21,13 +21,12 @@ from fedcausal.method.search.marks import (
     TAIL,
     VARIABLE,
 )
-from fedcausal.method.search.orientation import Orientation, restrict_orientation
 from fedcausal.method.search.result import SearchResult
 from fedcausal.method.search.run import Run
 from fedcausal.method.search.separators import NO_OBSTACLE
 from fedcausal.method.search.sets import Sets, convert_to_rows
 from fedcausal.method.search.skeleton import PairTests, list_pairs
-from fedcausal.method.search.support import Support
+from fedcausal.method.search.support import Support, select_marks
 from fedcausal.protocol.graph_document import Conflict, Edge, Grade, MarkName, MarkReason, Separation, TestKey
 from fedcausal.protocol.test_keys import METHOD_NAMES
 from fedcausal.protocol.tester import Method, Verdict
@@ -51,7 +50,7 @@ class Reporter:
         # A separation is withheld if most replicates lack it, or if too many of them show a dependence.
         is_disputed = (deciding.listed > 0.5) | (1 - deciding.dependent <= MIN_SUPPORT)
         self._is_listed = run.skeleton.is_edge | (run.skeleton.problem.is_observed & is_disputed)
-        self._published = self._select_marks(deciding)
+        self._published = select_marks(run.orientation, deciding)
 
     def create_result(self) -> SearchResult:
         problem, (x, y) = self._skeleton.problem, list_pairs(self._is_listed)
@@ -166,15 +165,6 @@ class Reporter:
             target_support=target_support,
             doubtful_test=doubtful_test,
         )
-
-    def _select_marks(self, support: Support) -> Orientation:
-        """Keep each mark that is knowledge, or has enough support and follows from such marks."""
-        graph, reasons, *_ = self._orientation
-        ends = graph.sources, graph.heads
-        marks = graph.marks[ends]
-        shares = np.where(marks == ARROW, support.arrows[ends], support.tails[ends])
-        is_knowledge = reasons.entries[:, 0] >= KNOWLEDGE_REQUIRED
-        return restrict_orientation(self._orientation, (shares >= MIN_SUPPORT) | is_knowledge)
 
     def _describe_end(
         self, a: int, b: int

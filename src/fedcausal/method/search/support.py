@@ -6,8 +6,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.method.covariances import Floats
+from fedcausal.method.parameters import MIN_SUPPORT
 from fedcausal.method.search.driver import Driver
-from fedcausal.method.search.marks import ARROW, TAIL
+from fedcausal.method.search.marks import ARROW, KNOWLEDGE_REQUIRED, TAIL
+from fedcausal.method.search.orientation import Orientation, restrict_orientation
 from fedcausal.method.search.run import Draft, finish_graph, replicate_draft
 from fedcausal.method.search.skeleton import Steps
 from fedcausal.protocol.tester import Tester, Verdict
@@ -48,3 +50,12 @@ def measure_support(driver: Driver, tester: Tester, original: Draft) -> Support:
         wave = range(start, min(start + _WAVE_SIZE, REPLICATE_COUNT + 1))
         counts += sum(driver.run_replicates({index: run_replicate(index) for index in wave}).values())
     return Support(*counts / REPLICATE_COUNT)
+
+
+def select_marks(orientation: Orientation, support: Support) -> Orientation:
+    """Keep each mark that is knowledge, or has enough support and follows from such marks."""
+    graph, reasons, *_ = orientation
+    ends = graph.sources, graph.heads
+    shares = np.where(graph.marks[ends] == ARROW, support.arrows[ends], support.tails[ends])
+    is_knowledge = reasons.entries[:, 0] >= KNOWLEDGE_REQUIRED
+    return restrict_orientation(orientation, (shares >= MIN_SUPPORT) | is_knowledge)
