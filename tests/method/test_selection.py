@@ -133,3 +133,16 @@ def test_matrix_operations_match_numpy():
 
 def test_singular_covariance_has_a_finite_whitening():
     assert np.isfinite(compute_whitening(np.ones((3, 3)))).all()
+
+
+def test_pair_in_a_sparse_panel_has_less_noise_than_its_count_alone_would_give():
+    rng = np.random.default_rng(7)
+    columns = {f"v{index:02}": rng.normal(size=100_000) for index in range(40)}
+    study = Study([remove_values(columns, ("v00", "v01"), rng.random(100_000) < 0.1)])
+
+    sparse, complete = (study.compute_record(*pair) for pair in (("v00", "v01"), ("v02", "v03")))
+
+    sparse_noise, complete_noise = (
+        record["standard_error"] * np.sqrt(record["noise_share"]) for record in (sparse, complete)
+    )
+    assert sparse_noise < 2 * complete_noise and sparse["effect"] < 3 * sparse["standard_error"]

@@ -42,6 +42,7 @@ _POLYNOMIAL_WIDTH = 2.5
 _FEATURE_WEIGHTS = np.array([1.0, 0.55, 0.4, 0.3, 0.25, 0.25, 0.25, 0.25])
 _MAX_SECONDARY_VALUE = 3.0
 _MAX_CATEGORICAL_SQUARED_NORM = 8.0
+_MAX_SQUARED_WEIGHT = 16.0
 
 # Whether a variable has an extra feature, and whether that is 1 on observed or on missing values.
 NO_MASK, MISSING_MASK, OBSERVED_MASK = 0, 1, 2
@@ -79,16 +80,33 @@ def build_feature_maps(
     max_basis_size = max(basis_sizes, default=0)
     while 1 + sum(1 + min(size, max_basis_size) for size in basis_sizes) > MAX_FEATURE_COUNT:
         max_basis_size -= 1
-    feature_maps = []
+    feature_maps, weights = [], _choose_weights(marginals, squared_norm)
     for index in range(len(marginals)) if indices is None else indices:
         marginal, basis_size = marginals[index], min(basis_sizes[index], max_basis_size)
         if marginal.variable.is_discrete:
-            feature_map = _build_discrete_map(marginal, basis_size, max_jump)
+            feature_map = _build_discrete_map(marginal, basis_size, max_jump, weights[index])
         else:
             skew_ratio = _estimate_skew_ratio(marginal, noise_factor * math.sqrt(len(marginals)))
-            feature_map = _build_continuous_map(marginal, basis_size, skew_ratio)
+            feature_map = _build_continuous_map(marginal, basis_size, skew_ratio, weights[index])
         feature_maps.append(_add_mask(feature_map, marginal))
     return feature_maps
+
+
+def _choose_weights(marginals: Sequence[Marginal], max_added_norm: float) -> NDArray[np.float64]:
+    """Return the factor on each variable's first feature: 1 / sqrt(p), if a share p of the records have it.
+
+    That feature then adds as much to the mean squared norm as a complete one, and the noise on its
+    covariances falls by the factor. A common limit holds what the factors add to the squared norm of a record
+    with every variable to `max_added_norm`. They are functions of released counts, and the norm bound applies
+    after them, so the sensitivity is unchanged. See journal/sparse-variables.md.
+    """
+    squares, limit = np.ones(len(marginals)), _MAX_SQUARED_WEIGHT
+    for index, marginal in enumerate(marginals):
+        if marginal.observed_count and marginal.variable.type != "categorical":
+            squares[index] += marginal.missing_count / marginal.observed_count
+    while math.fsum(np.minimum(squares, limit) - 1) > max_added_norm:
+        limit *= 0.9
+    return np.sqrt(np.minimum(squares, limit))
 
 
 def _choose_basis_size(marginal: Marginal, product_noise: float) -> int:
@@ -104,7 +122,9 @@ def _choose_basis_size(marginal: Marginal, product_noise: float) -> int:
     return _MIN_BASIS_SIZE
 
 
-def _build_continuous_map(marginal: Marginal, basis_size: int, skew_ratio: float) -> FeatureMap:
+def _build_continuous_map(
+    marginal: Marginal, basis_size: int, skew_ratio: float, weight: float
+) -> FeatureMap:
     if not marginal.observed_count:
         return FeatureMap(None, np.zeros((0, _CELL_COUNT + 2), np.int16), np.empty(0, np.int64))
     grid = fit_feature_grid(marginal.quantiles, _CELL_COUNT, marginal.zero_count > 0)
@@ -126,6 +146,7 @@ def _build_continuous_map(marginal: Marginal, basis_size: int, skew_ratio: float
     features[:, _CELL_COUNT] = 0
     limits = np.where(slots == 0, 1.5 * _MAX_SCORE, _MAX_SECONDARY_VALUE)
     scales = np.minimum(_FEATURE_WEIGHTS[slots], limits / np.abs(features).max(axis=1))
+    scales[0] *= weight
     return FeatureMap(grid, _quantize(features * scales[:, None]), slots)
 
 
@@ -193,7 +214,7 @@ def _compute_scores(standardized: NDArray[np.float64], skew_ratio: float) -> NDA
     return scores
 
 
-def _build_discrete_map(marginal: Marginal, basis_size: int, max_jump: float) -> FeatureMap:
+def _build_discrete_map(marginal: Marginal, basis_size: int, max_jump: float, weight: float) -> FeatureMap:
     """A suppressed level gets the features of a released one, so no sum covers it alone."""
     counts = marginal.level_counts
     levels = np.flatnonzero(counts)
@@ -214,6 +235,7 @@ def _build_discrete_map(marginal: Marginal, basis_size: int, max_jump: float) ->
         basis = _compute_powers(positions, basis_size)
         features, slots = _orthonormalize(basis, weights)
         scales = _FEATURE_WEIGHTS[slots]
+        scales[0] *= weight
         sources = np.abs(np.arange(len(counts))[:, None] - levels).argmin(axis=1)
     scales = np.minimum(scales, max_jump / np.abs(features - features[:, mode, None]).max(axis=1))
     table = np.zeros((len(slots), _DISCRETE_CODE_COUNT), np.int16)
