@@ -26,6 +26,7 @@ def sample_cohort(rng, row_count, index):
     noises = rng.normal(size=(4, row_count))
     columns["copy"] = z + 0.03 * noises[0]
     columns["curved"] = 0.4 * x**2 + 0.3 * (-1) ** index * y + noises[1]
+    columns["reversed"] = 0.3 * (-1) ** index * z**2 + rng.normal(size=row_count)
     # An artefact of one site.
     columns["device"] = 0.5 * y * (index == 3) + noises[2]
     columns["x"] = np.where(z + noises[3] > 0.8 * index - 1, np.nan, x) if index < 4 else x
