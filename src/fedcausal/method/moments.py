@@ -126,7 +126,7 @@ def _compute_pair_noises(covariances: Covariances, noises: Floats, mask_kinds: N
     """Add the noise on a pair's record count, which scales its covariances, to `noises`.
 
     A correlation c is a sum, divided by n_ab and multiplied by sqrt(n_aa n_bb). Each of the three counts has
-    its own noise if a mask gives it, which adds c^2, c^2 / 4 and c^2 / 4 times the variance of an unscaled sum's.
+    its own noise if a mask gives it. They add c^2, c^2 / 4 and c^2 / 4 times the variance of an unscaled sum.
     """
     features = np.flatnonzero(np.diff(covariances.owners, prepend=-1))
     owners, squares = covariances.owners[features], np.zeros_like(noises)
