@@ -94,6 +94,17 @@ def test_large_graph_opens_a_neighbourhood(browser, tmp_path):
         expect(page.locator(".panel")).to_contain_text("Without the privacy noise")
 
 
+def test_every_edge_of_a_large_report_has_its_own_dossier(browser, tmp_path):
+    names = [f"v{index:03d}" for index in range(180)]
+    edges = [build_edge(x, "-->", y) for gap in (1, 2, 3) for x, y in zip(names, names[gap:], strict=False)]
+    with open_page(browser, write_report(tmp_path, build_document(edges))) as page:
+        for index in (0, 31, 32, 499, 500, len(edges) - 1):
+            source, target = edges[index].source, edges[index].target
+            pick_variables(page, source, target)
+            expect(page.locator(".panel .evidence")).to_contain_text(f"{source} is a cause of {target}")
+            assert page.locator(".panel .notice").count() == (index >= 500)
+
+
 def test_variable_without_tests_differs_from_an_independent_one(browser, tmp_path):
     document = build_document([build_edge("a", "-->", "b")], [(name, "d") for name in "abc"])
     with open_page(browser, write_report(tmp_path, document)) as page:

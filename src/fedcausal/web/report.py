@@ -1,7 +1,7 @@
 """report.html: the web app's graph view, with its assets and data, in one file that makes no request."""
 
 import heapq
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 
 import msgspec
 import numpy as np
@@ -11,8 +11,10 @@ from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.explanation import Explanation, PairExplainer
 from fedcausal.evidence.stability import EdgeStability
 from fedcausal.method.inspection import Inspector
-from fedcausal.protocol.graph_document import Edge, GraphDocument
+from fedcausal.protocol.graph_document import Edge, GraphDocument, Separation
 from fedcausal.protocol.roster import Roster
+from fedcausal.runtime.cores import count_usable_cores
+from fedcausal.runtime.forking import map_in_processes
 from fedcausal.runtime.garbage_collection import reduce_collection_frequency
 from fedcausal.web.dossier import create_dossier
 from fedcausal.web.graph_view import GraphView, build_graph_view
@@ -26,6 +28,9 @@ _MAX_COMPLETE_EDGE_COUNT = 500
 _MAX_EXPLAINED_SEPARATION_COUNT = 500
 # The browser decompresses only the block of the selected pair.
 _DOSSIERS_PER_BLOCK = 32
+# A forked process pays for itself from this many edges on.
+_MIN_EDGES_PER_PROCESS = 64
+_MAX_PROCESS_COUNT = 12
 _ABRIDGEMENT_NOTICE = (
     "The report abridges this pair's evidence. The commands fedcausal explain and fedcausal dossier give all "
     "of it, from evidence.zip."
@@ -36,6 +41,9 @@ class _DossierBlock(msgspec.Struct):
     pairs: list[tuple[str, str]]
     # A compressed JSON array with each pair's HTML.
     content: bytes
+
+
+_BlockResult = tuple[_DossierBlock, list[EdgeStability]]
 
 
 class _ReportData(msgspec.Struct):
@@ -59,37 +67,51 @@ def render_report(
     """The file is passed on like a bundle, so it conceals what depends on `withheld_sites`."""
     graph = Concealment(roster, withheld_sites).conceal_graph(graph)
     view = build_graph_view(graph, roster, publication)
-    explanations = _explain_pairs(graph, PairExplainer(graph, inspector, withheld_sites, roster))
+    thread_count = (inspector and inspector.thread_count) or count_usable_cores()
+    blocks = _build_blocks(graph, view, PairExplainer(graph, inspector, withheld_sites, roster), thread_count)
     data = _ReportData(
         view=view,
-        dossier_blocks=[
-            _build_dossier_block(view, explanations[start : start + _DOSSIERS_PER_BLOCK])
-            for start in range(0, len(explanations), _DOSSIERS_PER_BLOCK)
-        ],
+        dossier_blocks=[block for block, _ in blocks],
         provenance_html=str(create_provenance_sections(view)),
         abridgement_notice=_ABRIDGEMENT_NOTICE,
-        stabilities=[entry.stability for entry in explanations if entry.stability],
+        stabilities=[stability for _, stabilities in blocks for stability in stabilities],
         separations=_list_separations(graph),
     )
     return render_app_page("report", msgspec.json.encode(data), ["vendor/cytoscape.min.js"])
 
 
-def _build_dossier_block(provenance: Provenance, explanations: Sequence[Explanation]) -> _DossierBlock:
-    dossiers = [str(create_dossier(provenance, explanation, None)) for explanation in explanations]
-    return _DossierBlock([(e.x, e.y) for e in explanations], compress_json(msgspec.json.encode(dossiers)))
+def _build_blocks(
+    graph: GraphDocument, provenance: Provenance, explainer: PairExplainer, core_count: int
+) -> list[_BlockResult]:
+    findings = _select_findings(graph)
+    evidence = explainer.load_evidence(findings)
+    complete_count = min(len(graph.edges), _MAX_COMPLETE_EDGE_COUNT)
+    starts = range(0, len(findings), _DOSSIERS_PER_BLOCK)
+
+    def explain_finding(index: int) -> Explanation:
+        is_complete = index < complete_count
+        entry = explainer.explain_finding(findings[index], evidence, is_complete)
+        return entry if is_complete else replace(entry, notices=(*entry.notices, _ABRIDGEMENT_NOTICE))
+
+    def build_block(block_index: int) -> _BlockResult:
+        start = starts[block_index]
+        entries = list(map(explain_finding, range(start, min(start + _DOSSIERS_PER_BLOCK, len(findings)))))
+        dossiers = [str(create_dossier(provenance, entry, None)) for entry in entries]
+        block = _DossierBlock([(e.x, e.y) for e in entries], compress_json(msgspec.json.encode(dossiers)))
+        return block, [entry.stability for entry in entries if entry.stability]
+
+    process_count = max(1, min(core_count, len(graph.edges) // _MIN_EDGES_PER_PROCESS, _MAX_PROCESS_COUNT))
+    return map_in_processes(build_block, _BlockResult, len(starts), process_count)
 
 
-def _explain_pairs(graph: GraphDocument, explainer: PairExplainer) -> list[Explanation]:
+def _select_findings(graph: GraphDocument) -> list[Edge | Separation]:
     """Of the separated pairs, prefer those that a site disputes, then those that needed most adjustment."""
     separations = heapq.nsmallest(
         _MAX_EXPLAINED_SEPARATION_COUNT,
         graph.separated,
         key=lambda s: (not s.site_specific, -len(s.given), -s.effect_upper),
     )
-    edges = sorted(graph.edges, key=_rank_edge)
-    complete = explainer.explain_findings(edges[:_MAX_COMPLETE_EDGE_COUNT], is_complete=True)
-    abridged = explainer.explain_findings([*edges[_MAX_COMPLETE_EDGE_COUNT:], *separations])
-    return [*complete, *(replace(entry, notices=(*entry.notices, _ABRIDGEMENT_NOTICE)) for entry in abridged)]
+    return [*sorted(graph.edges, key=_rank_edge), *separations]
 
 
 def _rank_edge(edge: Edge) -> tuple[bool, float]:
