@@ -54,6 +54,8 @@ def _install_impairments(directory: RunDirectory, plan: RunPlan, name: str) -> N
             injection.shorten_retention()
     else:
         injection.install_disk_delays(monitor, directory.get_site_directory(name))
+        if plan.has_short_retention:
+            injection.shorten_merges()
         if plan.seed % 3:
             injection.shorten_uploads()
 

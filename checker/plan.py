@@ -34,7 +34,8 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
     night_count: int = 0
     # Nodes follow the file of impairments, and replicas compact their logs within seconds.
     has_impairments: bool = False
-    # Replicas pack evidence and expire unused data within seconds. Analysts read only published rosters.
+    # Replicas pack evidence and expire unused data within seconds, and a site merges its cohorts early.
+    # Analysts read only published rosters.
     has_short_retention: bool = False
     # The interpreter of the release that creates the cluster, and that each node runs until its upgrade.
     earlier_python: str | None = None

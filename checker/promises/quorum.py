@@ -6,6 +6,7 @@ from itertools import pairwise
 from checker.exports import Exports
 from checker.observations import Observations
 from checker.wire import Json
+from fedcausal.protocol.site_messages import Offer
 
 # A site refuses a leader of the earlier release, and its upgrade changes its cohorts' ids.
 _UPGRADE_REASONS = ("other_release", "site_error", "snapshot_changed")
@@ -159,8 +160,13 @@ def _was_pool_dropped(observations: Observations, search_id: str, site: str, end
     return any(
         start < exchange.end
         and exchange.start < end + _OFFER_DELAY
-        and used_ids.intersection(earlier.answerable_ids)
-        - {item.cohort_id for item in earlier.frozen_cohorts}
-        - set(later.answerable_ids)
+        and used_ids & _list_replaced_releases(earlier, later)
         for (_, earlier), (exchange, later) in pairwise(offers)
     )
+
+
+def _list_replaced_releases(earlier: Offer, later: Offer) -> set[str]:
+    """A merge replaces frozen cohorts too, the first one included, although the site still has them."""
+    dropped_ids = set(earlier.answerable_ids) - set(later.answerable_ids)
+    is_merged = later.cohorts and later.cohorts[0] not in later.frozen_cohorts
+    return dropped_ids if is_merged else dropped_ids - {item.cohort_id for item in earlier.frozen_cohorts}

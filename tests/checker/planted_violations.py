@@ -727,3 +727,9 @@ def exclude_site_that_dropped_an_unused_pool(editor):
     append_offer("second", "third")
     excluded = [{"name": site, "reason": "snapshot_changed", "detail": ""}]
     editor.append_search(submitted_at=submission_time, excluded_sites=excluded)
+
+
+@register_violation("P2", "the baseline of graph planted")
+def continue_from_a_graph_that_was_never_published(editor):
+    baseline = {"roster_version": editor.graph["roster_version"], "edges": [], "arrows": [], "tails": []}
+    editor.append_search(editor.graph | {"baseline": baseline})
