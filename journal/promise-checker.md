@@ -203,74 +203,6 @@ Of 120 more `mixed` runs, seeds 4200 and 4206 violated P5. In both, the disk fil
 its first write, after its log had been corrupted or deleted, and the process exited. Nobody had planned that case; overlapping faults
 produced it. The rule was kept and the product fixed ([boot-gate.md](boot-gate.md)).
 
-## Results before the third pass
-
-Commit 029470f, on AMD EPYC virtual machines whose speed can differ by a factor of 2.
-**P1 to P8 held in all 301 runs.** P7 is statistical, and a [far larger study](../docs/search.md) without faults found one violation.
-One of 154 failovers missed its target of 3 s. The [consensus simulator](../docs/replication.md#verification) found no violation in 200,000
-schedules (`--first-seed` 5000000 and 6000000).
-
-### One machine for each run
-
-Each run has 7 sites, 400,000 records and 23 or more variables. The time to publish is that of the first search,
-from submission until an analyst sees it published. Faults continue for at most 80 s.
-
-| Profile | Seeds | Concurrent runs on 8 cores | Faults | Graphs | Median time to publish | Worst |
-|---|---|---|---|---|---|---|
-| `none` | 6000 to 6024 | 1 | 0 | 545 | 2.0 s | 5.5 s |
-| `none` | 6000 to 6024 | 3 | 0 | 449 | 4.4 s | 11.3 s |
-| `site_failures` | 6000 to 6024 | 3 | 226 | 427 | 13.2 s | 33.7 s |
-| `mixed` | 6000 to 6199 | 2 to 3 | 8,047 | 2,137 | 19.4 s | 84.7 s |
-
-| In the `mixed` runs | |
-|---|---|
-| Searches that changed their roster; that paused | 841; 169. All finished |
-| Full disks on replicas; on sites | 525; 371. The site stopped in 184 cases |
-| Clones; replicas replaced through the log; graphs with an added cohort | 318; 159; 1,108 |
-| Reads of tests compared; repeated answers compared | 15.9 million; 75,908 |
-| Reads of the latest graph on a running replica that had one | 101,405 served (4,343 labelled), 0 failed |
-| False edges | 0 of 49,799 |
-
-### Losing the leader
-
-The `failover` profile, with seeds 6000 to 6024 and one run on 8 cores. A search *continues* when an analyst first reads a
-new roster, the graph, or more tests than the lost leader had reached. The target for that is 3 s. Times are from the fault.
-
-| Leader | The search needs a site's first pass | Trials | Continues: median | Worst | Is published: median | Worst |
-|---|---|---|---|---|---|---|
-| Killed | No | 50 | 0.3 s | 0.6 s | 0.3 s | 0.7 s |
-| Killed | Yes | 25 | 0.4 s | 0.8 s | 1.1 s | 2.4 s |
-| Paused | No | 50 | 1.2 s | 1.7 s | 1.3 s | 1.9 s |
-| Paused | Yes | 25 | 1.6 s | 1.9 s | 2.1 s | 3.0 s |
-
-### Separate machines
-
-One run of 9 minutes (`prepare --seed 7004`): 5 replicas on 2 cores each, 40 sites on one machine of 1 core each, 2 million records,
-31 variables, 20 readers, and 80 ms round trips between all machines.
-
-| Faults | |
-|---|---|
-| Partitions | A minority of replicas cut off; one-way; no majority; 10 sites cut off. Analysts reached every replica throughout |
-| Pauses and kills | The leader, twice each; a replica and all sites paused; 30 sites crashing as they answered for an added cohort |
-| Power loss | Single machines, all replicas, all sites |
-| Full file system | The leader's, and a site's |
-| Clone | One site, on another machine |
-| Machines destroyed and replaced | A replica, through the log; a replica and a site, each restarted under its name with an empty disk |
-
-| Result | |
-|---|---|
-| Violations | 0 |
-| Graphs published, each equal to the reference | 119 |
-| Searches that changed their roster; that paused | 12; 3 |
-| False edges | 0 of 4,677 |
-| Reads of tests compared | 2.2 million |
-| Reads of the latest graph on a running replica that had one | 5,974 served (180 labelled), 0 failed |
-| Time to publish the first search, during a power loss at one site | 16.7 s |
-| The search continues after a leader kill; after a pause | 1.2 and 1.5 s; 1.6 and **3.3 s** |
-
-In the slow case the next leader served the search after 1.5 s. The search had only just been submitted, and reported no test
-until it was published.
-
 ## Third pass: commit 5479b1a
 
 Seeds 5000 to 5199 had not been used for any tuning. None of the 301 runs had a violation or a false edge. The median and worst times to
@@ -393,13 +325,13 @@ Writes are probed at a fixed rate, without waiting for earlier ones. One client 
 | A replica that was catching up served a graph with other `edges` and `separated` (P2, `impaired` 10049). By the code, it took a site whose offer it could not fetch to withhold evidence | The read now fails instead, and offers are fetched before a snapshot is installed |
 | Three `nightly` runs excluded the growing site as `snapshot_changed`: a search outlived two releases of its pool, or a fast clock released each addition | The graphs say so, and the site had dropped the pool. The check now accepts that cause, for that search only |
 | A `restore` run was audited while a withdrawal and a spent budget rightly paused a search | The checker's error: it now cancels that search, as it does for a spent budget alone |
-| A replica served the first graph, was killed 2.5 s later with a slow disk, and restarted without a quorum: 503 for 5 s (P5, `impaired` 10034) | Open. It seems to apply an entry before its own disk records it as chosen |
-| At 1 Mbit/s, three capped replicas were not named. Writes never paused for over 0.9 s | Open. A status call took so long that only 2 or 3 fell within each fault |
+| A replica served the first graph, was killed 2.5 s later with a slow disk, and restarted without a quorum: 503 for 5 s (P5, `impaired` 10034) | [Fixed](slow-replicas.md#the-first-graph-and-a-slow-disk) |
+| At 1 Mbit/s, three capped replicas were not named. Writes never paused for over 0.9 s | [Fixed](slow-replicas.md#a-link-that-nothing-fills) |
 | P9, at 429dc52: 31 of 200 runs. At 992d1b5, where row-level removals need more power: 23 | A separation could be published with 50% support. Above 80%, a replay leaves 9 of the 23, and the listed pairs grow from 566 to 588. The same defect failed `tests/checker` in 7 of 54 repeats, and in 5 of 52 at fd1539d, which accepts exactly 80% |
 
 The first campaign of 200 runs, at 429dc52, had the P2 and four P5 reports above, and P7 in 4 runs, with false effects of 0.02, 0.03 and 0.13.
 The second used the same seeds. An outside harness's 10 promise-checking invocations passed at both commits, except that one
-first ended in a `SyntaxError` while `site snapshot` imported an intact source file. That is unexplained, and did not recur.
+first ended in a `SyntaxError` while `site snapshot` imported an intact source file. [The cause](closed-sockets.md) was found later.
 Profiles share seeds, so 200 runs are 60 studies, and a statistical violation recurs in several profiles.
 
 ### Changed fault tests
@@ -412,3 +344,30 @@ Every existing test of `tests/replication`, `tests/coordinator` and `tests/site`
 | Random schedules and the model check | Stricter in archived segments and full restarts. Where four of five may resume, they allow one old disk instead of two. That is a narrower guarantee, stated in docs/replication.md, and half of the schedules keep the old model |
 | Restore without a quorum | Stricter |
 | `test_no_change_resets_the_budget_or_shares_noise` | No: it had dropped the count, because two draws can be equal by chance. It now also compares the counts' noise keys |
+
+## Fourth listing of the promises
+
+A reader who had written none of these features listed the promises of the design and the docs again, and asked which of them no run could break.
+
+| Promise | Why no run could break it | Now |
+|---|---|---|
+| Evidence of published graphs outlives packing and expiry | A leader first packs after 60 s and a day's disuse, and expires after 30 days | `combined` packs after 2 s and expires after 12 s. Its analysts read only published rosters, so the rules for lost tests apply unchanged |
+| A stored-only search uses the official cohorts and waits for no site | Never submitted | A third submitter, and two rules |
+| No query uses a planned refresh's budget | Only the lifetime budget was checked | Checked at every ledger entry, in every profile |
+| Only a spent quota skips a test | The reference skips whatever the graph lists, so any skip passed P6 | Some cohort of the roster must lack the cost of one regression, or its site must have refused |
+| A baseline is an earlier official graph | The reference repeats whatever baseline the graph states | Its edges and marks must equal one. P9's redraw has no baseline |
+| A search pauses only below its quorum | Only publishing below it was checked | Checked where the sites that remain are a quorum under the least favourable counts |
+| Pools and merges survive every fault | `nightly` has no clones, full or corrupt disks, or replica losses, and never reaches a merge | `combined` adds two nights at each fault, and merges after 24 |
+| A revoked token is refused | Never tried | A token is revoked every second, and tried on every replica |
+| A leader that is cut off serves nothing stale | Partitions existed only on separate machines | The relay holds traffic between replicas, while sites and analysts get through |
+| A rolling upgrade from 0.2.0 pauses searches | The pause depends on the state format, which had not changed | The format is 3. Four commands tested "is upgraded" to mean "not format 1", and would have diverged from a 0.2.0 replica |
+
+Still without a run: forced removal, archives, dictionary changes, checkpoints and a dishonest coordinator.
+
+### Second reading of the checker's corrections
+
+| Correction | As strict? |
+|---|---|
+| A scheduled search's submission is bounded by listings | Yes. A listing is a quorum read, so the bound is sound, and it is the tightest that the history gives |
+| A dropped pool excuses `snapshot_changed` | No. Any pool that the site dropped during the search excused it, and every release drops one. So a site that refused the previous release would have passed. The pool must now be one that the search could use, and a planted violation shows it |
+| A search paused by a withdrawal and a spent budget is cancelled | It trusted the product's own claim that the quorum was lost, as the rule for a spent budget always had. The new rule for pauses checks that claim |

@@ -83,3 +83,29 @@ samples, and samples now arrived seconds apart: the newest said 8.5 s while the 
 
 Samples do not age during silence, because a leader that is busy or paused has its own rules. The second change is for a trial in which one follower
 reported the throughput and the other measured 1.4 s, just below the limit, for the rest of the fault. Its gain is within the noise of these trials.
+
+## The first graph and a slow disk
+
+A replica applies an entry once a quorum has it, before its own disk records it as chosen. With an fsync of seconds, a replica served the first graph,
+was killed, and restarted without a quorum and without any graph. Sealing had the same gap: it checked every replica's segments, but not its log.
+
+| Option | Verdict |
+|---|---|
+| Apply only what the local disk records as chosen | Adds an fsync to every write, and lets the leader's slow disk stop writes again. Not built |
+| Every read of a graph waits for the disk | A replica with a slow disk would fail reads that it can serve. Not built |
+| Fetch the graph from a peer after the restart | Does nothing for a replica that is alone, and clients already try the peers. Not built |
+| **Only the first official graph waits, for at most 1.5 s; a seal waits for every replica's log** | Chosen. After that a restart serves at least an earlier graph, labelled |
+
+## A link that nothing fills
+
+On separate machines, 3 of 5 replicas capped at 1 Mbit/s were not named. We first blamed the status command, which asked the replicas in turn and took 6 to 9 s.
+But all measurements were passive: a follower that keeps up on 1 Mbit/s has no lag, no slow download and no long round trip.
+
+| Option | Verdict |
+|---|---|
+| Replicas probe each other continuously | To name a link within 10 s costs about 2 GB a day for each replica, and a fifth of the slow link. Not built |
+| They probe when `cluster status` asks | A probe cannot be withdrawn from the shared stream: 256 kB block it for a minute at 4 kB/s. Not built |
+| **The command times a download from each replica** | Chosen. Closing the connection ends it, and it also covers the path that sites and analysts use |
+
+The second download is timed, because the first opens TCP's window and uses the burst of a rate limit. A slow one is repeated, because it can be a pause of the
+process. A replica is named only if the others' median is 4 times faster, so the operator's own slow link names none. `/health` and the metrics do not have this measurement.
