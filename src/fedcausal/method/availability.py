@@ -80,11 +80,11 @@ def withhold_edges(
     edges: Sequence[Edge], settings: SearchSettings, skipped_tests: Sequence[TestKey]
 ) -> tuple[Edge, ...]:
     """An official graph calls no pair adjacent that a skipped test could have separated."""
-    keys = {(key.x, key.y): key for key in skipped_tests if settings.kind == "official"}
+    pairs = {(key.x, key.y) for key in skipped_tests if settings.kind == "official"}
     reason = "a site's quota does not cover a row-level test of the pair"
     return tuple(
-        replace(edge, status="unresolved", status_reason=reason, grade="probable", doubtful_test=key)
-        if edge.status == "adjacent" and (key := keys.get((edge.source, edge.target)))
+        replace(edge, status="unresolved", status_reason=reason, grade="probable")
+        if edge.status == "adjacent" and (edge.source, edge.target) in pairs
         else edge
         for edge in edges
     )
