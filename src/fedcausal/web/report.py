@@ -41,9 +41,7 @@ class _DossierBlock(msgspec.Struct):
     pairs: list[tuple[str, str]]
     # A compressed JSON array with each pair's HTML.
     content: bytes
-
-
-_BlockResult = tuple[_DossierBlock, list[EdgeStability]]
+    stabilities: list[EdgeStability]
 
 
 class _ReportData(msgspec.Struct):
@@ -51,7 +49,6 @@ class _ReportData(msgspec.Struct):
     dossier_blocks: list[_DossierBlock]
     provenance_html: str
     abridgement_notice: str
-    stabilities: list[EdgeStability]
     # Variable indices x, y and the separating set, the effect's upper bound, and the flag borderline.
     separations: list[tuple[int, int, list[int], float, bool]]
 
@@ -71,10 +68,9 @@ def render_report(
     blocks = _build_blocks(graph, view, PairExplainer(graph, inspector, withheld_sites, roster), thread_count)
     data = _ReportData(
         view=view,
-        dossier_blocks=[block for block, _ in blocks],
+        dossier_blocks=blocks,
         provenance_html=str(create_provenance_sections(view)),
         abridgement_notice=_ABRIDGEMENT_NOTICE,
-        stabilities=[stability for _, stabilities in blocks for stability in stabilities],
         separations=_list_separations(graph),
     )
     return render_app_page("report", msgspec.json.encode(data), ["vendor/cytoscape.min.js"])
@@ -82,7 +78,7 @@ def render_report(
 
 def _build_blocks(
     graph: GraphDocument, provenance: Provenance, explainer: PairExplainer, core_count: int
-) -> list[_BlockResult]:
+) -> list[_DossierBlock]:
     findings = _select_findings(graph)
     evidence = explainer.load_evidence(findings)
     complete_count = min(len(graph.edges), _MAX_COMPLETE_EDGE_COUNT)
@@ -93,15 +89,18 @@ def _build_blocks(
         entry = explainer.explain_finding(findings[index], evidence, is_complete)
         return entry if is_complete else replace(entry, notices=(*entry.notices, _ABRIDGEMENT_NOTICE))
 
-    def build_block(block_index: int) -> _BlockResult:
+    def build_block(block_index: int) -> _DossierBlock:
         start = starts[block_index]
         entries = list(map(explain_finding, range(start, min(start + _DOSSIERS_PER_BLOCK, len(findings)))))
         dossiers = [str(create_dossier(provenance, entry, None)) for entry in entries]
-        block = _DossierBlock([(e.x, e.y) for e in entries], compress_json(msgspec.json.encode(dossiers)))
-        return block, [entry.stability for entry in entries if entry.stability]
+        return _DossierBlock(
+            pairs=[(entry.x, entry.y) for entry in entries],
+            content=compress_json(msgspec.json.encode(dossiers)),
+            stabilities=[entry.stability for entry in entries if entry.stability],
+        )
 
     process_count = max(1, min(core_count, len(graph.edges) // _MIN_EDGES_PER_PROCESS, _MAX_PROCESS_COUNT))
-    return map_in_processes(build_block, _BlockResult, len(starts), process_count)
+    return map_in_processes(build_block, _DossierBlock, len(starts), process_count)
 
 
 def _select_findings(graph: GraphDocument) -> list[Edge | Separation]:

@@ -31,7 +31,10 @@ function summarizePair({ view, separations }, x, y) {
 
 function createSummaryDossier(data, x, y) {
   const { status, headline, paragraphs } = summarizePair(data, x, y);
-  const evidence = [createParagraph(data.abridgement_notice, "notice"), paragraphs.map((text) => createParagraph(text))];
+  const evidence = [
+    createParagraph(data.abridgement_notice, "notice"),
+    paragraphs.map((text) => createParagraph(text)),
+  ];
   return createElement(
     "article",
     { class: "dossier", "data-status": status },
@@ -61,11 +64,7 @@ function showReport(data) {
   const shell = new Shell({ sites: () => createRosterCard(view) });
   setChildren(
     shell.status,
-    createElement(
-      "span",
-      { class: "muted" },
-      `${view.origin} · roster ${view.roster_version.slice(0, 12)}`,
-    ),
+    createElement("span", { class: "muted" }, `${view.origin} · roster ${view.roster_version.slice(0, 12)}`),
     view.settings.kind !== "official" && createBadge("exploratory"),
     view.is_noise_free && createBadge("not private", "failed"),
     createBadge("offline copy"),
@@ -73,7 +72,7 @@ function showReport(data) {
   shell.setSource({
     view,
     getDossier: (x, y) => getDossier(data, x, y),
-    getStability: async () => data.stabilities,
+    getStability: async () => data.dossier_blocks.flatMap((block) => block.stabilities),
   });
   shell.render();
 }

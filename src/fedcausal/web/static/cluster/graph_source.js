@@ -8,7 +8,8 @@ export async function loadGraphSource(searchId, runAction) {
   return {
     view,
     searchId: view.publication.search_id,
-    getDossier: async (x, y) => parseHtml(await getText(getPath("panel.html"), { x, y })).querySelector("article"),
+    getDossier: async (x, y) =>
+      parseHtml(await getText(getPath("panel.html"), { x, y })).querySelector("article"),
     getStability: () => getJson(getPath("stability")),
     downloadDossier: (x, y) =>
       runAction(downloadFile(getPath("dossier.html"), `dossier-${x}-${y}.html`, { x, y })),

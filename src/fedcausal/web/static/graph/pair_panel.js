@@ -6,7 +6,9 @@ function copyEvidence(dossier, select) {
   const evidence = dossier.querySelector(".evidence").cloneNode(true);
   for (const details of evidence.querySelectorAll("[data-collapsed]")) details.open = false;
   for (const label of evidence.querySelectorAll("[data-pair]")) {
-    label.replaceWith(createButton([...label.childNodes], () => select(JSON.parse(label.dataset.pair)), "link"));
+    label.replaceWith(
+      createButton([...label.childNodes], () => select(JSON.parse(label.dataset.pair)), "link"),
+    );
   }
   return evidence;
 }
