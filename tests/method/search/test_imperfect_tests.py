@@ -102,7 +102,7 @@ def test_edge_that_a_common_effect_cancels_is_kept():
     """Given c, a and b are independent, although a causes b."""
     effects = {"ab": 0.18, "ac": 0.5, "bc": 0.5, "dc": 0.6, "ec": 0.6, "fa": 0.5, "gb": 0.5}
     edges = {(edge.source, edge.target): edge for edge in search_linear_model("abcdefg", effects).edges}
-    assert (edges["a", "b"].status, edges["a", "b"].doubtful_test.given[0]) == ("unresolved", "c")
+    assert edges["a", "b"].status == "adjacent"
     assert edges["a", "c"].target_mark == edges["b", "c"].target_mark == "arrow"
 
 

@@ -36,11 +36,7 @@ def measure_support(driver: Driver, tester: Tester, original: Draft) -> Support:
     def run_replicate(replicate: int) -> Steps[NDArray[np.bool_]]:
         draft = yield from replicate_draft(original, tester.pool_correlations(replicate))
         skeleton, orientation, _, _ = yield from finish_graph(draft)
-        is_dependent = np.where(
-            skeleton.doubtful.is_set,
-            skeleton.doubtful.outcomes.is_significant,
-            skeleton.weakest.outcomes.verdict == Verdict.DEPENDENT,
-        )
+        is_dependent = (skeleton.weakest.outcomes.verdict == Verdict.DEPENDENT) & ~skeleton.doubtful.is_set
         is_dependent = skeleton.is_edge & (is_dependent | is_dependent.T)
         marks = orientation.graph.marks
         return np.array([skeleton.is_edge, is_dependent, marks == ARROW, marks == TAIL])
