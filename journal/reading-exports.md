@@ -75,3 +75,25 @@ Spark writes a quote as `\"`, and RFC 4180 as `""`:
   blocks of 0.25 to 16 MB were all slower than 4 MB. Its parallel reader holds the whole file in memory. Cutting the stream into
   parts ourselves would need a second parser for quotes, and a stray quote would then be misread.
 - Identifiers are hashed one by one in Python, at about 6 microseconds each: five minutes for 50 million.
+
+## A second table
+
+Another table was written by R 4.2, Spark, pandas and pyarrow, with imitations of SQL Server's, SAS's and REDCap's text. Every export
+that was accepted gave the same values; none was misread. These needed a mapping key, as their errors say: Spark's CSV without a header,
+UTF-16, Windows-1252, and Stata's value labels. These were refused:
+
+| Export | Reason |
+|---|---|
+| `write.table` with a text that ends in a backslash | R writes `"C:\temp\"`, which looks like an escaped quote. Without that text the file is read |
+| `readr::write_tsv` with a line break in a text | It is not quoted, so the row is ragged |
+| `readr::write_delim` | Spaces separate unquoted names |
+| haven's `write_sas` | pandas reads three column names as empty |
+| `.xpt`, `.rds` | Not supported |
+
+Value labels were considered again. pandas keeps the map from columns to label sets private, and its `convert_categoricals` fails on a
+repeated label and gives each chunk other categories. Reading labels would also change the content, and so the snapshot, of files that
+are accepted today.
+
+`dictionary draft` made ICD-9 codes continuous, without a note, in `principal_diagnosis`, `diagnosis1` and `diag_cd`, and its pattern for codes also matched
+`age_at_dx`. Values cannot decide it: 250.01 and 414 could be cholesterol. So the names were extended, words for amounts excluded,
+and any continuous column with at most 30 values gets a note.

@@ -78,3 +78,18 @@ small SVG in each row. A test prints 200 sites and 60 covariates and finds every
 For 286 edges at 12 sites, on 2 cores (two runs): explanations took 1.2 and 1.5 s (2.3 MB of JSON), and with adjustment sets and
 unadjusted effects 3.9 and 2.3 s (3.4 MB). Without those, an edge's plot lacks the sites that miss a covariate. The 500 strongest
 edges get them, and the rest say that they are abridged.
+
+## A second walk-through
+
+The commands, the client and Chromium were used on running clusters: the demo's study, and BRFSS with Hebrew, Arabic, Japanese and
+79-character names, with replicas killed down to one. The seven statements were right. These were not:
+
+| Seen | Cause and fix |
+|---|---|
+| An unresolved edge said "a test separates the pair", then "None separated it" | The second sentence was written for every edge. Only adjacent ones get it |
+| 6 of 10 unresolved edges led with a passing "doubtful test" | Their doubt comes from the replicates, not from one test. The text now says so |
+| In a graph of 5 variables, an edge ran behind a node and read as two | Bends were limited to 0.6 of an edge's length. A larger one is allowed if it clears every node |
+| Without a quorum, `search list` waited 30 s and advised a parameter that it lacked | Only the app could list a replica's own state |
+| `Client.list_searches()` stopped at 100 | Its default limit |
+
+`cluster up` restarts a killed replica within seconds, so the first attempt saw no outage at all. Outages need replicas started by hand.
