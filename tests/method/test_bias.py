@@ -47,3 +47,16 @@ def test_variable_of_a_subgroup_blocks_the_path_through_it(missing_share):
     for key in (("x", "y", "first", "sex"), ("first", "w", "second"), ("w", "y", "second")):
         assert study.summarize_test(*key).verdict == "independent", key
     assert study.summarize_test("first", "y").effect == pytest.approx(np.sqrt(0.4 / 1.4), abs=0.02)
+
+
+def test_levels_that_the_noise_hides_create_no_dependence():
+    rng = np.random.default_rng(4)
+    effects, frequencies = rng.normal(size=50), 1 / np.arange(2, 52)
+    sites = []
+    for row_count in (5_000, 8_000, 12_000):
+        z = rng.choice(50, row_count, p=frequencies / frequencies.sum())
+        sites.append({"z": z} | dict(zip("xy", effects[z] + rng.normal(size=(2, row_count)), strict=True)))
+
+    summary = Study(sites, [declare_discrete("z", 50)]).summarize_test("x", "y", "z")
+
+    assert summary.effect > 0.1 and summary.verdict == "inconclusive"

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Sequence
-from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
@@ -96,11 +95,18 @@ def build_moments(dictionary: Dictionary, cohort: Cohort, marginal_answer: Array
     # A site releases more than MAX_TARGET_DEGREE only if its noise allows.
     is_tied = (released_degrees == 1) & ~np.isin(answer["feature_counts"], range(2, MAX_TARGET_DEGREE + 1))
     is_nonlinear = is_discrete | (active_degrees > 1) | is_tied
-    curvatures = BASE_CURVATURE * is_nonlinear + _measure_skewness(variables, marginal_answer)
+    level_stops = np.cumsum([len(variable.levels) for variable in variables])
+    level_counts = np.split(marginal_answer["level_counts"], level_stops[:-1])
+    curvatures = BASE_CURVATURE * is_nonlinear + _measure_skewness(variables, level_counts)
     # A smooth effect has little in the two highest degrees from 3 on. A step has as much there as beyond.
     is_highest = degrees > np.maximum(released_degrees - 2, 2)[owners]
     tail_weights = np.where((degrees == 1) & ~is_tied[owners], TAIL_WEIGHT**2, np.where(is_highest, 1.5, 0.1))
     tail_weights *= (is_nonlinear & ~is_discrete)[owners]
+    for index in np.flatnonzero(is_categorical):
+        own = owners == index
+        own_count = counts[index, index] * shares[index]
+        # The fit rests on a few common levels, so the ratio's expectation alone fails half of the time.
+        tail_weights[own] = 2 * _measure_merged_odds(level_counts[index], covariances.slots[own], own_count)
     covariances = covariances.select_features(kept)
     with SHORT_CALL_LOCK:
         shifts = correct_selection(covariances, variables, marginal_answer, shares < 1)
@@ -120,6 +126,19 @@ def build_moments(dictionary: Dictionary, cohort: Cohort, marginal_answer: Array
         record_count=covariances.record_count,
         noise_deviation=covariances.noise_deviation,
     )
+
+
+def _measure_merged_odds(level_counts: Indices, slots: Indices, record_count: float) -> float:
+    """Return the odds that a record's level has no contrast, because of the count gate or the noise.
+
+    If the levels' effects are exchangeable, that is the expected ratio of omitted to fitted effect.
+    """
+    released = np.flatnonzero(level_counts)
+    if len(slots) + 1 >= len(level_counts) or not len(released):
+        return 0.0
+    # The last released level is the reference.
+    count = int(level_counts[np.union1d(slots, released[-1:])].sum())
+    return max(record_count / count - 1, 0.0)
 
 
 def _compute_pair_noises(covariances: Covariances, noises: Floats, mask_kinds: NDArray[np.uint8]) -> Floats:
@@ -172,15 +191,15 @@ def _screen_polynomials(
     return is_active
 
 
-def _measure_skewness(variables: Sequence[Variable], marginal_answer: Arrays) -> Floats:
+def _measure_skewness(variables: Sequence[Variable], level_counts: Sequence[Indices]) -> Floats:
     """Return the absolute skewness of each level index: 1 for a categorical variable, 0 for a continuous one.
 
     In an exponential family it is the standardized second derivative of the mean in an additive predictor.
     """
-    level_counts, values = iter(marginal_answer["level_counts"].tolist()), []
-    for variable in variables:
+    values = []
+    for variable, own_counts in zip(variables, level_counts, strict=False):
         # The sums are exact integers.
-        counts = list(islice(level_counts, len(variable.levels)))
+        counts = own_counts.tolist()
         total, level_sum = sum(counts), sum(level * count for level, count in enumerate(counts))
         second, third = (
             sum(count * (level * total - level_sum) ** power for level, count in enumerate(counts))
