@@ -47,6 +47,9 @@ def select_baseline(roster: Roster, previous_roster: Roster, previous: GraphDocu
         order_record_count=order_record_count,
         state=previous.search_state,
         separators=tuple((tuple(map(get_index, given)), tuple(pairs)) for given, pairs in separators.items()),
+        row_level_separations=tuple(
+            get_index(name) for key in previous.separated if key.method != "moment" for name in (key.x, key.y)
+        ),
         edges=tuple(get_index(name) for edge in previous.edges for name in (edge.source, edge.target)),
         arrows=list_ends("arrow"),
         tails=list_ends("tail"),

@@ -11,6 +11,9 @@ class SearchState(msgspec.Struct, frozen=True):
     order: Variables
     # One element for each variable of the dictionary.
     parents: tuple[Variables, ...]
+    # The row-level queries of this search and of those that it continues. A regression starts with x and y.
+    tables: tuple[Variables, ...]
+    regressions: tuple[Variables, ...]
 
 
 class Baseline(msgspec.Struct, frozen=True):
@@ -23,7 +26,8 @@ class Baseline(msgspec.Struct, frozen=True):
     state: SearchState
     # Each separating set of a moment test, with its pairs as x, y, x, y, ...
     separators: tuple[tuple[Variables, Variables], ...]
-    # Pairs a, b, a, b, ...: the listed pairs, and the ends at b with each mark.
+    # Pairs a, b, a, b, ...: those that row-level tests separate, the listed ones, and each mark's ends at b.
+    row_level_separations: Variables
     edges: Variables
     arrows: Variables
     tails: Variables

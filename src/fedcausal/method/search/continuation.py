@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from fedcausal.graph.bitsets import pack_words
 from fedcausal.method.covariances import Floats, Indices
 from fedcausal.method.parameters import MIN_SUPPORT
+from fedcausal.method.search.allowance import Allowance
 from fedcausal.method.search.order import Proposal, propose_order
 from fedcausal.method.search.parents import test_parents
 from fedcausal.method.search.run import Draft
@@ -44,9 +45,11 @@ def resume_draft(problem: Problem, baseline: Baseline) -> Steps[Draft]:
     return Draft(skeleton, order, is_parent, *(yield from remove_edges(skeleton, is_parent)))
 
 
-def describe_state(draft: Draft) -> SearchState:
+def describe_state(draft: Draft, allowance: Allowance) -> SearchState:
     parents = tuple(tuple(np.flatnonzero(row).tolist()) for row in draft.is_parent)
-    return SearchState(tuple(draft.order.tolist()), parents)
+    tables = tuple(tuple(sorted(table)) for table in allowance.tables)
+    regressions = tuple((key.x, key.y, *sorted(key.given)) for key in allowance.regressions)
+    return SearchState(tuple(draft.order.tolist()), parents, tables, regressions)
 
 
 def add_hysteresis(support: Support, baseline: Baseline | None) -> Support:
@@ -87,11 +90,14 @@ def _check_baseline(problem: Problem, baseline: Baseline) -> None:
     state, variables = baseline.state, problem.variables.tolist()
     pair_lists = [
         baseline.edges,
+        baseline.row_level_separations,
         baseline.arrows,
         baseline.tails,
         *(pairs for _, pairs in baseline.separators),
     ]
+    queries = [*state.tables, *state.regressions]
     groups = [
+        *queries,
         *pair_lists,
         *state.parents,
         *(given for given, _ in baseline.separators),
@@ -100,6 +106,7 @@ def _check_baseline(problem: Problem, baseline: Baseline) -> None:
         sorted(state.order) == sorted(variables)
         and len(state.parents) == len(problem.is_observed)
         and set(chain.from_iterable(groups)) <= set(variables)
+        and all(len(set(query)) == len(query) >= 2 for query in queries)
         and all(len(pairs) % 2 == 0 for pairs in pair_lists)
         and all(
             set(given).isdisjoint(pairs) and len(given) <= problem.max_depth

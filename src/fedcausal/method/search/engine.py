@@ -8,6 +8,7 @@ import numpy as np
 from fedcausal.graph.bitsets import count_words
 from fedcausal.method.covariances import Indices
 from fedcausal.method.search import iod
+from fedcausal.method.search.allowance import Allowance
 from fedcausal.method.search.audit import audit_edges
 from fedcausal.method.search.continuation import add_hysteresis, describe_state, resume_draft
 from fedcausal.method.search.driver import Driver
@@ -43,7 +44,8 @@ def search_graph(
     if settings.algorithm == "iod":
         draft = driver.run_steps(iod.test_all_subsets(draft))
     driver.edge_count = int(draft.skeleton.is_edge.sum()) // 2
-    draft = driver.run_steps(refine_draft(draft, dictionary, tester))
+    allowance = Allowance(draft.skeleton, tester.site_variables, baseline)
+    draft = driver.run_steps(refine_draft(draft, dictionary, tester, allowance))
     run = driver.run_steps(finish_graph(draft))
     graphs = (
         driver.run_steps(iod.find_consistent_graphs(run.skeleton)) if settings.algorithm == "iod" else None
@@ -52,7 +54,7 @@ def search_graph(
     deciding = add_hysteresis(support, baseline)
     driver.run_steps(audit_edges(run, select_marks(run.orientation, deciding).graph))
     result = Reporter(dictionary.names, run, support, deciding, driver).create_result()
-    result = replace(result, state=describe_state(draft))
+    result = replace(result, state=describe_state(draft, allowance))
     return result if graphs is None else iod.add_consistent_graphs(result, graphs, dictionary.names)
 
 

@@ -2,8 +2,9 @@
 
 import numpy as np
 
+from fedcausal.method.search.allowance import Allowance
 from fedcausal.method.search.regressions import RegressionPlanner
-from fedcausal.method.search.row_level import Allowance, RowLevelKey, apply_row_level_tests, request_keys
+from fedcausal.method.search.row_level import RowLevelKey, apply_row_level_tests, request_keys
 from fedcausal.method.search.run import Draft
 from fedcausal.method.search.separators import remove_edges
 from fedcausal.method.search.skeleton import Skeleton, Steps
@@ -16,8 +17,8 @@ _ROUND_SHARES = (0.6, 0.85, 1.0)
 _MAX_STEP_COUNT = 4
 
 
-def refine_draft(draft: Draft, dictionary: Dictionary, tester: Tester) -> Steps[Draft]:
-    skeleton, allowance = draft.skeleton, Allowance(tester.site_variables)
+def refine_draft(draft: Draft, dictionary: Dictionary, tester: Tester, allowance: Allowance) -> Steps[Draft]:
+    skeleton = draft.skeleton
     level_counts = np.array([len(variable.levels) for variable in dictionary.variables])
     tables = TablePlanner(level_counts, tester.site_variables, tester.table_precisions)
     regressions = RegressionPlanner(dictionary)

@@ -6,22 +6,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.method.parameters import MIN_CURVED_CORRELATION, MIN_PROPOSED_EFFECT
+from fedcausal.method.search.allowance import Allowance
 from fedcausal.method.search.marks import ARROW, Graph
-from fedcausal.method.search.row_level import Allowance, RowLevelKey, pack_sets, request_keys
+from fedcausal.method.search.row_level import RowLevelKey, pack_sets, request_keys
 from fedcausal.method.search.sets import convert_to_rows
 from fedcausal.method.search.skeleton import Skeleton, Steps, list_pairs
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.rowlevel_queries import (
     MAX_CONDITIONER_COUNT,
-    REGRESSION_COST,
     RowLevelQuery,
     is_table_query,
     is_within_limits,
 )
 from fedcausal.protocol.tester import Method, Verdict
-
-# A regression is a pass over a site's rows for each stage of its fit, so these set the time at large sites.
-_MAX_REGRESSION_COUNT = 16
 
 
 class RegressionPlanner:
@@ -59,14 +56,11 @@ class RegressionPlanner:
         is_useful &= (explained > 0) | (moments.verdict == Verdict.INDEPENDENT)
         # A regression has too little power against a U-shape to contradict one.
         is_useful &= ~(moments.is_nonlinear & (moments.effect_lower > MIN_CURVED_CORRELATION))
-        planned_count = len(self._planned)
         for row in np.flatnonzero(is_useful)[np.argsort(ratios[is_useful], kind="stable")].tolist():
-            key = keys[row]
-            if len(self._planned) + 1 <= share * _MAX_REGRESSION_COUNT and allowance.charge_query(
-                (key.x, key.y, *key.given), REGRESSION_COST, share
-            ):
-                self._planned.append(key)
-        return self._planned[planned_count:]
+            allowance.add_regression(keys[row], share)
+        keys = [key for key in allowance.regressions if skeleton.is_edge[key[:2]] and key not in self._planned]
+        self._planned += keys
+        return keys
 
     def _is_new_regression(self, key: RowLevelKey) -> bool:
         x, y, *given = (self._dictionary.names[variable] for variable in (key.x, key.y, *key.given))

@@ -1,4 +1,4 @@
-"""The keys of row-level tests, their allowance, and what their outcomes do to the edges."""
+"""The keys of row-level tests, and what their outcomes do to the edges."""
 
 from collections.abc import Collection, Sequence
 from itertools import compress
@@ -12,7 +12,6 @@ from fedcausal.method.covariances import Indices
 from fedcausal.method.parameters import NOTABLE_Z
 from fedcausal.method.search.sets import Sets, convert_to_rows, count_members
 from fedcausal.method.search.skeleton import PairTests, Request, Skeleton, Steps, order_pairs, select_least
-from fedcausal.protocol.rowlevel_queries import get_allowance
 from fedcausal.protocol.tester import Method, TestOutcomes, Verdict, create_batch
 
 
@@ -22,21 +21,6 @@ class RowLevelKey(NamedTuple):
     given: frozenset[int]
     # The table's other variables, which the test sums over.
     restriction: frozenset[int] = frozenset()
-
-
-class Allowance:
-    """What a search has spent of each site's allowance."""
-
-    def __init__(self, site_variables: NDArray[np.bool_]) -> None:
-        self._site_variables, self._costs = site_variables, np.zeros(len(site_variables), np.int64)
-        self._limits = np.array([get_allowance(count) for count in site_variables.sum(axis=1).tolist()])
-
-    def charge_query(self, variables: Collection[int], cost: int, share: float) -> bool:
-        """Charge nothing and return False if a site would exceed `share` of its allowance."""
-        costs = self._costs + cost * self._site_variables[:, list(variables)].all(axis=1)
-        if is_covered := bool((costs <= share * self._limits).all()):
-            self._costs = costs
-        return is_covered
 
 
 def pack_sets(members: Sequence[Collection[int]], variable_count: int) -> Sets:

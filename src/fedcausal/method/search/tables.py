@@ -14,10 +14,11 @@ from numpy.typing import NDArray
 
 from fedcausal.method.covariances import Floats, Indices
 from fedcausal.method.parameters import MIN_PROPOSED_EFFECT, TABLE_NOISE_RATIO
+from fedcausal.method.search.allowance import Allowance
 from fedcausal.method.search.marks import ARROW, Graph
-from fedcausal.method.search.row_level import Allowance, RowLevelKey, list_set_members
+from fedcausal.method.search.row_level import RowLevelKey, list_set_members
 from fedcausal.method.search.skeleton import Skeleton, list_pairs
-from fedcausal.protocol.rowlevel_queries import MAX_CONDITIONER_COUNT, MAX_TABLE_CELL_COUNT, TABLE_COST
+from fedcausal.protocol.rowlevel_queries import MAX_CONDITIONER_COUNT, MAX_TABLE_CELL_COUNT
 from fedcausal.protocol.tester import Method, TestOutcomes, Verdict
 
 # The time of a test grows with the cube of X's and Y's level counts.
@@ -47,11 +48,14 @@ class Trial(NamedTuple):
         return [self.create_key(given ^ {member}) for member in sorted(self.members)]
 
 
+def _lacks_one_member(table: frozenset[int], trial: Trial) -> bool:
+    return table >= {trial.x, trial.y} and len(trial.members & table) >= max(len(trial.members) - 1, 2)
+
+
 class TablePlanner:
     def __init__(self, level_counts: Indices, site_variables: NDArray[np.bool_], precisions: Floats) -> None:
         """`precisions` has, for each site, the inverse variance that one cell's noise adds to an effect."""
         self._level_counts, self._site_variables, self._precisions = level_counts, site_variables, precisions
-        self._tables: list[frozenset[int]] = []
         # For each trial's pair: the least upper bound of its last tests, or 0 if one showed no dependence.
         self._bounds: dict[tuple[int, int], float] = {}
         self._planned: set[Trial] = set()
@@ -69,16 +73,23 @@ class TablePlanner:
             variables = trial.members | {trial.x, trial.y}
             if trial in self._planned or self._level_counts[[trial.x, trial.y]].max() > _MAX_END_LEVEL_COUNT:
                 continue
-            tables = [table for table in self._tables if table >= variables]
+            tables = [table for table in allowance.tables if table >= variables]
             table = min(tables, key=self._compute_variance, default=variables)
             if not tables or self._compute_variance(table) > max(
                 self._compute_variance(variables), self._get_variance_limit(skeleton, trial.x, trial.y)
             ):
-                if not allowance.charge_query(variables, TABLE_COST, share):
+                if allowance.add_table(trial.x, trial.y, variables, share):
+                    table = variables
+                elif not allowance.is_continued:
                     continue
-                self._tables.append(table := variables)
+                elif not tables:
+                    # An end's least relevant neighbour changes from night to night.
+                    tables = [table for table in allowance.tables if _lacks_one_member(table, trial)]
+                    if not tables:
+                        continue
+                    table = min(tables, key=self._compute_variance)
             self._planned.add(trial)
-            trials.append(trial._replace(table=table))
+            trials.append(trial._replace(members=trial.members & table, table=table))
         return trials
 
     def record_outcomes(self, keys: Sequence[RowLevelKey], outcomes: TestOutcomes) -> None:

@@ -1,0 +1,69 @@
+"""The row-level queries that a search has selected, within each site's allowance.
+
+A search that continues from a baseline keeps all the queries of earlier nights, and adds others only for a
+new edge. So all those searches together ask a cohort for at most one allowance, which its quota reserves.
+"""
+
+from collections.abc import Collection
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.method.search.row_level import RowLevelKey
+from fedcausal.method.search.skeleton import Skeleton
+from fedcausal.protocol.baseline import Baseline
+from fedcausal.protocol.rowlevel_queries import REGRESSION_COST, TABLE_COST, get_allowance
+from fedcausal.protocol.tester import Verdict
+
+# A regression is a pass over a site's rows for each stage of its fit, so these set the time at large sites.
+# Later nights may add as many again.
+_MAX_REGRESSION_COUNT = 16
+
+
+class Allowance:
+    def __init__(
+        self, skeleton: Skeleton, site_variables: NDArray[np.bool_], baseline: Baseline | None
+    ) -> None:
+        self._skeleton, self._site_variables = skeleton, site_variables
+        self._costs = np.zeros(len(site_variables), np.int64)
+        self._limits = np.array([get_allowance(count) for count in site_variables.sum(axis=1).tolist()])
+        self.tables: list[frozenset[int]] = []
+        self.regressions: list[RowLevelKey] = []
+        self.is_continued, self._known_pairs = baseline is not None, set[tuple[int, int]]()
+        if baseline:
+            state, pairs = baseline.state, (*baseline.edges, *baseline.row_level_separations)
+            self._known_pairs.update(zip(pairs[::2], pairs[1::2], strict=True))
+            self.tables += [
+                frozenset(table) for table in state.tables if self._charge_query(table, TABLE_COST)
+            ]
+            self.regressions += [
+                RowLevelKey(x, y, frozenset(given))
+                for x, y, *given in state.regressions
+                if self._charge_query((x, y, *given), REGRESSION_COST)
+            ]
+
+    def add_table(self, x: int, y: int, variables: frozenset[int], share: float) -> bool:
+        """Select a table for the pair, unless a site would exceed `share` of its allowance."""
+        if is_added := self._is_open(x, y) and self._charge_query(variables, TABLE_COST, share):
+            self.tables.append(variables)
+        return is_added
+
+    def add_regression(self, key: RowLevelKey, share: float) -> None:
+        if (
+            key not in self.regressions
+            and len(self.regressions) + 1 <= _MAX_REGRESSION_COUNT * (2 if self.is_continued else share)
+            and self._is_open(key.x, key.y)
+            and self._charge_query((key.x, key.y, *key.given), REGRESSION_COST, share)
+        ):
+            self.regressions.append(key)
+
+    def _is_open(self, x: int, y: int) -> bool:
+        pair = min(x, y), max(x, y)
+        is_dependent = self._skeleton.weakest.outcomes.verdict[pair] == Verdict.DEPENDENT
+        return not self.is_continued or (is_dependent and pair not in self._known_pairs)
+
+    def _charge_query(self, variables: Collection[int], cost: int, share: float = 1.0) -> bool:
+        costs = self._costs + cost * self._site_variables[:, list(variables)].all(axis=1)
+        if is_covered := bool((costs <= (1.0 if self.is_continued else share) * self._limits).all()):
+            self._costs = costs
+        return is_covered
