@@ -105,7 +105,8 @@ class TablePlanner:
         indices = list(variables)
         cell_count = math.prod(self._level_counts[indices].tolist())
         precision = math.fsum(self._precisions[self._site_variables[:, indices].all(axis=1)])
-        return cell_count / precision if precision and cell_count <= MAX_TABLE_CELL_COUNT else math.inf
+        # With a continuous variable, `cell_count` is 0.
+        return cell_count / precision if precision and 0 < cell_count <= MAX_TABLE_CELL_COUNT else math.inf
 
     def _get_variance_limit(self, skeleton: Skeleton, x: int, y: int) -> float:
         pair = min(x, y), max(x, y)
