@@ -74,12 +74,16 @@ def test_search_starts_anew_without_additions_or_after_much_growth(first, grown)
         assert select_baseline(roster, *first) is None
 
 
-def test_share_near_its_threshold_keeps_what_the_baseline_states(first, grown):
+def test_only_a_claim_that_the_baseline_lacks_needs_more_support(first, grown):
     baseline = replace(select_baseline(grown.roster, *first), edges=(0, 1), arrows=(0, 1), tails=())
-    shifted = add_hysteresis(Support(*np.full((4, 6, 6), 0.5)), baseline)
-    assert np.argwhere(shifted.arrows >= 0.8).tolist() == [[0, 1]]
-    assert np.argwhere(shifted.listed > 0.5).tolist() == [[0, 1], [1, 0]]
-    assert (add_hysteresis(Support(*np.full((4, 6, 6), 0.9)), baseline).tails == 0.8).all()
+
+    def shift_share(share):
+        return add_hysteresis(Support(*np.full((4, 6, 6), share)), baseline)
+
+    assert (shift_share(0.75).arrows < 0.8).all() and (shift_share(0.95).tails >= 0.8).all()
+    assert np.argwhere(shift_share(0.9).arrows >= 0.8).tolist() == [[0, 1]]
+    assert np.argwhere(shift_share(0.5).listed > 0.5).tolist() == [[0, 1], [1, 0]]
+    assert (shift_share(0.55).listed > 0.5).all() and (shift_share(0.2).dependent >= 0.2).all()
 
 
 @pytest.mark.parametrize("fields", [{"edges": (0, 6)}, {"tails": (1,)}, {"separators": (((0,), (0, 1)),)}])

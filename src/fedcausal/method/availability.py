@@ -95,7 +95,7 @@ def describe_baseline(baseline: Baseline | None) -> list[str]:
         return []
     return [
         f"This search continued from the graph of roster {baseline.roster_version}, and repeated its tests "
-        "on the current records. A mark of that graph stays while half of the replicates give it."
+        "on the current records. A mark or a separation that it lacked needed more support than usual."
     ]
 
 

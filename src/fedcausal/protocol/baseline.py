@@ -17,7 +17,7 @@ class SearchState(msgspec.Struct, frozen=True):
 
 
 class Baseline(msgspec.Struct, frozen=True):
-    """An input of a search. It proposes tests and shifts thresholds, and is no evidence."""
+    """An input of a search. It proposes tests and raises thresholds, and is no evidence."""
 
     # Of the graph that it was taken from.
     roster_version: str

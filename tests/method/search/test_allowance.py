@@ -12,7 +12,9 @@ from fedcausal.simulation.synthetic.scenarios import get_scenario
 
 def test_continued_searches_together_ask_for_at_most_one_allowance():
     """Each search has other patients, so a new one would select other queries."""
-    model = generate_model(get_scenario("registry", site_count=1, variable_count=20, total_row_count=150_000), 1)
+    model = generate_model(
+        get_scenario("registry", site_count=1, variable_count=20, total_row_count=150_000), 1
+    )
     (name,), queries, previous = model.site_names, set(), None
     for night in range(3):
         sites = PooledSites(model.dictionary, {name: model.get_table(name, night)}, night, thread_count=1)

@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 
 from fedcausal.graph.bitsets import pack_words
 from fedcausal.method.covariances import Floats, Indices
-from fedcausal.method.parameters import MIN_SUPPORT
 from fedcausal.method.search.allowance import Allowance
 from fedcausal.method.search.order import Proposal, propose_order
 from fedcausal.method.search.parents import test_parents
@@ -23,8 +22,8 @@ from fedcausal.method.search.support import Support
 from fedcausal.protocol.baseline import Baseline, SearchState, Variables
 from fedcausal.protocol.errors import InputError
 
-# Instead of MIN_SUPPORT, a mark that the baseline states needs the first share, and any other the second.
-MIN_RETAINED_SUPPORT, MIN_NEW_SUPPORT = 0.5, 0.9
+# A mark or a separation that the baseline lacks needs this much more support than MIN_SUPPORT.
+_SUPPORT_MARGIN = 0.15
 
 
 def resume_draft(problem: Problem, baseline: Baseline) -> Steps[Draft]:
@@ -53,24 +52,25 @@ def describe_state(draft: Draft, allowance: Allowance) -> SearchState:
 
 
 def add_hysteresis(support: Support, baseline: Baseline | None) -> Support:
-    """Shift each share towards what the baseline states, so that one near a threshold changes nothing."""
+    """Shift the shares against each claim that the baseline lacks, so that none flickers at its threshold.
+
+    No claim needs less than without a baseline.
+    """
     if baseline is None:
         return support
 
-    def shift_shares(shares: Floats, pairs: Variables, gain: float, loss: float) -> Floats:
-        shifts = np.full(shares.shape, -loss)
-        shifts[_split_pairs(pairs)] = gain
+    def shift_shares(shares: Floats, pairs: Variables, inside: float, outside: float) -> Floats:
+        shifts = np.full(shares.shape, outside)
+        shifts[_split_pairs(pairs)] = inside
         # Rounding keeps a share that lands on a threshold there.
         return np.round(shares + shifts, 6)
 
     edges = (*baseline.edges, *baseline.edges[::-1])
-    gain, loss = MIN_SUPPORT - MIN_RETAINED_SUPPORT, MIN_NEW_SUPPORT - MIN_SUPPORT
     return Support(
-        listed=shift_shares(support.listed, edges, gain, gain),
-        # Its threshold is near 0.
-        dependent=shift_shares(support.dependent, edges, gain / 2, gain / 2),
-        arrows=shift_shares(support.arrows, baseline.arrows, gain, loss),
-        tails=shift_shares(support.tails, baseline.tails, gain, loss),
+        listed=shift_shares(support.listed, edges, 2 * _SUPPORT_MARGIN, 0.0),
+        dependent=shift_shares(support.dependent, edges, _SUPPORT_MARGIN, 0.0),
+        arrows=shift_shares(support.arrows, baseline.arrows, 0.0, -_SUPPORT_MARGIN),
+        tails=shift_shares(support.tails, baseline.tails, 0.0, -_SUPPORT_MARGIN),
     )
 
 

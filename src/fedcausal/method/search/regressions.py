@@ -58,7 +58,9 @@ class RegressionPlanner:
         is_useful &= ~(moments.is_nonlinear & (moments.effect_lower > MIN_CURVED_CORRELATION))
         for row in np.flatnonzero(is_useful)[np.argsort(ratios[is_useful], kind="stable")].tolist():
             allowance.add_regression(keys[row], share)
-        keys = [key for key in allowance.regressions if skeleton.is_edge[key[:2]] and key not in self._planned]
+        keys = [
+            key for key in allowance.regressions if skeleton.is_edge[key[:2]] and key not in self._planned
+        ]
         self._planned += keys
         return keys
 
