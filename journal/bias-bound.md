@@ -35,3 +35,42 @@ conditioner. The fit had left out nonlinear cells, and `registry` dominated it. 
 Choosing a panel's anchors greedily, or allowing 64 or 100 features, changed the nulls' root mean square by under 5%.
 
 All of these weights come from our own simulator. The checks on other generators and on real data are in `docs/accuracy.md`.
+
+## Collinear conditioners
+
+On exact, complete `registry` data the bound lost 49 edges, with values up to 0.36, where only 3 nulls had a main effect 0.01 above its margin. Two members of a block have
+large coefficients that cancel, and the bound squared each. We compared forms on one exact site. Each cell has **false dependences, lost edges**. "Independent" is the generators of
+`tests/accuracy/` and a dense probit and Poisson network, and is what stopped us from just lowering the weight.
+
+| Energy of a conditioner | Weight | `registry` | Independent |
+|---|---|---|---|
+| No interaction term | | 158, 0 | 200, 0 |
+| Squared coefficient (0.2.0) | 0.25 | 2, 40 | 15, 1 |
+| The same | 0.125 | 19, 24 | 54, 0 |
+| Not divided by the residual variance | 0.5 | 1, 33 | 5, 2 |
+| With a ridge of 0.25 | 0.5 | 2, 40 | 9, 2 |
+| Coefficient times covariance | 0.25 | 2, 43 | 16, 2 |
+| The whole explained covariance, in place of pairs | 0.12 | 32, 42 | 54, 1 |
+| **The variance that it alone explains** | 0.35 | 2, 18 | 14, 2 |
+| The same, as a squared partial correlation | 0.5 | 1, 19 | 6, 3 |
+
+The last row did no better with noise and panels (146 lost edges for 148, and wider bounds). Other powers and curvatures traded one error for the other.
+No form covers random probability tables: at least 97 of their 199 false dependences stay, and need row-level tests.
+
+The selection term was multiplied by one plus the skewness, which is 30 for a rare condition. On tests with missing values, in `registry`, `missing_panels` and `combined`:
+
+| Selection term | False, lost |
+|---|---|
+| None | 253, 19 |
+| 0.2.0 | 56, 59 |
+| With the new energies | 57, 47 |
+| **Also without the skewness and the term within Z, at weight 0.12** (we use 0.11) | 56, 35 |
+| From the shift of the residual, in place of the variable's | 132, 22 |
+
+Wrong guess: the residual's shift is the invariant quantity, so it would fit best. What the correction leaves is mostly the changed variance of discrete variables, which that shift does not show.
+
+## Merged levels
+
+At 5,000 to 12,000 rows a site, a conditioner with 50 levels keeps 7 to 18 contrasts, and two of its effects had a dependence of 0.3 with a bound of 0. The bound now has twice the odds of
+a merged level times the fitted effect. With the odds alone, 4 of 8 studies stayed dependent, and with twice the odds 1. An ordinal conditioner with 30 irregular levels still leaves 0.34 to 0.42:
+its few polynomials look the same as those of a smooth effect.

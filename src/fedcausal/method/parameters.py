@@ -36,8 +36,6 @@ TAIL_WEIGHT = 0.005
 
 # Covariances are corrected if a variable's records shift another's mean by this many standard deviations.
 MIN_SELECTIVE_SHIFT = 0.05
-# With more noise than this on a correlation, the correction adds more error than it removes.
-MAX_CORRECTED_NOISE = 0.02
 # Variables whose masks correlate this much are recorded together.
 MIN_PANEL_CORRELATION = 0.6
 # With less of an anchor's variance than this among the selected records, it cannot be extrapolated.

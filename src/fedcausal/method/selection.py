@@ -18,7 +18,6 @@ from fedcausal.method.covariances import Covariances, Floats, Indices
 from fedcausal.method.matrices import Matrix, compute_whitening, multiply_matrices
 from fedcausal.method.parameters import (
     CREDIBLE_Z,
-    MAX_CORRECTED_NOISE,
     MIN_PANEL_CORRELATION,
     MIN_SELECTED_VARIANCE,
     MIN_SELECTIVE_SHIFT,
@@ -50,7 +49,6 @@ def correct_selection(
     """
     shifts, counts = _measure_shifts(covariances), covariances.pair_counts.diagonal()
     is_selective = (shifts.max(axis=1, initial=0) > MIN_SELECTIVE_SHIFT) & ~is_subgroup
-    is_selective &= covariances.noise_deviation < MAX_CORRECTED_NOISE * counts
     is_selective &= (counts < covariances.record_count) & (np.diff(covariances.starts) > 0)
     if is_selective.any():
         marginals = decode_marginals(variables, marginal_answer)
