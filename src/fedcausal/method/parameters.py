@@ -81,6 +81,5 @@ UNEXPECTED_FACT_ODDS = 0.05
 CONFLICT_RATIO = 2.0
 # A variable with less of its variance left than this, given a few others, is named in the notes.
 MAX_DETERMINED_VARIANCE = 0.02
-# A mark or an `adjacent` edge needs this share of the replicates. A separation needs more than this share
-# without a dependence.
+# A mark or an `adjacent` edge needs this share of the replicates.
 MIN_SUPPORT = 0.8

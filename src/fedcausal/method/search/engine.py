@@ -78,6 +78,7 @@ def _define_problem(tester: Tester, dictionary: Dictionary, settings: SearchSett
         correlations=tester.pool_correlations(0),
         is_observed=marginals.verdict != Verdict.UNTESTABLE,
         marginals=marginals,
+        min_effect=settings.thresholds.min_effect,
         max_depth=MAX_GIVEN_COUNT if settings.max_depth is None else min(settings.max_depth, MAX_GIVEN_COUNT),
         allows_confounding=settings.algorithm != "pc",
     )

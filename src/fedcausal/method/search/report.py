@@ -6,7 +6,7 @@ from itertools import groupby, islice
 import numpy as np
 
 from fedcausal.method.covariances import Indices
-from fedcausal.method.parameters import MIN_SUPPORT
+from fedcausal.method.parameters import MIN_SUPPORT, NOTABLE_Z
 from fedcausal.method.search.determinism import list_determined_groups
 from fedcausal.method.search.driver import Driver
 from fedcausal.method.search.facts import plan_comparisons
@@ -47,9 +47,12 @@ class Reporter:
         """`support` is reported, and `deciding` is compared with the thresholds."""
         self._names, self._run, self._support, self._driver = names, run, support, driver
         self._skeleton, self._orientation = run.skeleton, run.orientation
-        # A separation is withheld if most replicates lack it, or if too many of them show a dependence.
-        is_disputed = (deciding.listed > 0.5) | (1 - deciding.dependent <= MIN_SUPPORT)
+        # A separation is withheld if most replicates lack it, or if any finds every test dependent.
+        is_disputed = (deciding.listed > 0.5) | (deciding.dependent > 0)
         self._is_listed = run.skeleton.is_edge | (run.skeleton.problem.is_observed & is_disputed)
+        weakest = run.skeleton.weakest.outcomes
+        excesses = weakest.effect_lower - run.skeleton.problem.min_effect
+        self._is_borderline = excesses < NOTABLE_Z * weakest.noise_error
         self._published = select_marks(run.orientation, deciding)
 
     def create_result(self) -> SearchResult:
@@ -140,8 +143,10 @@ class Reporter:
             reason = f"no site holds the pair together with {self._names[self._run.obstacles[x, y]]}"
         elif support < MIN_SUPPORT:
             reason, doubtful_test = "too many replicates find no dependence", weakest_test
+        elif self._is_borderline[x, y]:
+            reason, doubtful_test = "another draw of the privacy noise could separate the pair", weakest_test
         grade: Grade = (
-            "probable" if support >= MIN_SUPPORT else "possible" if support > 1 - MIN_SUPPORT else "doubtful"
+            "probable" if support >= MIN_SUPPORT else "possible" if 1 - support < MIN_SUPPORT else "doubtful"
         )
         source_mark, source_reason, source_leaning, source_support = self._describe_end(y, x)
         target_mark, target_reason, target_leaning, target_support = self._describe_end(x, y)

@@ -81,7 +81,9 @@ def apply_row_level_tests(skeleton: Skeleton, keys: Sequence[RowLevelKey], outco
     # Where a test has the power to remove an edge, another draw of its noise might.
     is_contrary &= (2 * outcomes.effect < shown) | (limits > 0) & ~outcomes.is_significant
     is_removed = is_contrary & (outcomes.verdict == Verdict.INDEPENDENT)
-    is_removed &= outcomes.effect < np.minimum(shown / 2, limits)
+    is_removed &= (outcomes.effect < np.minimum(shown / 2, limits)) & ~skeleton.find_remainders(
+        x, y, outcomes
+    )
     is_removed &= ~_find_mutual_removals(keys, is_removed)
     is_tighter = (outcomes.verdict == Verdict.INDEPENDENT) & (outcomes.effect_upper < weakest.effect_upper)
     is_removed |= is_tighter & ~is_edge

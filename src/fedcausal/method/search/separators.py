@@ -103,7 +103,7 @@ def _decode_sets(entries: Indices, word_count: int) -> tuple[Indices, Indices, S
     return pairs[0], pairs[1], sets
 
 
-@compile_cached()
+@compile_cached(error_model="numpy")
 def _find_obstacles(
     graph: Graph,
     ancestry: Ancestry,
@@ -122,6 +122,12 @@ def _find_obstacles(
     lacking = np.full((2, size, size), NO_OBSTACLE, np.int16)
     for y in range(size):
         members, previous = list_possible_d_sep(graph, y, allows_confounding)
+        # Each collider on a member's path to y can induce twice the product of its associations.
+        links = associations[y].copy()
+        for member in members:
+            if previous[member] != y:
+                induced = 2 * associations[member, previous[member]] * links[previous[member]]
+                links[member] = max(links[member], min(induced, 1.0))
         for x in graph.heads[graph.starts[y] : graph.starts[y + 1]]:
             for has_spouses in range(2):
                 needed, obstacle = [0][:0], NO_OBSTACLE
@@ -132,16 +138,15 @@ def _find_obstacles(
                     )
                     if member == x or previous[member] == x:
                         continue
-                    if is_parent:
-                        if _may_explain(graph, associations, effects[x, y], member, x, y):
-                            needed.append(member)
-                    elif has_spouses and allows_confounding and is_spouse:
+                    if (is_parent or (has_spouses and allows_confounding and is_spouse)) and _may_explain(
+                        graph, associations, effects[x, y] / links[member], member, x, y
+                    ):
                         needed.append(member)
                 for other in range(size):
                     if (
                         is_unobserved[y, other]
                         and not ancestry.is_known[y, other]
-                        and _may_explain(graph, associations, effects[x, y], other, x, y)
+                        and _may_explain(graph, associations, effects[x, y] / links[other], other, x, y)
                     ):
                         obstacle = other
                         break
@@ -167,19 +172,18 @@ def _find_obstacles(
 
 @compile_shared_subroutine
 def _may_explain(
-    graph: Graph, associations: NDArray[np.float32], effect: float, member: int, x: int, y: int
+    graph: Graph, associations: NDArray[np.float32], ratio: float, member: int, x: int, y: int
 ) -> bool:
-    """A parent of y explains an effect only up to the product of its associations with y and with x.
+    """A member explains an effect only up to the product of its associations with y and with x.
 
-    That with x may arise only given another parent. The factor 4 allows for the residual variances.
+    `ratio` is the effect over the former. That with x may arise only given another parent. The factor 4 allows for the residual variances.
     """
-    limit = 4 * associations[member, y]
-    if limit * associations[member, x] > effect:
+    if 4 * associations[member, x] > ratio:
         return True
     for other in graph.heads[graph.starts[y] : graph.starts[y + 1]]:
         is_collider = graph.marks[y, other] != ARROW and graph.marks[x, other] != TAIL
         # The partial correlation that a collider induces is at most twice this product, up to 0.7 each.
         induced = 2 * associations[member, other] * associations[other, x]
-        if is_collider and other not in (x, member) and limit * induced > effect:
+        if is_collider and other not in (x, member) and 4 * induced > ratio:
             return True
     return False

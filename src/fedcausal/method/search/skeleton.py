@@ -9,7 +9,12 @@ from numpy.typing import NDArray
 
 from fedcausal.graph.bitsets import count_words
 from fedcausal.method.covariances import Indices
-from fedcausal.method.parameters import MAX_CHANCE_CANCELLATION, MAX_PROPOSED_BOUND, POWER_LOSS_RATIO
+from fedcausal.method.parameters import (
+    MAX_CHANCE_CANCELLATION,
+    MAX_PROPOSED_BOUND,
+    MIN_PROPOSED_EFFECT,
+    POWER_LOSS_RATIO,
+)
 from fedcausal.method.search.knowledge import IndexedKnowledge
 from fedcausal.method.search.order import Proposal
 from fedcausal.method.search.sets import Sets, SiteCoverage, convert_to_rows, create_singletons
@@ -41,6 +46,7 @@ class Problem:
     # The pairs of `variables` whose unconditional test is defined, and that test.
     is_observed: NDArray[np.bool_]
     marginals: TestOutcomes
+    min_effect: float
     max_depth: int
     allows_confounding: bool
 
@@ -134,30 +140,35 @@ class Skeleton:
     def is_separated(self) -> NDArray[np.bool_]:
         return self.problem.is_observed & ~self.is_edge
 
-    def record_tests(
-        self, x: Indices, y: Indices, sets: Sets, outcomes: TestOutcomes, method: Method = Method.MOMENT
-    ) -> None:
-        """Remove the edges that a test separates, unless they are required. All pairs must be edges."""
+    def find_remainders(self, x: Indices, y: Indices, outcomes: TestOutcomes) -> NDArray[np.bool_]:
+        """Return which tests of a proposed edge leave an effect that only a margin or a bias bound excuses."""
+        return self.is_proposed[x, y] & (
+            2 * outcomes.effect > np.maximum(4 * outcomes.error, MIN_PROPOSED_EFFECT)
+        )
+
+    def record_tests(self, x: Indices, y: Indices, sets: Sets, outcomes: TestOutcomes) -> None:
+        """Remove the edges that a moment test separates, unless they are required. All pairs must be edges."""
         # A moment test cannot refute a dependence that a row-level test has shown.
-        rows = np.flatnonzero(self.weakest.methods[order_pairs(x, y)] <= method)
+        rows = np.flatnonzero(self.weakest.methods[order_pairs(x, y)] == Method.MOMENT)
         x, y, sets, outcomes = x[rows], y[rows], sets[rows], outcomes.select_rows(rows)
         previous = self.weakest.get_tests(x, y)[1]
         shown = np.where(previous.verdict == Verdict.DEPENDENT, previous.effect, np.inf)
         # A separation needs the power to see the dependence that the pair has shown. A proposed edge needs
         # more: one of its sets lands near 0 by chance with a probability of about the bound over the effect.
-        is_proposed = self.is_proposed[x, y] & (method == Method.MOMENT)
+        is_proposed = self.is_proposed[x, y]
         limits = shown * np.where(is_proposed, MAX_CHANCE_CANCELLATION, POWER_LOSS_RATIO)
         # The empty set is not the best of several, so it has fewer chances.
         limits[is_proposed & ~sets.any(axis=1)] *= 2
         limits[is_proposed & (shown == np.inf)] = MAX_PROPOSED_BOUND
-        is_weak = (outcomes.verdict == Verdict.INDEPENDENT) & (outcomes.effect_upper > limits)
+        is_weak = (outcomes.effect_upper > limits) | self.find_remainders(x, y, outcomes)
+        is_weak &= outcomes.verdict == Verdict.INDEPENDENT
         verdicts = np.where(is_weak, np.uint8(Verdict.INCONCLUSIVE), outcomes.verdict)
         weighed = outcomes._replace(verdict=verdicts)
         ranks = _rank_outcomes(weighed)
         rows = select_least(x, y, ranks)
         is_weaker = ranks[rows] < _rank_outcomes(previous.select_rows(rows))
         rows = rows[is_weaker | ~self.weakest.is_set[order_pairs(x[rows], y[rows])]]
-        self.weakest.store_tests(x[rows], y[rows], sets[rows], weighed.select_rows(rows), method)
+        self.weakest.store_tests(x[rows], y[rows], sets[rows], weighed.select_rows(rows))
         rows = rows[(verdicts[rows] == Verdict.INDEPENDENT) & ~self.is_required[x[rows], y[rows]]]
         self.is_edge[x[rows], y[rows]] = self.is_edge[y[rows], x[rows]] = False
         # After a dependence, only a test with under half of it is a reason for doubt.
@@ -165,7 +176,7 @@ class Skeleton:
         is_doubtful = (verdicts >= Verdict.INCONCLUSIVE) & (is_contrary | (shown == np.inf))
         rows = np.flatnonzero(is_doubtful & self.is_edge[x, y])
         rows = rows[select_least(x[rows], y[rows], outcomes.effect_upper[rows])]
-        self.doubtful.store_tests(x[rows], y[rows], sets[rows], outcomes.select_rows(rows), method)
+        self.doubtful.store_tests(x[rows], y[rows], sets[rows], outcomes.select_rows(rows))
 
     def record_separations(self, x: Indices, y: Indices, sets: Sets, outcomes: TestOutcomes) -> None:
         """Record only the independent tests, of sets that say nothing by leaving a dependence."""
