@@ -12,6 +12,7 @@ from fedcausal.method.covariances import Indices
 from fedcausal.method.parameters import NOTABLE_Z
 from fedcausal.method.search.sets import Sets, convert_to_rows, count_members
 from fedcausal.method.search.skeleton import PairTests, Request, Skeleton, Steps, order_pairs, select_least
+from fedcausal.protocol.rowlevel_queries import MAX_CONDITIONER_COUNT
 from fedcausal.protocol.tester import Method, TestOutcomes, Verdict, create_batch
 
 
@@ -48,13 +49,15 @@ def request_keys(keys: Sequence[RowLevelKey], variable_count: int, method: Metho
 def _store_keys(
     tests: PairTests, keys: Sequence[RowLevelKey], outcomes: TestOutcomes, is_stored: NDArray[np.bool_]
 ) -> tuple[Indices, Indices]:
-    """Store one selected test for each pair: the weakest, or the smallest separator. Return those pairs."""
+    """Store one selected test for each pair, and return those pairs.
+
+    That is the weakest dependent test, or the smallest set that leaves no trace of an effect.
+    """
     x, y, sets = _convert_keys(keys, len(tests.is_set))
     rows = np.flatnonzero(is_stored)
+    sizes = count_members(sets) + (MAX_CONDITIONER_COUNT + 1) * (outcomes.effect > 2 * outcomes.error)
     ranks = np.where(
-        outcomes.verdict == Verdict.DEPENDENT,
-        outcomes.effect_lower,
-        outcomes.effect_upper + count_members(sets),
+        outcomes.verdict == Verdict.DEPENDENT, outcomes.effect_lower, outcomes.effect_upper + sizes
     )
     rows = rows[select_least(x[rows], y[rows], ranks[rows])]
     tests.store_tests(x[rows], y[rows], sets[rows], outcomes.select_rows(rows), Method.ROW_LEVEL)
