@@ -141,35 +141,26 @@ class AdjustmentProblem:
         # Every variable of an open path is an ancestor of x, of y or of a given variable.
         allowed = self._ancestors & ~(1 << x)
         opened = graph.find_possible_ancestors(given)
-        # The steps that have been taken from each variable, and the step before each step.
-        visited = defaultdict(int, {x: graph.neighbors[x] & allowed & ~self._first_steps})
-        previous: dict[tuple[int, int], tuple[int, int] | None] = {
-            (x, n): None for n in iterate_members(visited[x])
-        }
-        steps = list(previous)
-        for step in steps:
-            origin, node = step
-            if node == y:
-                return _trace_walk(step, previous)
-            successors = 0
-            if opened >> node & 1 and not graph.tails[node] >> origin & 1:
-                successors |= ~graph.tails[node] & ~graph.noncolliders.get(step, 0)
-            if not given >> node & 1:
-                successors |= ~graph.arrows[node] if graph.arrows[node] >> origin & 1 else -1
-            successors &= graph.neighbors[node] & allowed & ~visited[node] & ~(1 << origin)
-            visited[node] |= successors
-            for successor in iterate_members(successors):
-                previous[node, successor] = step
-                steps.append((node, successor))
+        # For each variable, the steps from it that have not been taken. Without any, it needs no further visit.
+        untaken: dict[int, int] = {}
+        # Each entry is a walk, and the variables that its last one steps to.
+        queue: list[tuple[tuple[int, ...], int]] = [((x,), graph.neighbors[x] & allowed & ~self._first_steps)]
+        unfinished = allowed
+        for walk, nodes in queue:
+            origin = walk[-1]
+            if nodes >> y & 1:
+                return [*walk, y]
+            for node in iterate_members(nodes & unfinished):
+                as_collider = ~graph.tails[node] if opened >> node & 1 else 0
+                as_noncollider = 0 if given >> node & 1 else -1
+                steps = untaken.get(node, graph.neighbors[node] & allowed & (as_collider | as_noncollider))
+                if graph.tails[node] >> origin & 1:
+                    as_collider = 0
+                if graph.arrows[node] >> origin & 1:
+                    as_noncollider &= ~graph.arrows[node]
+                as_collider &= ~graph.noncolliders.get((origin, node), 0)
+                if successors := steps & (as_collider | as_noncollider) & ~(1 << origin):
+                    queue.append(((*walk, node), successors))
+                untaken[node] = steps & ~successors
+                unfinished ^= (not untaken[node]) << node
         return None
-
-
-def _trace_walk(
-    last_step: tuple[int, int], previous: dict[tuple[int, int], tuple[int, int] | None]
-) -> list[int]:
-    walk, step = [last_step[1]], previous[last_step]
-    walk.append(last_step[0])
-    while step:
-        walk.append(step[0])
-        step = previous[step]
-    return walk[::-1]
