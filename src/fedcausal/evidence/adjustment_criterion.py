@@ -141,7 +141,7 @@ class AdjustmentProblem:
         # Every variable of an open path is an ancestor of x, of y or of a given variable.
         allowed = self._ancestors & ~(1 << x)
         opened = graph.find_possible_ancestors(given)
-        # For each variable, the steps from it that have not been taken. Without any, it needs no further visit.
+        # For each variable, the steps from it that are not taken yet. Without any, it needs no visit.
         untaken: dict[int, int] = {}
         # Each entry is a walk, and the variables that its last one steps to.
         queue: list[tuple[tuple[int, ...], int]] = [((x,), graph.neighbors[x] & allowed & ~self._first_steps)]
