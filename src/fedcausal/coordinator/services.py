@@ -29,7 +29,7 @@ _EXPORT_TASK_COUNT = 2
 _WARM_UP_INTERVAL = 0.5
 _FOLLOW_INTERVAL = 0.1
 # Seconds after a publication. A cluster that stops after one search never pays for the preload.
-_PRELOAD_DELAY = 5.0
+_PRELOAD_DELAY = 30.0
 _SEGMENT_LOOKUP_COUNT = 8
 # A read of more tests than this is a bulk read.
 _MAX_INTERACTIVE_TEST_COUNT = 100
