@@ -94,3 +94,22 @@ and without the rule 11 sites of 6,000 rows had 19 false dependences in place of
 
 Without noise, 254 of 310 edges were unresolved. The test decided only 23 of those: 21 inconclusive and 2 untestable. One pair that no wave holds left 101 unresolved, 87 had an independent test that
 might be a cancellation, and 43 had replicates that disagreed. With noise, a wave has an error of 0.035 on each correlation, which no estimator removes.
+
+## All changes together
+
+With the search of 0.2.0, on tuning seeds. The first two rows are without row-level tests.
+
+| | 0.2.0 | With the new bound, noise model and scaling |
+|---|---|---|
+| `registry`, seeds 1 and 2: F1 | 0.921, 0.893 | 0.931, 0.930 |
+| The same: marks stated | 56%, 52% | 63%, 63% |
+| `accuracy`, seed 1: mean F1 of 24 scenarios | 0.997 | 0.996 |
+| `weak_effects`, six seeds, without row-level tests | 0.986 | 0.984 |
+| `moment_null`, 10,000 and 100,000 rows: rejected of 9,070; detected of 3,420; unresolved nulls | 2; 2,997; 187 | 2; 3,031; 118 |
+| `shifted_studies`, 972 searches: false `adjacent` edges | 0 | 0 |
+| `independent_accuracy`, seed 1001: false, missed, wrong marks | 21, 94, 19 | 19, 93, 19 |
+| sempler, three seeds: F1 | 0.785, 0.958, 0.973 | 0.781, 0.958, 0.973 |
+| `dense_graphs`, 100 variables: F1 | 0.998, 1.000, 0.996 | The same |
+
+Weak effects pay for the larger weight of interactions. At 0.25 and 0.3, `registry` has 102 and 74 false dependences in place of 57, and 12 and 5 fewer lost edges.
+Given the true parents, 148 of its 3,413 edges are still not dependent. In the lists that we read, most touch a rare condition or a correlated block.
