@@ -24,6 +24,7 @@ from tests.evidence.test_verification import get_problems, rewrite_members
 from tests.formats.create_fixture import ADDRESSES
 from tests.system.studies import list_charges, read_graph, run_fedcausal
 
+EARLIER_COMMITS = {"0.1.0": "5bd2c7f", "0.2.0": "b5d498b"}
 RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in Path(__file__).parent.glob("*.tar.xz"))
 
 
@@ -77,11 +78,12 @@ def test_stored_results_and_backups_are_readable(tmp_path, release):
     )
 
 
-def test_bundle_of_an_earlier_release_is_incomplete_and_names_that_release(tmp_path):
-    extract_fixture("0.1.0", tmp_path)
+@pytest.mark.parametrize(("release", "commit"), EARLIER_COMMITS.items())
+def test_bundle_of_an_earlier_release_is_incomplete_and_names_that_release(tmp_path, release, commit):
+    extract_fixture(release, tmp_path)
     result = run_command("verify", tmp_path / "results", "--json")
     report = json.loads(result.stdout)
-    assert result.exit_code == 7 and "commit 5bd2c7f" in report["conclusion"]
+    assert result.exit_code == 7 and f"commit {commit}" in report["conclusion"]
     unchecked = {
         check["name"]: check["outcome"] for check in report["checks"] if check["outcome"] != "passed"
     }
@@ -109,8 +111,9 @@ def change_effect(members):
     ("alter_members", "check"),
     [(flip_answer_bit, "signatures"), (remove_edge, "citations"), (change_effect, "citations")],
 )
-def test_altered_bundle_of_an_earlier_release_fails(tmp_path, alter_members, check):
-    extract_fixture("0.1.0", tmp_path)
+@pytest.mark.parametrize("release", EARLIER_COMMITS)
+def test_altered_bundle_of_an_earlier_release_fails(tmp_path, release, alter_members, check):
+    extract_fixture(release, tmp_path)
     path = tmp_path / "results" / "evidence.zip"
     members = read_members(path)
     changes, manifest = alter_members(members), json.loads(members["manifest.json"])
@@ -121,15 +124,16 @@ def test_altered_bundle_of_an_earlier_release_fails(tmp_path, alter_members, che
     assert list(get_problems(path)) == [check] and run_command("verify", path).exit_code == 1
 
 
-def test_graph_of_an_earlier_release_shows_stored_values_only(tmp_path):
-    graph = extract_fixture("0.1.0", tmp_path)
+@pytest.mark.parametrize(("release", "commit"), EARLIER_COMMITS.items())
+def test_graph_of_an_earlier_release_shows_stored_values_only(tmp_path, release, commit):
+    graph = extract_fixture(release, tmp_path)
     local_graph, edge = LocalGraph(tmp_path / "results"), graph.edges[0]
     with BundleReader(local_graph.bundle_path) as bundle:
         explanation = PairExplainer(graph, load_inspector(bundle)).explain_pair(edge.source, edge.target)
     assert explanation == local_graph.explainer.explain_pair(edge.source, edge.target)
     assert [(test.summary, test.site_effects) for test in explanation.tests] == [(edge.weakest_test, ())]
-    assert not explanation.effects and not explanation.stability and "5bd2c7f" in explanation.notices[0]
+    assert not explanation.effects and not explanation.stability and commit in explanation.notices[0]
     pair = [edge.source, edge.target, "--graph"]
     for arguments in (["test", *pair], ["effect", *pair], ["graph", "stability"]):
         result = run_command(*arguments, tmp_path / "results")
-        assert result.exit_code == 2 and "5bd2c7f" in result.stderr
+        assert result.exit_code == 2 and commit in result.stderr

@@ -11,9 +11,9 @@ from fedcausal.protocol.encoding import compute_digest, encode_canonical
 
 # Increment when an answer's bytes can change for the same data. It is part of every cohort id, so the
 # next search is charged like a refresh. Increment TEST_CODE_VERSION with it, which retires stored rosters.
-ANSWER_CODE_VERSION = 2
+ANSWER_CODE_VERSION = 3
 # Increment when a test's record, or the graph, can change for the same answers. That costs no budget.
-TEST_CODE_VERSION = 2
+TEST_CODE_VERSION = 3
 
 
 class NoisePlan(msgspec.Struct, frozen=True):

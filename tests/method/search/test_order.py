@@ -14,7 +14,7 @@ def propose_for_weights(weights, observed_count=None, order=None, must_precede=N
     count = observed_count or len(weights)
     return propose_order(
         create_gaussian_tester(weights, count).pool_correlations(0),
-        np.arange(count) if order is None else np.array(order),
+        [np.arange(count) if order is None else np.array(order)],
         np.zeros((count, count), bool) if must_precede is None else must_precede,
         False,
     )
@@ -61,7 +61,7 @@ def test_correlation_within_its_error_proposes_no_parent(error, edge_count):
     matrix[[0, 1], [1, 0]], errors[[0, 1], [1, 0]] = 0.2 * (error < np.inf), error
 
     proposal = propose_order(
-        Correlations(np.arange(7), matrix, errors), np.arange(6), np.zeros((6, 6), bool), False
+        Correlations(np.arange(7), matrix, errors), [np.arange(6)], np.zeros((6, 6), bool), False
     )
 
     assert proposal.is_parent.sum() == edge_count
@@ -73,7 +73,7 @@ def test_any_feature_of_a_variable_makes_it_a_neighbor():
 
     proposal = propose_order(
         Correlations(np.array([0, 3, 4, 5]), matrix, np.zeros((5, 5))),
-        np.arange(3),
+        [np.arange(3)],
         np.zeros((3, 3), bool),
         False,
     )

@@ -6,6 +6,7 @@ import pytest
 
 from fedcausal.method.search.support import REPLICATE_COUNT
 from fedcausal.protocol.settings import Knowledge
+from fedcausal.protocol.tester import Verdict
 from tests.method.search.cases import create_oracle, format_edges, run_search
 
 
@@ -83,14 +84,55 @@ def test_edge_that_only_overlap_leaves_unresolved_is_probable():
     assert {(edge.status, edge.grade) for edge in edges} == {("unresolved", "probable")}
 
 
-@pytest.mark.parametrize(("switched_share", "is_borderline"), [(0.0, False), (0.15, True)])
-def test_separation_that_some_replicates_lack_is_borderline(switched_share, is_borderline):
-    (separation,) = search_switched("a b", "a>b", switched_share).separated
+@dataclass
+class WrappedOracle:
+    oracle: object
+
+    def __getattr__(self, name):
+        return getattr(self.oracle, name)
+
+
+class InconclusiveOracle(WrappedOracle):
+    def run_tests(self, batch):
+        outcomes = self.oracle.run_tests(batch)
+        outcomes.verdict[:] = Verdict.INCONCLUSIVE
+        return outcomes
+
+
+@pytest.mark.parametrize(("switched_count", "is_borderline"), [(0, False), (1, True), (10, True)])
+def test_separation_that_some_replicates_cannot_decide_is_borderline(switched_count, is_borderline):
+    oracle, names = create_oracle("a b")
+
+    (separation,) = run_search(
+        SwitchedOracle(oracle, InconclusiveOracle(oracle), switched_count), names
+    ).separated
 
     assert separation.borderline == is_borderline
 
 
-def test_separation_with_too_little_support_is_not_published():
-    result = search_switched("a b", "a>b", 0.2)
+def test_separation_that_most_replicates_cannot_decide_is_not_published():
+    oracle, names = create_oracle("a b")
+
+    result = run_search(SwitchedOracle(oracle, InconclusiveOracle(oracle), 11), names)
 
     assert (format_edges(result.edges), result.separated) == ({"a o?o b"}, ())
+
+
+def test_separation_that_one_replicate_reverses_is_not_published():
+    result = search_switched("a b", "a>b", 1 / REPLICATE_COUNT)
+
+    assert (format_edges(result.edges), result.separated) == ({"a o?o b"}, ())
+
+
+@pytest.mark.parametrize(("noise_error", "status"), [(0.1, "adjacent"), (0.2, "unresolved")])
+def test_edge_that_another_draw_of_the_noise_could_separate_is_unresolved(noise_error, status):
+    class NoisyOracle(WrappedOracle):
+        def run_tests(self, batch, replicates):
+            outcomes = self.oracle.run_tests(batch)
+            return outcomes._replace(noise_error=outcomes.noise_error + noise_error)
+
+    oracle, names = create_oracle("a>b")
+
+    (edge,) = run_search(NoisyOracle(oracle), names).edges
+
+    assert (edge.status, edge.support) == (status, 1)

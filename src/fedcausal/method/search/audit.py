@@ -22,7 +22,7 @@ from fedcausal.method.search.skeleton import (
     request_tests,
     select_least_in_groups,
 )
-from fedcausal.protocol.tester import Method, Verdict
+from fedcausal.protocol.tester import Verdict
 
 _MAX_MEMBER_COUNT = 8
 _MAX_STEP_COUNT = 5
@@ -36,7 +36,7 @@ def audit_edges(run: Run, supported: Graph) -> Steps[None]:
     """
     skeleton, problem, weakest = run.skeleton, run.skeleton.problem, run.skeleton.weakest.outcomes
     is_imprecise = weakest.effect_upper > (1 + MIN_AUDITED_MARGIN) * weakest.effect
-    is_open = run.is_certain & ~skeleton.is_required & (skeleton.weakest.methods == Method.MOMENT)
+    is_open = run.is_certain & ~skeleton.is_required & ~skeleton.is_restored
     x, y = list_pairs(is_open & is_imprecise)
     sets = skeleton.weakest.sets[x, y]
     ancestry = find_ancestry(supported, problem.knowledge.may_precede)

@@ -30,7 +30,7 @@ def resume_draft(problem: Problem, baseline: Baseline) -> Steps[Draft]:
     """Like `draft_graph`. The order is the baseline's; the proposed edges follow the current correlations."""
     _check_baseline(problem, baseline)
     size, order = len(problem.is_observed), np.array(baseline.state.order, np.int64)
-    proposal = propose_order(problem.correlations, order, problem.knowledge.must_precede, is_near_best=True)
+    proposal = propose_order(problem.correlations, [order], problem.knowledge.must_precede, is_near_best=True)
     skeleton = Skeleton(problem, Proposal(order, proposal.is_parent))
     sets = pack_words(_mark_members([given for given, _ in baseline.separators], size))
     sets = sets.repeat([len(pairs) // 2 for _, pairs in baseline.separators], axis=0)

@@ -5,6 +5,8 @@ grow-shrink search selects among earlier features, plus a penalty for each paren
 to its best position (Andrews et al., NeurIPS 2023). See journal/order-search.md.
 """
 
+import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -29,9 +31,9 @@ class Proposal(NamedTuple):
 
 
 def propose_order(
-    correlations: Correlations, order: Indices, must_precede: NDArray[np.bool_], is_near_best: bool
+    correlations: Correlations, orders: Sequence[Indices], must_precede: NDArray[np.bool_], is_near_best: bool
 ) -> Proposal:
-    """Improve `order`, which lists the variables of the search and agrees with `must_precede`."""
+    """Improve each of `orders`, which list the variables and obey `must_precede`. Return the best."""
     starts, matrix, errors = correlations
     variances = np.where(errors < np.inf, errors, 1.0) ** 2
     # A ridge keeps noisy and nearly singular correlations positive definite on small sets.
@@ -45,15 +47,19 @@ def propose_order(
     )
     gains = 1 / np.sqrt(np.maximum(1 - squares.max(axis=1), MIN_RESIDUAL_VARIANCE))
     penalties = MIN_PROPOSED_EFFECT**2 + PROPOSAL_Z**2 * variances * np.outer(gains, gains)
-    order, is_ordered = order.copy(), must_precede | must_precede.T
+    is_ordered = must_precede | must_precede.T
     owners = np.repeat(np.arange(len(starts) - 1), np.diff(starts))
     model = Model(starts, matrix + np.diag(ridges), penalties, ridges / 2)
-    # A poor order needs many weak edges. Strong edges alone come close to the best at a tenth of the cost.
-    for factor in () if is_near_best else (4, 2):
-        coarse = model._replace(penalties=penalties + (factor * MIN_PROPOSED_EFFECT) ** 2)
-        _search_order(coarse, order, is_ordered, owners, create_fits(model), 1)
-    fits, is_parent = create_fits(model), np.zeros_like(must_precede)
-    _search_order(model, order, is_ordered, owners, fits, 1 if is_near_best else 3)
+    least_cost, is_parent = math.inf, np.zeros_like(must_precede)
+    for trial in map(np.copy, orders):
+        # A poor order needs many weak edges. Strong ones alone come close to the best at a tenth of the cost.
+        for factor in () if is_near_best else (4, 2):
+            coarse = model._replace(penalties=penalties + (factor * MIN_PROPOSED_EFFECT) ** 2)
+            _search_order(coarse, trial, is_ordered, owners, create_fits(model), 1)
+        trial_fits = create_fits(model)
+        _search_order(model, trial, is_ordered, owners, trial_fits, 1 if is_near_best else 3)
+        if (cost := math.fsum(trial_fits.costs[: len(matrix)])) < least_cost - MIN_PROPOSED_EFFECT**2 / 4:
+            least_cost, order, fits = cost, trial, trial_fits
     features, parents = np.nonzero(fits.roles[: len(matrix)] == PARENT)
     is_parent[owners[features], owners[parents]] = True
     np.fill_diagonal(is_parent, False)

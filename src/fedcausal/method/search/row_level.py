@@ -84,9 +84,8 @@ def apply_row_level_tests(skeleton: Skeleton, keys: Sequence[RowLevelKey], outco
     # Where a test has the power to remove an edge, another draw of its noise might.
     is_contrary &= (2 * outcomes.effect < shown) | (limits > 0) & ~outcomes.is_significant
     is_removed = is_contrary & (outcomes.verdict == Verdict.INDEPENDENT)
-    is_removed &= (outcomes.effect < np.minimum(shown / 2, limits)) & ~skeleton.find_remainders(
-        x, y, outcomes
-    )
+    is_removed &= outcomes.effect < np.minimum(shown / 2, limits)
+    is_removed &= ~skeleton.find_remainders(x, y, outcomes)
     is_removed &= ~_find_mutual_removals(keys, is_removed)
     is_tighter = (outcomes.verdict == Verdict.INDEPENDENT) & (outcomes.effect_upper < weakest.effect_upper)
     is_removed |= is_tighter & ~is_edge
@@ -100,9 +99,9 @@ def apply_row_level_tests(skeleton: Skeleton, keys: Sequence[RowLevelKey], outco
     is_settled &= (skeleton.doubtful.get_tests(x, y)[0] == sets).all(axis=1)
     skeleton.doubtful.is_set[order_pairs(x[is_settled], y[is_settled])] = False
     is_weaker = (weakest.verdict != Verdict.DEPENDENT) | (outcomes.effect_lower < weakest.effect_lower)
-    _set_edges(
-        skeleton, _store_keys(skeleton.weakest, keys, outcomes, is_restored | is_settled & is_weaker), True
-    )
+    is_stored = is_restored | is_settled & is_weaker
+    _set_edges(skeleton, _store_keys(skeleton.weakest, keys, outcomes, is_stored), True)
+    skeleton.is_restored[order_pairs(x[is_restored], y[is_restored])] = True
     _store_keys(skeleton.doubtful, keys, outcomes, is_contrary)
     _set_edges(skeleton, _store_keys(skeleton.weakest, keys, outcomes, is_removed), False)
 
@@ -132,6 +131,7 @@ def repeat_row_level_tests(skeleton: Skeleton, original: Skeleton) -> Steps[None
             _store_keys(skeleton.doubtful, keys, outcomes, ~is_dependent)
             continue
         skeleton.doubtful.is_set[x[is_dependent], y[is_dependent]] = False
+        skeleton.is_restored[x, y] = is_dependent & original.is_restored[x, y]
         _set_edges(skeleton, _store_keys(skeleton.weakest, keys, outcomes, is_dependent), True)
         is_removed = ~original.is_edge[x, y] & (outcomes.verdict == Verdict.INDEPENDENT)
         _set_edges(skeleton, _store_keys(skeleton.weakest, keys, outcomes, is_removed), False)

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.method.covariances import Indices
+from fedcausal.method.randomness import draw_keys
 from fedcausal.method.search.facts import (
     Facts,
     decide_triples,
@@ -21,6 +22,9 @@ from fedcausal.method.search.row_level import repeat_row_level_tests
 from fedcausal.method.search.separators import NO_OBSTACLE, find_obstacles, remove_edges
 from fedcausal.method.search.skeleton import Problem, Skeleton, Steps
 from fedcausal.protocol.tester import Correlations
+
+# One start of the order search can end in a local optimum, which another draw of the noise would not reach.
+_START_COUNT = 4
 
 
 class Draft(NamedTuple):
@@ -42,8 +46,10 @@ class Run(NamedTuple):
 
 
 def draft_graph(problem: Problem) -> Steps[Draft]:
-    order = problem.knowledge.sort_variables(problem.variables[np.argsort(problem.ranks[problem.variables])])
-    proposal = propose_order(problem.correlations, order, problem.knowledge.must_precede, is_near_best=False)
+    ranks = problem.ranks[problem.variables]
+    keys = [ranks, -ranks, *(draw_keys(start, ranks) for start in range(2, _START_COUNT))]
+    orders = [problem.knowledge.sort_variables(problem.variables[np.argsort(key)]) for key in keys]
+    proposal = propose_order(problem.correlations, orders, problem.knowledge.must_precede, is_near_best=False)
     skeleton = Skeleton(problem, proposal)
     is_parent = yield from test_parents(skeleton, proposal)
     return Draft(skeleton, proposal.order, is_parent, *(yield from remove_edges(skeleton, is_parent)))
@@ -53,7 +59,7 @@ def replicate_draft(original: Draft, correlations: Correlations) -> Steps[Draft]
     """Draft a replicate, starting from the order, the separating sets and the parents of `original`."""
     problem = original.skeleton.problem
     order, is_parent = propose_order(
-        correlations, original.order, problem.knowledge.must_precede, is_near_best=True
+        correlations, [original.order], problem.knowledge.must_precede, is_near_best=True
     )
     skeleton = Skeleton(problem, Proposal(order, is_parent))
     yield from repeat_separations(skeleton, original.skeleton)

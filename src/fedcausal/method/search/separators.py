@@ -176,7 +176,8 @@ def _may_explain(
 ) -> bool:
     """A member explains an effect only up to the product of its associations with y and with x.
 
-    `ratio` is the effect over the former. That with x may arise only given another parent. The factor 4 allows for the residual variances.
+    `ratio` is the effect over the former. The latter may arise only given another parent. The factor 4 allows
+    for the residual variances.
     """
     if 4 * associations[member, x] > ratio:
         return True

@@ -135,21 +135,22 @@ class Skeleton:
         self.weakest = PairTests(problem)
         # A test without a verdict whose set could separate the edge.
         self.doubtful = PairTests(problem)
+        # For x < y: a table shows a dependence that moments miss, so no moment test can refute it.
+        self.is_restored = np.zeros_like(self.is_edge)
 
     @property
     def is_separated(self) -> NDArray[np.bool_]:
         return self.problem.is_observed & ~self.is_edge
 
     def find_remainders(self, x: Indices, y: Indices, outcomes: TestOutcomes) -> NDArray[np.bool_]:
-        """Return which tests of a proposed edge leave an effect that only a margin or a bias bound excuses."""
+        """Return which tests of a proposed edge leave an effect that only their margin excuses."""
         return self.is_proposed[x, y] & (
             2 * outcomes.effect > np.maximum(4 * outcomes.error, MIN_PROPOSED_EFFECT)
         )
 
     def record_tests(self, x: Indices, y: Indices, sets: Sets, outcomes: TestOutcomes) -> None:
-        """Remove the edges that a moment test separates, unless they are required. All pairs must be edges."""
-        # A moment test cannot refute a dependence that a row-level test has shown.
-        rows = np.flatnonzero(self.weakest.methods[order_pairs(x, y)] == Method.MOMENT)
+        """Remove the edges that a moment test separates, unless required. All pairs must be edges."""
+        rows = np.flatnonzero(~self.is_restored[order_pairs(x, y)])
         x, y, sets, outcomes = x[rows], y[rows], sets[rows], outcomes.select_rows(rows)
         previous = self.weakest.get_tests(x, y)[1]
         shown = np.where(previous.verdict == Verdict.DEPENDENT, previous.effect, np.inf)
@@ -161,6 +162,8 @@ class Skeleton:
         limits[is_proposed & ~sets.any(axis=1)] *= 2
         limits[is_proposed & (shown == np.inf)] = MAX_PROPOSED_BOUND
         is_weak = (outcomes.effect_upper > limits) | self.find_remainders(x, y, outcomes)
+        # Leaving out a site does not refute a dependence that the sites share given another set.
+        is_weak |= outcomes.site_specific & (shown < np.inf)
         is_weak &= outcomes.verdict == Verdict.INDEPENDENT
         verdicts = np.where(is_weak, np.uint8(Verdict.INCONCLUSIVE), outcomes.verdict)
         weighed = outcomes._replace(verdict=verdicts)
@@ -175,6 +178,9 @@ class Skeleton:
         is_contrary = 2 * outcomes.effect < shown
         is_doubtful = (verdicts >= Verdict.INCONCLUSIVE) & (is_contrary | (shown == np.inf))
         rows = np.flatnonzero(is_doubtful & self.is_edge[x, y])
+        pairs = order_pairs(x[rows], y[rows])
+        is_tighter = outcomes.effect_upper[rows] < self.doubtful.outcomes.effect_upper[pairs]
+        rows = rows[is_tighter | ~self.doubtful.is_set[pairs]]
         rows = rows[select_least(x[rows], y[rows], outcomes.effect_upper[rows])]
         self.doubtful.store_tests(x[rows], y[rows], sets[rows], outcomes.select_rows(rows))
 

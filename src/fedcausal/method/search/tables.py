@@ -134,7 +134,7 @@ class TablePlanner:
                     members.append(int(neighbors[index]))
                     explained += float(paths[index])
             # Given one discrete variable, moments are exact.
-            is_restored = weakest.methods[min(x, y), max(x, y)] == Method.ROW_LEVEL
+            is_restored = skeleton.is_restored[min(x, y), max(x, y)]
             if len(members) >= 2 or (is_restored and self._compute_variance([x, y]) < math.inf):
                 urgency = float(effects[x, y]) / (explained**2 + MIN_PROPOSED_EFFECT)
                 yield urgency, Trial(x, y, frozenset(members))
