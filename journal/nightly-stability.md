@@ -42,7 +42,7 @@ records have quadrupled or a variable is new.
 
 **Cascades.** At 300 variables the marks still changed by up to 8% on some nights. Nearly all had a support of 1.0. A mark was credited to the first
 rule that gave it, and was withheld with that rule's premises, although other derivations existed: one arrowhead took 22 marks with it.
-Published marks are now derived again from supported marks alone (`restrict_orientation`). By itself that took a night's change from
+Published marks are now derived again from supported marks alone (`restrict_orientation`). By itself that took the first continued night's change from
 4.0% to 0.9%, and a first search from 1,745 to 1,878 marks, 99.5% of the arrowheads right in both.
 
 **Hysteresis.** Nights 1 to 68 at 100 variables, of which 60 had a new roster:
@@ -69,7 +69,7 @@ free the allowance, but a cohort that had paid for them could then run out. Over
 
 **The goal is missed on the first nights after a new search, and on most nights with a merge.** The first continued search repeats
 only the tests that the graph rests on, so doubts from discarded drafts end. A [merge](continual-release.md#merging) quadruples a site's
-precision, and stated marks rise by 11% in 12 nights; spreading that over more nights would be withholding evidence.
+precision, and stated marks rise by 11% in 12 nights; spreading that over more nights would be withholding evidence. At 100 variables, an earlier version changed 14% of the marks on one such night.
 
 Not counted above: about 1% of pairs a night move between `adjacent` and `unresolved`. Once, a newly usable variable at one site made 125 of 316
 `adjacent` edges unresolved overnight, because no site held it with them.
