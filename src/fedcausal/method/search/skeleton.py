@@ -90,8 +90,9 @@ class PairTests:
         self.outcomes.store_rows(pairs, outcomes)
 
     def get_tests(self, x: Indices, y: Indices) -> tuple[Sets, TestOutcomes]:
-        pairs = order_pairs(x, y)
-        return self.sets[pairs], TestOutcomes._make(column[pairs] for column in self.outcomes)
+        indices = np.ravel_multi_index(order_pairs(x, y), self.is_set.shape)
+        sets = self.sets.reshape(self.is_set.size, -1).take(indices, axis=0)
+        return sets, TestOutcomes._make(column.take(indices) for column in self.outcomes)
 
 
 def order_pairs(x: Indices, y: Indices) -> tuple[Indices, Indices]:
@@ -111,6 +112,8 @@ def select_least(x: Indices, y: Indices, values: NDArray[np.floating]) -> Indice
 
 
 def select_least_in_groups(groups: Indices, values: NDArray[np.floating]) -> Indices:
+    if (groups[1:] > groups[:-1]).all():
+        return np.arange(len(groups))
     rows = np.lexsort((values, groups))
     return rows[np.diff(groups[rows], prepend=-1) > 0]
 
