@@ -8,13 +8,17 @@ import multiprocessing
 import numpy as np
 
 from fedcausal.graph.formats.component_layout import draw_component
+from fedcausal.graph.oracle import SeparationOracle
+from fedcausal.method.matrices import find_ridges
 from fedcausal.method.search.candidates import Edges, find_ancestry, propose_separators
+from fedcausal.method.search.engine import search_graph
 from fedcausal.method.search.facts import NO_FACTS
 from fedcausal.method.search.order import propose_order
 from fedcausal.method.search.orientation import Premises, apply_premises, create_graph
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.tester import Correlations
 from fedcausal.runtime.arithmetic import compute_logarithm
 from fedcausal.simulation.reference import PooledSites, run_reference
@@ -42,12 +46,18 @@ def compile_row_level_kernels() -> None:
 
 def compile_order_and_layout() -> None:
     propose_order(_CORRELATIONS, np.arange(2), _NO_PAIRS, is_near_best=True)
+    find_ridges(_CORRELATIONS.matrix, 0.5)
     chain = np.eye(_NODE_COUNT, k=1, dtype=bool)
     draw_component(chain | chain.T, np.full((_NODE_COUNT, 2), 50.0))
 
 
 def compile_rules() -> None:
     apply_premises(_NO_PAIRS, NO_FACTS, Premises._make([_NO_PAIRS] * 5 + [True]), 0)
+    # A search with an oracle reaches the small kernels around them without waiting for the test's.
+    dag = np.eye(6, k=1, dtype=bool)
+    dag[0, 2] = dag[1, 4] = True
+    dictionary = Dictionary(tuple(Variable(name, "continuous") for name in "abcdef"))
+    search_graph(SeparationOracle(dag, np.ones((1, len(dag)), bool)), dictionary, SearchSettings())
 
 
 def compile_separators() -> None:
