@@ -45,7 +45,7 @@ def compile_row_level_kernels() -> None:
 
 
 def compile_order_and_layout() -> None:
-    propose_order(_CORRELATIONS, np.arange(2), _NO_PAIRS, is_near_best=True)
+    propose_order(_CORRELATIONS, [np.arange(2)], _NO_PAIRS, is_near_best=True)
     find_ridges(_CORRELATIONS.matrix, 0.5)
     chain = np.eye(_NODE_COUNT, k=1, dtype=bool)
     draw_component(chain | chain.T, np.full((_NODE_COUNT, 2), 50.0))
