@@ -78,7 +78,7 @@ def test_only_a_claim_that_the_baseline_lacks_needs_more_support(first, grown):
     baseline = replace(select_baseline(grown.roster, *first), edges=(0, 1), arrows=(0, 1), tails=())
 
     def shift_share(share):
-        return add_hysteresis(Support(*np.full((4, 6, 6), share)), baseline)
+        return add_hysteresis(Support(*np.full((5, 6, 6), share)), baseline)
 
     assert (shift_share(0.75).arrows < 0.8).all() and (shift_share(0.95).tails >= 0.8).all()
     assert np.argwhere(shift_share(0.9).arrows >= 0.8).tolist() == [[0, 1]]

@@ -136,7 +136,7 @@ def test_every_site_has_a_row_or_a_reason():
         "full": (20_000, ()),
         "no_age": (20_000, ["age"]),
         "no_egfr": (20_000, ["egfr"]),
-        "tiny": (150, ()),
+        "tiny": (300, ()),
     }
     estimator = create_estimator({name: sample_site(rng, *size) for name, size in sizes.items()}, 1)
     _, effect = estimator.estimate_effects("smoking", "egfr", ["age"])

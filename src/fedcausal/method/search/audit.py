@@ -61,7 +61,9 @@ def audit_edges(run: Run, supported: Graph) -> Steps[None]:
         is_tested &= count_members(tried) <= problem.max_depth
         descents, tried = descents[is_tested], tried[is_tested]
         outcomes = yield request_tests(x[descents], y[descents], tried, "separators")
-        is_contrary = (outcomes.verdict == Verdict.INDEPENDENT) & ~outcomes.is_significant
+        is_contrary = (outcomes.verdict == Verdict.INDEPENDENT) & (
+            ~outcomes.is_significant | outcomes.site_specific
+        )
         rows = np.flatnonzero(is_contrary & (2 * outcomes.effect < weakest.effect[x[descents], y[descents]]))
         rows = rows[select_least_in_groups(pairs[descents[rows]], outcomes.effect_upper[rows])]
         found = descents[rows]

@@ -68,7 +68,8 @@ def add_hysteresis(support: Support, baseline: Baseline | None) -> Support:
     edges = (*baseline.edges, *baseline.edges[::-1])
     return Support(
         listed=shift_shares(support.listed, edges, 2 * _SUPPORT_MARGIN, 0.0),
-        dependent=support.dependent,
+        dependent=shift_shares(support.dependent, edges, _SUPPORT_MARGIN, 0.0),
+        clear=support.clear,
         arrows=shift_shares(support.arrows, baseline.arrows, 0.0, -_SUPPORT_MARGIN),
         tails=shift_shares(support.tails, baseline.tails, 0.0, -_SUPPORT_MARGIN),
     )

@@ -55,7 +55,9 @@ class RegressionPlanner:
         )
         is_useful &= (explained > 0) | (moments.verdict == Verdict.INDEPENDENT)
         # A regression has too little power against a U-shape to contradict one.
-        is_useful &= ~(moments.is_nonlinear & (moments.effect_lower > MIN_CURVED_CORRELATION))
+        is_useful &= ~(
+            moments.is_nonlinear & (moments.effect_lower > 0) & (moments.effect > MIN_CURVED_CORRELATION)
+        )
         for row in np.flatnonzero(is_useful)[np.argsort(ratios[is_useful], kind="stable")].tolist():
             allowance.add_regression(keys[row], share)
         keys = [

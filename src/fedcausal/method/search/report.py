@@ -6,7 +6,7 @@ from itertools import groupby, islice
 import numpy as np
 
 from fedcausal.method.covariances import Indices
-from fedcausal.method.parameters import MIN_SUPPORT, NOTABLE_Z
+from fedcausal.method.parameters import MIN_SUPPORT
 from fedcausal.method.search.determinism import list_determined_groups
 from fedcausal.method.search.driver import Driver
 from fedcausal.method.search.facts import plan_comparisons
@@ -47,12 +47,10 @@ class Reporter:
         """`support` is reported, and `deciding` is compared with the thresholds."""
         self._names, self._run, self._support, self._driver = names, run, support, driver
         self._skeleton, self._orientation = run.skeleton, run.orientation
-        # A separation is withheld if most replicates lack it, or if any finds every test dependent.
-        is_disputed = (deciding.listed > 0.5) | (deciding.dependent > 0)
+        # A separation is withheld if most replicates lack it, many show a dependence, or any a clear one.
+        is_disputed = (deciding.listed > 0.5) | (1 - deciding.dependent <= MIN_SUPPORT) | (deciding.clear > 0)
         self._is_listed = run.skeleton.is_edge | (run.skeleton.problem.is_observed & is_disputed)
-        weakest = run.skeleton.weakest.outcomes
-        excesses = weakest.effect_lower - run.skeleton.problem.min_effect
-        self._is_borderline = excesses < NOTABLE_Z * weakest.noise_error
+        self._is_borderline = run.skeleton.find_borderline()
         self._published = select_marks(run.orientation, deciding)
 
     def create_result(self) -> SearchResult:

@@ -78,12 +78,11 @@ def apply_row_level_tests(skeleton: Skeleton, keys: Sequence[RowLevelKey], outco
     # An edge of the proposed order needs more power.
     limits = np.maximum(shown, skeleton.problem.marginals.effect[x, y]) / (1 + skeleton.is_proposed[x, y])
     limits = np.minimum(shown, limits) - outcomes.bias - NOTABLE_Z * outcomes.error
-    # Leaving out a site is no evidence against moments.
     is_contrary = is_edge & np.isin(outcomes.verdict, (Verdict.INDEPENDENT, Verdict.INCONCLUSIVE))
-    is_contrary &= ~outcomes.site_specific
     # Where a test has the power to remove an edge, another draw of its noise might.
     is_contrary &= (2 * outcomes.effect < shown) | (limits > 0) & ~outcomes.is_significant
-    is_removed = is_contrary & (outcomes.verdict == Verdict.INDEPENDENT)
+    # Leaving out a site is too little evidence against moments.
+    is_removed = is_contrary & (outcomes.verdict == Verdict.INDEPENDENT) & ~outcomes.site_specific
     is_removed &= outcomes.effect < np.minimum(shown / 2, limits)
     is_removed &= ~skeleton.find_remainders(x, y, outcomes)
     is_removed &= ~_find_mutual_removals(keys, is_removed)

@@ -13,6 +13,7 @@ from fedcausal.method.parameters import (
     MAX_CHANCE_CANCELLATION,
     MAX_PROPOSED_BOUND,
     MIN_PROPOSED_EFFECT,
+    NOTABLE_Z,
     POWER_LOSS_RATIO,
 )
 from fedcausal.method.search.knowledge import IndexedKnowledge
@@ -147,9 +148,13 @@ class Skeleton:
 
     def find_remainders(self, x: Indices, y: Indices, outcomes: TestOutcomes) -> NDArray[np.bool_]:
         """Return which tests of a proposed edge leave an effect that only their margin excuses."""
-        return self.is_proposed[x, y] & (
-            2 * outcomes.effect > np.maximum(4 * outcomes.error, MIN_PROPOSED_EFFECT)
-        )
+        floors = np.maximum(MIN_PROPOSED_EFFECT / 2, self.problem.marginals.effect[x, y] / 10)
+        return self.is_proposed[x, y] & (outcomes.effect > np.maximum(2 * outcomes.error, floors))
+
+    def find_borderline(self) -> NDArray[np.bool_]:
+        """Return, for x < y, whether another draw of the noise could make the weakest test independent."""
+        weakest = self.weakest.outcomes
+        return weakest.effect_lower - self.problem.min_effect < NOTABLE_Z * weakest.noise_error
 
     def record_tests(self, x: Indices, y: Indices, sets: Sets, outcomes: TestOutcomes) -> None:
         """Remove the edges that a moment test separates, unless required. All pairs must be edges."""

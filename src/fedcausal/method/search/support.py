@@ -25,6 +25,8 @@ class Support(NamedTuple):
     # The pair is not separated; and it also shows a dependence given every set.
     listed: Floats
     dependent: Floats
+    # That dependence is also beyond the reach of the noise.
+    clear: Floats
     arrows: Floats
     tails: Floats
 
@@ -37,11 +39,13 @@ def measure_support(driver: Driver, tester: Tester, original: Draft) -> Support:
         draft = yield from replicate_draft(original, tester.pool_correlations(replicate))
         skeleton, orientation, _, _ = yield from finish_graph(draft)
         is_dependent = (skeleton.weakest.outcomes.verdict == Verdict.DEPENDENT) & ~skeleton.doubtful.is_set
-        is_dependent = skeleton.is_edge & (is_dependent | is_dependent.T)
+        is_dependent &= skeleton.is_edge
+        is_clear = is_dependent & ~skeleton.find_borderline()
+        shown = is_dependent | is_dependent.T, is_clear | is_clear.T
         marks = orientation.graph.marks
-        return np.array([skeleton.is_edge, is_dependent, marks == ARROW, marks == TAIL])
+        return np.array([skeleton.is_edge, *shown, marks == ARROW, marks == TAIL])
 
-    counts = np.zeros((4, *problem.is_observed.shape))
+    counts = np.zeros((len(Support._fields), *problem.is_observed.shape))
     for start in range(1, REPLICATE_COUNT + 1, _WAVE_SIZE):
         wave = range(start, min(start + _WAVE_SIZE, REPLICATE_COUNT + 1))
         counts += sum(driver.run_replicates({index: run_replicate(index) for index in wave}).values())
