@@ -54,7 +54,7 @@ def check_budgets(observations: Observations, exports: Exports) -> Iterator[str]
     for site, ledger in ledgers.items():
         yield from _check_chain(site, ledger)
         yield from _check_spending(observations, exports, site, ledger)
-        yield from check_reserves(site, observations.plan.lifetime_rhos[site], ledger.list_entries())
+        yield from check_reserves(observations, site, ledger.list_entries())
         for entry in ledger.list_entries():
             for charge in entry.charges:
                 if (key := (site, charge.cohort_id, charge.query_id)) in charges:

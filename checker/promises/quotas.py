@@ -15,8 +15,9 @@ _MAX_QUERY_SHARE = 0.024
 _RHO_TOLERANCE = 1e-9
 
 
-def check_reserves(site: str, lifetime_rho: float, entries: Sequence[LedgerEntry]) -> Iterator[str]:
+def check_reserves(observations: Observations, site: str, entries: Sequence[LedgerEntry]) -> Iterator[str]:
     """A snapshot gets an equal part of what the others leave, and at least the cost of one search."""
+    lifetime_rho = observations.plan.lifetime_rhos[site]
     # By snapshot index and frozen cohort.
     totals: dict[int, dict[str, float]] = defaultdict(lambda: defaultdict(float))
     exploratory_totals: dict[int, dict[str, float]] = defaultdict(lambda: defaultdict(float))
@@ -26,6 +27,9 @@ def check_reserves(site: str, lifetime_rho: float, entries: Sequence[LedgerEntry
             for member_id in entry.member_ids or (charge.cohort_id,):
                 totals[index][member_id] += charge.rho
                 exploratory_totals[index][member_id] += charge.rho * is_exploratory
+        # An earlier release's charges count, but 0.1.0 did not promise these limits.
+        if any(charge.cohort_id in observations.earlier_cohorts for charge in entry.charges):
+            continue
         other_rhos = [max(rhos.values(), default=0) for key, rhos in totals.items() if key != index]
         part_count = 1 + max(_PLANNED_REFRESH_COUNT - len(other_rhos), 0)
         limit = max(_SEARCH_RHO, (lifetime_rho - sum(other_rhos)) / part_count) + _RHO_TOLERANCE
