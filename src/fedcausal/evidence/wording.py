@@ -111,7 +111,8 @@ def format_p_value(log_p: float) -> str:
 
 def describe_adjustment(key: TestKey) -> str:
     adjustment = f"adjusted for {join_some_names(key.given)}" if key.given else "unadjusted"
-    restriction = f", at sites that also hold {join_some_names(key.restriction)}" if key.restriction else ""
+    scope = "in records that also have" if key.method == "row_level" else "at sites that also hold"
+    restriction = f", {scope} {join_some_names(key.restriction)}" if key.restriction else ""
     return adjustment + restriction
 
 

@@ -101,3 +101,22 @@ def test_ridges_repair_only_the_rows_that_need_them(block):
     assert (1 / np.linalg.inv(matrix + np.diag(ridges)).diagonal()).min() > 0.0025
     assert ridges[:3].sum() < 3.3 * least_ridge + 0.02
     assert ridges[3:] == pytest.approx(np.zeros(3), abs=0.001)
+
+
+def test_best_of_several_starts_is_proposed():
+    """With one start, some orders end in a local optimum that has more edges."""
+    rng, must_precede = np.random.default_rng(0), np.zeros((12, 12), bool)
+    edge_counts = []
+    for _ in range(20):
+        weights = draw_weights(rng, create_random_dag(rng, 12, 0, 5))
+        correlations = create_gaussian_tester(weights).pool_correlations(0)
+        orders = [rng.permutation(12) for _ in range(4)]
+        edge_counts.append(
+            [
+                propose_order(correlations, orders[:count], must_precede, False).is_parent.sum()
+                for count in (1, 4)
+            ]
+        )
+    one_start, four_starts = np.sum(edge_counts, axis=0)
+
+    assert four_starts < one_start

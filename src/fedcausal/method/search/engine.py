@@ -39,7 +39,7 @@ def search_graph(
     """Run the search. Replicates share the threads of `pool`, which have no effect on the result."""
     check_settings(settings, dictionary)
     driver = Driver(tester, pool, report_progress)
-    problem = driver.run_steps(_define_problem(tester, dictionary, settings))
+    problem = driver.run_steps(define_problem(tester, dictionary, settings))
     draft = driver.run_steps(resume_draft(problem, baseline) if baseline else draft_graph(problem))
     if settings.algorithm == "iod":
         draft = driver.run_steps(iod.test_all_subsets(draft))
@@ -58,7 +58,7 @@ def search_graph(
     return result if graphs is None else iod.add_consistent_graphs(result, graphs, dictionary.names)
 
 
-def _define_problem(tester: Tester, dictionary: Dictionary, settings: SearchSettings) -> Steps[Problem]:
+def define_problem(tester: Tester, dictionary: Dictionary, settings: SearchSettings) -> Steps[Problem]:
     """Test every pair that a site holds without conditioners."""
     variables: Indices = np.array(select_variables(settings, dictionary.names), np.int64)
     coverage, size = SiteCoverage(tester.site_variables), len(dictionary.names)
