@@ -49,6 +49,8 @@ An edge within 3 deviations of the noise from the threshold is now `unresolved`,
 | A test halved the effect, but was significant, so it raised no doubt | Halving is enough. This also removed the false edges of several nonlinear forks |
 
 Withholding a separation when any replicate shows a dependence listed 1.3% of the pairs among independent variables. It now takes a fifth of the replicates, or one whose dependence is beyond the noise.
+That rule first cost `sign_reversal` 14 false pairs on one seed (F1 0.941): a replicate with a poor order never tried the original's separator. It now repeats a separator that is
+precise enough to remove a proposed edge (0.987; release 0.2.0 has 0.996). The same three reversals remain, and four linear studies miss 161 edges instead of 155.
 
 On the checker's studies in one process, 8 of 1,120 pairs of draws had a reversal before the last four changes. With three of them, 4 of 1,600 new pairs had one, and doubting an edge whose
 row-level test leaves out a site removed one of those. **So P9 still fails in about 1 pair of draws in 500.** Of the three, one is the decision to leave out a site in a pair's first test, and one a chance cancellation in a regression.

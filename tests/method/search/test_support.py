@@ -136,3 +136,24 @@ def test_edge_that_another_draw_of_the_noise_could_separate_is_unresolved(noise_
     (edge,) = run_search(NoisyOracle(oracle), names).edges
 
     assert (edge.status, edge.support) == (status, 1)
+
+
+def test_replicate_whose_order_proposes_the_edge_repeats_a_precise_separation():
+    class MisleadingOracle(WrappedOracle):
+        """The replicates' correlations join a and c, and do not relate them to b."""
+
+        def pool_correlations(self, replicate):
+            return (create_oracle("a>c b")[0] if replicate else self.oracle).pool_correlations(0)
+
+        def run_tests(self, batch, replicates):
+            outcomes = self.oracle.run_tests(batch)
+            # Without a dependence on b, a replicate has no reason of its own to condition on it.
+            is_hidden = (replicates > 0) & ((batch.x == 1) | (batch.y == 1))
+            outcomes.verdict[is_hidden], outcomes.effect[is_hidden] = Verdict.INDEPENDENT, 0
+            return outcomes
+
+    oracle, names = create_oracle("a>b b>c")
+
+    (separation,) = run_search(MisleadingOracle(oracle), names).separated
+
+    assert (separation.x, separation.y, separation.given) == ("a", "c", ("b",))

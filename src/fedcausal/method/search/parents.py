@@ -5,6 +5,7 @@ from numpy.typing import NDArray
 
 from fedcausal.graph.bitsets import pack_words
 from fedcausal.method.covariances import Indices
+from fedcausal.method.parameters import MAX_CHANCE_CANCELLATION
 from fedcausal.method.search.order import Proposal
 from fedcausal.method.search.sets import create_singletons
 from fedcausal.method.search.skeleton import PairTests, Skeleton, Steps, list_pairs, request_tests
@@ -22,6 +23,20 @@ def repeat_separations(skeleton: Skeleton, original: Skeleton) -> Steps[None]:
     x, y = list_pairs(original.is_separated & is_moment & ~skeleton.is_proposed)
     sets = original.weakest.sets[x, y]
     skeleton.record_separations(x, y, sets, (yield request_tests(x, y, sets, "parents")))
+
+
+def repeat_precise_separations(skeleton: Skeleton, original: Skeleton) -> Steps[None]:
+    """Remove a replicate's proposed edges where the separator in `original` is too precise to be by chance.
+
+    Its own order may never propose that set, but that is no evidence against it.
+    """
+    is_moment = original.weakest.methods == Method.MOMENT
+    x, y = list_pairs(original.is_separated & is_moment & skeleton.is_edge & skeleton.is_proposed)
+    sets = original.weakest.sets[x, y]
+    outcomes = yield request_tests(x, y, sets, "parents")
+    shown = skeleton.weakest.outcomes.effect[x, y]
+    rows = np.flatnonzero((outcomes.effect_upper < MAX_CHANCE_CANCELLATION * shown) & ~outcomes.site_specific)
+    skeleton.record_separations(x[rows], y[rows], sets[rows], outcomes.select_rows(rows))
 
 
 def test_parents(skeleton: Skeleton, proposal: Proposal) -> Steps[NDArray[np.bool_]]:

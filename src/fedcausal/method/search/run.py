@@ -17,7 +17,7 @@ from fedcausal.method.search.facts import (
 from fedcausal.method.search.marks import CIRCLE, Graph
 from fedcausal.method.search.order import Proposal, propose_order
 from fedcausal.method.search.orientation import Orientation, complete_orientation
-from fedcausal.method.search.parents import repeat_separations, test_parents
+from fedcausal.method.search.parents import repeat_precise_separations, repeat_separations, test_parents
 from fedcausal.method.search.row_level import repeat_row_level_tests
 from fedcausal.method.search.separators import NO_OBSTACLE, find_obstacles, remove_edges
 from fedcausal.method.search.skeleton import Problem, Skeleton, Steps
@@ -64,6 +64,7 @@ def replicate_draft(original: Draft, correlations: Correlations) -> Steps[Draft]
     skeleton = Skeleton(problem, Proposal(order, is_parent))
     yield from repeat_separations(skeleton, original.skeleton)
     is_parent = yield from test_parents(skeleton, Proposal(order, is_parent | original.is_parent))
+    yield from repeat_precise_separations(skeleton, original.skeleton)
     yield from repeat_row_level_tests(skeleton, original.skeleton)
     return Draft(skeleton, order, is_parent, *(yield from remove_edges(skeleton, is_parent)))
 
