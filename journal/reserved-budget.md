@@ -53,17 +53,25 @@ let a stale site pass for fresh. The refresh is now frozen as a waiting snapshot
 `GET /v1/sites` and every graph carry the flag until an approval covers it. Its record count is not stated, because that would be a
 charge. It is affordable when its summaries are: a search no longer needs any row-level budget.
 
+## Official searches and skipped tests
+
+In 0.2.0 the drafts of different nights selected different queries. In a year at 10 variables that was stopped on night 262, rho was 0.800, and 55 official
+graphs had skipped a test by night 240. Now a nightly search [keeps the queries](nightly-stability.md) of the one before, so all of them together fit
+one allowance. The default quota holds 1.5 allowances even after exploratory searches have used theirs, and a merge's holds one.
+
+An official search can still skip a test where it starts anew on cohorts that have paid for other queries: after changes of the official
+settings, under another roster without additions, or with a budget below the default. Pausing would then last until a refresh. Instead the graph lists the test, and
+calls its pair at most `unresolved`. A separation whose table was skipped stays, with its moment test's bound.
+
 ## Measured
 
-`python -m benchmarks.nightly_cluster --rows 600000 --variables 10 --threads 1 --site-timeout 1.5` runs a year with a real replica
-and 40 real sites: four refreshes, each site absent on 5% of nights, and ten exploratory searches a day. These are the first 262 nights,
-with three refreshes, on a slightly earlier version of the search and the schedule.
+`python -m benchmarks.nightly_cluster --rows 600000 --variables 10 --threads 1 --site-timeout 3` runs a year with a real replica
+and 40 real sites: four refreshes, each site absent on 5% of nights, and ten exploratory searches a day. One run, of 50 minutes on 4 cores, shortly
+before the search of 0.3.0 was final; the sites' schedule, the quotas and the allowance were those of 0.3.0.
 
-| Night | 60 | 120 | 180 | 262 |
-|---|---|---|---|---|
-| Most rho of any patient | 0.200 | 0.394 | 0.600 | 0.800 |
+| Night | 60 | 120 | 220 | 290 | 365 |
+|---|---|---|---|---|---|
+| Most rho of any patient | 0.174 | 0.349 | 0.514 | 0.688 | 0.844 |
 
-No search paused, and no site was excluded, for lack of budget. All 2,630 exploratory searches were published, and 260 of 263
-official ones. The other three paused on timeouts around the third refresh: 1.5 s was too short for 40 sites in one process, and the
-default is now 5 s. By night 240, 55 official graphs had skipped a row-level test. The busiest site uses each snapshot's whole part, so
-the plan ends at rho 1.0 with nothing left for a fifth refresh; a steward who needs more must plan it.
+All 366 official and 3,660 exploratory searches were published. None paused, no official one skipped a test, and no site was excluded: an absent site
+owes nothing, because its pool waits and no new query is asked. At 20 variables a night took 8.5 s instead of 4.7 s, and that run was not finished.
