@@ -70,8 +70,21 @@ Its profile is flat: the largest part, forest plots, has a fifth, and we estimat
 a new process would spend 3 s on imports, answers and scales. A fork in a process with threads can inherit a held lock, and a child that kept the worker's
 socket would hide the worker's death. So a child closes every file, ends after 120 s at most, and only returns values. The parent computes any share that does not arrive.
 
+## Result
+
+docs/performance.md has the figures of `run`. In three alternating runs a first `demo` took 42, 35 and 38 s against 38, 38 and 32 s for 0.1.0.
+Before the small kernels also compiled ahead, it took 41, 60 and 52 s against 41, 39 and 39 s. A search of pathfinder takes 83 s. That of `demo`
+with 1,000 variables took 46 s, and 66 s after family tables were added, at a load of up to 40. `registry` was not timed again.
+
+## Not taken: a smaller ridge at 1,000 variables
+
+`search_accuracy --variables 1000 --scenarios demo --seeds 1` gives F1 0.946. All 177 false edges are unresolved, and none of 1,198 `adjacent` edges is false.
+Noise makes the pooled matrix so indefinite there that the mean ridge is 2.0, which shrinks every correlation to a third. Setting the entries
+under three standard errors to 0 left a mean ridge of 0.005. That search did not end within 130 s, nor within 170 s, including new row-level answers, so its accuracy is unknown.
+
 ## What is left
 
+- Table tests are combined one at a time in NumPy: 10 s on one thread for the clique of 150.
 - Replicates choose slightly different parents, so most of their leave-one-out sets are new: 300,000 sets of 22 members on the mixed shape.
 - `Skeleton.record_tests` stores every separation again in each replicate: 24 of 134 CPU seconds at 1,000 variables.
 - A replicate still inverts the whole pooled matrix, which is cubic in the variable count.
