@@ -27,20 +27,29 @@ def check_quorums(observations: Observations, exports: Exports) -> Iterator[str]
 def _check_pauses(observations: Observations, exports: Exports) -> Iterator[str]:
     """The analysts cancel a search that is paused for lack of budget, so such a pause must be justified."""
     pauses = {
-        (search_id, frozenset(site["name"] for site in status["excluded_sites"])): status["settings"]
+        (search_id, _list_absent_sites(status)): status["settings"]
         for search_id, reads in observations.statuses.items()
         for _, status in reads
         if status["state"] == "paused" and status["excluded_sites"]
     }
-    sites = set(observations.plan.eligible_sites)
     for (search_id, absent), settings in pauses.items():
+        sites = absent.union(observations.plan.eligible_sites)
         baselines = sites, sites - {observations.plan.withdrawing_site}
         if all(_is_certain_quorum(observations, exports, settings, item, absent) for item in baselines):
             yield f"search {search_id} paused, but the sites other than {sorted(absent)} are a quorum"
 
 
+def _list_absent_sites(status: Json) -> frozenset[str]:
+    """The tiny site counts against the quorum until it has said that it has too few records."""
+    return frozenset(site["name"] for site in status["excluded_sites"] if site["reason"] != "too_few_records")
+
+
 def _is_certain_quorum(
-    observations: Observations, exports: Exports, settings: Json, submitted: set[str], absent: frozenset[str]
+    observations: Observations,
+    exports: Exports,
+    settings: Json,
+    submitted: frozenset[str],
+    absent: frozenset[str],
 ) -> bool:
     """A site without a count is taken to be of average size, so no absent site counts for less."""
     directory, quorum, kept = observations.directory, settings["quorum"], submitted - absent
