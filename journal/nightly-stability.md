@@ -74,6 +74,14 @@ precision, and stated marks rise by 11% in 12 nights; spreading that over more n
 Not counted above: about 1% of pairs a night move between `adjacent` and `unresolved`. Once, a newly usable variable at one site made 125 of 316
 `adjacent` edges unresolved overnight, because no site held it with them.
 
+## Every night, at 40 variables
+
+These seeds were not tuned on. A graph has about 215 edges and 100 to 140 marks, so two marks exceed 1%.
+
+- `python -m benchmarks.continual_release --variables 40 --seeds 2002 --new-edge`, shortly before the search was final: F1 is 0.886 on night 100, against 0.876 and 0.878 for one snapshot.
+  The new edge is `unresolved` from night 57 and `adjacent` from night 85. Without a merge, edges change by a mean of 0.26% and marks by 0.71%; with one, by 1.6% and 5.9%.
+- `--variables 40 --seeds 2001`, a constant model, with the search of 0.3.0 and stopped during the merges. On nights 1 to 83, edges changed by a mean of 0.18% and on 3 nights by over 1%; marks by 0.99% and on 24.
+
 ## Inputs and replay
 
 A baseline is in `graph.json`, not in the roster, because it changes no test record. The coordinator chooses it in the log entry that
