@@ -32,9 +32,10 @@ PLANTED_VARIABLES = (
     Variable("planted_late", "continuous"),
 )
 # Each group is a complete graph of weak effects, and independent of all else. A search checks such edges
-# with row-level queries: tables for the first group, and regressions for the second.
+# with row-level queries: regressions for the second group, and tables for the first, which need an end with
+# two other discrete neighbours.
 LINKED_GROUPS = (
-    tuple(Variable(f"linked_level_{index}", "ordinal", ("0", "1", "2")) for index in range(3)),
+    tuple(Variable(f"linked_level_{index}", "ordinal", ("0", "1", "2")) for index in range(4)),
     tuple(Variable(f"linked_value_{index}", "continuous") for index in range(3)),
 )
 # Exact in float32, and far from any statistic. They are the extremes of planted_offset, and every value
@@ -164,11 +165,11 @@ def _plant_columns(path: Path, shift: float, generator: np.random.Generator) -> 
 def _draw_linked_columns(
     group: Sequence[Variable], row_count: int, generator: np.random.Generator
 ) -> dict[str, NDArray[Any]]:
-    """The first variable causes both others strongly, and the second causes the third weakly."""
+    """The first variable causes all others strongly, and each other one causes the later ones weakly."""
     columns: dict[str, NDArray[Any]] = {}
     for variable in group:
         values = generator.normal(size=row_count)
-        for weight, cause in zip((0.5, 0.05), columns.values(), strict=False):
+        for weight, cause in zip((0.5, 0.05, 0.05), columns.values(), strict=False):
             values += weight * (cause - cause.mean())
         columns[variable.name] = (
             np.digitize(values, [-0.5, 0.5]) if variable.levels else values.astype(np.float32)
