@@ -61,7 +61,8 @@ A record with the margin of that decision would let replicates vary it. Withhold
 Of the unresolved edges that 80% of the replicates found dependent, 99.6% were true. Two causes made nearly all of them.
 
 - The audit tried sets without known parents, or with known children. Keeping to the supported marks cut the unresolved edges of four linear studies from 400 to 186, with no false `adjacent` edge.
-  Excluding children alone gave 364.
+  Excluding children alone gave 364. **Wrong guess: that supported marks are safe for this.** On one sempler graph a wrong order had full support, and its marks shielded 5 false edges of 0.03 to 0.09.
+  Over 19 graphs, marks for every edge give 6 false `adjacent` edges and 487 unresolved; no marks 0 and 883; **marks above an effect of 0.12** 0 and 817. Two dense graphs have 129, 321 and 221 unresolved.
 - No site holds the pair with all of its possible parents: a quarter of `registry`'s unresolved edges. Bounding a spouse's effect by the associations along its path changed nothing there, because hubs
   make all associations large; on NHANES without noise it cut them from 101 to 71. A prediction from the pooled correlations would be sharper, but needs a subset search that is sound for never-observed pairs. Not built.
 

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from fedcausal.graph.bitsets import pack_words, unpack_words
 from fedcausal.method.covariances import Indices
-from fedcausal.method.parameters import MIN_AUDITED_MARGIN
+from fedcausal.method.parameters import MAX_PROPOSED_BOUND, MIN_AUDITED_MARGIN
 from fedcausal.method.search.candidates import find_ancestry
 from fedcausal.method.search.marks import ARROW, Graph
 from fedcausal.method.search.run import Run
@@ -32,7 +32,7 @@ def audit_edges(run: Run, supported: Graph) -> Steps[None]:
     """Add or remove the member that lowers the effect most, while any does.
 
     A descent starts from the weakest test's set, from no member, and from the more relevant half of them.
-    By the marks of `supported`, known ancestors in the weakest set stay, and known effects never join.
+    For a strong edge, the ancestors that `supported` shows stay in the set, and its effects never join.
     """
     skeleton, problem, weakest = run.skeleton, run.skeleton.problem, run.skeleton.weakest.outcomes
     is_imprecise = weakest.effect_upper > (1 + MIN_AUDITED_MARGIN) * weakest.effect
@@ -41,10 +41,12 @@ def audit_edges(run: Run, supported: Graph) -> Steps[None]:
     sets = skeleton.weakest.sets[x, y]
     ancestry = find_ancestry(supported, problem.knowledge.may_precede)
     is_given = unpack_words(sets, len(ancestry.is_known))
-    is_fixed = is_given & (ancestry.is_known.T[x] | ancestry.is_known.T[y])
+    # A wrong order gives supported marks too, and they would shield the weak false edges that it adds.
+    is_strong = (weakest.effect[x, y] > MAX_PROPOSED_BOUND)[:, None]
+    is_fixed = is_strong & is_given & (ancestry.is_known.T[x] | ancestry.is_known.T[y])
     is_later = ancestry.is_known | (supported.marks == ARROW)
     is_excluded = (is_later[x] | is_later[y]) & ~(ancestry.is_possible.T[x] | ancestry.is_possible.T[y])
-    is_free = (is_given | ~is_excluded) & ~is_fixed
+    is_free = (is_given | ~(is_strong & is_excluded)) & ~is_fixed
     members, fixed = _rank_members(skeleton, x, y, is_given, is_free), pack_words(is_fixed)
     halves = fixed.copy()
     for column in members.T[: _MAX_MEMBER_COUNT // 2]:
