@@ -362,7 +362,7 @@ A reader who had written none of these features listed the promises of the desig
 | A leader that is cut off serves nothing stale | Partitions existed only on separate machines | The relay holds traffic between replicas, while sites and analysts get through |
 | A rolling upgrade from 0.2.0 pauses searches | The pause depends on the state format, which had not changed | The format is 3. Four commands tested "is upgraded" to mean "not format 1", and would have diverged from a 0.2.0 replica |
 
-Still without a run: forced removal, archives, dictionary changes, checkpoints and a dishonest coordinator.
+Still without a run: forced removal, archives, dictionary changes, checkpoints and a dishonest coordinator. [The results](fault-campaign-of-0.3.0.md) have their own page.
 
 ### Second reading of the checker's corrections
 
