@@ -1,5 +1,7 @@
 # When a test may remove an edge, and when it gives a mark
 
+Release 0.3.0 changed several of these rules: see [claims and noise](claims-and-noise.md) and [family tables](family-tables.md).
+
 Figures are from tuning seeds with default privacy, without row-level tests or replicates unless stated.
 
 ## Separator tests are needed, and dangerous
