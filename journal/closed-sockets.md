@@ -25,3 +25,9 @@ Three processes each opened a link, fetched the study, closed it and at once rea
 | After | 1,799 | 0 |
 
 The test that hung takes snapshots and stops sites in the process of its replicas, where such a read can take bytes from any socket or pipe. That fits, but the hang was not reproduced.
+
+## A second cause of hangs
+
+A test later hung while it waited for a site process after SIGTERM; a second SIGTERM ended that process cleanly. The site's main thread waited on an event without a timeout.
+Python runs a handler only in the main thread, so a signal that reaches another thread, or arrives just before the wait, does not wake it. Sending the signal to another thread's id
+reproduces the hang. The wait now ends every half second.

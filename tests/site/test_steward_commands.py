@@ -402,6 +402,19 @@ def test_process_killed_after_the_replicas_commit_is_not_charged_again(site, coo
     assert second.returncode == 0 and events[:2] == ["site_started", "offer_published"]
 
 
+def test_process_stops_if_another_thread_receives_the_signal(site, coordinator, tmp_path):
+    with start_process(site, write_export(tmp_path / "export.csv")) as process:
+        try:
+            coordinator.request_answers([CountQuery()])
+            # Linux delivers a process's signal to the thread whose id was given.
+            thread_ids = set(map(int, os.listdir(f"/proc/{process.pid}/task"))) - {process.pid}
+            os.kill(min(thread_ids), signal.SIGTERM)
+            process.communicate(timeout=WAIT_TIMEOUT)
+        finally:
+            process.kill()
+    assert process.returncode == 0
+
+
 def test_data_error_is_shown_at_the_site_and_ends_the_process(site, coordinator, tmp_path):
     process = start_process(site, write_export(tmp_path / "export.csv", age=["forty-two"] * 6000))
     error_output = process.communicate(timeout=WAIT_TIMEOUT)[1]

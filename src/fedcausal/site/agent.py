@@ -40,6 +40,8 @@ _MAX_PENDING_UPLOAD_COUNT = 4
 _ANSWER_OVERHEAD_BYTES = 512
 
 _Result = TypeVar("_Result")
+_SIGNAL_CHECK_INTERVAL = 0.5
+
 _logger = logging.getLogger(__name__)
 
 
@@ -84,7 +86,9 @@ class SiteAgent:
         for thread in threads:
             thread.start()
         try:
-            self._stop_event.wait()
+            # Python runs a signal's handler only when this thread wakes, whichever thread received it.
+            while not self._stop_event.wait(_SIGNAL_CHECK_INTERVAL):
+                pass
             if self._failure:
                 raise self._failure
         finally:
