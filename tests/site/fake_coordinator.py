@@ -190,7 +190,7 @@ class FakeCoordinator:
 
     def check_promises(self):
         """Each answer was charged before its release, was charged once, and has one value."""
-        assert self.violations == []
+        assert not self.violations, self.violations
         assert len(self.charges) == len(self._get_commitments())
         assert all(len(bodies) == 1 for bodies in self.released_bodies.values())
 
@@ -202,7 +202,10 @@ class FakeCoordinator:
             disable_nagle_algorithm = True
 
             def serve_request(self):
-                content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                length = int(self.headers.get("Content-Length", 0))
+                if len(content := self.rfile.read(length)) < length:
+                    # The site's process ended between the headers and the end of the body.
+                    raise DroppedConnectionError
                 token = self.headers.get("Authorization")
                 status, body = coordinator.handle_request(self.command, self.path, token, content)
                 self.send_response_only(status)
