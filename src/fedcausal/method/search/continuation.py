@@ -4,17 +4,15 @@ A new search is chaotic: orders of equal cost give other separating sets, and th
 baseline proposes the order and the sets, and every one is tested again. See journal/nightly-stability.md.
 """
 
-from collections.abc import Sequence
 from itertools import chain
 
 import numpy as np
-from numpy.typing import NDArray
 
-from fedcausal.graph.bitsets import pack_words
 from fedcausal.method.covariances import Floats, Indices
 from fedcausal.method.search.allowance import Allowance
 from fedcausal.method.search.order import Proposal, propose_order
 from fedcausal.method.search.parents import test_parents
+from fedcausal.method.search.row_level import mark_members, pack_sets
 from fedcausal.method.search.run import Draft
 from fedcausal.method.search.separators import remove_edges
 from fedcausal.method.search.skeleton import Problem, Skeleton, Steps, request_tests
@@ -32,15 +30,13 @@ def resume_draft(problem: Problem, baseline: Baseline) -> Steps[Draft]:
     size, order = len(problem.is_observed), np.array(baseline.state.order, np.int64)
     proposal = propose_order(problem.correlations, [order], problem.knowledge.must_precede, is_near_best=True)
     skeleton = Skeleton(problem, Proposal(order, proposal.is_parent))
-    sets = pack_words(_mark_members([given for given, _ in baseline.separators], size))
+    sets = pack_sets([given for given, _ in baseline.separators], size)
     sets = sets.repeat([len(pairs) // 2 for _, pairs in baseline.separators], axis=0)
     x, y = _split_pairs(tuple(chain.from_iterable(pairs for _, pairs in baseline.separators)))
     rows = np.flatnonzero(skeleton.is_edge[x, y])
     x, y, sets = x[rows], y[rows], sets[rows]
     skeleton.record_separations(x, y, sets, (yield request_tests(x, y, sets, "parents")))
-    is_parent = yield from test_parents(
-        skeleton, Proposal(order, _mark_members(baseline.state.parents, size))
-    )
+    is_parent = yield from test_parents(skeleton, Proposal(order, mark_members(baseline.state.parents, size)))
     return Draft(skeleton, order, is_parent, *(yield from remove_edges(skeleton, is_parent)))
 
 
@@ -77,13 +73,6 @@ def add_hysteresis(support: Support, baseline: Baseline | None) -> Support:
 
 def _split_pairs(pairs: Variables) -> tuple[Indices, Indices]:
     return np.array(pairs[::2], np.int64), np.array(pairs[1::2], np.int64)
-
-
-def _mark_members(groups: Sequence[Variables], size: int) -> NDArray[np.bool_]:
-    is_member = np.zeros((len(groups), size), np.bool_)
-    for row, members in zip(is_member, groups, strict=True):
-        row[list(members)] = True
-    return is_member
 
 
 def _check_baseline(problem: Problem, baseline: Baseline) -> None:

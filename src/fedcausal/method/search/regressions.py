@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from fedcausal.method.parameters import MIN_CURVED_CORRELATION, MIN_PROPOSED_EFFECT
 from fedcausal.method.search.allowance import Allowance
 from fedcausal.method.search.marks import ARROW, Graph
-from fedcausal.method.search.row_level import RowLevelKey, pack_sets, request_keys
+from fedcausal.method.search.row_level import RowLevelKey, convert_keys, request_keys
 from fedcausal.method.search.sets import convert_to_rows
 from fedcausal.method.search.skeleton import Skeleton, Steps, list_pairs
 from fedcausal.protocol.dictionary import Dictionary
@@ -37,8 +37,7 @@ class RegressionPlanner:
         """Return new tests of the edges whose effect is small beside what their conditioners explain."""
         problem, size = skeleton.problem, len(skeleton.is_edge)
         keys = list(filter(self._is_new_regression, dict.fromkeys(_list_keys(skeleton, is_parent, graph))))
-        x, y = np.array([key[:2] for key in keys], np.int64).reshape(-1, 2).T.copy()
-        sets = pack_sets([key.given for key in keys], size)
+        x, y, sets = convert_keys(keys, size)
         is_valid = ~(skeleton.find_determined(x, sets) | skeleton.find_determined(y, sets))
         rows = np.flatnonzero(is_valid & (problem.coverage.count_holders(x, y, sets) > 0))
         keys, x, y, given = [keys[row] for row in rows], x[rows], y[rows], convert_to_rows(sets[rows])

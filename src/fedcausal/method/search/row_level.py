@@ -24,24 +24,28 @@ class RowLevelKey(NamedTuple):
     restriction: frozenset[int] = frozenset()
 
 
-def pack_sets(members: Sequence[Collection[int]], variable_count: int) -> Sets:
+def mark_members(members: Sequence[Collection[int]], variable_count: int) -> NDArray[np.bool_]:
     is_member = np.zeros((len(members), variable_count), np.bool_)
     for row, variables in enumerate(members):
         is_member[row, list(variables)] = True
-    return pack_words(is_member)
+    return is_member
+
+
+def pack_sets(members: Sequence[Collection[int]], variable_count: int) -> Sets:
+    return pack_words(mark_members(members, variable_count))
 
 
 def list_set_members(words: Sets) -> frozenset[int]:
     return frozenset(convert_to_rows(words[None])[0].tolist())
 
 
-def _convert_keys(keys: Sequence[RowLevelKey], variable_count: int) -> tuple[Indices, Indices, Sets]:
+def convert_keys(keys: Sequence[RowLevelKey], variable_count: int) -> tuple[Indices, Indices, Sets]:
     x, y = np.array([key[:2] for key in keys], np.int64).reshape(-1, 2).T.copy()
     return x, y, pack_sets([key.given for key in keys], variable_count)
 
 
 def request_keys(keys: Sequence[RowLevelKey], variable_count: int, method: Method) -> Request:
-    x, y, sets = _convert_keys(keys, variable_count)
+    x, y, sets = convert_keys(keys, variable_count)
     restrictions = convert_to_rows(pack_sets([key.restriction for key in keys], variable_count))
     return Request(create_batch(x, y, convert_to_rows(sets), restrictions, method), "row_level")
 
@@ -53,7 +57,7 @@ def _store_keys(
 
     That is the weakest dependent test, or the smallest set that leaves no trace of an effect.
     """
-    x, y, sets = _convert_keys(keys, len(tests.is_set))
+    x, y, sets = convert_keys(keys, len(tests.is_set))
     rows = np.flatnonzero(is_stored)
     sizes = count_members(sets) + (MAX_CONDITIONER_COUNT + 1) * (outcomes.effect > 2 * outcomes.error)
     ranks = np.where(
@@ -72,7 +76,7 @@ def _set_edges(skeleton: Skeleton, pairs: tuple[Indices, Indices], is_edge: bool
 
 def apply_row_level_tests(skeleton: Skeleton, keys: Sequence[RowLevelKey], outcomes: TestOutcomes) -> None:
     """Remove, doubt, confirm or restore edges. To change one, a test must exclude the earlier estimate."""
-    x, y, sets = _convert_keys(keys, len(skeleton.is_edge))
+    x, y, sets = convert_keys(keys, len(skeleton.is_edge))
     is_edge, weakest = skeleton.is_edge[x, y], skeleton.weakest.get_tests(x, y)[1]
     shown = np.where(weakest.verdict == Verdict.DEPENDENT, weakest.effect, weakest.effect_upper / 2)
     # An edge of the proposed order needs more power.
