@@ -6,7 +6,7 @@ import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from fedcausal.coordinator.operations import archive_searches
+from fedcausal.coordinator.archive import archive_searches
 from fedcausal.evidence.verification import verify_bundle
 from fedcausal.protocol import api
 from fedcausal.protocol.dictionary import Dictionary, Variable

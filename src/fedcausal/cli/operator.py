@@ -317,7 +317,7 @@ def archive_command(
     credential: AdminCredential,
 ) -> None:
     """Move the searches published before a date out of the cluster, as graph.json and evidence.zip."""
-    from fedcausal.coordinator.operations import archive_searches
+    from fedcausal.coordinator.archive import archive_searches
 
     search_ids = archive_searches(
         _connect(credential), before.replace(tzinfo=datetime.UTC).timestamp(), output_directory

@@ -11,13 +11,10 @@ from fedcausal.protocol import api
 from fedcausal.protocol.connection import Connection, read_credential, write_credential
 from fedcausal.protocol.credentials import create_token, hash_token
 from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
-from fedcausal.protocol.files import sync_directory, write_atomically
-from fedcausal.protocol.graph_document import encode_graph
+from fedcausal.protocol.files import sync_directory
 from fedcausal.protocol.roles import Role
 
 DEFAULT_API_PORT = 7443
-_PAGE_SIZE = 1000
-_EXPORT_TIMEOUT = 600.0
 _ADDRESS = re.compile(
     r"(?:\[(?P<ipv6>[0-9a-fA-F:.]+)\]|(?P<host>[A-Za-z0-9._-]+))(?::(?P<api>\d{1,5})(?::(?P<peer>\d{1,5}))?)?"
 )
@@ -109,33 +106,3 @@ def create_joining_replica(
     peer_addresses[replica_id] = address.peer_address
     setup.write_replica_directory(cluster_directory, authority, replica_id, address, peer_addresses)
     return directory
-
-
-def archive_searches(connection: Connection, finished_before: float, output_directory: Path) -> list[str]:
-    """Move published searches out of the cluster, as graph.json and evidence.zip. Return their ids.
-
-    The latest official graph stays. A search is deleted only after its files are durable.
-    """
-    searches: list[api.SearchStatus] = []
-    while page := api.LIST_SEARCHES.call(connection, api.SearchListRequest(len(searches), _PAGE_SIZE)):
-        searches += page
-    published = [search for search in searches if search.state == "published"]
-    official = next((search for search in published if search.is_official), None)
-    old = [search for search in published if (search.finished_at or 0) < finished_before]
-    search_ids = list(dict.fromkeys(search.search_id for search in old))
-    if official and official.search_id in search_ids:
-        search_ids.remove(official.search_id)
-    for search_id in search_ids:
-        directory = output_directory / api.check_name(search_id)
-        directory.mkdir(parents=True, exist_ok=True)
-        graph_path = directory / "graph.json"
-        graph_content = encode_graph(api.GET_GRAPH.call(connection, search_id=search_id).graph)
-        # An archived search's id can be used again, and the archive is the earlier search's only copy.
-        if graph_path.exists() and graph_path.read_bytes() != graph_content:
-            raise InputError(f"{graph_path} holds another graph; archive {search_id!r} to another directory")
-        bundle = api.GET_EVIDENCE_BUNDLE.call(connection, timeout=_EXPORT_TIMEOUT, search_id=search_id)
-        write_atomically(graph_path, graph_content)
-        write_atomically(directory / "evidence.zip", bundle)
-        sync_directory(output_directory)
-        api.DELETE_SEARCH.call(connection, search_id=search_id)
-    return search_ids

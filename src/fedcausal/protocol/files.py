@@ -3,6 +3,7 @@
 import errno
 import os
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 from fedcausal.protocol.errors import InputError
@@ -14,6 +15,17 @@ def sync_directory(directory: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def create_directory(directory: Path, mode: int = 0o777) -> None:
+    """Create `directory` and its missing parents. Each entry is durable only once its parent is synced."""
+    parent = directory.absolute().parent
+    if not parent.exists():
+        create_directory(parent)
+    directory.mkdir(mode, exist_ok=True)
+    # A parent that may be entered and not read cannot be opened for a sync.
+    with suppress(PermissionError):
+        sync_directory(parent)
 
 
 def write_atomically(path: Path, content: bytes, mode: int = 0o644) -> None:
@@ -40,7 +52,7 @@ def read_input(path: Path, max_bytes: int = 16 << 20) -> bytes:
 
 def write_output(path: Path, content: bytes) -> None:
     try:
-        path.parent.mkdir(parents=True, exist_ok=True)
+        create_directory(path.parent)
         write_atomically(path, content)
     except OSError as error:
         raise InputError(f"cannot write {path}: {error}") from error

@@ -1,6 +1,5 @@
 """Backups: the replicated state at one moment, with every segment that it refers to."""
 
-import os
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -16,7 +15,7 @@ from fedcausal.protocol import api
 from fedcausal.protocol.connection import Connection
 from fedcausal.protocol.encoding import check_format_version, compute_digest
 from fedcausal.protocol.errors import InputError, UnavailableError
-from fedcausal.protocol.files import write_atomically
+from fedcausal.protocol.files import create_directory, write_atomically
 
 BACKUP_FORMAT_VERSION = 1
 _MANIFEST_NAME = "backup.msgpack"
@@ -43,8 +42,8 @@ def write_backup(connection: Connection, directory: Path) -> tuple[int, int]:
     cluster_id = connection.credential.cluster_id
     if (directory / _MANIFEST_NAME).exists() and _read_manifest(directory).cluster_id != cluster_id:
         raise InputError(f"{directory} holds a backup of another cluster; it was not changed")
-    os.makedirs(directory, mode=0o700, exist_ok=True)
-    (directory / _SEGMENT_DIRECTORY_NAME).mkdir(mode=0o700, exist_ok=True)
+    create_directory(directory, mode=0o700)
+    create_directory(directory / _SEGMENT_DIRECTORY_NAME, mode=0o700)
     state = api.GET_STATE.call(connection, timeout=_DOWNLOAD_TIMEOUT)
     digests = decode_state(state).collect_live_segments()
     absent = [digest for digest in sorted(digests) if _read_segment(directory, digest) is None]

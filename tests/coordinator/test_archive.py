@@ -1,0 +1,128 @@
+import os
+import shutil
+import time
+
+import pytest
+
+from fedcausal.coordinator import archive
+from fedcausal.coordinator.archive import archive_searches, build_directory_name
+from fedcausal.coordinator.storage.backup import write_backup
+from fedcausal.evidence.verification import verify_bundle
+from fedcausal.protocol import api
+from fedcausal.protocol.errors import InputError
+from tests.coordinator.scripted_site import ScriptedSite, create_table
+from tests.evidence.test_verification import rewrite_members
+
+
+@pytest.fixture(scope="module")
+def site(cluster):
+    site = ScriptedSite(cluster.invite("north"), create_table(0)).start()
+    cluster.wait_for_graph(cluster.submit_search(max_depth=1))
+    yield site
+    site.stop()
+    site.connection.close()
+
+
+@pytest.fixture
+def search_id(cluster, site):
+    """The only search that `archive` selects."""
+    yield publish_search(cluster, cluster.create_name("old"))
+    site.send_offer()
+    for name in list_old_ids(cluster):
+        api.DELETE_SEARCH.call(cluster.admin, search_id=name)
+
+
+def publish_search(cluster, search_id, max_depth=1):
+    request = api.SearchRequest(kind="stored_only", max_depth=max_depth)
+    api.SUBMIT_SEARCH.call(cluster.analyst, request, search_id=search_id)
+    cluster.wait_for_graph(search_id)
+    return search_id
+
+
+def list_old_ids(cluster):
+    return [search.search_id for search in api.LIST_SEARCHES.call(cluster.admin) if not search.is_official]
+
+
+def run_archive(cluster, directory):
+    return archive_searches(cluster.admin, time.time() + 60, directory)
+
+
+def save_bundle(cluster, search_id, directory):
+    path = directory / search_id / "evidence.zip"
+    path.parent.mkdir()
+    path.write_bytes(api.GET_EVIDENCE_BUNDLE.call(cluster.admin, search_id=search_id))
+    return path
+
+
+def test_search_stays_while_its_answers_are_withheld(cluster, site, search_id, tmp_path):
+    site.send_offer(allows_evidence_bundles=False)
+    with pytest.raises(InputError, match=f"'{search_id}': its bundle lacks the answers of north"):
+        run_archive(cluster, tmp_path)
+    assert list_old_ids(cluster) == [search_id] and not list(tmp_path.iterdir())
+    site.send_offer()
+    assert run_archive(cluster, tmp_path) == [search_id]
+    assert {check.outcome for check in verify_bundle(tmp_path / search_id).checks} == {"passed"}
+
+
+def test_complete_bundle_is_not_replaced_by_one_with_withheld_answers(cluster, site, search_id, tmp_path):
+    path = save_bundle(cluster, search_id, tmp_path)
+    content = path.read_bytes()
+    site.send_offer(allows_evidence_bundles=False)
+    assert run_archive(cluster, tmp_path) == [search_id]
+    assert path.read_bytes() == content
+    assert {check.outcome for check in verify_bundle(path.parent).checks} == {"passed"}
+
+
+@pytest.mark.parametrize("defect", ["withheld", "damaged"])
+def test_defective_bundle_is_replaced_by_a_complete_one(cluster, site, search_id, tmp_path, defect):
+    site.send_offer(allows_evidence_bundles=defect != "withheld")
+    path = save_bundle(cluster, search_id, tmp_path)
+    if defect == "damaged":
+        rewrite_members(path, {"tests/000000.msgpack": b"garbage"})
+    site.send_offer()
+    assert run_archive(cluster, tmp_path) == [search_id]
+    assert {check.outcome for check in verify_bundle(path.parent).checks} == {"passed"}
+
+
+def test_search_stays_if_its_download_fails_verification(cluster, search_id, tmp_path, monkeypatch):
+    def verify_damaged_bundle(path):
+        rewrite_members(path, {"tests/000000.msgpack": None})
+        return verify_bundle(path)
+
+    monkeypatch.setattr(archive, "verify_bundle", verify_damaged_bundle)
+    with pytest.raises(InputError, match="fails the check 'files'"):
+        run_archive(cluster, tmp_path)
+    assert list_old_ids(cluster) == [search_id]
+
+
+def test_other_graph_is_kept_and_blocks_no_older_search(cluster, search_id, tmp_path):
+    newer_id = publish_search(cluster, cluster.create_name("newer"), max_depth=0)
+    path = save_bundle(cluster, search_id, tmp_path)
+    shutil.copytree(path.parent, tmp_path / newer_id)
+    with pytest.raises(InputError, match=f"'{newer_id}': .* holds another graph"):
+        run_archive(cluster, tmp_path)
+    assert list_old_ids(cluster) == [newer_id]
+    assert (tmp_path / newer_id / "evidence.zip").read_bytes() == path.read_bytes()
+
+
+def test_ids_that_exceed_a_file_name_get_distinct_directories(cluster, search_id, tmp_path):
+    long_ids = [publish_search(cluster, "\u7cd6" * 90 + suffix) for suffix in "ab"]
+    assert set(run_archive(cluster, tmp_path)) == {search_id, *long_ids}
+    assert {path.name for path in tmp_path.iterdir()} == {search_id, *map(build_directory_name, long_ids)}
+    assert len(list(tmp_path.glob("*/evidence.zip"))) == 3
+
+
+def test_parents_of_new_directories_are_synced(cluster, search_id, tmp_path, monkeypatch):
+    synced_inodes, sync_descriptor = set(), os.fsync
+
+    def record_sync(descriptor):
+        synced_inodes.add(os.fstat(descriptor).st_ino)
+        sync_descriptor(descriptor)
+
+    monkeypatch.setattr(os, "fsync", record_sync)
+    for name in "ab":
+        (tmp_path / name).mkdir()
+    write_backup(cluster.admin, tmp_path / "a/backups/2027")
+    run_archive(cluster, tmp_path / "b/archive/2027")
+    directories = [path for path in tmp_path.rglob("*") if path.is_dir()]
+    assert [path for path in directories if path.stat().st_ino not in synced_inodes] == []
