@@ -53,6 +53,7 @@ class Node:
         )
         self.leadership_changes = ChangeSignal()
         self._leader: Leader | None = None
+        self._reported_write_number = 0
 
     @property
     def is_leading(self) -> bool:
@@ -92,6 +93,14 @@ class Node:
             if leader_id in (None, self.settings.replica_id)
             else self.store.state.replica_urls.get(leader_id or "")
         )
+
+    def get_write_number(self) -> int:
+        """Return the number of the last write that this replica knows to be applied."""
+        return max(self.store.state.writes.last_number, self._reported_write_number)
+
+    def record_write_number(self, write_number: int) -> None:
+        """A follower's state can lack a write whose response it has already forwarded."""
+        self._reported_write_number = max(self._reported_write_number, write_number)
 
     def has_remote_leader(self) -> bool:
         """A standby on the leader's own machine would take memory from the search, and fail with it."""

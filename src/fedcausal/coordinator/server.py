@@ -6,7 +6,9 @@ import logging
 import signal
 import socket
 from collections.abc import AsyncIterator, Iterator
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import uvicorn
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
@@ -28,6 +30,19 @@ class _HttpProtocol(HttpToolsProtocol):
 
     # Received since the parser last produced anything but a header or trailer.
     _header_byte_count = 0
+
+    def __init__(self, node: Node, **arguments: Any) -> None:
+        super().__init__(**arguments)
+        self._node = node
+        self._record_write_number()
+
+    def on_response_complete(self) -> None:
+        self._record_write_number()
+        super().on_response_complete()
+
+    def _record_write_number(self) -> None:
+        """A client sends a request only after the TLS handshake, and after the previous response."""
+        self.app_state = {**self.app_state, "preceding_write_number": self._node.get_write_number()}
 
     def data_received(self, data: bytes | memoryview) -> None:
         self._header_byte_count += len(data)
@@ -99,7 +114,7 @@ async def run_node(directory: Path, thread_count: int, bind_host: str | None = N
         create_app(node),
         ssl_certfile=node.log_config.certificate_path,
         ssl_keyfile=node.log_config.key_path,
-        http=_HttpProtocol,
+        http=partial(_HttpProtocol, node),  # type: ignore[arg-type]
         ws="none",
         lifespan="off",
         log_config=None,

@@ -2,11 +2,12 @@
 
 import math
 import os
+import secrets
 import threading
 import time
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import httpx
@@ -27,11 +28,16 @@ CREDENTIAL_FORMAT_VERSION = 1
 
 # On a 503 response from a follower: the leader's base URL.
 LEADER_HEADER = "Fedcausal-Leader"
+# On a 503 response to a write that had no effect: the same replica accepts it if it is sent again.
+RETRY_HEADER = "Retry-After"
+# On a request: equal in all its attempts, so that a write is applied once.
+IDEMPOTENCY_HEADER = "Idempotency-Key"
 
 _CONNECT_TIMEOUT = 3.0
 # Below the replicas' 30 s. A TLS handshake takes 3 ms of the leader's event loop.
 _KEEP_ALIVE_TIMEOUT = 25.0
 _MAX_BACKOFF = 0.5
+_MAX_RESEND_COUNT = 5
 _PROXY_VARIABLES = ("ALL_PROXY", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY")
 
 
@@ -69,6 +75,7 @@ class Request:
     content: bytes | None = None
     content_type: str = "application/json"
     params: Mapping[str, str | int | float | bool | list[str]] | None = None
+    idempotency_key: str = field(default_factory=lambda: secrets.token_hex(16))
 
 
 @dataclass(frozen=True, eq=False)
@@ -153,7 +160,7 @@ class Connection:
         """Return a 2xx response or a 409 (a lost compare-and-swap). Raise for any other outcome."""
         request = Request(method, path, response_timeout, content, content_type, params)
         deadline = time.monotonic() + self._retry_timeout
-        attempt_count = 0
+        attempt_count = resend_count = 0
         while True:
             route, leader_url = self._route, ""
             try:
@@ -166,6 +173,9 @@ class Connection:
             else:
                 if response.status_code < 500:
                     return _check_status(response)
+                if RETRY_HEADER in response.headers and resend_count < _MAX_RESEND_COUNT:
+                    resend_count += 1
+                    continue
                 cause, leader_url = _get_detail(response), response.headers.get(LEADER_HEADER, "")
             attempt_count += 1
             round_count, attempt_index = divmod(attempt_count, len(self.credential.urls))
@@ -189,6 +199,9 @@ class Connection:
                 self._condition.wait_for(lambda: self._route is not route, backoff)
 
     def _send_attempt(self, route: Route, request: Request) -> httpx.Response:
+        headers = {"Content-Type": request.content_type}
+        if request.method != "GET" and self.credential.role != "site":
+            headers[IDEMPOTENCY_HEADER] = request.idempotency_key
         with (
             self._hold_client() as client,
             client.stream(
@@ -196,7 +209,7 @@ class Connection:
                 route.url + request.path,
                 content=request.content,
                 params=request.params,
-                headers={"Content-Type": request.content_type},
+                headers=headers,
                 timeout=httpx.Timeout(request.response_timeout, connect=_CONNECT_TIMEOUT),
             ) as stream,
         ):

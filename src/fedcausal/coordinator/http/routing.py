@@ -22,10 +22,12 @@ from fedcausal.coordinator.http.bodies import (
 from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.state.commands.base import Command, ConflictError
 from fedcausal.coordinator.state.records import State
+from fedcausal.coordinator.state.write_order import StaleWriteError, WriteRequest
 from fedcausal.protocol import site_messages
 from fedcausal.protocol.api import REPLICAS_HEADER, Endpoint, check_name
-from fedcausal.protocol.connection import LEADER_HEADER
+from fedcausal.protocol.connection import IDEMPOTENCY_HEADER, LEADER_HEADER, RETRY_HEADER
 from fedcausal.protocol.credentials import hash_token
+from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import (
     AuthorizationError,
     FedcausalError,
@@ -39,6 +41,8 @@ DEFAULT_MAX_BODY_BYTES = 512 << 10
 # Bounds the memory of one site's request bodies. A site sends at most three at once.
 MAX_UPLOAD_COUNT = 8
 _FORWARDED_HEADER = "Fedcausal-Forwarded"
+# On a forwarded request: its `preceding_write_number`. On the response: the leader's last write.
+_WRITE_NUMBER_HEADER = "Fedcausal-Write-Number"
 # Short, so that a client moves on quickly from a replica that is cut off.
 _QUORUM_TIMEOUT = 1.5
 
@@ -88,6 +92,8 @@ class Context:
     path: dict[str, str]
     # False if the state may be stale.
     has_quorum: bool
+    # Set for the write of an analyst or admin.
+    write_request: WriteRequest | None = None
 
     @property
     def state(self) -> State:
@@ -98,7 +104,10 @@ class Context:
         self.has_quorum = True
 
     async def commit(self, command: Command, segment: bytes | None = None) -> None:
-        await self.node.get_leader().writer.commit(command, segment)
+        """Apply the request's one command, unless a conflicting write may be newer than the request."""
+        # The token may have been revoked while the body arrived.
+        _authorize_caller(self.state, self.token_hash, "analyst")
+        await self.node.get_leader().writer.commit(command, segment, request=self.write_request)
 
 
 # Takes the context and, if the endpoint has one, the request struct. Returns a Response, JSON bytes,
@@ -138,6 +147,8 @@ async def handle_request(node: Node, operation: Operation, request: Request) -> 
     response = await _build_response(node, operation, request)
     if operation.endpoint.role in ("analyst", "admin") and response.status_code != 401:
         response.headers[REPLICAS_HEADER] = ", ".join(node.store.get_member_urls().values())
+        if _FORWARDED_HEADER in request.headers:
+            response.headers[_WRITE_NUMBER_HEADER] = str(node.get_write_number())
     return response
 
 
@@ -180,12 +191,32 @@ async def _call_handler(operation: Operation, context: Context, request: Request
         arguments = [decode_body(endpoint, await asyncio.to_thread(upload.read_body))]
     else:
         arguments = [decode_body(endpoint, await read_body(request, max_bytes))]
+    if _is_client_write(operation):
+        context.write_request = _build_write_request(context, request, arguments)
     try:
         return await operation.handler(context, *arguments)
     except NotFoundError as error:
         if context.has_quorum:
             raise
         raise UnavailableError(f"this replica has no quorum, and in its own state {error}") from error
+
+
+def _is_client_write(operation: Operation) -> bool:
+    return operation.consistency is Consistency.LEADER and operation.endpoint.role != "site"
+
+
+def _build_write_request(context: Context, request: Request, arguments: list[Any]) -> WriteRequest:
+    path = request.scope["path"]
+    digest = compute_digest(encode_canonical([request.method, path, arguments]))[:32]
+    key = request.headers.get(IDEMPOTENCY_HEADER, "")
+    scoped_key = key and compute_digest(encode_canonical([context.caller, digest, key]))[:32]
+    return WriteRequest(path, digest, _get_preceding_write_number(request), scoped_key)
+
+
+def _get_preceding_write_number(request: Request) -> int:
+    """Only the replica that the client connected to knows what preceded a forwarded request."""
+    text = request.headers.get(_WRITE_NUMBER_HEADER, "")
+    return int(text) if text.isdecimal() and len(text) < 18 else int(request.state.preceding_write_number)
 
 
 @contextmanager
@@ -219,7 +250,7 @@ async def has_quorum(node: Node) -> bool:
 
 def _should_forward(node: Node, operation: Operation, request: Request) -> bool:
     """Browsers and scripts cannot follow the leader header. Sites can, and their uploads are large."""
-    is_write = operation.consistency is Consistency.LEADER and operation.endpoint.role != "site"
+    is_write = _is_client_write(operation)
     return is_write and node.get_leader_url() is not None and _FORWARDED_HEADER not in request.headers
 
 
@@ -228,7 +259,11 @@ async def _forward_request(node: Node, operation: Operation, request: Request) -
     await _build_context(node, operation.endpoint.role, Consistency.LOCAL, request)
     body = await read_body(request, operation.max_body_bytes)
     url = f"{leader_url}{request.scope['raw_path'].decode()}"
-    headers = {"Authorization": request.headers["Authorization"], _FORWARDED_HEADER: "1"}
+    headers = httpx.Headers(
+        {name: request.headers.get(name, "") for name in ("Authorization", IDEMPOTENCY_HEADER)}
+        | {_FORWARDED_HEADER: "1", _WRITE_NUMBER_HEADER: str(_get_preceding_write_number(request))},
+        encoding="latin-1",
+    )
     forwarding = asyncio.create_task(
         node.peer_client.request(request.method, url, content=body, headers=headers)
     )
@@ -246,7 +281,11 @@ async def _forward_request(node: Node, operation: Operation, request: Request) -
     finally:
         forwarding.cancel()
         change.cancel()
-    return build_json_response(response.content, response.status_code)
+    node.record_write_number(int(response.headers.get(_WRITE_NUMBER_HEADER, 0)))
+    relayed = build_json_response(response.content, response.status_code)
+    if RETRY_HEADER in response.headers:
+        relayed.headers[RETRY_HEADER] = response.headers[RETRY_HEADER]
+    return relayed
 
 
 async def _build_context(
@@ -296,6 +335,8 @@ def _build_error_response(node: Node, error: FedcausalError) -> Response:
     response = build_json_response({"detail": str(error)}, status_code)
     if status_code == 503 and (leader_url := node.get_leader_url()):
         response.headers[LEADER_HEADER] = leader_url
+    if isinstance(error, StaleWriteError):
+        response.headers[RETRY_HEADER] = "0"
     if status_code == 401:
         response.headers["WWW-Authenticate"] = "Bearer"
     return response

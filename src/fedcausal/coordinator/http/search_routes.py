@@ -182,7 +182,9 @@ async def decide_tests(context: Context, request: api.TestRequest) -> bytes:
     async def handle_call(call: messages.Call, attachment: bytes) -> list[str]:
         if not isinstance(call, messages.CommitTests):
             return await services.handle_read_call(call, attachment)
-        await context.commit(commands.DecideTests(roster_version, call.digest), attachment)
+        # The earliest record of a key wins, so a delayed request overwrites nothing.
+        writer = context.node.get_leader().writer
+        await writer.commit(commands.DecideTests(roster_version, call.digest), attachment)
         return []
 
     await context.node.store.log.read_barrier()

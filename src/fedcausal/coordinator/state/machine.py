@@ -10,6 +10,7 @@ import msgspec
 from fedcausal.coordinator.state.commands import administration, searches, sites
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.records import READABLE_FORMAT_VERSIONS, STATE_FORMAT_VERSION, State
+from fedcausal.coordinator.state.write_order import WriteRequest, check_write_order, record_write
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.errors import FedcausalError
 from fedcausal.replication.interface import LiveSegments
@@ -32,6 +33,8 @@ class _Entry(msgspec.Struct, array_like=True):
     # The segments that were appended with the entry.
     segments: tuple[str, ...]
     command: msgspec.Raw
+    # From format 4, for the command of an analyst or admin.
+    request: WriteRequest | None = None
 
 
 class _Versioned(msgspec.Struct):
@@ -39,10 +42,15 @@ class _Versioned(msgspec.Struct):
 
 
 def encode_entry(
-    command: Command, time: float, segments: tuple[str, ...] = (), format_version: int = STATE_FORMAT_VERSION
+    command: Command,
+    time: float,
+    segments: tuple[str, ...] = (),
+    format_version: int = STATE_FORMAT_VERSION,
+    request: WriteRequest | None = None,
 ) -> bytes:
     encoded_command = msgspec.Raw(msgspec.msgpack.encode(command))
-    return msgspec.msgpack.encode(_Entry(format_version, time, segments, encoded_command))
+    request = request if format_version >= 4 else None
+    return msgspec.msgpack.encode(_Entry(format_version, time, segments, encoded_command, request))
 
 
 def encode_state(state: State) -> bytes:
@@ -77,7 +85,7 @@ class CoordinatorStateMachine:
         if self.state.format_version == 1:
             self.state.retention_clock = entry.time
         try:
-            _COMMAND_DECODER.decode(entry.command).apply(self.state)
+            _apply_command(self.state, _COMMAND_DECODER.decode(entry.command), entry.request)
         except FedcausalError as error:
             return error
         self.state.unsealed_segments.update(entry.segments)
@@ -98,6 +106,17 @@ class CoordinatorStateMachine:
     def _handle_change(self) -> None:
         self._live_segments = None
         self._on_change()
+
+
+def _apply_command(state: State, command: Command, request: WriteRequest | None) -> None:
+    """A request whose key is known has been applied, so it succeeds without an effect."""
+    if request is None:
+        command.apply(state)
+    elif request.key not in state.writes.request_keys:
+        paths = (request.path, *command.list_affected_paths())
+        check_write_order(state.writes, request, paths)
+        command.apply(state)
+        record_write(state.writes, request, paths)
 
 
 def _classify_segments(state: State) -> LiveSegments:

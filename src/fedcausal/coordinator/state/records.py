@@ -133,6 +133,23 @@ class ScheduleState(msgspec.Struct):
     set_by: str = ""
 
 
+class LastWrite(msgspec.Struct, frozen=True, array_like=True):
+    number: int
+    request_digest: str
+
+
+class WriteHistory(msgspec.Struct):
+    """The recent writes of analysts and admins, numbered from 1. See `write_order`."""
+
+    last_number: int = 0
+    # By API path, oldest first.
+    last_writes: dict[str, LastWrite] = {}
+    # The newest write that was evicted from `last_writes`.
+    forgotten_number: int = 0
+    # Of applied requests, oldest first.
+    request_keys: list[str] = []
+
+
 class State(msgspec.Struct):
     dictionary_digest: str
     identities: dict[str, Identity]
@@ -155,6 +172,7 @@ class State(msgspec.Struct):
     # Segments and published searches that some replica may still lack.
     unsealed_segments: set[str] = set()
     unsealed_searches: set[str] = set()
+    writes: WriteHistory = msgspec.field(default_factory=WriteHistory)
     format_version: int = STATE_FORMAT_VERSION
 
     @property

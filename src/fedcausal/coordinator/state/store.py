@@ -13,6 +13,7 @@ from fedcausal.coordinator.state.commands.administration import UpgradeFormat
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.machine import CoordinatorStateMachine, encode_entry
 from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, State
+from fedcausal.coordinator.state.write_order import WriteRequest
 from fedcausal.coordinator.storage.cache import AsyncCache
 from fedcausal.coordinator.storage.segment_packs import unpack_document
 from fedcausal.protocol.dictionary import Dictionary
@@ -112,7 +113,13 @@ class Writer:
         self.store = store
         self.term = term
 
-    async def commit(self, command: Command, segment: bytes | None = None, digest: str | None = None) -> None:
+    async def commit(
+        self,
+        command: Command,
+        segment: bytes | None = None,
+        digest: str | None = None,
+        request: WriteRequest | None = None,
+    ) -> None:
         """Return once the command is applied, or raise its refusal. `digest` saves hashing `segment`.
 
         The position in the log is taken before the first suspension.
@@ -126,7 +133,7 @@ class Writer:
                 "the replicas are being upgraded; repeat the request when all run one release"
             )
         format_version = STATE_FORMAT_VERSION if is_upgrade else state.format_version
-        payload = encode_entry(command, time.time(), digests, format_version)
+        payload = encode_entry(command, time.time(), digests, format_version, request)
         if len(payload) > MAX_PAYLOAD_BYTES:
             raise InputError(
                 f"{type(command).__name__} has {len(payload)} bytes; the limit is {MAX_PAYLOAD_BYTES}"

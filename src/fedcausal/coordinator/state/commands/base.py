@@ -19,3 +19,7 @@ class Command(msgspec.Struct, frozen=True, tag=True):
     def apply(self, state: State) -> None:
         """Change `state` deterministically, or raise FedcausalError before changing anything."""
         raise NotImplementedError
+
+    def list_affected_paths(self) -> tuple[str, ...]:
+        """Return the API paths, apart from that of its request, whose writes conflict with the command."""
+        return ()

@@ -12,7 +12,15 @@ from fedcausal.coordinator.state.official_settings import (
     record_official_settings,
 )
 from fedcausal.coordinator.state.records import Publication, RosterState, ScheduleState, SearchRecord, State
-from fedcausal.protocol.api import LATEST, Schedule, SearchProgress, SearchState, SearchStatus
+from fedcausal.protocol.api import (
+    CANCEL_SEARCH,
+    LATEST,
+    LIST_OFFICIAL_SETTINGS,
+    Schedule,
+    SearchProgress,
+    SearchState,
+    SearchStatus,
+)
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import ExcludedSite, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings
@@ -69,6 +77,9 @@ class SubmitSearch(Command, frozen=True):
         if self.changes_official:
             record_official_settings(state, settings, self.submitted_by)
         state.searches[self.search_id] = SearchRecord(status, baseline)
+
+    def list_affected_paths(self) -> tuple[str, ...]:
+        return (LIST_OFFICIAL_SETTINGS.path,) if self.changes_official else ()
 
 
 class ReportProgress(Command, frozen=True):
@@ -219,6 +230,10 @@ class DeleteSearch(Command, frozen=True):
         del state.searches[self.search_id]
         state.unsealed_searches.discard(self.search_id)
 
+    def list_affected_paths(self) -> tuple[str, ...]:
+        """A delayed cancellation must not end the next search with this id."""
+        return (CANCEL_SEARCH.path.format(search_id=self.search_id),)
+
 
 class SetSchedule(Command, frozen=True):
     name: str
@@ -241,6 +256,9 @@ class SetSchedule(Command, frozen=True):
                 self._record_settings(state, self.schedule.settings)
             if is_changed:
                 state.schedules[self.name] = ScheduleState(self.schedule, state.clock, self.set_by)
+
+    def list_affected_paths(self) -> tuple[str, ...]:
+        return (LIST_OFFICIAL_SETTINGS.path,) if self.changes_official else ()
 
     def _record_settings(self, state: State, settings: SearchSettings) -> None:
         if not self.changes_official and (differences := list_official_differences(state, settings)):
