@@ -102,7 +102,7 @@ def main():
             path = Path(directory, name := f"site-{index}")
             write_credential(path, cluster.invite(name))
             links[name] = CoordinatorLink(path, 5.0)
-            links[name].put_offer(messages.Offer(bytes(32), "not_approved", (), "", False, 1.0))
+            links[name].put_offer(lambda: messages.Offer(bytes(32), "not_approved", (), "", False, 1.0))
         queues = cluster.nodes[cluster.find_leader_id()].get_leader().site_service.queues
         started_at, longest_gap, shared_link.byte_counts = time.monotonic(), 0.0, [0, 0]
         with ThreadPoolExecutor(len(links)) as pool:

@@ -21,7 +21,7 @@ _REQUEST_TYPES: dict[tuple[str, str], Any] = {
     ("GET", messages.STUDY_PATH): None,
     ("GET", messages.LEDGER_PATH): None,
     ("GET", messages.LEADER_PATH): None,
-    ("PUT", messages.OFFER_PATH): messages.Offer,
+    ("PUT", messages.OFFER_PATH): messages.OrderedOffer,
     ("POST", messages.LEDGER_PATH): messages.EndorsedLedgerEntry,
     ("POST", messages.WORK_PATH): messages.WorkPoll,
     ("POST", messages.ANSWERS_PATH): messages.Submission,

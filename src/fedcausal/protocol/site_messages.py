@@ -5,7 +5,7 @@ MessagePack. Every request is idempotent. Any replica serves a GET; a follower a
 
     GET  LEADER_PATH?known_url=URL           -> LeaderReport
     GET  STUDY_PATH                          -> Study
-    PUT  OFFER_PATH    Offer                 -> 204 once committed
+    PUT  OFFER_PATH    OrderedOffer          -> 204 once committed, or 409
     GET  LEDGER_PATH?after=SEQUENCE_NUMBER   -> LedgerPage (a linearizable read)
     POST LEDGER_PATH   SignedLedgerEntry     -> 204 once committed, or 409
     POST WORK_PATH     WorkPoll              -> WorkUpdate
@@ -145,6 +145,22 @@ class Offer(msgspec.Struct, frozen=True):
         return tuple(dict.fromkeys(ids))
 
 
+class OrderedOffer(Offer, frozen=True):
+    """A compare-and-swap on the stored offer, so that a delayed request cannot replace a later decision.
+
+    A site reads `LedgerPage.offer_tag` first and the steward's decision second. The order thus needs no
+    state and no clock at the site.
+    """
+
+    # None from a release without this field. Once the site has sent a tag, that can only withdraw.
+    expected_tag: Annotated[str, Meta(max_length=64)] | None = None
+    # No request with another offer can be in flight, so an equal stored offer may keep its tag.
+    is_repeat: bool = True
+
+    def get_offer(self) -> Offer:
+        return Offer(**{name: getattr(self, name) for name in Offer.__struct_fields__})
+
+
 class Charge(msgspec.Struct, frozen=True, array_like=True):
     cohort_id: _Identifier
     query_id: _Identifier
@@ -207,6 +223,8 @@ class LedgerPage(msgspec.Struct, frozen=True):
     head_digest: str
     # The ledger is from a backup, and the site has not confirmed since that it lacks no later entry.
     may_be_incomplete: bool = False
+    # Changes with each committed offer, and at a restore.
+    offer_tag: str = ""
 
 
 class WorkPoll(msgspec.Struct, frozen=True):

@@ -6,6 +6,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -31,7 +32,7 @@ from fedcausal.site.replicated_ledger import ReplicatedLedger
 
 _RETRY_DELAY = 0.2
 _REJECTION_DELAY = 2.0
-# The offer is also repeated unasked, in case a delayed request has replaced it by an earlier one.
+# The offer is also repeated unasked, in case a clone of the site has replaced it.
 _OFFER_INTERVAL = 30.0
 _STUDY_CHECK_INTERVAL = 600.0
 # Bounds the memory of answers that wait for a slow upload.
@@ -153,13 +154,13 @@ class SiteAgent:
             self._upload_refusal(refusal)
 
     def _publish_offer(self, snapshot: OfferedSnapshot) -> None:
-        offer = snapshot.offer
-        if offer != self._sent_offer or time.monotonic() >= self._next_offer_time:
-            self._charge_counts(snapshot)
-            self._send_ledger_and_offer(offer)
+        offer, previous_offer = snapshot.offer, self._sent_offer
+        if offer != previous_offer or time.monotonic() >= self._next_offer_time:
+            # After a failure, the coordinator may hold either offer.
+            self._sent_offer = None
+            self._sent_offer = offer = self._send_ledger_and_offer(offer, previous_offer)
             self._next_offer_time = time.monotonic() + _OFFER_INTERVAL
-        if offer != self._sent_offer:
-            self._sent_offer = offer
+        if offer != previous_offer:
             _logger.info(
                 "offer_published", extra={"status": offer.status, "cohort_count": len(offer.cohorts)}
             )
@@ -168,30 +169,35 @@ class SiteAgent:
                 _logger.warning("dictionary_changed", extra={"action": "run `fedcausal site snapshot` again"})
             self._next_study_check = time.monotonic() + _STUDY_CHECK_INTERVAL
 
-    def _charge_counts(self, snapshot: OfferedSnapshot) -> None:
-        try:
+    def _prepare_offer(self) -> Offer:
+        """Return the offer of the current site.json, once the counts that it depends on are charged."""
+        while not self._stop_event.is_set():
+            snapshot = self._loader.get_snapshot()
             try:
-                self._releaser.charge_counts(snapshot)
-            except AuthorizationError:
-                # A new site's entries are accepted only once an offer has pinned its key.
-                self._link.put_offer(self._loader.build_empty_offer())
-                self._releaser.charge_counts(snapshot)
-        except RefusalError as refusal:
-            # A clone has spent the budget since the plan was made.
-            self._loader.discard_snapshot()
-            raise UnavailableError(f"the additions cannot be counted: {refusal.detail}") from None
+                if self._releaser.charge_counts(snapshot):
+                    return snapshot.offer
+            except RefusalError as refusal:
+                # A clone has spent the budget since the plan was made.
+                self._loader.discard_snapshot()
+                raise UnavailableError(f"the additions cannot be counted: {refusal.detail}") from None
+        raise _StoppedError
 
-    def _send_ledger_and_offer(self, offer: Offer) -> None:
+    def _send_ledger_and_offer(self, offer: Offer, repeated_offer: Offer | None) -> Offer:
         """The ledger comes first, because a restored coordinator takes an approved offer as confirming it."""
         if offer.status == "approved":
-            try:
+            # Under a new token, entries are accepted only once an offer has pinned the key.
+            with suppress(AuthorizationError):
                 self._ledger.repair_replicas()
-                self._link.put_offer(offer)
-                return
-            except AuthorizationError:
-                pass  # Under a new token, entries are accepted only once an offer has pinned the key.
-        self._link.put_offer(offer)
+                return self._link.put_offer(self._prepare_offer, repeated_offer=repeated_offer)
+        try:
+            offer = self._link.put_offer(self._prepare_offer, repeated_offer=repeated_offer)
+        except AuthorizationError:
+            # The offer depends on counts, whose charges need a pinned key too.
+            self._link.put_offer(self._loader.build_empty_offer)
+            self._ledger.repair_replicas()
+            return self._link.put_offer(self._prepare_offer)
         self._ledger.repair_replicas()
+        return offer
 
     def _is_held(self, batch: WorkBatch) -> bool:
         return self._held_batches.get(batch.batch_id) is batch

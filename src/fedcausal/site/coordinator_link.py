@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -22,6 +23,12 @@ _MAX_RESPONSE_TIMEOUT = 16.0
 _MIN_BYTES_PER_SECOND = 8000
 # A site does not trust the coordinator with its memory.
 _MAX_RESPONSE_SIZE = 256 << 20
+# A ledger page after this number has no entries.
+_LAST_SEQUENCE_NUMBER = 1 << 53
+
+
+class _OutdatedOfferError(Exception):
+    """Ends the upload of an offer that the steward has changed."""
 
 
 class _RawUpdate(msgspec.Struct):
@@ -68,8 +75,32 @@ class CoordinatorLink:
     def get_study(self) -> messages.Study:
         return messages.decode_message(self._send_message("GET", messages.STUDY_PATH)[1], messages.Study)
 
-    def put_offer(self, offer: messages.Offer) -> None:
-        self._send_message("PUT", messages.OFFER_PATH, offer)
+    def put_offer(
+        self,
+        get_offer: Callable[[], messages.Offer],
+        *,
+        repeated_offer: messages.Offer | None = None,
+    ) -> messages.Offer:
+        """Commit and return an offer that `get_offer` returned after the stored one was committed.
+
+        `get_offer` reads the steward's current decision, and may be called several times. `repeated_offer`
+        is the last offer that was committed, if no request has failed since.
+        """
+
+        def check_consent() -> None:
+            if get_offer() != offer:
+                raise _OutdatedOfferError
+
+        while True:
+            tag = self.get_ledger_page(_LAST_SEQUENCE_NUMBER).offer_tag
+            offer = get_offer()
+            request = messages.OrderedOffer(
+                **msgspec.structs.asdict(offer), expected_tag=tag, is_repeat=offer == repeated_offer
+            )
+            with suppress(_OutdatedOfferError):
+                if self._send_message("PUT", messages.OFFER_PATH, request, check_consent)[0] != 409:
+                    return offer
+            repeated_offer = None
 
     def get_ledger_page(self, after: int) -> messages.LedgerPage:
         _, content = self._send_message("GET", messages.LEDGER_PATH, after=after)

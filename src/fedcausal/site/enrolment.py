@@ -10,11 +10,16 @@ from fedcausal.privacy.keys import SECRET_BYTE_COUNT, SiteKeys
 from fedcausal.protocol.connection import Credential, write_credential
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.protocol.files import write_atomically
+from fedcausal.protocol.site_messages import Offer
 from fedcausal.site.coordinator_link import CoordinatorLink
 from fedcausal.site.data.cohort import open_cohort
 from fedcausal.site.directory import Approval, SiteConfig, SiteDirectory, read_secret
 from fedcausal.site.offer import build_empty_offer
 from fedcausal.site.replicated_ledger import Checkpoint, read_checkpoint, write_checkpoint
+
+
+class _ApprovedAgainError(InputError):
+    """A later approval has replaced the withdrawal."""
 
 
 def enrol_site(
@@ -81,9 +86,17 @@ def withdraw_site(site_directory: Path, retry_timeout: float = 30.0) -> None:
     with directory.hold_lock("config"):
         config = replace(directory.read_config(), is_withdrawn=True)
         directory.write_config(config)
+
+    def build_withdrawal() -> Offer:
+        if not (current := directory.read_config()).is_withdrawn:
+            raise _ApprovedAgainError("`fedcausal site approve` ended the withdrawal while it was being sent")
+        return build_empty_offer(current, directory.read_keys())
+
     try:
         with closing(CoordinatorLink(directory.credential_path, retry_timeout)) as link:
-            link.put_offer(build_empty_offer(config, directory.read_keys()))
+            link.put_offer(build_withdrawal)
+    except _ApprovedAgainError:
+        raise
     except FedcausalError as error:
         raise type(error)(
             "the site releases no further answer, but the coordinator has not confirmed the withdrawal, so "

@@ -63,8 +63,11 @@ class Releaser:
         self._pruned_snapshot: OfferedSnapshot | None = None
         self._ledger_lock = threading.Lock()
 
-    def charge_counts(self, snapshot: OfferedSnapshot) -> None:
-        """Charge the noisy counts that the offer depends on. The offer may leave the site only afterwards."""
+    def charge_counts(self, snapshot: OfferedSnapshot) -> bool:
+        """Charge the noisy counts that the offer depends on. The offer may leave the site only afterwards.
+
+        Return False, and stop charging, as soon as `snapshot` is no longer the current one.
+        """
         query, query_id = CountQuery(), compute_query_id(CountQuery())
         for answerer in snapshot.counted_answerers:
             cohort_id = answerer.cohort.cohort_id
@@ -73,9 +76,12 @@ class Releaser:
                 charge = self._build_charge(cohort_id, query_id, rho, _compute_count_body(answerer, {}))
                 with self._ledger_lock:
                     self._ledger.confirm_checkpoint()
+                    if self._get_snapshot() is not snapshot:
+                        return False
                     if not self._ledger.chain.get_commitment(cohort_id, query_id):
                         index = self._check_lifetime_limits(snapshot, cohort_id, "official", [charge.rho])
                         self._ledger.try_commit(index, "official", [charge], ())
+        return self._get_snapshot() is snapshot
 
     def compute_batch(self, batch: WorkBatch) -> ComputedBatch:
         snapshot = self._get_snapshot()

@@ -66,7 +66,7 @@ def _wait_until_caught_up(
                 ledger.catch_up()
             except AuthorizationError:
                 # A new or restored coordinator accepts entries only once an offer has pinned the site's key.
-                link.put_offer(build_empty_offer(directory.read_config(), directory.read_keys()))
+                link.put_offer(lambda: build_empty_offer(directory.read_config(), directory.read_keys()))
                 ledger.catch_up()
             return True
         except UnavailableError as error:

@@ -239,7 +239,7 @@ async def _classify_site(context: Context, name: str, offer: Offer) -> api.SiteS
     site = context.state.sites[name]
     if offer.status != "approved":
         return offer.status
-    if site.is_offer_unconfirmed:
+    if site.is_offer_unconfirmed or site.public_key is None:
         return "unconfirmed"
     if offer.answer_code_version != ANSWER_CODE_VERSION:
         return "other_release"

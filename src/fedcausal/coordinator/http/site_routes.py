@@ -31,12 +31,12 @@ async def get_study(context: Context) -> messages.Study:
 
 
 @router.serve(
-    _define_endpoint("PUT", messages.OFFER_PATH, messages.Offer),
+    _define_endpoint("PUT", messages.OFFER_PATH, messages.OrderedOffer),
     Consistency.LEADER,
     messages.MAX_OFFER_BYTES,
     Priority.BULK,
 )
-async def record_offer(context: Context, offer: messages.Offer) -> None:
+async def record_offer(context: Context, offer: messages.OrderedOffer) -> None:
     await context.node.get_leader().site_service.record_offer(context.caller, context.token_hash, offer)
 
 

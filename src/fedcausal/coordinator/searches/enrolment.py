@@ -199,6 +199,9 @@ def _find_obstacle(name: str, site: SiteState, offer: Offer) -> ExcludedSite | N
     if site.is_offer_unconfirmed:
         detail = "the site has not confirmed its approval since the cluster was restored from a backup"
         return ExcludedSite(name, "unconfirmed", detail)
+    if site.public_key is None:
+        detail = "the site has not confirmed its approval since its token was replaced"
+        return ExcludedSite(name, "unconfirmed", detail)
     if offer.answer_code_version != ANSWER_CODE_VERSION:
         detail = describe_version_mismatch(offer.answer_code_version, ANSWER_CODE_VERSION)
         return ExcludedSite(name, "other_release", detail)

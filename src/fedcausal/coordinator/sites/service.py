@@ -38,6 +38,7 @@ from fedcausal.protocol.site_messages import (
     ChargedAnswer,
     EndorsedLedgerEntry,
     Offer,
+    OrderedOffer,
     SearchKind,
     Submission,
     WorkPoll,
@@ -109,8 +110,9 @@ class SiteService:
             for batch_id, query_ids in split_queries(kind, cohort_id, queries)
         ]
 
-    async def record_offer(self, site: str, token_hash: str, offer: Offer) -> None:
+    async def record_offer(self, site: str, token_hash: str, request: OrderedOffer) -> None:
         """Sites repeat their offer often. A repeat costs no log entry."""
+        offer = request.get_offer()
         content = encode_canonical(offer)
         digest, state = compute_digest(content), self._store.state
         previous = state.sites[site]
@@ -118,7 +120,7 @@ class SiteService:
             digest,
             offer.public_key,
         )
-        if is_repeat and not previous.is_offer_unconfirmed:
+        if is_repeat and request.is_repeat and not previous.is_offer_unconfirmed:
             await self._store.log.read_barrier()
             return
         is_current = await self._store.has_approved(offer, state.dictionary_digest)
@@ -129,7 +131,8 @@ class SiteService:
         if offer.answerable_ids or len(content) > _MAX_EXEMPT_OFFER_BYTES:
             is_replacement = previous.cohorts.keys() >= set(summary.cohort_ids)
             self._reserve_bytes(site, len(content), is_replacement)
-        await self._writer.commit(RecordOffer(site, token_hash, offer.public_key, summary), content, digest)
+        command = RecordOffer(site, token_hash, offer.public_key, summary, request.expected_tag)
+        await self._writer.commit(command, content, digest)
         self.queues[site].record_new_offer(time.monotonic())
         self._new_work[site].notify()
 

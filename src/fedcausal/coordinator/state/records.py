@@ -71,6 +71,8 @@ class SiteState(msgspec.Struct):
     # Both are set by a restore: the steward may have withdrawn, and the site may have spent more.
     is_offer_unconfirmed: bool = False
     is_ledger_unconfirmed: bool = False
+    # Changes with each offer. Empty until the site has sent one with `expected_tag`.
+    offer_tag: str = ""
 
     @property
     def ledger_entry_count(self) -> int:

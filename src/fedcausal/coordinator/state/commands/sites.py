@@ -4,6 +4,7 @@ from msgspec import field
 
 from fedcausal.coordinator.state.commands.base import Command, ConflictError
 from fedcausal.coordinator.state.records import CohortState, LedgerSegment, OfferState, SiteState, State
+from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import AuthorizationError, InputError
 
 
@@ -13,6 +14,7 @@ class RecordOffer(Command, frozen=True):
     token_hash: str
     public_key: bytes
     offer: OfferState
+    expected_tag: str | None = None
 
     def apply(self, state: State) -> None:
         site = state.sites[self.site]
@@ -23,6 +25,8 @@ class RecordOffer(Command, frozen=True):
                 f"site {self.site!r} is enrolled with another signing key; "
                 "a new key needs a new invitation from `fedcausal cluster rotate`"
             )
+        if state.format_version > 3:
+            self._swap_tag(site, state.clock)
         for cohort_id in site.offer.cohort_ids if site.offer else ():
             site.cohorts[cohort_id].used_at = state.retention_clock
         site.public_key, site.offer, site.is_offer_unconfirmed = self.public_key, self.offer, False
@@ -38,6 +42,17 @@ class RecordOffer(Command, frozen=True):
             for search in state.iterate_active_searches():
                 if self.site in search.baseline and search.baseline[self.site] is None:
                     search.baseline[self.site] = self.offer
+
+    def _swap_tag(self, site: SiteState, clock: float) -> None:
+        if self.expected_tag is None:
+            if not site.offer_tag:
+                return
+            if self.offer.status != "withdrawn":
+                raise InputError(f"the offer of site {self.site!r} has no expected_tag; upgrade the site")
+        elif self.expected_tag != get_offer_tag(site):
+            raise ConflictError(f"the offer of site {self.site!r} was prepared before the stored one")
+        # With `clock`, a restored cluster does not repeat the tags of the lost one.
+        site.offer_tag = compute_digest(encode_canonical([site.offer_tag, clock]))[:32]
 
 
 class AppendLedgerEntry(Command, frozen=True):
@@ -134,6 +149,11 @@ class RecordPresence(Command, frozen=True):
     def apply(self, state: State) -> None:
         for name, is_online in self.is_online.items():
             state.sites[name].is_online, state.sites[name].presence_changed_at = is_online, state.clock
+
+
+def get_offer_tag(site: SiteState) -> str:
+    """A restore changes the tag, because the lost cluster may have replaced the backup's offer."""
+    return f"{site.offer_tag}-unconfirmed" if site.is_offer_unconfirmed else site.offer_tag
 
 
 def get_cohort(site: SiteState, cohort_id: str) -> CohortState:
