@@ -223,7 +223,7 @@ class LedgerPage(msgspec.Struct, frozen=True):
     head_digest: str
     # The ledger is from a backup, and the site has not confirmed since that it lacks no later entry.
     may_be_incomplete: bool = False
-    # Changes with each committed offer, and at a restore.
+    # Only at LEDGER_PATH. It changes with each committed offer, and at a restore.
     offer_tag: str = ""
 
 

@@ -2,7 +2,10 @@
 
 from typing import Any
 
+from msgspec.structs import replace
+
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router
+from fedcausal.coordinator.state.commands.sites import get_offer_tag
 from fedcausal.protocol import site_messages as messages
 from fedcausal.protocol.api import Endpoint, LedgerRequest
 
@@ -42,7 +45,8 @@ async def record_offer(context: Context, offer: messages.OrderedOffer) -> None:
 
 @router.serve(_define_endpoint("GET", messages.LEDGER_PATH, LedgerRequest), Consistency.QUORUM)
 async def get_ledger_page(context: Context, request: LedgerRequest) -> messages.LedgerPage:
-    return await context.node.services.ledgers.read_page(context.caller, request.after)
+    page = await context.node.services.ledgers.read_page(context.caller, request.after)
+    return replace(page, offer_tag=get_offer_tag(context.state.sites[context.caller]))
 
 
 @router.serve(

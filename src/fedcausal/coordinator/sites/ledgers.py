@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedcausal.coordinator.state.commands.base import ConflictError
-from fedcausal.coordinator.state.commands.sites import AppendLedgerEntry, MergeLedgerSegments, get_offer_tag
+from fedcausal.coordinator.state.commands.sites import AppendLedgerEntry, MergeLedgerSegments
 from fedcausal.coordinator.state.records import LedgerSegment
 from fedcausal.coordinator.state.store import Store, Writer
 from fedcausal.coordinator.storage.cache import AsyncCache
@@ -69,12 +69,7 @@ class Ledgers:
         """Return the entries from number `after` + 1, up to the first that passes `max_bytes`."""
         site = self._store.state.get_site(site_name)
         segments = list(site.ledger_segments)
-        head = (
-            site.ledger_entry_count,
-            site.ledger_head_digest,
-            site.is_ledger_unconfirmed,
-            get_offer_tag(site),
-        )
+        head = site.ledger_entry_count, site.ledger_head_digest, site.is_ledger_unconfirmed
         entries: list[SignedLedgerEntry] = []
         byte_count = 0
         for segment in segments[bisect_right(segments, after, key=lambda item: item.last_sequence_number) :]:
