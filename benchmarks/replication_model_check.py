@@ -13,14 +13,14 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     for name, default in (("replicas", 3), ("ballots", 3), ("entries", 3), ("reboots", 2), ("campaigns", 9)):
         parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument("--absence", action="store_true", help="add a full restart, and accept 4 of 5")
+    parser.add_argument("--full-restart", action="store_true", help="add a restart of all replicas")
     arguments = parser.parse_args()
     bounds = Bounds(
         arguments.replicas,
         arguments.ballots,
         arguments.entries,
         arguments.reboots,
-        arguments.absence,
+        arguments.full_restart,
         arguments.campaigns,
     )
     start_time = time.monotonic()

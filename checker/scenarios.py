@@ -34,6 +34,7 @@ _REPAIR_BYTES_PER_SECOND = 400_000
 _RELEASE_DELAY = 15.0
 # Four replicas wait 10 s for the fifth.
 _RESTART_TIMEOUT = 30.0
+_LATE_RESTART_DELAY = 15.0
 _PENDING_SEARCH_ID = "pending"
 
 
@@ -136,15 +137,16 @@ class Scenarios:
         self._restart_cluster()
 
     def _restart_cluster(self) -> None:
-        """Kill every replica at once. Of five, one stays down."""
+        """Kill every replica at once. Of five, one returns late, and writes must resume once it has."""
         supervisor, leader = self._supervisor, self._wait_for_health()
-        absent_id = self._random.choice([leader, *supervisor.members]) if len(supervisor.members) == 5 else ""
+        late_id = self._random.choice([leader, *supervisor.members]) if len(supervisor.members) == 5 else ""
         for name in supervisor.members:
-            supervisor.fault_node(name, "kill", 2 * _RESTART_TIMEOUT * (name == absent_id), name == leader)
+            supervisor.fault_node(name, "kill", _LATE_RESTART_DELAY * (name == late_id), name == leader)
+        supervisor.wait_and_recover(_LATE_RESTART_DELAY * bool(late_id))
         start = time.time()
         supervisor.wait_until(supervisor.find_leader, _RESTART_TIMEOUT)
         supervisor.wait_and_recover(MAX_WRITE_GAP)
-        self._recorder.record_event(Condition("full_restart", absent_id, start, time.time()))
+        self._recorder.record_event(Condition("full_restart", late_id, start, time.time()))
 
     def restore_backup(self) -> None:
         """Lose every replica after charges, graphs and an offline withdrawal that the backup lacks."""

@@ -5,8 +5,8 @@ times or never. A reply enters its tally at once, and the tally can be acted on 
 includes the delayed replies of earlier boots. A rolled-back disk holds any log that ever existed, with
 the lowest promise that fits it. Two candidates can pick the same ballot.
 
-With `Bounds.has_absence`, any member counts as absent at any time, and all replicas can restart together
-once, besides the reboots. Then one disk can be an old copy, and another can be known to be empty.
+With `Bounds.has_full_restart`, all replicas can restart together once, besides the reboots. A minority of
+the disks can be old copies or known to be empty, in any combination.
 
 Entries are numbered in order of creation, with 0 for the empty log, and a log is named by its last entry.
 """
@@ -27,7 +27,7 @@ class Bounds:
     ballot_count: int
     entry_count: int
     reboot_count: int
-    has_absence: bool = False
+    has_full_restart: bool = False
     campaign_count: int = 9
     """Campaigns that run at the same time."""
 
@@ -86,10 +86,7 @@ class GateModel:
         self._quorum_cache = {}
 
     def is_quorum(self, members, standings):
-        return is_quorum(members, standings, frozenset(), members if self.bounds.has_absence else ())
-
-    def get_max_old_disk_count(self):
-        return 1 if self.bounds.has_absence else self.bounds.replica_count // 2
+        return is_quorum(members, standings, frozenset())
 
     def can_pass_gate(self, replica, chosen_entries):
         return any(entry >= replica.first_new_entry for entry in chosen_entries)
@@ -147,7 +144,7 @@ class GateModel:
         is_full = len(state.entries) > self.bounds.entry_count
         if is_full and self._find_conflict(state, range(len(state.entries))) is None:
             return
-        if self.bounds.has_absence and not state.has_restarted:
+        if self.bounds.has_full_restart and not state.has_restarted:
             restarted = functools.reduce(self._start_boot, range(len(state.replicas)), state)
             yield restarted._replace(has_restarted=True)
         for index, replica in enumerate(state.replicas):
@@ -299,18 +296,17 @@ class GateModel:
         ]
         if len(damaged) >= self.bounds.replica_count // 2:
             return
-        if self.bounds.has_absence:
+        if self.bounds.has_full_restart:
             yield self._update(
                 state, index, is_rolled_back=True, has_lost_data=True, last_entry=0, promised_ballot=0
             )
-        if sum(not replica.has_lost_data for replica in damaged) < self.get_max_old_disk_count():
-            for number, entry in enumerate(state.entries):
-                if entry.ballot <= state.replicas[index].promised_ballot:
-                    yield self._update(
-                        state,
-                        index,
-                        is_rolled_back=True,
-                        has_lost_data=False,
-                        last_entry=number,
-                        promised_ballot=entry.ballot,
-                    )
+        for number, entry in enumerate(state.entries):
+            if entry.ballot <= state.replicas[index].promised_ballot:
+                yield self._update(
+                    state,
+                    index,
+                    is_rolled_back=True,
+                    has_lost_data=False,
+                    last_entry=number,
+                    promised_ballot=entry.ballot,
+                )

@@ -3,8 +3,6 @@
 import contextlib
 from unittest.mock import patch
 
-from msgspec.structs import replace
-
 from fedcausal.replication import core, quorum
 from fedcausal.replication.core import Core
 from fedcausal.replication.follower import Follower
@@ -41,17 +39,6 @@ def accept_all_but_one_member():
     def is_quorum(members, replies, *arguments):
         reply_count = sum(member in replies for member in members)
         return quorum.is_quorum(members, replies, *arguments) or reply_count >= max(2, len(members) - 1)
-
-    return patch.object(core, "is_quorum", is_quorum)
-
-
-def count_empty_disks_among_four():
-    """Needs a longer chain of faults than random schedules reach. A script finds it."""
-
-    def is_quorum(members, replies, abandoned, absent):
-        if len(members) == 5 and len(replies) == 4:
-            replies = {key: replace(standing, has_lost_data=False) for key, standing in replies.items()}
-        return quorum.is_quorum(members, replies, abandoned, absent)
 
     return patch.object(core, "is_quorum", is_quorum)
 

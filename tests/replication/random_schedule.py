@@ -1,7 +1,6 @@
 """One seeded schedule of faults. It checks safety after every step, and progress once the faults end."""
 
 import itertools
-import math
 from collections import Counter
 from unittest.mock import patch
 
@@ -26,13 +25,12 @@ class RandomSchedule:
         self.counts = Counter()
         self._memberships = [self.cluster.membership]
         self._rolled_back_ids = set()
-        self._undetected_ids = set()
         self._delayed_messages = []
         self._retired_ids = set()
         self._new_ids = (f"n{index}" for index in itertools.count())
         self._message_fault_rate = self.rng.choice([0, 0.02, 0.2])
         self._acknowledgement_crash_rate = self.rng.choice([0, 0.01, 0.05])
-        self._absence_seconds = self.rng.choice([math.inf, math.inf, 0, 1])
+        self._checks_restart_of_four = self.rng.choice([False, False, True, True])
 
     def run(self, checks_progress=True):
         """Small limits split messages and fill the window; a step of 1 makes candidates share ballots."""
@@ -43,7 +41,6 @@ class RandomSchedule:
         timing = {
             "BALLOT_ROUND_STEP": self.rng.choice([1, core.BALLOT_ROUND_STEP]),
             "MAX_LEADER_LAG_SECONDS": self.rng.choice([0.3, core.MAX_LEADER_LAG_SECONDS]),
-            "ABSENCE_SECONDS": self._absence_seconds,
         }
         with patch.multiple(leader, **limits), patch.multiple(core, **timing):
             self._run_steps()
@@ -232,17 +229,12 @@ class RandomSchedule:
                 self.cluster.crash_node(replica_id)
             elif node.core is not None and node.core.is_voter and not node.disk.has_lost_data:
                 self._rolled_back_ids.remove(replica_id)
-                self._undetected_ids.discard(replica_id)
 
     def _is_within_fault_model(self, rolled_back_ids, memberships):
         """Fewer than a majority of any membership has lost data without having recovered."""
         self._update_rolled_back_ids()
         current_ids = (self._rolled_back_ids - self._list_retired_ids()) | rolled_back_ids
         return all(len(current_ids & m.addresses.keys()) <= len(m.addresses) // 2 for m in memberships)
-
-    def _can_hide_rollback(self, replica_id):
-        """If a member can be absent, at most one disk is an old copy. Another can be empty."""
-        return self._absence_seconds == math.inf or self._undetected_ids <= {replica_id}
 
     def _roll_back_disk(self, replica_id):
         cluster, rng = self.cluster, self.rng
@@ -253,10 +245,6 @@ class RandomSchedule:
         self.counts["disk_rollbacks"] += 1
         copies = cluster.nodes[replica_id].disk_copies
         disk_copy = rng.choice([None, rng.choice(copies), rng.choice(copies[-3:])])
-        if disk_copy is not None and not self._can_hide_rollback(replica_id):
-            disk_copy = None
-        if disk_copy is not None:
-            self._undetected_ids.add(replica_id)
         cluster.replace_disk(replica_id, disk_copy)
         self._rolled_back_ids.add(replica_id)
         if rng.random() < 0.7:
@@ -302,16 +290,15 @@ class RandomSchedule:
             cluster.crash_node(replica_id)
         for replica_id in returning_ids:
             cluster.start_node(replica_id)
-        if not cluster.run_until(lambda: all(cluster.get_core(key).is_voter for key in returning_ids)):
-            raise ProgressViolation(f"4 of 5 replicas did not resume without {stopped_id} within 30 s")
+        has_resumed = cluster.run_until(cluster.list_leaders, timeout=15)
+        require(not has_resumed, f"4 of 5 restarted replicas elected a leader without {stopped_id}")
         self.counts["restarts_of_four"] += 1
 
     def _check_progress(self):
         cluster = self.cluster
         cluster.blocked_links.clear()
         has_five_founders = len(cluster.nodes) == 5 and len(self._memberships) == 1
-        has_lost_data = any(node.disk.has_lost_data for node in cluster.nodes.values())
-        if has_five_founders and not has_lost_data and self._absence_seconds < math.inf:
+        if has_five_founders and self._checks_restart_of_four:
             self._check_restart_of_four()
         for _ in cluster.nodes:
             self._start_node(None)

@@ -5,7 +5,7 @@ import pytest
 from fedcausal.replication import core
 from fedcausal.replication.core import Campaign
 from fedcausal.replication.leader import Leader
-from tests.replication.planted_bugs import count_empty_disks_among_four, count_replies_of_any_boot
+from tests.replication.planted_bugs import accept_all_but_one_member, count_replies_of_any_boot
 from tests.replication.simulated_cluster import SafetyViolation, SimulatedCluster
 
 
@@ -122,37 +122,38 @@ def restart_after_write_to_three(disks, returning_ids):
 
 
 @pytest.mark.parametrize("disks", [{}, {"a": "old"}, {"d": "old"}])
-@pytest.mark.parametrize("returning_ids", ["abde", "abcd"])
-def test_four_of_five_resume_after_a_full_restart(disks, returning_ids):
+@pytest.mark.parametrize(("returning_ids", "gone_id"), [("abde", "c"), ("abcd", "e")])
+def test_four_of_five_resume_after_a_full_restart_only_by_an_override(disks, returning_ids, gone_id):
     cluster = restart_after_write_to_three(disks, returning_ids)
-    assert write_payload(cluster, b"second", timeout=core.ABSENCE_SECONDS + 3)
+    assert not write_payload(cluster, b"second", timeout=30)
+    cluster.get_core("b").abandon_members(gone_id)
+    assert write_payload(cluster, b"second")
     assert cluster.list_payloads() == [b"first", b"second"]
     wait_for_voters(cluster, returning_ids)
 
 
 @pytest.mark.parametrize(
-    ("disks", "returning_ids"), [({}, "abd"), ({"a": "empty"}, "abde"), ({"a": "empty", "b": "old"}, "abde")]
+    ("disks", "returning_ids"),
+    [
+        ({}, "abd"),
+        ({"a": "empty"}, "abde"),
+        ({"a": "empty", "b": "old"}, "abde"),
+        ({"a": "old", "b": "old"}, "abde"),
+    ],
 )
-def test_fewer_than_four_intact_disks_wait_for_the_others(disks, returning_ids):
+def test_restarted_replicas_wait_for_the_others_and_lose_nothing(disks, returning_ids):
     cluster = restart_after_write_to_three(disks, returning_ids)
-    assert not write_payload(cluster, b"second", timeout=3 * core.ABSENCE_SECONDS)
+    assert not write_payload(cluster, b"second", timeout=30)
     for replica_id in sorted(set("abcde") - set(returning_ids)):
         cluster.start_node(replica_id)
     assert write_payload(cluster, b"second")
     assert cluster.list_payloads() == [b"first", b"second"]
 
 
-def test_script_detects_counting_an_empty_disk_among_four():
-    with count_empty_disks_among_four(), pytest.raises(SafetyViolation):
-        test_fewer_than_four_intact_disks_wait_for_the_others({"a": "empty", "b": "old"}, "abde")
-
-
-def test_two_old_disks_lose_nothing_if_the_fifth_replica_answers_in_time():
-    cluster = restart_after_write_to_three({"a": "old", "b": "old"}, "abde")
-    assert not write_payload(cluster, b"second", timeout=core.ABSENCE_SECONDS - 1)
-    cluster.start_node("c")
-    assert write_payload(cluster, b"second")
-    assert cluster.list_payloads() == [b"first", b"second"]
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_script_detects_a_quorum_of_four_restarted_replicas(disk):
+    with accept_all_but_one_member(), pytest.raises(SafetyViolation):
+        test_restarted_replicas_wait_for_the_others_and_lose_nothing({"a": disk, "b": "old"}, "abde")
 
 
 @pytest.mark.parametrize("member_ids", ["abc", "abcde"])

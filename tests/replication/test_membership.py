@@ -5,7 +5,6 @@ import contextlib
 import pytest
 
 from fedcausal.protocol.errors import InputError, UnavailableError
-from fedcausal.replication import core
 from fedcausal.replication.administration import initialize_replica
 from tests.replication.cluster import Cluster, run_async, run_cluster, wait_until
 
@@ -124,14 +123,15 @@ async def test_initialization_checks_the_members(tmp_path):
 
 
 @run_async
-async def test_four_of_five_resume_after_a_full_restart_and_the_fifth_rejoins(tmp_path, monkeypatch):
-    monkeypatch.setattr(core, "ABSENCE_SECONDS", 1.0)
+async def test_four_of_five_pause_after_a_full_restart_until_the_fifth_returns(tmp_path):
     async with run_cluster(tmp_path, "abcde") as cluster:
         await cluster.append(b"first")
         leader_id, *follower_ids = await cluster.wait_until_healthy()
         await cluster.stop_replicas("abcde")
         await cluster.start_replicas(follower_ids)
-        assert await cluster.append(b"second") == 2
+        with pytest.raises(UnavailableError, match="every member"):
+            await cluster.replicas[follower_ids[0]].read_barrier(timeout=12)
         await cluster.start_replica(leader_id)
         await cluster.wait_until_healthy()
+        assert await cluster.append(b"second") == 2
         assert await cluster.read_payloads(leader_id) == [b"first", b"second"]

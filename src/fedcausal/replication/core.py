@@ -42,8 +42,6 @@ MAX_LEADER_LAG_SECONDS = 2.5
 # Added to the election timeout of a replica that should lead only if no other can.
 ELECTION_PENALTY_SECONDS = 1.5
 HANDOVER_PENALTY_SECONDS = 30.0
-# A member that answers no request for this long is absent; see `is_quorum`.
-ABSENCE_SECONDS = 10.0
 # The low digits of a ballot keep two candidates from refusing each other; safety does not need them.
 BALLOT_ROUND_STEP = 1000
 
@@ -82,8 +80,6 @@ class Core:
         self._election_time = rng.uniform(0, ELECTION_JITTER_SECONDS)
         self._sticky_until = 0.0
         self._reluctant_until = 0.0
-        self._request_times: dict[str, float] = {}
-        """For each member, the time of the first request since its latest message."""
         self._granted_request: Prepare | None = None
         self._undurable_promise: tuple[str, Promise] | None = None
         self._read_id = 0
@@ -106,10 +102,7 @@ class Core:
 
     def has_quorum(self, replies: Mapping[str, Standing]) -> bool:
         memberships = self.log.get_active_memberships()
-        absent = [
-            member for member, time in self._request_times.items() if self._now - time >= ABSENCE_SECONDS
-        ]
-        return all(is_quorum(active.addresses, replies, self.abandoned, absent) for active in memberships)
+        return all(is_quorum(active.addresses, replies, self.abandoned) for active in memberships)
 
     def get_lag(self, member: str) -> float:
         """See `Leader.get_lag`. Only a leader knows the lag."""
@@ -211,9 +204,6 @@ class Core:
     def receive(self, sender: str, message: CoreMessage) -> None:
         if self.is_refused(sender):
             return
-        # A member that missed the pre-vote cannot be counted in the vote, so it stays absent for that.
-        if not isinstance(message, Promise) or message.request.is_pre_vote:
-            self._request_times.pop(sender, None)
         match message:
             case Prepare():
                 self._receive_prepare(sender, message)
@@ -239,9 +229,6 @@ class Core:
             messages += [item for item in outbox if item[0] != self.replica_id]
             local_messages = [message for recipient, message in outbox if recipient == self.replica_id]
             if not local_messages:
-                for recipient, message in messages:
-                    if isinstance(message, Prepare | Accept):
-                        self._request_times.setdefault(recipient, self._now)
                 return messages
             for message in local_messages:
                 self.receive(self.replica_id, message)
@@ -388,6 +375,5 @@ class Core:
             return
         if not isinstance(self.role, Follower):
             self.role = Follower(sender, self.log, self._segments)
-            self._request_times.clear()
         self._defer_to_peer()
         self.role.receive_accept(message, self.boot_id)

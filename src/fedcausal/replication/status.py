@@ -31,7 +31,7 @@ def _list_faults(driver: Driver, peer_ids: list[str]) -> Iterator[str]:
     elif not core.list_members():
         yield "the log is empty: waiting for a leader to send it"
     elif core.gate_slot is None:
-        yield "catching up: this needs a majority of other voters, every member, or 4 of 5 intact disks"
+        yield "catching up: this needs a majority of other voters, or every member"
     elif not core.is_voter:
         yield "this replica votes once it holds every segment"
     elif core.get_leader_id() is None:
