@@ -378,3 +378,14 @@ def test_override_removes_a_replica_that_is_gone_and_records_it():
     assert write_payload(cluster, b"second")
     assert cluster.run_until(lambda: cluster.membership.forced == ("c",))
     assert sorted(cluster.membership.addresses) == ["a", "b"]
+
+
+def test_replicas_with_a_leader_do_not_adopt_the_override_of_a_minority():
+    cluster = start_cluster("abcde")
+    cluster.isolate_nodes("de")
+    cluster.get_core("d").abandon_members("ab")
+    run_for(cluster, 3)
+    cluster.blocked_links.clear()
+    run_for(cluster, 5)
+    assert write_payload(cluster, b"next")
+    assert (cluster.list_leaders(), cluster.membership.removed) == (["a"], ())

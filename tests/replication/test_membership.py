@@ -135,3 +135,80 @@ async def test_four_of_five_pause_after_a_full_restart_until_the_fifth_returns(t
         await cluster.wait_until_healthy()
         assert await cluster.append(b"second") == 2
         assert await cluster.read_payloads(leader_id) == [b"first", b"second"]
+
+
+@run_async
+async def test_replacement_needs_a_new_replica_and_a_current_member(tmp_path):
+    async with run_cluster(tmp_path) as cluster:
+        leader_id, follower_id, other_id = await cluster.wait_until_healthy()
+        leader = cluster.replicas[leader_id]
+        with pytest.raises(InputError, match="already a member"):
+            await leader.replace_member(follower_id, other_id, cluster.get_address(other_id))
+        await cluster.start_replicas("de")
+        await leader.replace_member(follower_id, "d", cluster.get_address("d"))
+        # As when the first attempt of another replacement arrives late.
+        with pytest.raises(InputError, match="already removed"):
+            await leader.replace_member(follower_id, "e", cluster.get_address("e"))
+        assert sorted(leader.get_status().members) == sorted([leader_id, other_id, "d"])
+
+
+@run_async
+async def test_no_change_may_depend_on_a_member_that_is_catching_up(tmp_path, monkeypatch):
+    async with run_cluster(tmp_path) as cluster:
+        leader_id, first_id, second_id = await cluster.wait_until_healthy()
+        leader = cluster.replicas[leader_id]
+        await cluster.start_replicas("de")
+        monkeypatch.setattr(cluster.replicas["d"]._driver.core, "confirm_segments", lambda slot: None)
+        await leader.replace_member(first_id, "d", cluster.get_address("d"))
+        with pytest.raises(InputError, match="would have no quorum"):
+            await leader.replace_member(second_id, "e", cluster.get_address("e"))
+        with pytest.raises(InputError, match="would have no quorum"):
+            await leader.remove_member(second_id)
+        assert await cluster.append(b"first") == 1
+
+
+@run_async
+async def test_replica_that_runs_after_its_forced_removal_is_reported(tmp_path):
+    async with run_cluster(tmp_path) as cluster:
+        await cluster.stop_replicas("ab")
+        await wait_until(lambda: cluster.replicas["c"].get_status().leader_id is None)
+        await cluster.replicas["c"].force_remove_members("ab")
+        await cluster.start_replicas("ab")
+        await wait_until(
+            lambda: "a was removed by force but is running" in cluster.replicas["c"].get_status().detail
+        )
+
+
+@run_async
+async def test_majority_ignores_the_override_of_a_minority(tmp_path):
+    async with run_cluster(tmp_path) as cluster:
+        leader_id, follower_id, isolated_id = await cluster.wait_until_healthy()
+        # The override completes at once, as it does on a replica that is cut off.
+        isolated = cluster.replicas[isolated_id]._driver.core
+        isolated.abandon_members([leader_id, follower_id])
+        isolated.step_down()
+        isolated._start_campaign(is_pre_vote=True)
+        isolated.take_messages()
+        isolated.log.take_write()
+        isolated.log.complete_write()
+        isolated.take_messages()
+        for replica in (cluster.replicas[leader_id], cluster.replicas[follower_id]):
+            await wait_until(lambda: "was removed from the cluster" in replica.get_status().detail)  # noqa: B023
+            assert replica.get_status().role in ("leader", "follower")
+        leader = cluster.replicas[leader_id]
+        assert await leader.append(b"first", term=leader.get_leadership().term) == 1
+
+
+@run_async
+async def test_pending_override_is_withdrawn_when_the_named_replica_returns(tmp_path):
+    async with run_cluster(tmp_path) as cluster:
+        await cluster.stop_replicas("abc")
+        replica = await cluster.start_replica("a")
+        await wait_until(replica._driver.peers.has_observed_peers)
+        with pytest.raises(UnavailableError, match="stays in effect"):
+            await replica.force_remove_members("c", timeout=0.5)
+        await cluster.start_replica("c")
+        await wait_until(lambda: "c" not in replica.get_status().unreachable_members)
+        await cluster.start_replica("b")
+        await cluster.wait_until_healthy()
+        assert sorted(replica.get_status().members) == ["a", "b", "c"]

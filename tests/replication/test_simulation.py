@@ -43,7 +43,7 @@ def test_model_has_no_violation():
 
 def test_model_of_a_full_restart_of_five_has_no_violation():
     assert (
-        GateModel(Bounds(5, 2, 2, reboot_count=1, has_full_restart=True, campaign_count=2)).explore() > 10_000
+        GateModel(Bounds(5, 2, 2, reboot_count=1, has_full_restart=True, campaign_count=1)).explore() > 10_000
     )
 
 

@@ -248,13 +248,29 @@ def remove_replica_command(
         bool,
         typer.Option("--force", help="Remove them without a quorum. Writes that only they held are lost."),
     ] = False,
+    cluster_directory: Annotated[
+        Path | None,
+        typer.Option(
+            help="The directory with authority.json, whose key signs a forced removal.",
+            show_default="the one above the credential's",
+        ),
+    ] = None,
 ) -> None:
     """Remove replicas from the cluster."""
+    from fedcausal.coordinator.forced_removal import force_removal
+    from fedcausal.coordinator.setup import read_authority
     from fedcausal.protocol import api
+    from fedcausal.protocol.errors import InputError
 
     connection = _connect(credential)
     if force:
-        api.FORCE_REMOVAL.call(connection, api.ForcedRemovalRequest(tuple(replica_ids)), timeout=60)
+        try:
+            authority = read_authority(cluster_directory or credential.absolute().parent.parent)
+        except InputError as error:
+            raise InputError(
+                f"--force needs the authority's key; pass --cluster-directory: {error}"
+            ) from error
+        force_removal(connection.credential, authority, replica_ids)
     else:
         for replica_id in replica_ids:
             api.REMOVE_MEMBER.call(connection, replica_id=replica_id)

@@ -7,7 +7,7 @@ All replicas are asked at once, so that a slow one holds up no other.
 import statistics
 import threading
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import Future, as_completed, wait
 from contextlib import closing, suppress
 from dataclasses import dataclass
@@ -56,7 +56,7 @@ class _Inspection:
     probe_seconds: float | None = INSPECTION_TIMEOUT
 
     def run_requests(self, credential: Credential) -> None:
-        with closing(_connect_to_replica(credential, self.url)) as connection:
+        with closing(connect_to_replica(credential, self.url)) as connection:
             try:
                 self.status = api.GET_CLUSTER.call(connection, timeout=INSPECTION_TIMEOUT)
                 # The first download opens TCP's window, and uses up the burst that a rate limit allows.
@@ -91,6 +91,18 @@ def inspect_cluster(credential: Credential) -> ClusterReport:
     )
 
 
+def fetch_health_reports(credential: Credential, urls: Iterable[str]) -> dict[str, api.Health]:
+    """Return the report of each URL at which a replica of the credential's cluster answers."""
+
+    def get_health(url: str) -> api.Health | None:
+        with closing(connect_to_replica(credential, url)) as connection, suppress(UnavailableError):
+            return api.GET_HEALTH.call(connection, timeout=INSPECTION_TIMEOUT)
+        return None
+
+    tasks = {url: _start_thread(partial(get_health, url)) for url in urls}
+    return {url: health for url, task in tasks.items() if (health := task.result())}
+
+
 def list_slow_replicas(probe_seconds: Mapping[str, float]) -> list[str]:
     def is_slow(name: str) -> bool:
         others = [seconds for other, seconds in probe_seconds.items() if other != name]
@@ -116,7 +128,7 @@ def _get_first_status(credential: Credential) -> api.ClusterStatus:
     """Prefer a replica that knows a leader, since one that is cut off takes all others to be unreachable."""
 
     def get_status(url: str) -> api.ClusterStatus:
-        with closing(_connect_to_replica(credential, url)) as connection:
+        with closing(connect_to_replica(credential, url)) as connection:
             return api.GET_CLUSTER.call(connection, timeout=INSPECTION_TIMEOUT)
 
     tasks, statuses = [_start_thread(partial(get_status, url)) for url in credential.urls], []
@@ -128,7 +140,7 @@ def _get_first_status(credential: Credential) -> api.ClusterStatus:
     return statuses[0] if statuses else tasks[0].result()
 
 
-def _connect_to_replica(credential: Credential, url: str) -> Connection:
+def connect_to_replica(credential: Credential, url: str) -> Connection:
     return Connection(replace(credential, urls=(url,)), retry_timeout=0)
 
 

@@ -275,6 +275,14 @@ class MemberRequest(_Request, frozen=True):
 
 class ForcedRemovalRequest(_Request, frozen=True):
     replica_ids: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=4)]
+    # From the cluster status of the replica that receives the request. It is refused once the log advances.
+    applied_slot: _Position = 0
+    # By the cluster's authority, in hexadecimal. Without a quorum, a token may be revoked unnoticed.
+    signature: Annotated[str, Meta(pattern=r"^([0-9a-f]{2})*$", max_length=200)] = ""
+
+    def encode_statement(self, replica_id: str) -> bytes:
+        """Return what the authority signs for the receiving replica `replica_id`."""
+        return msgspec.json.encode(["forced removal", replica_id, self.applied_slot, self.replica_ids])
 
 
 class LedgerRequest(_Request, frozen=True):

@@ -21,6 +21,8 @@ _CERTIFICATE_LIFETIME = datetime.timedelta(days=3650)
 _VALIDITY_START = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 # RFC 5280's value for "no expiry". Every credential file pins the authority's certificate.
 _AUTHORITY_EXPIRY = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
+# No certificate begins with these bytes, so a signed statement is never a valid certificate.
+_STATEMENT_PREFIX = b"fedcausal statement\0"
 
 
 class KeyPair(msgspec.Struct, frozen=True):
@@ -88,6 +90,20 @@ def verify_replica_certificate(authority_pem: str, certificate_pem: str) -> str:
     except (InvalidSignature, ValueError) as error:
         raise ValueError(f"the authority {issuer.subject.rfc4514_string()} did not issue it") from error
     return str(certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)[0].value)
+
+
+def sign_as_authority(authority: KeyPair, content: bytes) -> bytes:
+    return _load_private_key(authority).sign(_STATEMENT_PREFIX + content, ec.ECDSA(hashes.SHA256()))
+
+
+def verify_authority_signature(authority_pem: str, signature: bytes, content: bytes) -> bool:
+    public_key = _load_certificate(authority_pem).public_key()
+    assert isinstance(public_key, ec.EllipticCurvePublicKey)
+    try:
+        public_key.verify(signature, _STATEMENT_PREFIX + content, ec.ECDSA(hashes.SHA256()))
+    except InvalidSignature:
+        return False
+    return True
 
 
 def get_expiry_time(certificate_pem: str) -> float:

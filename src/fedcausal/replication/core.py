@@ -141,6 +141,15 @@ class Core:
         """Operator override: stop requiring replies from `replica_ids`. The next leader removes them."""
         self.abandoned = self.abandoned.union(replica_ids)
 
+    def is_override_pending(self) -> bool:
+        """Return whether members are abandoned, and no leader has acted on that yet."""
+        members = self.log.get_membership(self.log.last_slot).addresses
+        return self.get_leader_id() is None and not self.abandoned.isdisjoint(members)
+
+    def withdraw_override(self) -> None:
+        self.abandoned = self.abandoned.difference(self.log.get_membership(self.log.last_slot).addresses)
+        self.step_down()
+
     def request_read(self) -> int:
         """Return a read id to compare with `confirmed_read`."""
         self._read_id += 1
@@ -226,7 +235,10 @@ class Core:
         while True:
             self._run_role()
             outbox, self._outbox = self._outbox, []
-            messages += [item for item in outbox if item[0] != self.replica_id]
+            # An abandoned member that still runs may belong to a majority, whose log must not be replaced.
+            messages += [
+                item for item in outbox if item[0] != self.replica_id and item[0] not in self.abandoned
+            ]
             local_messages = [message for recipient, message in outbox if recipient == self.replica_id]
             if not local_messages:
                 return messages
@@ -294,6 +306,7 @@ class Core:
     def _start_campaign(self, *, is_pre_vote: bool) -> None:
         self._delay_election(ELECTION_TIMEOUT_SECONDS if is_pre_vote else CAMPAIGN_TIMEOUT_SECONDS)
         if self.replica_id not in (members := self.list_members()):
+            self.role = None
             return
         next_round = self.log.promised_ballot // BALLOT_ROUND_STEP + 1
         low_digits = 10 * self._rng.randrange(100) + members.index(self.replica_id)
@@ -314,10 +327,16 @@ class Core:
 
     def _receive_prepare(self, sender: str, request: Prepare) -> None:
         log = self.log
-        self.abandon_members(request.abandoned)
+        has_leader = self._now < self._sticky_until or isinstance(self.role, Leader)
+        # A replica that is cut off must not impose its override on replicas that need none.
+        if not request.abandoned <= self.abandoned:
+            is_chosen = request.abandoned <= set(log.get_membership(log.chosen_slot).removed)
+            if self.replica_id in request.abandoned or (has_leader and not is_chosen):
+                return
+            self.abandon_members(request.abandoned)
         is_granted = request.last_position >= log.get_position(log.last_slot)
         if request.is_pre_vote:
-            is_granted &= self._now >= self._sticky_until and not isinstance(self.role, Leader)
+            is_granted &= not has_leader
         else:
             is_repeated = request == self._granted_request and request.ballot == log.promised_ballot
             is_granted &= request.ballot > log.promised_ballot or is_repeated

@@ -78,6 +78,7 @@ class Driver:
         self.leadership = Leadership(None, None)
         self.leadership_listeners: list[Callable[[Leadership], None]] = []
         self._replica_id = config.replica_id
+        self._state_format_version = config.state_format_version
         self._tasks = tasks
         self._segment_index = SegmentIndex(self.store.digests)
         self._database = LogDatabase(config.data_directory, Identity(config.cluster_id, config.replica_id))
@@ -179,13 +180,21 @@ class Driver:
         return role.leader_id if self.transfer.get_download_seconds(role.leader_id) >= seconds else None
 
     def is_refused(self, peer_id: str) -> bool:
-        return self.core.is_refused(peer_id)
+        """An abandoned member may still connect while the override is pending, which withdraws it."""
+        core = self.core
+        is_awaited = (
+            core.is_override_pending() and peer_id in core.log.get_membership(core.log.last_slot).addresses
+        )
+        return core.is_refused(peer_id) and not is_awaited
 
     async def receive_message(self, peer_id: str, message: Message) -> None:
         if isinstance(message, Hello | HelloReply):
             raise FrameError(f"unexpected {type(message).__name__} after the handshake")
         if isinstance(message, Presence):
             self.peers.receive_presence(peer_id, message)
+            if peer_id in self.core.abandoned and not self.is_refused(peer_id):
+                _logger.warning("the operator override is withdrawn: replica %r is running", peer_id)
+                self.core.withdraw_override()
         elif isinstance(message, Keepalive):
             self.peers.receive_keepalive(peer_id)
             if message.leader_ballot is not None:
@@ -198,6 +207,8 @@ class Driver:
             self.peers.record_control_message(peer_id)
             # Losing a message is always safe, and lets the others elect a leader.
             is_ignored = peer_id in self._unfit_leaders and isinstance(message, Prepare | Accept)
+            if isinstance(message, Prepare):
+                is_ignored |= any(map(self.peers.get_presence, message.abandoned))
             if not is_ignored and self.storage_error is None:
                 self.core.receive(peer_id, message)
                 self.schedule_flush()
@@ -237,7 +248,15 @@ class Driver:
     def build_presence(self) -> Presence:
         is_voter = self.core.is_voter and self.storage_error is None and self.transfer.write_error is None
         disk_seconds, slow_links = self.disk_probe.get_delay(), self.peers.list_slow_links()
-        return Presence(is_voter, self.missing_segment_count, disk_seconds, slow_links, time.monotonic())
+        return Presence(
+            is_voter,
+            self.missing_segment_count,
+            disk_seconds,
+            slow_links,
+            time.monotonic(),
+            certificate_error=self.transport.certificates.error,
+            state_format_version=self._state_format_version,
+        )
 
     async def _run_presence(self) -> None:
         while True:

@@ -57,6 +57,9 @@ class Presence(Struct, frozen=True, tag=True, array_like=True):
     """By the sender's monotonic clock. A sender that sets it also answers `LinkProbe`."""
     echo_time: float | None = None
     """The recipient's latest `send_time`, plus the time since it arrived."""
+    certificate_error: str | None = None
+    state_format_version: Counter = 0
+    """See `ReplicaConfig`. Releases before 0.4.0 send none."""
 
 
 class Keepalive(Struct, frozen=True, tag=True, array_like=True):

@@ -80,6 +80,8 @@ class ReplicaConfig:
     authority_path: Path
     certificate_path: Path
     key_path: Path
+    state_format_version: int = 0
+    """The newest format that this replica's state machine can apply. Peers learn it."""
 
 
 @dataclass(frozen=True)
@@ -100,11 +102,14 @@ class ReplicaStatus:
     applied_slot: int
     members: Mapping[str, str]
     """Replica id to "host:port"."""
+    removed_members: tuple[str, ...]
     forced_removals: tuple[str, ...]
     """Former members that `force_remove_members` removed."""
     unreachable_members: tuple[str, ...]
     slow_members: tuple[str, ...]
     """Those with a slow disk or link, or that lag behind the leader. This replica can be one."""
+    state_format_versions: Mapping[str, int]
+    """Of each reachable member, this replica included."""
     missing_segment_count: int
     is_degraded: bool
     """A member is unreachable, slow or not voting, or a live segment awaits repair."""
@@ -161,6 +166,9 @@ class ReplicatedLog(Protocol):
         """Call `listener` on the event loop after each change of `get_leadership()`."""
 
     def get_status(self) -> ReplicaStatus: ...
+
+    def report_unresponsive_peers(self, peer_ids: Collection[str]) -> None:
+        """Name the peers that run but serve no client. One that a majority names stops leading."""
 
     async def add_member(self, replica_id: str, address: str) -> None:
         """On the leader, add a running replica that has an empty data directory. Ids are never reused."""

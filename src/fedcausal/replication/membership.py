@@ -34,8 +34,18 @@ def _get_current_membership(driver: Driver) -> Membership:
 def _build_membership(
     current: Membership, removed_id: str | None, addition: tuple[str, str] | None
 ) -> Membership:
-    """A step that has already taken effect is skipped, so that a request can be repeated."""
+    """A change that has already taken effect is skipped, so that a request can be repeated."""
     changed = current
+    if removed_id is not None and addition is not None:
+        is_added = addition in current.addresses.items()
+        if is_added and removed_id in current.addresses:
+            raise InputError(
+                f"replica {addition[0]!r} is already a member, so it cannot replace {removed_id!r}"
+            )
+        if not is_added and removed_id in current.removed:
+            raise InputError(
+                f"replica {removed_id!r} was already removed; add {addition[0]!r} instead of replacing"
+            )
     if removed_id is not None:
         if removed_id not in current.addresses and removed_id not in current.removed:
             raise InputError(f"replica {removed_id!r} is not among the members {sorted(current.addresses)}")
@@ -69,17 +79,19 @@ async def _contact_replica(driver: Driver, replica_id: str, address: str) -> Non
 
 
 def _check_quorum(driver: Driver, current: Membership, changed: Membership) -> None:
+    """A member that is catching up counts for nothing: it needs a leader, so no leader may need it."""
     standings = {driver.core.replica_id: driver.core.get_standing()}
     for member in changed.addresses:
-        if (presence := driver.peers.get_presence(member)) is not None:
-            standings[member] = Standing(0, presence.is_voter, has_lost_data=member not in current.addresses)
+        is_new = member not in current.addresses
+        if (presence := driver.peers.get_presence(member)) is not None and (presence.is_voter or is_new):
+            standings[member] = Standing(0, presence.is_voter, has_lost_data=is_new)
     if not is_quorum(changed.addresses, standings, frozenset()):
         voters = sorted(
             member for member in changed.addresses if member in standings and standings[member].is_voter
         )
         raise InputError(
             f"the members {sorted(changed.addresses)} would have no quorum: only {voters} vote now. "
-            "Replace or remove the unreachable member first"
+            "Wait until every member has caught up, or replace the unreachable member first"
         )
 
 
@@ -128,4 +140,8 @@ async def force_remove_members(driver: Driver, replica_ids: frozenset[str]) -> N
         raise InputError("the cluster has a leader, so no override is needed; remove the member through it")
     _logger.warning("operator override: replicas %s are declared gone for good", sorted(replica_ids))
     driver.core.abandon_members(replica_ids)
-    await driver.wait_until(lambda: not list_remaining())
+    await driver.wait_until(lambda: not list_remaining() or not replica_ids <= driver.core.abandoned)
+    if list_remaining():
+        raise InputError(
+            f"the override is withdrawn: one of the replicas {sorted(replica_ids)} is running again"
+        )

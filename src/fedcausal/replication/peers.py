@@ -40,6 +40,8 @@ class PeerMonitor:
     def __init__(self, transport: Transport) -> None:
         self.clock = 0.0
         """Advances only while this process runs."""
+        self.unresponsive_ids: frozenset[str] = frozenset()
+        """See `ReplicatedLog.report_unresponsive_peers`."""
         self._transport = transport
         self._presence: dict[str, tuple[float, Presence]] = {}
         self._clock_offsets: dict[str, float] = {}
@@ -118,7 +120,14 @@ class PeerMonitor:
             if seconds > limit and peer_id not in self._slow_rates:
                 is_blocking = seconds > _BLOCKING_ROUND_TRIP_SECONDS and not self._is_busy(peer_id)
                 links.append(SlowLink(peer_id, f"round trip of {seconds:.1f} s", is_blocking))
-        return tuple(links)
+        # One link for each peer, because `list_unfit_leaders` counts them.
+        return (
+            *(link for link in links if link.peer_id not in self.unresponsive_ids),
+            *(
+                SlowLink(peer_id, "its API port does not respond", is_blocking=True)
+                for peer_id in sorted(self.unresponsive_ids)
+            ),
+        )
 
     def list_unfit_leaders(self, members: Collection[str], own_presence: Presence) -> frozenset[str]:
         """Return the members whose link blocks a voter and is slow for a majority, who can elect another."""

@@ -166,6 +166,9 @@ class Replica:
     def get_status(self) -> ReplicaStatus:
         return build_status(self._driver, is_stopped=self._shutdown is not None)
 
+    def report_unresponsive_peers(self, peer_ids: Collection[str]) -> None:
+        self._driver.peers.unresponsive_ids = frozenset(peer_ids)
+
     async def add_member(self, replica_id: str, address: str) -> None:
         await membership.change_membership(self._driver, None, (replica_id, address))
 
@@ -176,5 +179,8 @@ class Replica:
         await membership.change_membership(self._driver, replica_id, None)
 
     async def force_remove_members(self, replica_ids: Collection[str], timeout: float = 30.0) -> None:
-        async with self._limit_time(timeout, "reach every remaining member (the override stays in effect)"):
+        async with self._limit_time(
+            timeout,
+            "reach every remaining member (the override stays in effect unless a named replica returns)",
+        ):
             await membership.force_remove_members(self._driver, frozenset(replica_ids))

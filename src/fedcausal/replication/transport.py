@@ -8,6 +8,7 @@ import contextlib
 import logging
 import socket
 import ssl
+import time
 from collections import Counter
 from collections.abc import Mapping
 from typing import Protocol
@@ -75,6 +76,8 @@ class Transport:
     ) -> None:
         self.refusals: dict[str, HelloReply] = {}
         """The peers that refused the latest connection attempt."""
+        self.removed_dial_times: dict[str, float] = {}
+        """When each removed replica last tried to connect, by the monotonic clock."""
         self.received_byte_counts: Counter[str] = Counter()
         """By peer, on the bulk channel."""
         self._config = config
@@ -244,6 +247,7 @@ class Transport:
         if peer_id == config.replica_id:
             return HelloReply(f"both replicas have the id {peer_id!r}")
         if self._handler.is_refused(peer_id):
+            self.removed_dial_times[peer_id] = time.monotonic()
             return HelloReply(f"replica {peer_id!r} was removed from the cluster", is_removed=True)
         return HelloReply(None)
 

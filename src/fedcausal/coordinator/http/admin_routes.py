@@ -12,10 +12,11 @@ from fedcausal.coordinator.state.machine import encode_state
 from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, State
 from fedcausal.coordinator.upgrade import UPGRADE_PENDING
 from fedcausal.protocol import api
+from fedcausal.protocol.credentials import verify_authority_signature
 from fedcausal.protocol.dictionary import MAX_LEVEL_COUNT, MAX_VARIABLE_COUNT, Dictionary
 from fedcausal.protocol.dictionary_file import BINARY_LEVELS, is_valid_name
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
-from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.errors import AuthorizationError, InputError
 
 logger = logging.getLogger(__name__)
 router = Router()
@@ -165,7 +166,23 @@ async def force_removal(context: Context, request: api.ForcedRemovalRequest) -> 
     logger.warning(
         "forced removal requested", extra={"caller": context.caller, "target": request.replica_ids}
     )
-    await context.node.store.log.force_remove_members(request.replica_ids)
+    log = context.node.store.log
+    authority_pem = context.node.log_config.authority_path.read_text()
+    status = log.get_status()
+    statement = request.encode_statement(status.replica_id)
+    if not verify_authority_signature(authority_pem, bytes.fromhex(request.signature), statement):
+        raise AuthorizationError(
+            "a forced removal needs the signature of the cluster's authority; "
+            "run `fedcausal cluster remove-replica --force` on the machine that has authority.json"
+        )
+    if request.applied_slot != status.applied_slot and not status.members.keys().isdisjoint(
+        request.replica_ids
+    ):
+        raise InputError(
+            f"the forced removal was signed at slot {request.applied_slot}, but the log is at slot "
+            f"{status.applied_slot}; check `fedcausal cluster status` before repeating it"
+        )
+    await log.force_remove_members(request.replica_ids)
 
 
 @router.serve(api.GET_STATE, Consistency.QUORUM)
