@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fedcausal.evidence.adjustment import AdjustmentFinder
 from fedcausal.protocol.dictionary import Variable, build_dictionary
-from fedcausal.protocol.graph_document import Separation
+from fedcausal.protocol.graph_document import MarkReason, Separation, TestKey, TestSummary
 from fedcausal.protocol.roster import NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.settings import SearchSettings
 from tests.evidence.adjustment_cases import draw_case, is_right_in_dag, weaken_document
@@ -79,3 +79,41 @@ def test_circles_are_noncolliders_only_by_a_separating_set():
 
 def test_selection_bias_is_refused():
     assert "selection bias" in find_adjustment([*CONFOUNDED, "b --- c"]).sentences[1]
+
+
+@pytest.mark.parametrize(
+    ("rule", "witness_effect", "given", "expected"),
+    [
+        ("R1", 0.02, ("x",), "identified"),
+        ("knowledge", 0.4, ("x",), "identified"),
+        ("knowledge", 0.02, ("x",), "not_identified"),
+        ("knowledge", 0.4, (), "not_identified"),
+    ],
+)
+def test_required_edge_is_unconfounded_only_by_a_separation_with_power(rule, witness_effect, given, expected):
+    def summarize_test(x, y, effect):
+        return TestSummary(TestKey(x, y), "dependent", effect, effect, effect, -100.0, 1e6, 4, 0.0)
+
+    reason = MarkReason(rule, ("i", "x", "y") if rule == "R1" else ("x", "y"))
+    edges = [
+        build_edge("i", "o->", "x", weakest_test=summarize_test("i", "x", witness_effect)),
+        build_edge("x", "-->", "y", weakest_test=summarize_test("x", "y", 0.1), source_reason=reason),
+    ]
+    document = replace(build_document(edges), separated=(Separation("i", "y", given, effect_upper=0.01),))
+    assert AdjustmentFinder(document).find_adjustment("x", "y").status == expected
+
+
+def test_variable_without_data_counts_as_hidden():
+    edges, never_observed = ["i o-> x", "x --> y"], ["iu", "ux", "uy"]
+    assert find_adjustment(edges, never_observed=never_observed).status == "identified"
+    assert find_adjustment(edges, pair="uy", never_observed=never_observed).status == "not_identified"
+
+
+def test_no_effect_states_the_bounds_of_its_separations():
+    separated = Separation("a", "y", effect_upper=0.0701), Separation("x", "y", effect_upper=0.02)
+    document = replace(
+        build_document([build_edge("x", "o->", "a")], extra_variables="y"), separated=separated
+    )
+    adjustment = AdjustmentFinder(document).find_adjustment("x", "y")
+    assert adjustment.status == "no_effect"
+    assert [sentence.split()[-1] for sentence in adjustment.sentences[1:3]] == ["0.02.", "0.071."]

@@ -1,5 +1,6 @@
 """Whether a graph identifies a total effect by adjustment, and a valid set that sites hold."""
 
+import math
 from collections import Counter
 from itertools import pairwise
 from typing import Literal
@@ -57,12 +58,15 @@ class AdjustmentFinder:
                 sentences=sentences,
             )
 
+        if hidden_names := sorted(self._graph.hidden_names & {exposure, outcome}):
+            reason = f"No test has {join_names(hidden_names)} together with another variable."
+            return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
         if edge := problem.find_undirected_edge():
             reason = f"The edge {self._format_path(list(edge))} shows selection bias."
             return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
         if not problem.mediators:
-            sentence = f"{subject} is zero: the graph has no possibly causal path from the one to the other."
-            return build_result("no_effect", sentence, _ASSUMPTIONS)
+            sentence = f"The graph shows no effect of {cause} on {result}: it has no possibly causal path."
+            return build_result("no_effect", sentence, *self._describe_bounds(x, y), _ASSUMPTIONS)
         if reason := self._describe_obstacle(problem, x):
             return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
         held_sets = self._rank_held_sets(problem, pair)
@@ -81,6 +85,25 @@ class AdjustmentFinder:
             return build_result("not_held", sentence, reason, given=given)
         holders = f"All these variables are held by {format_count(site_count, 'site')}."
         return build_result("identified", sentence, holders, _ASSUMPTIONS, given=given)
+
+    def _describe_bounds(self, x: int, y: int) -> list[str]:
+        """A separation excludes only the effects above its bound, and so does the lack of a path."""
+        graph = self._graph
+        descendants, ancestors = (
+            graph.find_possible_descendants(1 << x),
+            graph.find_possible_ancestors(1 << y),
+        )
+        bounds = {
+            "The pair's separation allows": graph.find_largest_bound(1 << x, 1 << y),
+            "The separations that rule out a path allow": graph.find_largest_bound(descendants, ancestors),
+        }
+        return [
+            f"{subject} a partial correlation of up to {math.ceil(1000 * bound) / 1000:g}."
+            if bound < 1
+            else f"{subject} an effect whose bound is concealed."
+            for subject, bound in bounds.items()
+            if bound is not None
+        ]
 
     def _describe_obstacle(self, problem: AdjustmentProblem, x: int) -> str:
         if steps := problem.list_invisible_steps():

@@ -5,7 +5,8 @@ little support, and an unresolved or never-observed pair may have an edge. So ea
 every ancestral graph that agrees with the published marks and separations. Sets of variables are bitsets.
 """
 
-from collections import defaultdict
+import math
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
 from fedcausal.graph.formats.pairs import list_pairs
@@ -41,7 +42,14 @@ class PossibleGraph:
         self.neighbors, self.certain_neighbors = [0] * len(indices), [0] * len(indices)
         # For each variable: the others whose edge has an arrowhead, or a tail, at it.
         self.arrows, self.tails = [0] * len(indices), [0] * len(indices)
+        # A variable that was never observed with another is hidden, like any that the dictionary lacks.
+        unobserved_counts = Counter(name for pair in graph.never_observed for name in pair)
+        self.hidden_names = {name for name, count in unobserved_counts.items() if count == len(indices) - 1}
+        self._edges = {frozenset((indices[e.source], indices[e.target])): e for e in graph.edges}
+        self._separations = {frozenset((indices[s.x], indices[s.y])): s for s in graph.separated}
         for pair in list_pairs(graph):
+            if pair.source in self.hidden_names or pair.target in self.hidden_names:
+                continue
             source, target = indices[pair.source], indices[pair.target]
             for node, other, mark in ((source, target, pair.source_mark), (target, source, pair.target_mark)):
                 self.neighbors[node] |= 1 << other
@@ -94,7 +102,30 @@ class PossibleGraph:
             ),
         )
         separated = ~self.neighbors[child] & ~(1 << child)
-        return any(self.arrows[n] & self.certain_neighbors[n] & separated for n in iterate_members(colliders))
+        return any(
+            self._excludes_confounding(witness, node, x, child)
+            for node in iterate_members(colliders)
+            for witness in iterate_members(self.arrows[node] & self.certain_neighbors[node] & separated)
+        )
+
+    def find_largest_bound(self, firsts: int, seconds: int) -> float | None:
+        """Return the largest effect that a separation of one of `firsts` from one of `seconds` allows."""
+        pairs = (frozenset((a, b)) for a in iterate_members(firsts) for b in iterate_members(seconds))
+        return max((self._separations[p].effect_upper for p in pairs if p in self._separations), default=None)
+
+    def _excludes_confounding(self, witness: int, node: int, x: int, child: int) -> bool:
+        """Return whether separating `witness`, which enters `node`, from `child` had the power to.
+
+        Confounding of x and `child` makes them dependent given x, by about the product of the two edges.
+        """
+        edge, separation = self._edges[frozenset((x, child))], self._separations[frozenset((witness, child))]
+        reason = edge.source_reason if edge.source == self.names[x] else edge.target_reason
+        if reason is None or (reason.rule == "R1" and self.names[witness] in reason.variables):
+            # R1 rests on a decided dependence without x. A graph without reasons states no evidence.
+            return True
+        tests = self._edges[frozenset((witness, node))].weakest_test, edge.weakest_test
+        product = math.prod((test.effect or 0.0) if test else 0.0 for test in tests)
+        return self.names[x] in separation.given and separation.effect_upper < product
 
     def _find_ancestors(self, nodes: int) -> int:
         return _find_reachable(nodes, self._parents.__getitem__)

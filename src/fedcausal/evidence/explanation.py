@@ -2,6 +2,7 @@
 
 import difflib
 from collections.abc import Collection, Sequence
+from contextlib import suppress
 from functools import cached_property
 from typing import TYPE_CHECKING
 
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 from fedcausal.evidence import wording
 from fedcausal.evidence.adjustment import Adjustment, AdjustmentFinder
 from fedcausal.evidence.concealment import Concealment
-from fedcausal.evidence.effects.results import Effect
+from fedcausal.evidence.effects.results import Effect, EffectRefusedError
 from fedcausal.evidence.findings import (
     Evidence,
     ExplainedMark,
@@ -161,7 +162,14 @@ class PairExplainer:
         adjustment = self._adjustment_finder.find_adjustment(exposure, outcome)
         if adjustment.status != "identified":
             return adjustment
-        effects = self._estimate_effects(exposure, outcome, adjustment.given)
+        if self._estimator is None:
+            return adjustment
+        try:
+            effects = self._estimator.estimate_effects(
+                exposure, outcome, adjustment.given, _MAX_CONTRAST_COUNT
+            )
+        except EffectRefusedError as error:
+            return replace(adjustment, sentences=(*adjustment.sentences, f"There is no estimate: {error}."))
         return replace(adjustment, effects=tuple(effects))
 
     def _complete_explanation(self, explanation: Explanation, finding: Finding | None) -> Explanation:
@@ -174,11 +182,11 @@ class PairExplainer:
         return replace(explanation, effects=tuple(effects), adjustments=adjustments)
 
     def _estimate_effects(self, exposure: str, outcome: str, given: Sequence[str]) -> list[Effect]:
-        return (
-            self._estimator.estimate_effects(exposure, outcome, given, _MAX_CONTRAST_COUNT)
-            if self._estimator
-            else []
-        )
+        """Return no effect where `estimate_effects` would refuse."""
+        with suppress(EffectRefusedError):
+            if self._estimator:
+                return self._estimator.estimate_effects(exposure, outcome, given, _MAX_CONTRAST_COUNT)
+        return []
 
     def _explain_edge(self, edge: Edge, evidence: Evidence) -> Explanation:
         pair, marks = orient_pair(edge), evidence.explain_marks(edge)

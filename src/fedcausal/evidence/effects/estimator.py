@@ -4,7 +4,7 @@ import math
 from collections.abc import Collection, Iterator, Sequence
 from functools import cached_property
 from itertools import product
-from typing import Any, NamedTuple, TypeVar
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,10 +14,18 @@ from fedcausal.answers.features import build_feature_maps
 from fedcausal.answers.marginals import Marginal, decode_marginals
 from fedcausal.evidence.effects import wording
 from fedcausal.evidence.effects.meta_analysis import Array, Estimates, combine_sites, pool_cohorts
-from fedcausal.evidence.effects.moments import MomentTable
-from fedcausal.evidence.effects.odds_ratios import estimate_log_odds_ratios
+from fedcausal.evidence.effects.moments import MomentTable, Subgroups
+from fedcausal.evidence.effects.odds_ratios import LogisticModel, estimate_log_odds_ratios
 from fedcausal.evidence.effects.regression import EXPOSURE, OUTCOME, Regression
-from fedcausal.evidence.effects.results import AbsentSite, Effect, Interval, Measure, SiteInterval
+from fedcausal.evidence.effects.restriction import restrict_to_pair
+from fedcausal.evidence.effects.results import (
+    AbsentSite,
+    Effect,
+    EffectRefusedError,
+    Interval,
+    Measure,
+    SiteInterval,
+)
 from fedcausal.evidence.effects.scales import (
     CohortVariable,
     LevelScale,
@@ -25,8 +33,10 @@ from fedcausal.evidence.effects.scales import (
     Scale,
     build_scale,
     is_numeric,
+    select_cohorts,
 )
 from fedcausal.method.strata import select_strata
+from fedcausal.method.subgroups import measure_subgroup_shares
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.encoding import Arrays
@@ -39,8 +49,8 @@ MAX_CONTRAST_COUNT = 100
 _COVARIATE_DEGREE = 4
 _MAX_FEATURE_COUNT = 2000
 _MAX_LOG_ODDS_RATIO = 30.0
-
-ScaleT = TypeVar("ScaleT", bound=Scale)
+# Where this share of a covariance comes from clipped values, their unknown size decides the effect.
+_MAX_CLIPPED_SHARE = 0.5
 
 
 class _Contrast(NamedTuple):
@@ -48,6 +58,8 @@ class _Contrast(NamedTuple):
     title: str
     # For each cohort. An odds ratio is its logarithm.
     estimates: Estimates
+    # The variable whose extreme values leave the contrast without an estimate.
+    clipped_name: str = ""
 
 
 class EffectEstimator:
@@ -59,6 +71,7 @@ class EffectEstimator:
         self._strata = [s for s in select_strata(roster) if s.site_name not in withheld_sites]
         self._site_indices = np.array([stratum.site_index for stratum in self._strata], np.intp)
         self._scales: dict[str, Scale] = {}
+        self._subgroups = {subgroup.name: subgroup for subgroup in roster.dictionary.subgroups}
 
     def estimate_effects(
         self, exposure: str, outcome: str, given: Sequence[str] = (), max_count: int = MAX_CONTRAST_COUNT
@@ -69,32 +82,78 @@ class EffectEstimator:
             raise InputError(
                 f"the effect of {exposure!r} on {outcome!r} given {list(given)} repeats a variable"
             )
-        variables = list(map(self._roster.dictionary.get_index, names))
-        feature_counts = self._table.feature_counts[:, variables]
-        cohorts = np.flatnonzero(feature_counts.all(axis=1))
+        dictionary = self._roster.dictionary
+        cohorts = np.flatnonzero(self._get_feature_counts(names).all(axis=1))
         if not len(cohorts):
             return []
-        widths = feature_counts.max(axis=0).tolist()
-        for index, name in enumerate(names[2:], start=2):
-            if self._roster.dictionary.get_variable(name).type != "categorical":
+        covariates = self._add_selectors(names, cohorts)
+        all_names = [exposure, outcome, *covariates]
+        widths = self._get_feature_counts(all_names).max(axis=0).tolist()
+        for index, name in enumerate(covariates, start=2):
+            if dictionary.get_variable(name).type != "categorical":
                 widths[index] = min(widths[index], _COVARIATE_DEGREE)
         if sum(widths) > _MAX_FEATURE_COUNT:
-            raise InputError(f"the variables have {sum(widths)} features; the limit is {_MAX_FEATURE_COUNT}")
-        self.load_scales(names[:2])
-        scales = (
-            _select_cohorts(self._scales[exposure], cohorts),
-            _select_cohorts(self._scales[outcome], cohorts),
+            raise EffectRefusedError(
+                f"the variables have {sum(widths)} features; the limit is {_MAX_FEATURE_COUNT}"
+            )
+        self.load_scales(all_names)
+        variables, subgroups = (
+            list(map(dictionary.get_index, all_names)),
+            self._find_subgroups(all_names, cohorts),
         )
-        regression = Regression(self._table.read_moments(cohorts, variables, widths), scales)
-        record_counts = regression.moments.record_counts
+        moments, scales = restrict_to_pair(
+            self._table.read_moments(cohorts, variables, widths, subgroups),
+            [select_cohorts(self._scales[name], cohorts) for name in all_names],
+        )
+        regression = Regression(moments, (scales[EXPOSURE], scales[OUTCOME]))
+        contrasts = list(self._list_contrasts(regression, exposure, outcome, scales, max_count))
         effects = (
-            self._combine_cohorts(contrast, cohorts, record_counts, names)
-            for contrast in self._list_contrasts(regression, exposure, outcome, scales, max_count)
+            self._combine_cohorts(contrast, cohorts, moments.record_counts, names)
+            for contrast in contrasts
+            if not contrast.clipped_name
         )
-        variable_pair = map(self._roster.dictionary.get_variable, names[:2])
-        return _note_omissions(
-            [effect for effect in effects if effect], math.prod(map(_count_contrasts, variable_pair))
-        )
+        clipped_name = next((contrast.clipped_name for contrast in contrasts if contrast.clipped_name), "")
+        contrast_count = math.prod(map(_count_contrasts, map(dictionary.get_variable, names[:2])))
+        return _note_omissions([effect for effect in effects if effect], contrast_count, clipped_name)
+
+    def _get_feature_counts(self, names: Sequence[str]) -> NDArray[np.intp]:
+        return self._table.feature_counts[:, list(map(self._roster.dictionary.get_index, names))]
+
+    def _add_selectors(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> list[str]:
+        """Return the covariates, with the selector of each that exists only in a subgroup."""
+        covariates = list(names[2:])
+        for index, name in enumerate(names):
+            if subgroup := self._subgroups.get(name):
+                if subgroup.selector in names[:2] and (index > OUTCOME or len(subgroup.levels) == 1):
+                    raise EffectRefusedError(wording.describe_fixed_selector(subgroup))
+                is_new = index > OUTCOME and subgroup.selector not in (*names, *covariates)
+                if is_new and self._get_feature_counts([subgroup.selector])[cohorts].any():
+                    covariates.append(subgroup.selector)
+        return covariates
+
+    def _find_subgroups(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> Subgroups:
+        shape = len(cohorts), len(names)
+        subgroups = Subgroups(np.ones(shape), np.zeros(shape, bool))
+        for index, name in enumerate(names):
+            if index > OUTCOME and (subgroup := self._subgroups.get(name)):
+                subgroups.shares[:, index] = [self._subgroup_shares[row].get(name, 1.0) for row in cohorts]
+                if subgroup.selector in names:
+                    subgroups.has_selector[:, index] = self._get_feature_counts([subgroup.selector])[
+                        cohorts, 0
+                    ]
+        return subgroups
+
+    @cached_property
+    def _subgroup_shares(self) -> list[dict[str, float]]:
+        """For each cohort and variable: the share of the records for which the variable exists."""
+        dictionary, shares = self._roster.dictionary, []
+        for stratum, answer in zip(self._strata, self._read_answers(MarginalQuery()), strict=True):
+            names = stratum.cohort.variable_names
+            values = measure_subgroup_shares(
+                dictionary.subgroups, list(map(dictionary.get_variable, names)), answer
+            )
+            shares.append(dict(zip(names, values.tolist(), strict=True)))
+        return shares
 
     @cached_property
     def _table(self) -> MomentTable:
@@ -137,10 +196,11 @@ class EffectEstimator:
                 self._scales[name] = build_scale(self._roster.dictionary.get_variable(name), column, width)
 
     def _list_contrasts(
-        self, regression: Regression, exposure: str, outcome: str, scales: tuple[Scale, Scale], max_count: int
+        self, regression: Regression, exposure: str, outcome: str, scales: list[Scale], max_count: int
     ) -> Iterator[_Contrast]:
         x, y = map(self._roster.dictionary.get_variable, (exposure, outcome))
-        x_scale, y_scale = scales
+        x_scale, y_scale = scales[:2]
+        model: LogisticModel | None = None
         x_levels, y_levels = (
             range(1, len(scale.levels) if isinstance(scale, LevelScale) else 2)
             for scale in (x_scale, y_scale)
@@ -160,18 +220,30 @@ class EffectEstimator:
                 title = wording.describe_correlation(x, y)
                 yield _Contrast("correlation", title, regression.estimate_correlations(*terms))
             measure: Measure = "odds_ratio" if isinstance(y_scale, LevelScale) else "slope"
-            values, variances, biases = (
-                estimate_log_odds_ratios(regression, terms, (x_scale, y_scale), (x_level, y_level))
-                if isinstance(y_scale, LevelScale)
-                else regression.estimate_slopes(*terms)
-            )
+            if isinstance(y_scale, LevelScale):
+                estimates = estimate_log_odds_ratios(
+                    regression, terms, (x_scale, y_scale), (x_level, y_level)
+                )
+                if len(scales) > 2 and np.isfinite(estimates.variances).any():
+                    model = model or LogisticModel(regression, scales, estimates.variances)
+                    estimates = model.correct_estimates(estimates, (x_level, y_level))
+            else:
+                estimates = regression.estimate_slopes(*terms)
+            values, variances, biases = estimates
+            clipped_name = ""
+            for side, name in enumerate((exposure, outcome)):
+                shares = regression.measure_clipped_shares(side, scales[side], *terms)
+                biases = biases + np.minimum(shares, 1) ** 2 / _MAX_CLIPPED_SHARE * np.abs(values)
+                if (shares - _MAX_CLIPPED_SHARE) @ (1 / variances) > 0:
+                    clipped_name = name
             title = wording.describe_contrast(x, x_contrast, step, y, y_contrast)
-            yield _Contrast(measure, title, Estimates(step * values, step**2 * variances, step * biases))
+            estimates = Estimates(step * values, step**2 * variances, step * biases)
+            yield _Contrast(measure, title, estimates, clipped_name)
 
     def _combine_cohorts(
         self, contrast: _Contrast, cohorts: NDArray[np.intp], record_counts: Array, names: Sequence[str]
     ) -> Effect | None:
-        measure, title, estimates = contrast
+        measure, title, estimates, _ = contrast
         site_indices, sites = pool_cohorts(estimates, self._site_indices[cohorts])
         if not len(site_indices):
             return None
@@ -217,16 +289,16 @@ def _count_contrasts(variable: Variable) -> int:
     return 1 if is_numeric(variable) else len(variable.levels) - 1
 
 
-def _note_omissions(effects: list[Effect], contrast_count: int) -> list[Effect]:
-    if 0 < len(effects) < contrast_count:
+def _note_omissions(effects: list[Effect], contrast_count: int, clipped_name: str) -> list[Effect]:
+    if clipped_name and not effects:
+        raise EffectRefusedError(wording.describe_clipping(clipped_name))
+    if clipped_name:
+        note = f"There is no estimate in units: {wording.describe_clipping(clipped_name)}."
+    elif 0 < len(effects) < contrast_count:
         note = f"Only {len(effects)} of the {contrast_count} contrasts, those of common levels, are shown."
-        effects[-1] = replace(effects[-1], sentence=f"{effects[-1].sentence} {note}")
-    return effects
-
-
-def _select_cohorts(scale: ScaleT, cohorts: NDArray[np.intp]) -> ScaleT:
-    fields: list[Any] = [field[cohorts] if isinstance(field, np.ndarray) else field for field in scale]
-    return type(scale)(*fields)
+    else:
+        return effects
+    return [*effects[:-1], replace(effects[-1], sentence=f"{effects[-1].sentence} {note}")]
 
 
 def _get_level_pair(scale: Scale, level: int) -> tuple[int, int] | None:

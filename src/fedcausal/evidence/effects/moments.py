@@ -1,6 +1,7 @@
 """The covariances of some variables' features, read from the cohorts' moment answers."""
 
 from collections.abc import Sequence
+from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +16,9 @@ from fedcausal.protocol.roster import Cohort
 # A count or a variance is used only if it exceeds this many standard deviations of its noise.
 MIN_SIGNAL_TO_NOISE = 4.0
 _MIN_RELATIVE_EIGENVALUE = 1e-5
+_MIN_NESTED_SHARE = 0.9
+# `restrict_to_pair` corrects for most of the selection of the pair's records.
+_PAIR_SHIFT_WEIGHT = 0.6
 
 
 class Moments(NamedTuple):
@@ -24,16 +28,29 @@ class Moments(NamedTuple):
     covariances: Array
     # The standard deviation of the privacy noise on each covariance.
     noise: Array
-    # The features' means among the records that have the first two variables.
+    # The features' means among the records that have the first two variables, with their noise. For a
+    # covariate, those that have the rarer of the two stand in.
     pair_means: Array
+    pair_mean_noise: Array
+    # The features' means and variances among the records that have their own variable.
+    own_means: Array
+    own_variances: Array
     # The least count over the pairs of variables. It is 0 if the cohort cannot support an estimate.
     record_counts: Array
     # The most that a feature's mean moves, in standard deviations, where another variable is observed.
     selection_shifts: Array
-    # For each feature: whether its variable has no missing values.
-    is_complete: NDArray[np.bool_]
+    # For each feature: whether its variable exists only in records that have the rarer of the first two.
+    is_within_pair: NDArray[np.bool_]
     # The features of each variable.
     blocks: list[slice]
+
+
+class Subgroups(NamedTuple):
+    """The covariates that are declared with `applies_if`. The axes are the cohort and the variable."""
+
+    # The share of the records for which the covariate exists. It is 1 for any other variable.
+    shares: Array
+    has_selector: NDArray[np.bool_]
 
 
 class MomentTable:
@@ -57,7 +74,11 @@ class MomentTable:
             self._positions[row, columns] = np.arange(len(columns))
 
     def read_moments(
-        self, cohorts: NDArray[np.intp], variables: Sequence[int], widths: Sequence[int]
+        self,
+        cohorts: NDArray[np.intp],
+        variables: Sequence[int],
+        widths: Sequence[int],
+        subgroups: Subgroups,
     ) -> Moments:
         """Use the first `widths[i]` features of `variables[i]`."""
         selection = np.ix_(cohorts, np.array(variables))
@@ -80,24 +101,36 @@ class MomentTable:
         inverse_counts = 1 / pair_counts[:, owners][:, :, owners]
         covariances = products * inverse_counts - means[:, :, owners] * means[:, :, owners].mT
         deviations = self._deviations[cohorts, None, None]
-        if kinds.any():
-            covariances -= _explain_by_masks(means, pair_counts, gram[:, :1, :1], deviations, owners, kinds)
+        own_counts, totals = np.einsum("cii->ci", pair_counts), gram[:, :1, :1]
+        rarer, cohort_rows = (own_counts[:, 1] <= own_counts[:, 0]).astype(np.intp), np.arange(len(cohorts))
+        factors = _compute_subgroup_factors(subgroups.shares, pair_counts, totals, rarer)[:, owners][
+            :, :, owners
+        ]
+        covariances *= factors
+        # A subgroup's selector is a covariate itself, so it replaces the pattern of missing values.
+        if (explaining_kinds := np.where(subgroups.has_selector, NO_MASK, kinds)).any():
+            explained = _explain_by_masks(means, pair_counts, totals, deviations, owners, explaining_kinds)
+            covariances -= explained * factors
+        partners = np.where(owners < 2, 1 - owners, rarer[:, None])
+        is_within_pair = pair_counts[cohort_rows, rarer] > _MIN_NESTED_SHARE * own_counts
         has_both = is_present[:, :, None] & is_present[:, None, :]
-        stops = np.cumsum(widths).tolist()
         own_means = means[:, np.arange(len(owners)), owners]
         variances = np.einsum("cii->ci", products * inverse_counts) - own_means**2
         is_compared = is_present & (offsets < 2) & (variances > 0)
-        shifts = np.abs(means - own_means[:, :, None]).max(axis=2) / np.sqrt(
-            np.where(is_compared, variances, np.inf)
-        )
+        shift_weights = np.where(np.arange(len(variables)) < 2, _PAIR_SHIFT_WEIGHT, ~subgroups.has_selector)
+        shifts = (np.abs(means - own_means[:, :, None]) * shift_weights[:, None, :]).max(axis=2)
+        shifts /= np.sqrt(np.where(is_compared, variances, np.inf))
         return Moments(
             covariances=np.where(has_both, covariances, np.eye(len(owners))),
-            noise=deviations * inverse_counts * has_both,
-            pair_means=np.where(owners == 0, means[:, :, 1], means[:, :, 0]) * is_present,
+            noise=deviations * inverse_counts * factors * has_both,
+            pair_means=np.take_along_axis(means, partners[:, :, None], axis=2)[:, :, 0] * is_present,
+            pair_mean_noise=deviations[:, 0] / pair_counts[cohort_rows[:, None], owners, partners],
+            own_means=own_means * is_present,
+            own_variances=variances * is_present,
             record_counts=record_counts,
             selection_shifts=shifts.max(axis=1),
-            is_complete=(kinds == NO_MASK)[:, owners],
-            blocks=[slice(stop - width, stop) for stop, width in zip(stops, widths, strict=True)],
+            is_within_pair=(is_within_pair & (kinds != NO_MASK))[:, owners],
+            blocks=_list_blocks(widths),
         )
 
     def _gather(self, name: str, cohorts: NDArray[np.intp], rows: NDArray[np.intp]) -> Array:
@@ -107,6 +140,27 @@ class MomentTable:
         return np.array(
             [self._answers[c][name][part] for c, part in zip(cohorts, indices, strict=True)], float
         )
+
+
+def build_exact_moments(covariances: Array, means: Array, blocks: Sequence[slice]) -> Moments:
+    """Describe complete populations without noise. Their variables have the widths of `blocks`."""
+    widths, zeros = [block.stop - block.start for block in blocks], np.zeros(len(means))
+    return Moments(
+        covariances=covariances,
+        noise=np.zeros_like(covariances),
+        pair_means=means,
+        pair_mean_noise=np.zeros_like(means),
+        own_means=means,
+        own_variances=np.einsum("cii->ci", covariances),
+        record_counts=zeros + 1e12,
+        selection_shifts=zeros,
+        is_within_pair=np.zeros(means.shape, bool),
+        blocks=_list_blocks(widths),
+    )
+
+
+def _list_blocks(widths: Sequence[int]) -> list[slice]:
+    return [slice(stop - width, stop) for stop, width in zip(accumulate(widths), widths, strict=True)]
 
 
 def invert_covariances(covariances: Array, noise: Array) -> Array:
@@ -141,6 +195,27 @@ def _sum_over_observed(
     feature_sums = sums[:, first_feature:]
     feature_sums[:, np.arange(len(owners)), owners] = gram[:, first_feature:, 0]
     return gram[:, first_feature:, first_feature:], feature_sums, pair_counts
+
+
+def _compute_subgroup_factors(
+    shares: Array, pair_counts: Array, totals: Array, rarer: NDArray[np.intp]
+) -> Array:
+    """Return, for two variables, the share of the pair's records that lie in the subgroups of both.
+
+    A covariate has no effect outside its subgroup, so its covariances count only for that share.
+    """
+    own_counts, rows = np.einsum("cii->ci", pair_counts), np.arange(len(shares))
+    observed_rates = np.minimum(own_counts / (shares * totals[:, 0]), 1)
+    # Element (i, j) is the share of variable i's records that lie in the subgroup of variable j.
+    conditional_shares = pair_counts / own_counts[:, :, None] / observed_rates[:, None, :]
+    is_partial = shares < 1
+    pair_shares = np.where(is_partial, np.minimum(conditional_shares[rows, rarer], 1), 1)
+    overlaps = (conditional_shares / shares[:, None, :] + conditional_shares.mT / shares[:, :, None]) / 2
+    first, second = pair_shares[:, :, None], pair_shares[:, None, :]
+    factors = first * second * np.where(is_partial[:, :, None] & is_partial[:, None, :], overlaps, 1)
+    return np.where(
+        np.eye(shares.shape[1], dtype=bool), first, np.minimum(factors, np.minimum(first, second))
+    )
 
 
 def _explain_by_masks(

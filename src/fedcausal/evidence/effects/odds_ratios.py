@@ -2,21 +2,26 @@
 
 A covariance and two marginal distributions fix a crude odds ratio. The adjusted log odds ratio is that of
 the observed covariance, less that of the covariance that the covariates explain, on the scale of the
-variances that the covariates leave.
+variances that the covariates leave. `LogisticModel` then removes the bias of that approximation.
 """
 
 import numpy as np
 
 from fedcausal.evidence.effects.meta_analysis import Array, Estimates
+from fedcausal.evidence.effects.moments import build_exact_moments
+from fedcausal.evidence.effects.population import MAX_COVARIATE_COUNT, build_population
 from fedcausal.evidence.effects.regression import EXPOSURE, OUTCOME, Regression, Term
-from fedcausal.evidence.effects.scales import LevelScale, NumericScale, Scale
+from fedcausal.evidence.effects.scales import LevelScale, NumericScale, Scale, select_cohorts
 
 # A table's expected cells must exceed this many standard deviations of their error.
 _MIN_CELL_TO_ERROR = 1.0
 _MAX_NEWTON_STEP_COUNT = 25
 # Allowances for bias, as shares of what the covariates change, and of the estimate where the outcome has
 # further levels. With those, the exposure's distribution within the two compared levels is unknown.
-_CONVERSION_BIAS_SHARE, _FURTHER_LEVEL_BIAS_SHARE = 0.2, 0.12
+_CONVERSION_BIAS_SHARE, _FURTHER_LEVEL_BIAS_SHARE = 0.1, 0.12
+_CORRECTION_BIAS_SHARE = 0.2
+_MODELLED_COHORT_COUNT = 4
+_EXTREME_SCORE = 3.2
 
 
 def estimate_log_odds_ratios(
@@ -73,7 +78,61 @@ def estimate_log_odds_ratios(
     biases = regression.compute_biases(values, crude[1], x, y)
     biases += _CONVERSION_BIAS_SHARE * (np.abs(crude[1]) + np.abs(values) * np.abs(1 - 1 / inflation))
     biases += _FURTHER_LEVEL_BIAS_SHARE * (len(scales[1].levels) > 2) * np.abs(values)
+    if isinstance(scales[0], NumericScale):
+        # A logistic slope depends on the outcomes at extreme values, of which a covariance says little.
+        points = scales[0].points
+        biases += (scales[0].weights * points**2 * (np.abs(points) > _EXTREME_SCORE)).sum(axis=1) * np.abs(
+            values
+        )
     return Estimates(values, np.where(is_usable, variances, np.inf), biases)
+
+
+class LogisticModel:
+    """Corrects log odds ratios by their bias in synthetic populations that resemble the precise cohorts."""
+
+    def __init__(self, regression: Regression, scales: list[Scale], variances: Array) -> None:
+        """`variances` are those of each cohort's estimate for the commonest contrast."""
+        moments = regression.moments
+        cohorts = np.argsort(variances, kind="stable")[:_MODELLED_COHORT_COUNT]
+        self._cohorts = cohorts = cohorts[np.isfinite(variances[cohorts])]
+        covariates = sorted(regression.rank_covariates(cohorts)[:MAX_COVARIATE_COUNT])
+        covariances, means, self._log_odds_ratios = map(
+            np.array,
+            zip(*(build_population(moments, scales, cohort, covariates) for cohort in cohorts), strict=True),
+        )
+        blocks = [moments.blocks[index] for index in (EXPOSURE, OUTCOME, *covariates)]
+        self._scales = select_cohorts(scales[EXPOSURE], cohorts), select_cohorts(scales[OUTCOME], cohorts)
+        self._regression = Regression(build_exact_moments(covariances, means, blocks), self._scales)
+
+    def correct_estimates(self, estimates: Estimates, levels: tuple[int, int]) -> Estimates:
+        values, variances, biases = estimates
+        x_count, y_count = self._log_odds_ratios.shape[1:]
+        is_modelled = levels[1] <= y_count
+        errors = self._measure_errors((min(levels[0], x_count), levels[1] if is_modelled else 1))
+        is_known = np.isfinite(errors) & np.isfinite(variances[self._cohorts])
+        if not is_known.any():
+            return Estimates(values, np.full(len(values), np.inf), biases)
+        cohorts, errors = self._cohorts[is_known], errors[is_known]
+        if not is_modelled:
+            return Estimates(values, variances, biases + np.abs(errors).max())
+        mean = np.average(errors, weights=1 / variances[cohorts])
+        corrections = np.full(len(values), mean)
+        spreads = np.full(len(values), np.sqrt(np.mean((errors - mean) ** 2)))
+        corrections[cohorts], spreads[cohorts] = errors, 0.0
+        biases = biases + _CORRECTION_BIAS_SHARE * np.abs(corrections) + spreads
+        return Estimates(values - corrections, variances, biases)
+
+    def _measure_errors(self, levels: tuple[int, int]) -> Array:
+        """Return the error of the estimate in each population, or NaN where there is no estimate."""
+        x_scale, y_scale = self._scales
+        assert isinstance(y_scale, LevelScale)
+        terms = (
+            self._regression.build_term(EXPOSURE, x_scale, levels[0]),
+            self._regression.build_term(OUTCOME, y_scale, levels[1]),
+        )
+        values, variances, _ = estimate_log_odds_ratios(self._regression, terms, (x_scale, y_scale), levels)
+        expected = self._log_odds_ratios[:, levels[0] - 1, levels[1] - 1]
+        return np.where(np.isfinite(variances), values - expected, np.nan)
 
 
 def _select_levels(scale: LevelScale, level: int, means: Array) -> tuple[Array, Array]:

@@ -35,9 +35,6 @@ class Term(NamedTuple):
 class Regression:
     def __init__(self, moments: Moments, scales: tuple[Scale, Scale]) -> None:
         """The first two variables of `moments` are the exposure and the outcome, which have these scales."""
-        for block, scale in zip(moments.blocks, scales, strict=False):
-            if isinstance(scale, LevelScale) and len(scale.levels) == 2:
-                moments = _restrict_binary_variance(moments, block.start, scale)
         self.moments = moments
         covariances, size = moments.covariances, moments.blocks[OUTCOME].stop
         inverse = invert_covariances(covariances[:, size:, size:], moments.noise[:, size:, size:])
@@ -117,6 +114,32 @@ class Regression:
         biases = self.compute_biases(values, explained / scale, x, y)
         return Estimates(values, np.where(x.is_usable & y.is_usable, variances, np.inf), biases)
 
+    def rank_covariates(self, cohorts: NDArray[np.intp]) -> list[int]:
+        """Return the covariates' indices. First come those that explain most of the outcome and exposure."""
+        covariances, blocks = self.moments.covariances[cohorts], self.moments.blocks
+        pair = [blocks[EXPOSURE].start, blocks[OUTCOME].start]
+        variances = np.maximum(covariances[:, pair, pair], 1e-12)
+
+        def measure_influence(index: int) -> float:
+            slopes = self._residuals[cohorts, blocks[index]][:, :, pair]
+            explained = (slopes * (covariances[:, blocks[index], blocks[index]] @ slopes)).sum(axis=1)
+            exposure, outcome = np.sqrt(np.median(explained.clip(0) / variances, axis=0))
+            return outcome * (exposure + outcome / 2)
+
+        return sorted(range(OUTCOME + 1, len(blocks)), key=measure_influence, reverse=True)
+
+    def measure_clipped_shares(self, side: int, scale: Scale, x: Term, y: Term) -> Array:
+        """Return the share of the terms' covariance that comes from the clipped values of one side."""
+        covariances, block = self.compute_covariances(x, y)[0], self.moments.blocks[side]
+        if not isinstance(scale, NumericScale):
+            return np.zeros(len(covariances))
+        other = (y if side == EXPOSURE else x).residual[:, : self.moments.blocks[OUTCOME].stop]
+        clipped = _apply_form(self.partial_covariances[:, block], scale.clipped_coefficients, other)
+        variances = x.variances * y.variances / np.maximum(self.moments.record_counts, 1)
+        variances += self.compute_noise_variances(x.residual, y.residual)
+        # A covariance within its error has no meaningful shares.
+        return np.abs(clipped) / np.hypot(covariances, MIN_SIGNAL_TO_NOISE * np.sqrt(variances))
+
     def compute_biases(self, values: Array, adjustments: Array, x: Term, y: Term) -> Array:
         selection_shares = _SELECTION_BIAS_SHARE * self.moments.selection_shifts
         shares = _ESTIMATE_BIAS_SHARE + x.residual_share + y.residual_share + selection_shares
@@ -136,24 +159,6 @@ class Regression:
             variance = _apply_form(matrix, first, first) - _apply_form(inverse, products, products)
             results += [covariance, variance + covariance**2 / (_apply_form(matrix, second, second) + 1e-300)]
         return results[0], results[1], results[3]
-
-
-def _restrict_binary_variance(moments: Moments, feature: int, scale: LevelScale) -> Moments:
-    """Give a binary variable the variance of its prevalence among the records with the pair.
-
-    The other complete variables keep their regression on it (the selection formula of Pearson and Lawley).
-    """
-    means, values = moments.pair_means[:, feature], scale.features[:, :, 0]
-    variances, current = (
-        (means - values[:, 0]) * (values[:, 1] - means),
-        moments.covariances[:, feature, feature],
-    )
-    is_selected = (moments.selection_shifts > 0) & (variances > 0) & (current > 0)
-    follows = moments.is_complete & moments.is_complete[:, [feature]]
-    follows[:, feature] = True
-    slopes = moments.covariances[:, feature] * follows / np.where(is_selected, current, np.inf)[:, None]
-    change = (variances - current)[:, None, None] * slopes[:, :, None] * slopes[:, None, :]
-    return moments._replace(covariances=moments.covariances + change)
 
 
 def _isolate_level(inverses: Array, scale: LevelScale, level: int) -> Array:

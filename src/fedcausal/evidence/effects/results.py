@@ -4,8 +4,14 @@ from typing import Literal
 
 import msgspec
 
+from fedcausal.protocol.errors import InputError
+
 Measure = Literal["odds_ratio", "slope", "correlation"]
 AbsenceReason = Literal["lacks_pair", "lacks_covariate", "too_noisy", "withheld"]
+
+
+class EffectRefusedError(InputError):
+    """The answers do not determine the effect. The message names the cause."""
 
 
 class Interval(msgspec.Struct, frozen=True):

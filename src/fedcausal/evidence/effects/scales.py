@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from statistics import NormalDist
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -34,9 +34,12 @@ class NumericScale(NamedTuple):
 
     # The least-squares coefficients of the value on the features.
     coefficients: Array
-    # The distribution, as standardized points with weights.
+    # The same for the part of the value that lies where the features are clipped.
+    clipped_coefficients: Array
+    # The distribution, as standardized points with weights, and each point's features.
     points: Array
     weights: Array
+    features: Array
     # Medians over the cohorts: the share of the value's variance that the features miss, which is large
     # with a heavy tail, and the standard deviation.
     residual_share: float
@@ -49,6 +52,8 @@ class LevelScale(NamedTuple):
     # Indices into the variable's levels. The first is the reference. Of over two, the commonest come first.
     levels: list[int]
     is_released: NDArray[np.bool_]
+    # The levels' shares of the records.
+    weights: Array
     features: Array
     # A level's indicator is `intercepts + coefficients @ features`.
     intercepts: Array
@@ -56,6 +61,7 @@ class LevelScale(NamedTuple):
 
 
 Scale = NumericScale | LevelScale
+ScaleT = TypeVar("ScaleT", bound=Scale)
 
 
 def is_numeric(variable: Variable) -> bool:
@@ -69,11 +75,17 @@ def build_scale(variable: Variable, cohorts: Sequence[CohortVariable | None], wi
     return _build_level_scale(cohorts, width)
 
 
+def select_cohorts(scale: ScaleT, cohorts: NDArray[np.intp]) -> ScaleT:
+    fields: list[Any] = [field[cohorts] if isinstance(field, np.ndarray) else field for field in scale]
+    return type(scale)(*fields)
+
+
 def _build_numeric_scale(
     point_count: int, cohorts: Sequence[CohortVariable | None], width: int
 ) -> NumericScale:
     values, trimmed_values = np.zeros((2, len(cohorts), point_count))
     weights, features = np.ones_like(values), np.zeros((len(cohorts), point_count, width))
+    is_clipped = np.zeros(values.shape, bool)
     for row, cohort in enumerate(cohorts):
         if cohort is None:
             continue
@@ -86,6 +98,11 @@ def _build_numeric_scale(
             probabilities = np.stack([_PROBABILITIES, _PROBABILITIES.clip(share, 1 - share)])
             values[row], trimmed_values[row] = marginal.get_quantiles(probabilities)
             codes, weights[row] = feature_map.grid.encode_values(trimmed_values[row]), _POINT_WEIGHTS
+            # The first feature is constant in the outer cells. A missing value and 0 follow the cells.
+            first_feature = feature_map.table[0]
+            is_clipped[row] = np.isin(
+                first_feature[codes], first_feature[[0, feature_map.grid.cell_count - 1]]
+            )
         features[row] = _look_up_features(feature_map, codes, width)
     weights /= weights.sum(axis=1, keepdims=True)
     coefficients = _fit_features(features, weights, trimmed_values[:, :, None])[1]
@@ -96,11 +113,14 @@ def _build_numeric_scale(
     fitted_variances, variances, products = (
         np.maximum((part * weights).sum(axis=1), 1e-150) for part in (fitted**2, values**2, fitted * values)
     )
+    clipped_coefficients = _fit_features(features, weights, (fitted * is_clipped)[:, :, None])[1]
     is_held = [cohort is not None for cohort in cohorts]
     return NumericScale(
         coefficients=coefficients[:, 0],
+        clipped_coefficients=clipped_coefficients[:, 0],
         points=fitted / np.sqrt(fitted_variances)[:, None],
         weights=weights,
+        features=features,
         # A single cohort's outer quantiles can be far off.
         residual_share=float(np.median(1 - (products**2 / (fitted_variances * variances))[is_held])),
         deviation=float(np.sqrt(np.median(fitted_variances[is_held]))),
@@ -121,9 +141,8 @@ def _build_level_scale(cohorts: Sequence[CohortVariable | None], width: int) -> 
     intercepts, coefficients = _fit_features(features, weights, indicators)
     # A level without features of its own shares those of a more common one.
     own_fits = intercepts + (features[:, levels] * coefficients).sum(axis=2)
-    return LevelScale(
-        levels, (counts[:, levels] > 0) & (own_fits > 0.5), features[:, levels], intercepts, coefficients
-    )
+    is_released = (counts[:, levels] > 0) & (own_fits > 0.5)
+    return LevelScale(levels, is_released, weights[:, levels], features[:, levels], intercepts, coefficients)
 
 
 def _look_up_features(feature_map: FeatureMap, codes: NDArray[np.int64], width: int) -> Array:

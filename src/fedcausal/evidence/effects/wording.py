@@ -6,7 +6,7 @@ from collections.abc import Collection, Sequence
 from fedcausal.evidence.effects.results import AbsentSite, Interval
 from fedcausal.evidence.wording import format_count, join_some_names
 from fedcausal.graph.formats.pairs import isolate_name
-from fedcausal.protocol.dictionary import Variable
+from fedcausal.protocol.dictionary import Subgroup, Variable
 
 
 def choose_step(deviation: float) -> float:
@@ -48,6 +48,21 @@ def describe_combination(combined: Interval, prediction: Interval | None, site_c
         _, lower, upper = _format_numbers(prediction)
         sentence += f" A further site would be expected between {lower} and {upper}."
     return sentence
+
+
+def describe_clipping(name: str) -> str:
+    return (
+        f"most of the effect comes from extreme values of {isolate_name(name)}, which the sites clip; "
+        "an ordinal variable of its ranges would keep them"
+    )
+
+
+def describe_fixed_selector(subgroup: Subgroup) -> str:
+    name, selector = isolate_name(subgroup.name), isolate_name(subgroup.selector)
+    return (
+        f"{name} exists only where {selector} is {' or '.join(map(isolate_name, subgroup.levels))}, so no "
+        f"effect of or on {selector} can compare records with equal {name}"
+    )
 
 
 def describe_absence(

@@ -1,0 +1,15 @@
+# An effect had the wrong sign given a covariate with `applies_if`
+
+Report: method 7, and its variant with the selector as the exposure. Found by independent tests of the statistics, by models.
+
+**Symptom.** Given `pack_years`, a slope of +0.30 was -0.57 (-0.89 to -0.25). Given `parity`, the odds ratio of sex was 9,179 for 0.64.
+
+**Cause.** The estimator ignored the declaration. It used the smokers' covariances for all records, so it adjusted four times too much.
+With the selector as the exposure, nothing varies within the subgroup, and the estimate was noise.
+
+**Fix.** A subgroup covariate's covariances count for its share of the pair's records, and its selector becomes a covariate. An effect of
+or on the selector is refused, with the cause.
+
+**Cost.** Those refusals: 2% of the questions in the independent registry.
+
+**Test.** `test_covariate_that_exists_only_in_a_subgroup` and the next test in `tests/evidence/effects/test_validity.py`.

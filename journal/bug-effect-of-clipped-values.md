@@ -1,0 +1,14 @@
+# Intervals missed by 14 half-widths for extreme laboratory values
+
+Report: method 12. Found by an independent test of the statistics, by a model.
+
+**Symptom.** The effect of an infarction on troponin was 0.38 (0.34 to 0.42) for 0.99.
+
+**Cause.** Sites clip a value at 4 deviations. The allowance was the clipped share of the overall variance, although the exposed patients
+lie wholly in the clipped range.
+
+**Fix.** The clipped part of the value is regressed on the features, which gives its share s of the pair's covariance. The interval widens
+by 2 s² of the estimate. From s = 0.5 there is no estimate in units, and the correlation's sentence says why. The answers do not hold
+the size of those values, so only a new answer version could give the estimate.
+
+**Test.** `test_difference_that_comes_from_clipped_values_is_left_out` in `tests/evidence/effects/test_validity.py`.

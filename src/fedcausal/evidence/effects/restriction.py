@@ -1,0 +1,108 @@
+"""Makes covariances from different records describe the same ones: those that have the pair.
+
+An outcome that is recorded for young patients only has its covariance with age from their records, while the
+variance of age comes from all. The means of age's features among those records give its distribution there.
+"""
+
+import numpy as np
+
+from fedcausal.evidence.effects.meta_analysis import Array
+from fedcausal.evidence.effects.moments import MIN_SIGNAL_TO_NOISE, Moments, invert_covariances
+from fedcausal.evidence.effects.scales import NumericScale, Scale
+
+# A variable keeps its distribution if none of its first features' means moves by this many deviations.
+_MIN_SHIFT = 0.02
+_MAX_NEWTON_STEP_COUNT = 40
+_STEP_LENGTHS = 0.4 ** np.arange(7)
+# The ridge, as a share of the noise on a mean. It lets noisy means miss those that no distribution has.
+_RIDGE_TO_NOISE, _MIN_RIDGE = 0.03, 1e-6
+# The first feature's variance comes from the second's mean, whose noise it multiplies by about this.
+_VARIANCE_TO_MEAN_NOISE = 1.8
+
+
+def restrict_to_pair(moments: Moments, scales: list[Scale]) -> tuple[Moments, list[Scale]]:
+    """Give each variable its distribution among the pair's records, starting with the largest shift.
+
+    Variables from other records keep their regression on it (the selection formula of Pearson and Lawley).
+    """
+    covariances, noise, scales = moments.covariances.copy(), moments.noise.copy(), list(scales)
+    shifts = np.abs(moments.pair_means - moments.own_means)
+    shifts *= shifts > MIN_SIGNAL_TO_NOISE * moments.pair_mean_noise
+    shifts /= np.sqrt(np.maximum(moments.own_variances, 1e-12))
+    block_shifts = np.array([shifts[:, block][:, :2].max(axis=1) for block in moments.blocks])
+    order = np.argsort(-block_shifts.mean(axis=1), kind="stable").tolist()
+    first_numeric_index = next((index for index in order if isinstance(scales[index], NumericScale)), None)
+    for index in order:
+        block, scale = moments.blocks[index], scales[index]
+        rows = np.flatnonzero((block_shifts[index] > _MIN_SHIFT) & (scale.weights.sum(axis=1) > 0.99))
+        if not len(rows):
+            continue
+        features = scale.features[rows, :, : block.stop - block.start]
+        ridges = _RIDGE_TO_NOISE * moments.pair_mean_noise[rows, block] + _MIN_RIDGE
+        own_weights, pair_weights = (
+            _tilt_weights(features, scale.weights[rows], means[rows, block], ridges)
+            for means in (moments.own_means, moments.pair_means)
+        )
+        # Later numeric variables select by their values. Their higher features would amplify the errors.
+        terms = np.tile(np.eye(features.shape[2]), (len(rows), 1, 1))
+        if isinstance(scale, NumericScale) and index != first_numeric_index:
+            terms = scale.coefficients[rows, : features.shape[2], None]
+            terms = terms / (np.linalg.norm(terms, axis=1, keepdims=True) + 1e-150)
+        # The tabulated distribution is approximate, so it gives only the change of each variance.
+        own_variances = np.einsum("cii->ci", _compute_covariances(features, own_weights))
+        factors = np.sqrt(moments.own_variances[rows, block].clip(0) / np.maximum(own_variances, 1e-9))
+        restricted = _compute_covariances(features * factors[:, None, :] @ terms, pair_weights)
+        current = terms.mT @ covariances[rows, block, block] @ terms
+        is_present = (own_variances[:, None, :] @ terms**2)[:, 0] > 1e-9
+        changes = (restricted - current) * is_present[:, :, None] * is_present[:, None, :]
+        term_noise = noise[rows, block, block][:, : terms.shape[2], : terms.shape[2]]
+        follows = ~moments.is_within_pair[rows] & ~moments.is_within_pair[rows, block.start, None]
+        follows[:, block] = True
+        slopes = (
+            covariances[rows, :, block]
+            @ terms
+            @ invert_covariances(current, term_noise)
+            * follows[:, :, None]
+        )
+        covariances[rows] += slopes @ changes @ slopes.mT
+        if isinstance(scale, NumericScale):
+            variance_noise = _VARIANCE_TO_MEAN_NOISE * moments.pair_mean_noise[rows, block.start]
+            noise[rows, block.start, block.start] = np.hypot(term_noise[:, 0, 0], variance_noise)
+        weights = scale.weights.copy()
+        weights[rows] = pair_weights
+        scales[index] = _replace_weights(scale, weights)
+    return moments._replace(covariances=covariances, noise=noise), scales
+
+
+def _replace_weights(scale: Scale, weights: Array) -> Scale:
+    if not isinstance(scale, NumericScale):
+        return scale._replace(weights=weights)
+    points = scale.points - (scale.points * weights).sum(axis=1, keepdims=True)
+    points /= np.sqrt((points**2 * weights).sum(axis=1, keepdims=True) + 1e-150)
+    return scale._replace(points=points, weights=weights)
+
+
+def _compute_covariances(features: Array, weights: Array) -> Array:
+    centered = features - weights[:, None, :] @ features
+    return (centered * weights[:, :, None]).mT @ centered
+
+
+def _tilt_weights(features: Array, weights: Array, means: Array, ridges: Array) -> Array:
+    """Return the distribution with these means of the features that is nearest to `weights` in entropy."""
+    centered, log_weights = features - means[:, None, :], np.log(weights + 1e-300)
+    parameters, rows = np.zeros_like(means), np.arange(len(means))
+    for _ in range(_MAX_NEWTON_STEP_COUNT):
+        gradients = (weights[:, None, :] @ centered)[:, 0] + ridges * parameters
+        curvatures = _compute_covariances(centered, weights) + ridges[:, :, None] * np.eye(means.shape[1])
+        steps = np.linalg.solve(curvatures, gradients[:, :, None])[:, :, 0]
+        if (steps * gradients).sum(axis=1).max() < 1e-8:
+            break
+        candidates = parameters[:, None, :] - _STEP_LENGTHS[:, None] * steps[:, None, :]
+        logits = log_weights[:, None, :] + candidates @ centered.mT
+        log_totals = np.logaddexp.reduce(logits, axis=2)
+        best = (log_totals + (ridges[:, None, :] * candidates**2).sum(axis=2) / 2).argmin(axis=1)
+        parameters, weights = (
+            candidates[rows, best],
+            np.exp(logits[rows, best] - log_totals[rows, best, None]),
+        )
+    return weights

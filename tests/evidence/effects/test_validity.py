@@ -1,0 +1,156 @@
+"""Clinical data on which a covariance alone gives a wrong effect. Each case knows its true coefficient."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import astuple
+
+from fedcausal.evidence.effects.estimator import EffectEstimator
+from fedcausal.protocol.dictionary import Subgroup, Variable, build_dictionary
+from fedcausal.protocol.errors import InputError
+from fedcausal.simulation.reference import PooledSites
+from fedcausal.site.table import MISSING_CODE, MemoryTable
+
+ROW_COUNT = 250_000
+
+
+def create_estimator(draw_columns, subgroups=(), seed=1):
+    """A boolean column is binary, and an integer one categorical. Masked values are missing."""
+    tables = {}
+    for site in range(4):
+        columns = draw_columns(np.random.default_rng([seed, site]))
+        tables[str(site)] = MemoryTable(
+            {
+                name: np.ma.filled(values.astype(np.float32), np.nan)
+                if values.dtype == float
+                else np.ma.filled(values.astype(np.uint8), MISSING_CODE)
+                for name, values in columns.items()
+            }
+        )
+    variables = [
+        Variable(name, "continuous")
+        if values.dtype == float
+        else Variable(
+            name,
+            "binary" if values.dtype == bool else "categorical",
+            tuple(map(str, range(values.max() + 1))),
+        )
+        for name, values in columns.items()
+    ]
+    sites = PooledSites(build_dictionary(variables, subgroups=subgroups), tables, seed, thread_count=1)
+    return EffectEstimator(sites.build_roster()[0], sites)
+
+
+def draw_binary(rng, log_odds):
+    return rng.logistic(size=ROW_COUNT) < log_odds
+
+
+def check_effect(effect, expected, max_error, max_margin):
+    convert = math.log if effect.measure == "odds_ratio" else float
+    estimate, lower, upper = map(convert, astuple(effect.combined))
+    assert lower < expected < upper
+    assert abs(estimate - expected) < max_error and (upper - lower) / 2 < max_margin
+
+
+@pytest.mark.parametrize("log_odds_ratio", [0.0, 0.2, -0.4])
+def test_treatment_of_one_sex_whose_confounders_pull_in_opposite_directions(log_odds_ratio):
+    def draw_columns(rng):
+        age, male = rng.normal(size=ROW_COUNT), draw_binary(rng, 0)
+        drug = draw_binary(rng, -1.5 + 0.7 * age) & male
+        fracture = draw_binary(rng, -1.8 - 1.4 * male + 0.9 * age + log_odds_ratio * drug)
+        return {"age": 70 + 9 * age, "male": male, "drug": drug, "fracture": fracture}
+
+    effect = create_estimator(draw_columns).estimate_effects("drug", "fracture", ["age", "male"])[-1]
+    check_effect(effect, log_odds_ratio, max_error=0.05, max_margin=0.35)
+
+
+def test_confounding_by_indication():
+    def draw_columns(rng):
+        severity, age = rng.normal(size=(2, ROW_COUNT))
+        drug = draw_binary(rng, -2.5 + 1.3 * severity + 0.5 * age)
+        death = draw_binary(rng, -4 + 1.3 * severity + 0.8 * age - 0.5 * drug)
+        return {"severity": severity, "age": age, "drug": drug, "death": death}
+
+    effect = create_estimator(draw_columns).estimate_effects("drug", "death", ["age", "severity"])[-1]
+    check_effect(effect, -0.5, max_error=0.07, max_margin=0.45)
+
+
+def test_outcome_that_a_covariate_rules_out():
+    def draw_columns(rng):
+        male, diagnosis = draw_binary(rng, 0), draw_binary(rng, -2.5)
+        return {"male": male, "diagnosis": diagnosis, "drug": draw_binary(rng, -2 + 3 * diagnosis) & male}
+
+    effect = create_estimator(draw_columns).estimate_effects("diagnosis", "drug", ["male"])[-1]
+    check_effect(effect, 3.0, max_error=0.1, max_margin=0.5)
+
+
+def test_categorical_exposure_and_outcome_under_strong_confounding():
+    def draw_columns(rng):
+        age = rng.normal(size=ROW_COUNT)
+        ward = (np.c_[0 * age, age - 1, 1.5 * age - 2.5] + rng.gumbel(size=(ROW_COUNT, 3))).argmax(axis=1)
+        logits = np.c_[0 * age, 0.5 * age - 1, 1.4 * age - 3 - 0.5 * (ward == 2)]
+        return {"age": age, "ward": ward, "exit": (logits + rng.gumbel(size=(ROW_COUNT, 3))).argmax(axis=1)}
+
+    effect = create_estimator(draw_columns).estimate_effects("ward", "exit", ["age"])[-1]
+    assert effect.title == "Odds ratio of exit = 2 (versus 0) for ward = 2 (versus 0)"
+    check_effect(effect, -0.5, max_error=0.07, max_margin=0.45)
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_outcome_that_is_recorded_for_part_of_the_range_of_age(is_declared):
+    def draw_columns(rng):
+        student = draw_binary(rng, -1)
+        age = np.where(student, rng.uniform(5, 30, ROW_COUNT), rng.uniform(18, 95, ROW_COUNT))
+        dose = 0.05 * age + rng.normal(size=ROW_COUNT)
+        height = 80 + 6 * age + 2 * dose + rng.normal(0, 20, ROW_COUNT)
+        fever = draw_binary(rng, 1.5 - 0.15 * age)
+        outcomes = {"height": np.ma.array(height, mask=~student), "fever": np.ma.array(fever, mask=~student)}
+        return {"age": age, "student": student, "dose": dose, **outcomes}
+
+    subgroups = [Subgroup(name, "student", ("1",)) for name in ("height", "fever") if is_declared]
+    estimator = create_estimator(draw_columns, subgroups)
+    check_effect(estimator.estimate_effects("age", "height", ["dose"])[-1], 60, max_error=6, max_margin=40)
+    check_effect(estimator.estimate_effects("age", "fever")[-1], -1.5, max_error=0.25, max_margin=1)
+    check_effect(estimator.estimate_effects("dose", "height", ["age"])[-1], 2, max_error=0.8, max_margin=5)
+
+
+def draw_drinkers(rng):
+    drinker = draw_binary(rng, -1.2)
+    drinks = drinker * rng.gamma(4, 3, ROW_COUNT)
+    pressure = 120 + 0.9 * drinks + rng.normal(0, 10, ROW_COUNT)
+    enzyme = 20 + 0.1 * pressure + drinks + rng.normal(0, 8, ROW_COUNT)
+    return {
+        "drinker": drinker,
+        "drinks": np.ma.array(drinks, mask=~drinker),
+        "pressure": pressure,
+        "enzyme": enzyme,
+    }
+
+
+@pytest.mark.parametrize("given", [["drinks"], ["drinker", "drinks"]])
+def test_covariate_that_exists_only_in_a_subgroup(given):
+    estimator = create_estimator(draw_drinkers, [Subgroup("drinks", "drinker", ("1",))])
+    check_effect(estimator.estimate_effects("pressure", "enzyme", given)[-1], 1.0, 0.1, max_margin=0.9)
+
+
+@pytest.mark.parametrize("question", [("drinker", "enzyme", ["drinks"]), ("drinker", "drinks", [])])
+def test_selector_has_no_effect_at_a_fixed_value_of_its_subgroup_variable(question):
+    estimator = create_estimator(draw_drinkers, [Subgroup("drinks", "drinker", ("1",))])
+    with pytest.raises(InputError, match="drinks exists only where drinker is 1"):
+        estimator.estimate_effects(*question)
+
+
+@pytest.mark.parametrize(("log_ratio", "is_estimated"), [(0.4, True), (3.0, False)])
+def test_difference_that_comes_from_clipped_values_is_left_out(log_ratio, is_estimated):
+    def draw_columns(rng):
+        pancreatitis = draw_binary(rng, -4.5)
+        lipase = np.exp(3 + 0.4 * rng.normal(size=ROW_COUNT) + log_ratio * pancreatitis)
+        return {"pancreatitis": pancreatitis, "lipase": lipase}
+
+    effects = create_estimator(draw_columns).estimate_effects("pancreatitis", "lipase")
+    if is_estimated:
+        check_effect(effects[-1], math.exp(3.08) * math.expm1(log_ratio), max_error=0.5, max_margin=2)
+    else:
+        assert [effect.measure for effect in effects] == ["correlation"]
+        assert "extreme values of lipase" in effects[0].sentence
