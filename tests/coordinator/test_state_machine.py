@@ -112,7 +112,7 @@ def test_published_search_never_changes(replica):
     assert replica.state.searches["search"].status == status
 
 
-def test_retention_keeps_what_graphs_and_unfinished_searches_rest_on(replica):
+def test_retention_keeps_what_any_search_rests_on(replica):
     for cohort_id in ("published", "cancelled", "running", "unused"):
         replica.offer_cohort(cohort_id)
         if cohort_id != "unused":
@@ -123,6 +123,10 @@ def test_retention_keeps_what_graphs_and_unfinished_searches_rest_on(replica):
     before = replica.state.collect_live_segments()
     replica.expire_after(RETENTION - DAY)
     assert replica.state.collect_live_segments() == before
+    for _ in range(3):
+        replica.expire_after(RETENTION + DAY)
+    assert before - replica.state.collect_live_segments() == {"answers-unused"}
+    replica.commit(searches.DeleteSearch("cancelled"))
     for _ in range(3):
         replica.expire_after(RETENTION + DAY)
     expected = {"roster-cancelled", "tests-cancelled", "answers-cancelled", "answers-unused"}

@@ -73,13 +73,12 @@ def test_leader_writes_the_earlier_format_until_no_replica_needs_it(tmp_path, mo
 
 def test_command_has_the_same_effect_before_and_after_the_upgrade_from_format_2():
     """Otherwise an upgraded replica would diverge from one that still runs the earlier release."""
-    states = [
-        State("dictionary", {}, {}, {}, format_version=version) for version in (2, STATE_FORMAT_VERSION)
-    ]
+    states = [State("dictionary", {}, {}, {}, format_version=version) for version in (2, 3)]
     other_settings = SearchSettings(max_depth=1)
     for state in states:
         SubmitSearch("first", SearchSettings(), "analyst", changes_official=True).apply(state)
         SubmitSearch("demoted", other_settings, "analyst").apply(state)
         CancelSearch("first", "admin").apply(state)
         SetSchedule("nightly", api.Schedule("02:00", other_settings), "analyst", True).apply(state)
-    assert msgspec.structs.replace(states[0], format_version=STATE_FORMAT_VERSION) == states[1]
+    assert msgspec.structs.replace(states[0], format_version=3) == states[1]
+    assert [item.settings for item in states[1].official_settings] == [SearchSettings(), other_settings]

@@ -58,6 +58,18 @@ def test_earliest_segment_wins():
     assert decided.find_records(batch)[1].tobytes() == first.tobytes()
 
 
+def test_key_that_two_segments_hold_is_counted_and_listed_once():
+    generator = np.random.default_rng(2)
+    keys = [(0, y, (), ()) for y in (1, 2, 3)]
+    first, second = draw_records(generator, 2), draw_records(generator, 2)
+    decided = DecidedTests(
+        [encode_segment(build_batch(keys[:2]), first), encode_segment(build_batch(keys[1:]), second)]
+    )
+    assert len(decided) == 3
+    assert [batch.y.tolist() for batch in decided.list_batches(0, 4)] == [[1, 2], [3]]
+    assert decided.find_records(build_batch(keys))[1].tobytes() == first.tobytes() + second[1:].tobytes()
+
+
 def test_method_and_restriction_are_part_of_the_key():
     key = (0, 1, (2,), ())
     decided = DecidedTests([encode_segment(build_batch([key]), np.ones(1, RECORD_DTYPE))])

@@ -2,25 +2,25 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
 
 import httpx
 
+from fedcausal.coordinator.duties import DUTY_INTERVAL, repeat_duty
 from fedcausal.coordinator.maintenance import Maintenance
 from fedcausal.coordinator.searches.run import SearchRun
+from fedcausal.coordinator.searches.slots import ComputeSlots
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.sites.service import SiteService
 from fedcausal.coordinator.sites.storage_quota import StorageQuota
 from fedcausal.coordinator.state.commands.base import ConflictError
 from fedcausal.coordinator.state.store import Writer
 from fedcausal.coordinator.upgrade import UPGRADE_PENDING, ClusterUpgrade
-from fedcausal.protocol.errors import FedcausalError, UnavailableError
+from fedcausal.protocol.errors import UnavailableError
 
 logger = logging.getLogger(__name__)
 
 # Searches that hold a worker at once. Exploratory searches cannot delay official ones.
 _COMPUTE_SLOT_COUNTS = {"official": 2, "exploratory": 4}
-_DUTY_INTERVAL = 1.0
 
 
 class Leader:
@@ -31,7 +31,7 @@ class Leader:
         self.upgrade = ClusterUpgrade(self.writer, peer_client)
         self.site_service = SiteService(self.writer, services.ledgers, services.answer_index, quota)
         self._services = services
-        self._compute_slots = {kind: asyncio.Semaphore(count) for kind, count in _COMPUTE_SLOT_COUNTS.items()}
+        self._compute_slots = {kind: ComputeSlots(count) for kind, count in _COMPUTE_SLOT_COUNTS.items()}
         self._runs: dict[str, asyncio.Task[None]] = {}
         maintenance = self.maintenance = Maintenance(services, self.writer, self.site_service)
         duties = (
@@ -41,9 +41,9 @@ class Leader:
             maintenance.compact_state,
             self.upgrade.upgrade_format,
             self.site_service.discard_idle_uploads,
+            self._supervise_searches,
         )
-        self._tasks = [asyncio.create_task(_repeat_duty(duty)) for duty in duties]
-        self._tasks.append(asyncio.create_task(self._supervise_searches()))
+        self._tasks = [asyncio.create_task(repeat_duty(duty)) for duty in duties]
 
     def stop(self) -> None:
         self.site_service.stop()
@@ -65,33 +65,20 @@ class Leader:
                     self._runs[search_id] = asyncio.create_task(
                         self._run_search(search_id, status.settings.kind)
                     )
-            await store.changes.wait(_DUTY_INTERVAL)
+            await store.changes.wait(DUTY_INTERVAL)
 
     async def _run_search(self, search_id: str, kind: str) -> None:
         try:
             run = SearchRun(self._services, self.writer, self.site_service, search_id)
             while not self._services.store.state.is_upgraded:
                 await run.pause_search(self.upgrade.describe_wait())
-                await asyncio.sleep(_DUTY_INTERVAL)
+                await asyncio.sleep(DUTY_INTERVAL)
             status = self._services.store.state.get_search(search_id).status
             if status.pause_reason.startswith(UPGRADE_PENDING):
                 await run.pause_search("the replicas are upgraded; waiting for the sites' answers")
             await run.run_search(self._compute_slots["official" if kind == "official" else "exploratory"])
         except (UnavailableError, ConflictError):
-            await asyncio.sleep(_DUTY_INTERVAL)
+            await asyncio.sleep(DUTY_INTERVAL)
         except Exception:
             logger.exception("search run will be restarted", extra={"search_id": search_id})
-            await asyncio.sleep(_DUTY_INTERVAL)
-
-
-async def _repeat_duty(duty: Callable[[], Awaitable[None]]) -> None:
-    while True:
-        try:
-            await duty()
-        except UnavailableError:
-            pass  # The cluster status reports the cause.
-        except FedcausalError as error:
-            logger.warning("duty was refused", extra={"duty": duty.__name__, "error": str(error)})
-        except Exception:
-            logger.exception("duty failed", extra={"duty": duty.__name__})
-        await asyncio.sleep(_DUTY_INTERVAL)
+            await asyncio.sleep(DUTY_INTERVAL)

@@ -4,23 +4,22 @@ import asyncio
 import datetime
 import logging
 import time
-from contextlib import suppress
 from itertools import chain, count, islice
 
+from fedcausal.coordinator.duties import log_failure
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.sites.dispatch import OFFLINE_TIMEOUT
 from fedcausal.coordinator.sites.service import SiteService
 from fedcausal.coordinator.state.commands.administration import ExpireUnusedData, Seal
 from fedcausal.coordinator.state.commands.searches import RewindSchedule, SubmitScheduledSearch
 from fedcausal.coordinator.state.commands.sites import RecordPresence
-from fedcausal.coordinator.state.records import State
+from fedcausal.coordinator.state.records import ScheduleState, State
 from fedcausal.coordinator.state.store import Writer
 from fedcausal.coordinator.storage import packing
-from fedcausal.replication.interface import SegmentUnavailableError
 
 logger = logging.getLogger(__name__)
 
-# How long data that no published graph rests on is kept, in seconds.
+# How long data that no search rests on is kept, in seconds.
 RETENTION = 30 * 86400.0
 EXPIRY_INTERVAL = 3600.0
 # Seconds from an election to the first expiry.
@@ -101,18 +100,23 @@ class Maintenance:
     async def submit_due_searches(self) -> None:
         """A search whose time passed during an outage is submitted late, once."""
         for name, entry in list(self._store.state.schedules.items()):
-            now = time.time()
-            due = find_last_occurrence(entry.schedule.utc_time, now)
-            if entry.handled_until > now + _MAX_CLOCK_SKEW:
-                await self._writer.commit(RewindSchedule(name))
-                logger.warning("schedule was ahead of the clock, and is rewound", extra={"schedule": name})
-            elif due.timestamp() > entry.handled_until:
-                search_id = _choose_search_id(self._store.state, name, due)
-                await self._writer.commit(SubmitScheduledSearch(name, search_id, due.timestamp()))
+            with log_failure("submit_due_searches", schedule=name):
+                await self._submit_due_search(name, entry)
+
+    async def _submit_due_search(self, name: str, entry: ScheduleState) -> None:
+        now = time.time()
+        due = find_last_occurrence(entry.schedule.utc_time, now)
+        if entry.handled_until > now + _MAX_CLOCK_SKEW:
+            await self._writer.commit(RewindSchedule(name))
+            logger.warning("schedule was ahead of the clock, and is rewound", extra={"schedule": name})
+        elif due.timestamp() > entry.handled_until:
+            search_id = _choose_search_id(self._store.state, name, due)
+            await self._writer.commit(SubmitScheduledSearch(name, search_id, due.timestamp()))
 
     async def compact_state(self) -> None:
         for name in list(self._store.state.sites):
-            await self._services.ledgers.merge_segments(self._writer, name)
+            with log_failure("merge_segments", site=name):
+                await self._services.ledgers.merge_segments(self._writer, name)
         now = time.monotonic()
         if now > self._next_expiry_at and self._store.state.is_upgraded:
             elapsed, self._expired_at = now - self._expired_at, now
@@ -123,9 +127,9 @@ class Maintenance:
     async def pack_cold_segments(self) -> None:
         """A segment that no replica can supply is reported as missing, and holds up no other."""
         for roster_version in packing.list_cold_rosters(self._store.state):
-            with suppress(SegmentUnavailableError):
+            with log_failure("pack_tests", roster_version=roster_version):
                 await packing.pack_tests(self._writer, roster_version)
         for name in list(self._store.state.sites):
             for cohort_id in packing.list_cold_cohorts(self._store.state, name):
-                with suppress(SegmentUnavailableError):
+                with log_failure("pack_answers", site=name):
                     await packing.pack_answers(self._writer, name, cohort_id)

@@ -13,6 +13,7 @@ from typing import Any
 import uvicorn
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
+from fedcausal.coordinator.duties import repeat_duty
 from fedcausal.coordinator.http.app import create_app
 from fedcausal.coordinator.node import Node
 from fedcausal.protocol.errors import InputError
@@ -93,9 +94,9 @@ async def serve_replica(directory: Path, thread_count: int, bind_host: str | Non
             for step in (
                 stop_requested.wait(),
                 node.store.log.wait_until_stopped(),
-                node.services.keep_spare_worker(),
-                node.services.follow_searches(node.has_remote_leader),
-                node.services.preload_official_graphs(),
+                repeat_duty(node.services.keep_spare_worker),
+                repeat_duty(node.services.follow_searches, node.has_remote_leader),
+                repeat_duty(node.services.preload_official_graphs),
             )
         ]
         try:
@@ -131,7 +132,7 @@ async def run_node(directory: Path, thread_count: int, bind_host: str | None = N
     try:
         listener = _open_listener(bind_host or node.settings.address.host, node.settings.address.api_port)
         serving = asyncio.create_task(server.serve([listener]))
-        refreshing = asyncio.create_task(_refresh_certificates(node.certificates))
+        refreshing = asyncio.create_task(repeat_duty(_refresh_certificates, node.certificates))
         logger.info(
             "replica started",
             extra={"replica_id": node.settings.replica_id, "url": node.settings.address.url},

@@ -9,6 +9,7 @@ from functools import partial
 import msgspec
 
 from fedcausal.coordinator.consent import conceal_graph, conceal_roster
+from fedcausal.coordinator.duties import log_failure
 from fedcausal.coordinator.searches.costs import select_skipped_queries
 from fedcausal.coordinator.searches.standby import Standby, select_followed_search
 from fedcausal.coordinator.sites.ledgers import Ledgers
@@ -20,7 +21,7 @@ from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.pool import CallHandler, WorkerPool
 from fedcausal.protocol.api import PairRequest, SearchStatus, TestRequest
 from fedcausal.protocol.encoding import compute_digest
-from fedcausal.protocol.errors import FedcausalError, NotFoundError
+from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.settings import SettingsKind
 
 # Searches yield the processor to heartbeats and reads.
@@ -117,13 +118,12 @@ class Services:
     def build_search_task(self, status: SearchStatus) -> messages.RunSearch:
         assert status.roster_version is not None
         search = self.store.state.get_search(status.search_id)
-        previous = self.store.state.searches.get(search.previous_id)
         return messages.RunSearch(
             self.get_roster_view(status.roster_version),
             status.excluded_sites,
             status.settings,
             search.waiting,
-            self.build_graph_reference(previous, possibly_not_latest=False) if previous else None,
+            search.previous,
         )
 
     async def keep_spare_worker(self) -> None:
@@ -170,7 +170,7 @@ class Services:
             if graph.digest != loaded_digest:
                 loaded_digest = graph.digest
                 # A read repeats whatever fails here, and reports the error.
-                with suppress(FedcausalError):
+                with log_failure("preload_official_graphs"):
                     graph = await conceal_graph(self.store, graph)
                     for x, y in msgspec.json.decode(await self.run_read_task(messages.ListEdges(graph))):
                         await self.explain_pair(graph, x, y)

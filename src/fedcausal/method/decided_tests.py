@@ -47,11 +47,13 @@ class DecidedTests:
         return self._decided_count
 
     def add_segment(self, segment: bytes | memoryview) -> None:
-        """Index the next segment of the log. Its buffer is kept, not copied."""
+        """Index the next segment of the log. Its buffer is kept, and copied only if it repeats a key."""
         batch, records = decode_segment(segment)
         hashes = hash_keys(batch)
         with self._writer_lock, self._lock:
-            self._index.append_hashes(hashes)
+            _, new_rows = self._index.add_hashes(hashes)
+            if len(new_rows) < len(batch):
+                batch, records = batch.select_rows(new_rows), records[new_rows]
             self._append_segment(batch, records)
 
     def find_records(self, batch: TestBatch) -> tuple[NDArray[np.bool_], Records]:

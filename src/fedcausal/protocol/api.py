@@ -91,7 +91,7 @@ class SearchStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 class OfficialSettings(msgspec.Struct, frozen=True):
     settings: SearchSettings
-    # An identity, or "upgrade".
+    # An identity, "upgrade", or the "schedule:NAME" or failed "search:ID" that undid a change.
     changed_by: str
     changed_at: float
 

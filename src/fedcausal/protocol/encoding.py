@@ -2,10 +2,11 @@
 
 import hashlib
 from collections.abc import Mapping
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 import numpy as np
+from msgspec import Meta
 from numpy.typing import NDArray
 
 from fedcausal.protocol.errors import InputError
@@ -14,17 +15,19 @@ Arrays = Mapping[str, NDArray[Any]]
 
 ARRAYS_FORMAT_VERSION = 1
 _DTYPES = frozenset(["|b1", "|i1", "|u1", "<i2", "<u2", "<i4", "<u4", "<i8", "<u8", "<f4", "<f8"])
+# The limits bound the memory that decoding takes, and the length of an error that quotes a name.
+_Name = Annotated[str, Meta(max_length=100)]
 
 
 class _EncodedArray(msgspec.Struct, array_like=True):
-    dtype: str
-    shape: tuple[int, ...]
+    dtype: _Name
+    shape: Annotated[tuple[int, ...], Meta(max_length=32)]
     content: memoryview
 
 
 class _EncodedArrays(msgspec.Struct, array_like=True):
     format_version: int
-    arrays: dict[str, _EncodedArray]
+    arrays: Annotated[dict[_Name, _EncodedArray], Meta(max_length=1000)]
 
 
 def encode_canonical(value: object) -> bytes:

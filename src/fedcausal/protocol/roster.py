@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
-from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.dictionary import MAX_VARIABLE_COUNT, Dictionary
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 
 # Increment when an answer's bytes can change for the same data. It is part of every cohort id, so the
@@ -30,7 +30,7 @@ class Cohort(msgspec.Struct, frozen=True):
     # A keyed hash of the content.
     cohort_id: str
     # The dictionary variables that the steward approved and the cohort has a column for, ascending.
-    variable_names: tuple[str, ...]
+    variable_names: Annotated[tuple[str, ...], Meta(max_length=MAX_VARIABLE_COUNT)]
     noise_plan: NoisePlan
 
 

@@ -2,8 +2,10 @@
 
 import math
 from collections.abc import Sequence
+from typing import Annotated
 
 import msgspec
+from msgspec import Meta
 
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
@@ -21,6 +23,10 @@ MAX_TABLE_CELL_COUNT = 4096
 # The most levels that the discrete variables of a regression query may have together.
 MAX_REGRESSION_LEVEL_COUNT = 128
 
+# Above every valid query, these bound the memory that decoding one takes.
+_Name = Annotated[str, Meta(max_length=256)]
+_Names = Annotated[tuple[_Name, ...], Meta(max_length=16)]
+
 
 class RowLevelQuery(msgspec.Struct, frozen=True, tag="row_level", forbid_unknown_fields=True):
     """The evidence on whether `x` and `y` are independent given `given`. Names ascend, and x < y.
@@ -28,9 +34,9 @@ class RowLevelQuery(msgspec.Struct, frozen=True, tag="row_level", forbid_unknown
     The answer is a contingency table if `is_table_query`, and a residual covariance otherwise.
     """
 
-    x: str
-    y: str
-    given: tuple[str, ...] = ()
+    x: _Name
+    y: _Name
+    given: _Names = ()
 
     @property
     def variable_names(self) -> tuple[str, ...]:

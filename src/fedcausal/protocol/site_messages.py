@@ -278,7 +278,7 @@ class Refusal(msgspec.Struct, frozen=True):
 class Submission(msgspec.Struct, frozen=True):
     """A batch's answers may span several submissions. An answer that no run waits for is still valid."""
 
-    answers: tuple[ChargedAnswer, ...] = ()
+    answers: Annotated[tuple[ChargedAnswer, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)] = ()
     refusals: Annotated[tuple[Refusal, ...], Meta(max_length=MAX_HELD_BATCH_COUNT)] = ()
 
 

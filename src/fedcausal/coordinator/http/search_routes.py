@@ -106,7 +106,7 @@ async def get_search(context: Context, request: api.StatusRequest) -> api.Search
 async def cancel_search(context: Context) -> api.CancelOutcome:
     search_id = context.path["search_id"]
     await context.confirm_quorum()
-    _check_may_cancel(context.state, context.caller, context.state.get_search(search_id).status)
+    _check_may_cancel(context.state, context.caller, context.state.get_search(search_id))
     await context.commit(commands.CancelSearch(search_id, context.caller))
     logger.info("cancellation requested", extra={"caller": context.caller, "search_id": search_id})
     status = _get_status(context)
@@ -118,11 +118,9 @@ async def cancel_search(context: Context) -> api.CancelOutcome:
     return api.CancelOutcome(**asdict(status), is_too_late=is_too_late, detail=detail)
 
 
-def _check_may_cancel(state: State, caller: str, status: api.SearchStatus) -> None:
-    owner = status.submitted_by
-    if owner.startswith(commands.SCHEDULE_PREFIX):
-        schedule = state.schedules.get(owner.removeprefix(commands.SCHEDULE_PREFIX))
-        owner = schedule.set_by if schedule and schedule.set_by else owner
+def _check_may_cancel(state: State, caller: str, search: SearchRecord) -> None:
+    status = search.status
+    owner = search.scheduled_by or status.submitted_by
     if caller != owner and state.identities[caller].role != "admin":
         raise AuthorizationError(f"only {owner!r} or an admin may cancel search {status.search_id!r}")
 

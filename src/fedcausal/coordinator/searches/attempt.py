@@ -7,6 +7,7 @@ from contextlib import suppress
 
 from fedcausal.coordinator.searches.collection import AnswerCollector, Readiness, wait_for_next_check
 from fedcausal.coordinator.searches.progress import ProgressTracker
+from fedcausal.coordinator.searches.slots import ComputeSlots
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.state.commands.searches import DecideTests
 from fedcausal.coordinator.state.store import Writer
@@ -16,6 +17,8 @@ from fedcausal.protocol.roster import ExcludedSite
 
 # How far the worker may compute ahead of the log. Many small segments then share the round trips.
 _MAX_UNCOMMITTED_BYTES = 64 << 20
+# Seconds for which a search may hold its worker to wait for sites, if another search needs one.
+_SLOT_TIMEOUT = 10.0
 
 
 class SitesFailedError(Exception):
@@ -28,6 +31,14 @@ class _QuotaExhaustedError(Exception):
     """Another search spent the quota first. The replay skips the tests that it no longer covers."""
 
 
+class _SlotNeededError(Exception):
+    """The search waits for `cohort_ids`, by site, without a worker. The replay finds the answers stored."""
+
+    def __init__(self, cohort_ids: dict[str, list[str]]) -> None:
+        super().__init__()
+        self.cohort_ids = cohort_ids
+
+
 class SearchAttempt:
     def __init__(
         self,
@@ -36,10 +47,11 @@ class SearchAttempt:
         collector: AnswerCollector,
         tracker: ProgressTracker,
         status: SearchStatus,
+        slots: ComputeSlots,
     ) -> None:
         assert status.roster_version is not None
         self._services, self._writer, self._collector, self._tracker = services, writer, collector, tracker
-        self._status = status
+        self._status, self._slots = status, slots
         self._roster_version = status.roster_version
         # Each with its segment's size.
         self._commits: deque[tuple[asyncio.Task[None], int]] = deque()
@@ -50,6 +62,16 @@ class SearchAttempt:
 
         Raises SitesFailedError if the roster cannot be completed.
         """
+        self._tracker.update_progress(phase="queue", depth=None, pending_sites=())
+        with suppress(_QuotaExhaustedError):
+            try:
+                async with self._slots.hold_slot():
+                    return await self._run_worker()
+            except _SlotNeededError as error:
+                await self._wait_for_answers(error.cohort_ids, has_slot=False)
+        return None
+
+    async def _run_worker(self) -> bytes | None:
         self._check_departures()
         self._tracker.update_progress(phase="loading", depth=None, pending_sites=())
         task = self._services.build_search_task(self._status)
@@ -60,8 +82,6 @@ class SearchAttempt:
                 graph = await self._services.compute_pool.run_task(task, self._handle_call)
             self._tracker.update_progress(phase="publication", depth=None)
             await self._wait_for_commits()
-        except _QuotaExhaustedError:
-            return None
         except messages.InvalidAnswerError as error:
             self._collector.record_invalid_answer(error.site, error.cohort_id, str(error))
             raise SitesFailedError([ExcludedSite(error.site, "invalid_answer", str(error))]) from None
@@ -99,23 +119,28 @@ class SearchAttempt:
             await self._commits.popleft()[0]
 
     async def _collect_answers(self, cohorts: list[messages.CohortQueries]) -> None:
-        """Wait until every site has answered or failed, so that one new roster drops all failed sites."""
         cohort_ids: dict[str, list[str]] = {}
         for cohort in cohorts:
             cohort_ids.setdefault(cohort.site, []).append(cohort.cohort_id)
         await asyncio.gather(
             *(self._collector.request_answers(item.site, item.cohort_id, item.queries) for item in cohorts)
         )
-        phase = self._tracker.get_progress().phase
+        await self._wait_for_answers(cohort_ids, has_slot=True)
+
+    async def _wait_for_answers(self, cohort_ids: dict[str, list[str]], has_slot: bool) -> None:
+        """Wait until every site has answered or failed, so that one new roster drops all failed sites."""
+        phase, started_at = self._tracker.get_progress().phase, time.monotonic()
         while True:
             check_started_at = time.monotonic()
-            if self._collector.close_exhausted_cohorts():
+            if self._collector.close_exhausted_cohorts(cohort_ids):
                 raise _QuotaExhaustedError
             outcomes = {site: self._collector.assess_site(site, ids) for site, ids in cohort_ids.items()}
             pending = tuple(site for site, outcome in outcomes.items() if outcome is Readiness.PENDING)
             self._tracker.update_progress(phase="site_answers" if pending else phase, pending_sites=pending)
             if not pending:
                 break
+            if has_slot and self._slots.waiter_count and check_started_at - started_at > _SLOT_TIMEOUT:
+                raise _SlotNeededError(cohort_ids)
             await wait_for_next_check(check_started_at)
         if failures := [outcome for outcome in outcomes.values() if isinstance(outcome, ExcludedSite)]:
             raise SitesFailedError(failures)

@@ -3,13 +3,14 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from enum import Enum
 
 from fedcausal.coordinator.sites.dispatch import OFFLINE_TIMEOUT, START_GRACE_PERIOD, Batch, EncodedQueries
 from fedcausal.coordinator.sites.service import SiteService
 from fedcausal.coordinator.state.store import Store
+from fedcausal.protocol.queries import SUMMARY_QUERIES
 from fedcausal.protocol.roster import ExcludedSite
 from fedcausal.protocol.settings import SearchSettings
 
@@ -28,6 +29,10 @@ class Demand:
     @property
     def is_answered(self) -> bool:
         return not any(batch.unanswered for batch in self.batches)
+
+    @property
+    def is_row_level(self) -> bool:
+        return all(batch.unanswered.keys().isdisjoint(SUMMARY_QUERIES) for batch in self.batches)
 
 
 async def wait_for_next_check(check_started_at: float) -> None:
@@ -63,20 +68,24 @@ class AnswerCollector:
                     self._service.queues[site].release_batch(batch)
         self._demands.clear()
 
-    def close_exhausted_cohorts(self) -> bool:
-        """If another cohort has refused for lack of quota, withdraw the demands on it and return True."""
+    def close_exhausted_cohorts(self, sites: Collection[str]) -> bool:
+        """If another cohort has refused for lack of quota, withdraw its row-level demands and return True."""
         refused_ids = {
             demand.cohort_id
-            for demands in self._demands.values()
-            for demand in demands
+            for site in sites
+            for demand in self._demands[site]
             for batch in demand.batches
-            if batch.unanswered and batch.refusal and batch.refusal[0] == "quota_exhausted"
+            if batch.unanswered
+            and batch.refusal
+            and batch.refusal[0] == "quota_exhausted"
+            and demand.is_row_level
         }
         if refused_ids <= self.exhausted_ids:
             return False
         self.exhausted_ids |= refused_ids
-        for site, demands in self._demands.items():
-            for demand in [item for item in demands if item.cohort_id in refused_ids]:
+        for site in sites:
+            demands = self._demands[site]
+            for demand in [item for item in demands if item.cohort_id in refused_ids and item.is_row_level]:
                 demands.remove(demand)
                 for batch in demand.batches:
                     self._service.queues[site].release_batch(batch)

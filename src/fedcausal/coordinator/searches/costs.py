@@ -68,7 +68,8 @@ async def estimate_site_costs(store: Store, kind: SettingsKind) -> tuple[SiteCos
         if site.offer and site.offer.cohort_ids and not store.state.has_left(name):
             states = {cohort_id: site.cohorts[cohort_id] for cohort_id in site.offer.cohort_ids}
             offer = await store.read_offer(site.offer.digest)
-            costs.append(_estimate_site_cost(name, offer, states, site.spent_rho, kind))
+            if offer.cohorts:
+                costs.append(_estimate_site_cost(name, offer, states, site.spent_rho, kind))
     return tuple(costs)
 
 

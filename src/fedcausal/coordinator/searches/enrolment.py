@@ -13,6 +13,7 @@ from fedcausal.coordinator.searches.quorum import SiteShare, find_quorum_failure
 from fedcausal.coordinator.sites.dispatch import EncodedQueries
 from fedcausal.coordinator.state.records import OfferState, SiteState
 from fedcausal.coordinator.state.store import Store
+from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery, Query, compute_query_id
 from fedcausal.protocol.roster import (
@@ -119,11 +120,12 @@ class Enrolment:
         )
         return site
 
-    async def find_quorum_failure(self, sites: Sequence[RosterSite]) -> str | None:
+    async def find_quorum_failure(self, sites: Sequence[RosterSite], dictionary: Dictionary) -> str | None:
+        """An offer as submitted may hold variables that `dictionary` has dropped since. They are no loss."""
         search = self._store.state.get_search(self._search_id)
         remaining = {site.name: SiteShare(site.noisy_record_count, site.variable_names) for site in sites}
         submitted = {
-            name: share
+            name: SiteShare(share.record_count, share.variable_names.intersection(dictionary.names))
             for name, offer in list(search.baseline.items())
             if (share := await self._measure_share(name, offer, remaining.get(name)))
         }
@@ -150,6 +152,8 @@ class Enrolment:
         }
         if not counts:
             return ExcludedSite(name, "too_few_records")
+        # Row-level demands outlast a pause. A lack of quota skips their tests, and excludes no site.
+        self._collector.close_exhausted_cohorts([name])
         readiness = self._collector.assess_site(name, counts)
         if readiness is not Readiness.READY:
             return readiness

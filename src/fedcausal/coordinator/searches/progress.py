@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from fedcausal.coordinator.state.commands.searches import ReportProgress
 from fedcausal.coordinator.state.store import Writer
 from fedcausal.protocol.api import SearchProgress
+from fedcausal.protocol.errors import FedcausalError
 
 _REPORT_INTERVAL = 0.25
 
@@ -39,5 +41,8 @@ class ProgressTracker:
         while True:
             await asyncio.sleep(_REPORT_INTERVAL)
             if self._progress != reported:
-                reported = self._progress
-                await self._writer.commit(ReportProgress(self._search_id, self.get_progress()))
+                progress = self._progress
+                # A failed report is repeated. The search's own commits report the cause.
+                with suppress(FedcausalError):
+                    await self._writer.commit(ReportProgress(self._search_id, self.get_progress()))
+                    reported = progress

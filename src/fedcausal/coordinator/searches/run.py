@@ -7,12 +7,14 @@ from collections import Counter
 from collections.abc import Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from fedcausal.coordinator.searches.attempt import SearchAttempt, SitesFailedError
 from fedcausal.coordinator.searches.collection import AnswerCollector, wait_for_next_check
 from fedcausal.coordinator.searches.enrolment import Assessment, Enrolment
 from fedcausal.coordinator.searches.pauses import describe_pause
 from fedcausal.coordinator.searches.progress import ProgressTracker
+from fedcausal.coordinator.searches.slots import ComputeSlots
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.sites.service import SiteService
 from fedcausal.coordinator.state.commands.base import ConflictError
@@ -24,6 +26,7 @@ from fedcausal.protocol.api import SearchStatus
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import FedcausalError, UnavailableError
 from fedcausal.protocol.roster import TEST_CODE_VERSION, ExcludedSite, Roster, RosterSite, WaitingRecords
+from fedcausal.protocol.site_messages import MAX_REFUSAL_DETAIL_LENGTH
 
 logger = logging.getLogger(__name__)
 
@@ -38,11 +41,14 @@ _RETRY_INTERVAL = 0.5
 # After an outage sites return one by one. Once a paused search has its quorum again, it waits this
 # long (at most site_timeout) for the other sites that timed out or await an upgrade.
 _RESUME_DELAY = 10.0
+# Of all exclusions together. A detail can quote a site's message, and must not make a command too large.
+_MAX_DETAIL_LENGTH = 50_000
 
 
 class _GraphCounts(msgspec.Struct):
     test_count: int
     edges: list[msgspec.Raw]
+    baseline: dict[str, msgspec.Raw] | None = None
 
 
 class SearchRun:
@@ -59,7 +65,7 @@ class SearchRun:
     def _status(self) -> SearchStatus:
         return self._store.state.get_search(self._search_id).status
 
-    async def run_search(self, compute_slots: asyncio.Semaphore) -> None:
+    async def run_search(self, compute_slots: ComputeSlots) -> None:
         """Return when the search is finished. Only cancellation ends it earlier."""
         reporter = asyncio.create_task(self._tracker.report_continuously())
         try:
@@ -77,17 +83,20 @@ class SearchRun:
             reporter.cancel()
             await asyncio.gather(reporter, return_exceptions=True)
 
-    async def _advance(self, compute_slots: asyncio.Semaphore) -> None:
+    async def _advance(self, compute_slots: ComputeSlots) -> None:
         status = self._status
         roster = await self._store.read_roster(status.roster_version) if status.roster_version else None
         if roster is None or roster.test_code_version != TEST_CODE_VERSION:
             await self._enroll_sites()
             return
+        previous = self._store.state.get_search(self._search_id).previous
+        if previous and any(map(self._store.state.has_left, previous.sites)):
+            # Committing the roster again chooses a previous graph without that site, or none.
+            return await self._commit_roster(roster, status.excluded_sites)
         try:
-            self._tracker.update_progress(phase="queue", depth=None, pending_sites=())
-            async with compute_slots:
-                attempt = SearchAttempt(self._services, self._writer, self._collector, self._tracker, status)
-                graph = await attempt.compute_graph()
+            graph = await SearchAttempt(
+                self._services, self._writer, self._collector, self._tracker, status, compute_slots
+            ).compute_graph()
         except SitesFailedError as error:
             await self._drop_sites(roster, error.sites)
         except WorkerCrashedError as error:
@@ -106,12 +115,13 @@ class SearchRun:
         while True:
             check_started_at = time.monotonic()
             dictionary_digest = self._store.state.dictionary_digest
+            dictionary = await self._store.read_dictionary(dictionary_digest)
             assessment = await self._enrolment.assess_sites(dictionary_digest)
             is_paused = self._status.state == "paused"
             phase = "pause" if is_paused else "site_summaries"
             self._tracker.update_progress(phase=phase, depth=None, pending_sites=tuple(assessment.pending))
             if not assessment.pending:
-                if failure := await self._enrolment.find_quorum_failure(assessment.ready):
+                if failure := await self._enrolment.find_quorum_failure(assessment.ready, dictionary):
                     resume_at = None
                     await self.pause_search(failure, assessment.excluded)
                     await asyncio.sleep(_RETRY_INTERVAL)
@@ -122,14 +132,17 @@ class SearchRun:
                 if not (is_paused and _has_late_site(assessment)) or time.monotonic() >= resume_at:
                     break
             await wait_for_next_check(check_started_at)
-        roster = Roster(await self._store.read_dictionary(dictionary_digest), tuple(assessment.ready))
-        await self._commit_roster(roster, assessment.excluded)
+        await self._commit_roster(Roster(dictionary, tuple(assessment.ready)), assessment.excluded)
 
     async def _drop_sites(self, roster: Roster, failures: Sequence[ExcludedSite]) -> None:
         failed_names = {site.name for site in failures}
         sites = tuple(site for site in roster.sites if site.name not in failed_names)
         is_stored_only = self._status.settings.kind == "stored_only"
-        if not sites if is_stored_only else await self._enrolment.find_quorum_failure(sites):
+        if (
+            not sites
+            if is_stored_only
+            else await self._enrolment.find_quorum_failure(sites, roster.dictionary)
+        ):
             # Sites that were excluded earlier may have returned since.
             await self._enroll_sites()
         else:
@@ -145,7 +158,7 @@ class SearchRun:
             roster_version=roster.version,
             digest=compute_digest(content),
             cohort_ranges={site.name: self._find_cohort_range(site) for site in roster.sites},
-            excluded_sites=tuple(sorted(excluded, key=lambda site: site.name)),
+            excluded_sites=_shorten_details(sorted(excluded, key=lambda site: site.name)),
             waiting={name: item for name, item in waiting.items() if item != WaitingRecords()},
         )
         await self._writer.commit(command, content, command.digest)
@@ -159,9 +172,10 @@ class SearchRun:
         return min(numbers), max(numbers)
 
     async def pause_search(self, failure: str, unavailable: Sequence[ExcludedSite] = ()) -> None:
+        unavailable = _shorten_details(unavailable)
         reason = describe_pause(failure, unavailable)
-        if (reason, tuple(unavailable)) != (self._status.pause_reason, self._status.excluded_sites):
-            await self._writer.commit(PauseSearch(self._search_id, reason, tuple(unavailable)))
+        if (reason, unavailable) != (self._status.pause_reason, self._status.excluded_sites):
+            await self._writer.commit(PauseSearch(self._search_id, reason, unavailable))
             self._log_event("search paused", reason=reason)
 
     async def _publish_graph(self, roster: Roster, graph: bytes) -> None:
@@ -170,7 +184,8 @@ class SearchRun:
         # The worker's last report may have been skipped.
         counts = msgspec.json.decode(graph, type=_GraphCounts)
         self._tracker.update_progress(test_count=counts.test_count, edge_count=len(counts.edges))
-        command = PublishGraph(self._search_id, roster.version, digest, self._tracker.get_progress())
+        progress, has_baseline = self._tracker.get_progress(), counts.baseline is not None
+        command = PublishGraph(self._search_id, roster.version, digest, progress, has_baseline)
         await self._writer.commit(command, content, digest)
         self._log_event("graph published", roster_version=roster.version)
 
@@ -192,6 +207,11 @@ class SearchRun:
 
     def _log_event(self, message: str, **fields: object) -> None:
         logger.info(message, extra={"search_id": self._search_id, **fields})
+
+
+def _shorten_details(sites: Sequence[ExcludedSite]) -> tuple[ExcludedSite, ...]:
+    max_length = min(MAX_REFUSAL_DETAIL_LENGTH, _MAX_DETAIL_LENGTH // max(len(sites), 1))
+    return tuple(replace(site, detail=site.detail[:max_length]) for site in sites)
 
 
 def _has_late_site(assessment: Assessment) -> bool:

@@ -35,6 +35,7 @@ class Standby:
         assert status.roster_version is not None
         self._store, self._read_state = store, read_state
         self._status, self._roster_version = status, status.roster_version
+        self._previous = search.previous
         # The test segments that the worker was given, in log order.
         self.test_segments = list(search.roster.test_segments)
         self._last_progress: messages.ShowProgress | None = None
@@ -46,9 +47,11 @@ class Standby:
         self.task.add_done_callback(lambda _: self.has_failed)
 
     def matches_search(self, status: SearchStatus | None) -> bool:
-        return status is not None and all(
-            getattr(status, name) == getattr(self._status, name)
-            for name in ("search_id", "settings", "roster_version", "excluded_sites")
+        names = "search_id", "submitted_at", "settings", "roster_version", "excluded_sites"
+        return (
+            status is not None
+            and all(getattr(status, name) == getattr(self._status, name) for name in names)
+            and self._store.state.get_search(status.search_id).previous == self._previous
         )
 
     @property

@@ -25,6 +25,10 @@ START_GRACE_PERIOD = 30.0
 REFUSAL_RETRY_INTERVAL = 30.0
 # A site that restarts more often than this without delivering an answer no longer counts as progressing.
 MAX_RESTART_COUNT = 3
+# Between two answers, this many returns from silence and new offers each restart the site's timeout.
+MAX_RENEWAL_COUNT = 3
+# Seconds for which reported progress extends a wait, counted from the last answer or renewal.
+MAX_PROGRESS_DURATION = 4 * 3600.0
 
 # Query id to the query's MessagePack encoding, which the leader forwards without decoding.
 EncodedQueries = Mapping[str, msgspec.Raw]
@@ -61,7 +65,8 @@ class SiteQueue:
         self._created_at = now
         self._batches: dict[str, Batch] = {}
         self._progress_count = 0
-        self._restart_count = 0
+        self._restart_count = self._renewal_count = 0
+        self._renewed_at = float("-inf")
         # When a wait first timed out, if the site has not polled since.
         self._timed_out_at = float("inf")
 
@@ -71,7 +76,8 @@ class SiteQueue:
         if not self.is_online(now):
             start = min(start, max(self.last_poll_at, self._created_at))
         grace_period = OFFLINE_TIMEOUT if self._timed_out_at <= waiting_since else START_GRACE_PERIOD
-        if now < max(max(start, self.last_progress_at) + timeout, waiting_since + min(timeout, grace_period)):
+        progress_at = min(self.last_progress_at, max(waiting_since, self._renewed_at) + MAX_PROGRESS_DURATION)
+        if now < max(max(start, progress_at) + timeout, waiting_since + min(timeout, grace_period)):
             return False
         if not self.is_online(now):
             self._timed_out_at = min(self._timed_out_at, now)
@@ -93,17 +99,23 @@ class SiteQueue:
             del self._batches[batch.batch_id]
 
     def record_poll(self, poll: WorkPoll, now: float) -> None:
-        if poll.progress_count < self._progress_count or not self.is_online(now):
-            self._restart_count += bool(self._batches)
-            is_progress = True
-        else:
-            is_progress = poll.progress_count > self._progress_count
+        has_restarted = poll.progress_count < self._progress_count
+        self._restart_count += has_restarted
         if not self._batches:
-            self._restart_count = 0
+            self._restart_count = self._renewal_count = 0
+        if not self.is_online(now):
+            self._renew_timeout(now)
+        is_working = not self._batches.keys().isdisjoint(poll.held_batch_ids)
+        is_progress = has_restarted or (is_working and poll.progress_count > self._progress_count)
         if is_progress and self._restart_count <= MAX_RESTART_COUNT:
             self.last_progress_at = now
         self._progress_count, self.last_poll_at = poll.progress_count, now
         self._timed_out_at = float("inf")
+
+    def _renew_timeout(self, now: float) -> None:
+        self._renewal_count += bool(self._batches)
+        if self._renewal_count <= MAX_RENEWAL_COUNT:
+            self.last_progress_at = self._renewed_at = now
 
     def record_upload_progress(self, now: float) -> None:
         """An upload can fill the link and delay the site's polls, so it counts as a poll too."""
@@ -115,7 +127,8 @@ class SiteQueue:
                 continue
             for query_id in batch.unanswered.keys() & query_ids:
                 del batch.unanswered[query_id]
-                self.last_progress_at, self._restart_count = now, 0
+                self.last_progress_at = self._renewed_at = now
+                self._restart_count = self._renewal_count = 0
             if not batch.unanswered:
                 del self._batches[batch.batch_id]
 
@@ -134,7 +147,7 @@ class SiteQueue:
 
     def record_new_offer(self, now: float) -> None:
         """The steward may have removed the cause of a refusal, so the site gets a new timeout."""
-        self.last_progress_at = now
+        self._renew_timeout(now)
         for batch in self._batches.values():
             batch.refusal, batch.issue_at = None, 0.0
 

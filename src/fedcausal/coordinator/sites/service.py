@@ -225,13 +225,14 @@ def _check_offer(offer: Offer, dictionary: Dictionary | None) -> None:
         raise InputError(f"an offer with status {offer.status!r} cannot have cohorts")
     if len({cohort.cohort_id for cohort in offer.cohorts}) != len(offer.cohorts):
         raise InputError("the offer repeats a cohort id")
-    for cohort in offer.cohorts:
+    for cohort in offer.cohorts + offer.frozen_cohorts:
         if not 1 <= len(cohort.cohort_id) <= 128:
             raise InputError("a cohort id must have 1 to 128 characters")
         if list(cohort.variable_names) != sorted(set(cohort.variable_names)):
             raise InputError(f"the variables of cohort {cohort.cohort_id!r} must be distinct and ascending")
         if not (0 < cohort.noise_plan.search_rho < 1e9 and 0 < cohort.noise_plan.min_record_count < 1e9):
             raise InputError(f"cohort {cohort.cohort_id!r} has an invalid noise plan: {cohort.noise_plan}")
+    for cohort in offer.cohorts:
         if dictionary and (unknown := set(cohort.variable_names).difference(dictionary.names)):
             raise InputError(f"variable {min(unknown)[:100]!r} is not in the dictionary")
 

@@ -1,6 +1,7 @@
-"""Applies log entries to the state. No I/O, no clock and no randomness."""
+"""Applies log entries to the state. No I/O but logging, no clock and no randomness."""
 
 import functools
+import logging
 import operator
 from collections.abc import Callable
 from typing import Any
@@ -12,8 +13,10 @@ from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.records import READABLE_FORMAT_VERSIONS, STATE_FORMAT_VERSION, State
 from fedcausal.coordinator.state.write_order import WriteRequest, check_write_order, record_write
 from fedcausal.protocol.encoding import check_format_version
-from fedcausal.protocol.errors import FedcausalError
+from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.replication.interface import LiveSegments
+
+logger = logging.getLogger(__name__)
 
 _COMMAND_TYPES = [
     value
@@ -48,7 +51,12 @@ def encode_entry(
     format_version: int = STATE_FORMAT_VERSION,
     request: WriteRequest | None = None,
 ) -> bytes:
-    encoded_command = msgspec.Raw(msgspec.msgpack.encode(command))
+    try:
+        encoded_command = msgspec.Raw(msgspec.msgpack.encode(command))
+        # An entry that cannot be decoded would stop every replica, at every start.
+        _COMMAND_DECODER.decode(encoded_command)
+    except (msgspec.ValidationError, OverflowError, UnicodeError) as error:
+        raise InputError(f"{type(command).__name__} has an invalid value: {error}") from error
     request = request if format_version >= 4 else None
     return msgspec.msgpack.encode(_Entry(format_version, time, segments, encoded_command, request))
 
@@ -84,10 +92,16 @@ class CoordinatorStateMachine:
         self.state.clock = entry.time
         if self.state.format_version == 1:
             self.state.retention_clock = entry.time
+        command = _COMMAND_DECODER.decode(entry.command)
         try:
-            _apply_command(self.state, _COMMAND_DECODER.decode(entry.command), entry.request)
+            _apply_command(self.state, command, entry.request)
         except FedcausalError as error:
             return error
+        except (LookupError, ArithmeticError, ValueError) as error:
+            # It recurs on every replica and in every replay, so stopping would end the cluster for good.
+            logger.exception("command failed", extra={"slot": slot, "command": type(command).__name__})
+            self._handle_change()
+            return FedcausalError(f"{type(command).__name__} had an internal error: {error!r}")
         self.state.unsealed_segments.update(entry.segments)
         self._handle_change()
         return None

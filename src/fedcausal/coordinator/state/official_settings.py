@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from fedcausal.coordinator.state.records import State
+from fedcausal.coordinator.state.records import PreviousGraph, SearchRecord, State
 from fedcausal.protocol.api import OfficialSettings, SearchStatus
 from fedcausal.protocol.settings import SearchSettings
 
@@ -28,19 +28,65 @@ def list_official_differences(state: State, settings: SearchSettings) -> tuple[s
 
 
 def find_previous_id(state: State, status: SearchStatus) -> str:
-    """Return the official search with the same settings whose graph the search continues from, if any.
+    """The rule of format 3, which ignores the sites of earlier baselines."""
+    search = _find_previous_search(state, status)
+    return "" if search is None or any(map(state.has_left, search.status.sites)) else search.status.search_id
 
-    One with the same roster comes first, so that a repeated search gives the same graph. Nothing derived
-    from a site that has left is used.
+
+def find_previous_graph(state: State, status: SearchStatus) -> PreviousGraph | None:
+    """Return the graph that the search continues from. Nothing derived from a site that has left is used."""
+    search = _find_previous_search(state, status)
+    if search is None or search.publication is None or search.status.roster_version is None:
+        return None
+    sites = tuple(sorted({*search.status.sites, *search.publication.baseline_sites}))
+    if any(map(state.has_left, sites)):
+        return None
+    roster_digest = state.rosters[search.status.roster_version].digest
+    return PreviousGraph(search.publication.graph_digest, roster_digest, sites)
+
+
+def _find_previous_search(state: State, status: SearchStatus) -> SearchRecord | None:
+    """Of the official searches with the same settings, one with the same roster comes first.
+
+    A repeated search then gives the same graph.
     """
-    statuses = [
-        search.status
+    searches = [
+        search
         for search in state.iterate_official_searches()
         if not _list_differences(search.status.settings, status.settings)
     ]
-    repeated = [item for item in statuses if item.roster_version == status.roster_version]
-    previous = next(iter(repeated or statuses), None)
-    return "" if previous is None or any(map(state.has_left, previous.sites)) else previous.search_id
+    repeated = [item for item in searches if item.status.roster_version == status.roster_version]
+    return next(iter(repeated or searches), None)
+
+
+def record_fallback_settings(state: State, settings: SearchSettings) -> None:
+    """Keep the official settings that a search is about to replace with `settings`."""
+    current = get_official_settings(state)
+    if current is None or _list_differences(current.settings, settings):
+        if current and _has_official_graph(state, current.settings):
+            state.fallback_settings.clear()
+        state.fallback_settings.append(current.settings if current else None)
+
+
+def restore_fallback_settings(state: State, changed_by: str) -> None:
+    """Undo each change of the official settings that has no graph and no unfinished search."""
+
+    def is_in_use(settings: SearchSettings) -> bool:
+        return _has_official_graph(state, settings) or any(
+            search.replaces_official and not _list_differences(search.status.settings, settings)
+            for search in state.iterate_active_searches()
+        )
+
+    while state.fallback_settings and not is_in_use(state.official_settings[-1].settings):
+        if (fallback := state.fallback_settings.pop()) is None:
+            state.official_settings.clear()
+        else:
+            record_official_settings(state, fallback, changed_by)
+
+
+def _has_official_graph(state: State, settings: SearchSettings) -> bool:
+    official = next(state.iterate_official_searches(), None)
+    return official is not None and not _list_differences(official.status.settings, settings)
 
 
 def record_official_settings(state: State, settings: SearchSettings, changed_by: str) -> None:

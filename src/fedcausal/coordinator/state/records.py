@@ -8,6 +8,7 @@ from fedcausal.protocol.api import FINAL_SEARCH_STATES, OfficialSettings, Schedu
 from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.roles import Role
 from fedcausal.protocol.roster import WaitingRecords
+from fedcausal.protocol.settings import SearchSettings
 
 # Of snapshots and log entries. A cluster keeps its version until UpgradeFormat, and until then every
 # entry must have the same effect on a replica of the previous release.
@@ -104,6 +105,17 @@ class Publication(msgspec.Struct, frozen=True):
     graph_digest: str
     # The graph rests on this prefix of its roster's test segments.
     test_segment_count: int
+    # The sites of every graph that its baseline descends from.
+    baseline_sites: tuple[str, ...] = ()
+
+
+class PreviousGraph(msgspec.Struct, frozen=True):
+    """The graph that a search continues from. It is named by content, so it outlasts its search's id."""
+
+    graph_digest: str
+    roster_digest: str
+    # Those of the graph, and of every graph that its baseline descends from.
+    sites: tuple[str, ...]
 
 
 class SearchRecord(msgspec.Struct):
@@ -116,8 +128,13 @@ class SearchRecord(msgspec.Struct):
     waiting: dict[str, WaitingRecords] = {}
     # The retention clock when the search finished.
     used_at: float | None = None
-    # The search whose graph it continues from, as of its roster. Empty for none.
+    # In format 3: the search whose graph it continues from. Empty for none.
     previous_id: str = ""
+    # As of its roster. Cleared when the search finishes.
+    previous: PreviousGraph | None = None
+    # For a scheduled search: the identity that had set the schedule.
+    scheduled_by: str = ""
+    changes_official: bool = False
 
     @property
     def replaces_official(self) -> bool:
@@ -164,6 +181,8 @@ class State(msgspec.Struct):
     schedules: dict[str, ScheduleState] = {}
     # Every change, oldest first.
     official_settings: list[OfficialSettings] = []
+    # What the official settings return to if the searches that changed them publish nothing, oldest first.
+    fallback_settings: list[SearchSettings | None] = []
     # The time that the leader put in the last entry.
     clock: float = 0.0
     # Advances only by durations that a leader measured on its monotonic clock, so that no error of a
@@ -240,5 +259,7 @@ class State(msgspec.Struct):
         for search in self.searches.values():
             if search.publication:
                 digests.add(search.publication.graph_digest)
+            if search.previous:
+                digests.update((search.previous.graph_digest, search.previous.roster_digest))
             digests.update(offer.digest for offer in search.baseline.values() if offer)
         return digests

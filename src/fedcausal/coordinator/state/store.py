@@ -53,6 +53,15 @@ def _count_names(offer: Offer) -> int:
     return 1 + sum(len(cohort.variable_names) for cohort in offer.cohorts)
 
 
+def _decode_offer(content: bytes) -> Offer:
+    """Release 0.3.0 stored `frozen_cohorts` unchecked, with null for NaN. They are only displayed."""
+    try:
+        return msgspec.json.decode(content, type=Offer)
+    except msgspec.ValidationError:
+        fields = msgspec.json.decode(content) | {"frozen_cohorts": []}
+        return msgspec.json.decode(msgspec.json.encode(fields), type=Offer)
+
+
 class Store:
     def __init__(self, create_log: Callable[[StateMachine], ReplicatedLog]) -> None:
         self.changes = ChangeSignal()
@@ -75,7 +84,10 @@ class Store:
         return {name: url for name, url in sorted(self.state.replica_urls.items()) if name in members}
 
     async def read_offer(self, digest: str) -> Offer:
-        return await self._offers.get_value(digest, lambda: self._read_document(digest, Offer))
+        async def load_offer() -> Offer:
+            return _decode_offer(await self._read_unpacked(digest))
+
+        return await self._offers.get_value(digest, load_offer)
 
     async def read_dictionary(self, digest: str) -> Dictionary:
         return await self._dictionaries.get_value(digest, lambda: self._read_document(digest, Dictionary))

@@ -16,11 +16,13 @@ from fedcausal.protocol.encoding import compute_digest
 PACK_DELAY = 86400.0
 # Of the input. It bounds the leader's memory, and the time that other entries wait behind the result.
 _MAX_PACK_BYTES = 32 << 20
+# Keeps the command, which lists their digests, under the payload limit.
+_MAX_PACKED_SEGMENT_COUNT = 10_000
 
 
 def list_cold_rosters(state: State) -> list[str]:
-    """Return the rosters of earlier graphs that have unpacked segments. Other rosters expire instead."""
-    published = {search.status.roster_version for search in state.searches.values() if search.publication}
+    """Return the rosters of earlier searches that have unpacked segments. Other rosters expire instead."""
+    retained = {version for search in state.searches.values() for version in search.status.roster_versions}
     in_use = {
         search.status.roster_version
         for search in state.searches.values()
@@ -28,7 +30,7 @@ def list_cold_rosters(state: State) -> list[str]:
     }
     if official := next(state.iterate_official_searches(), None):
         in_use.add(official.status.roster_version)
-    cold = published - in_use
+    cold = retained - in_use
     return [
         version
         for version, roster in state.rosters.items()
@@ -43,7 +45,7 @@ def list_cold_cohorts(state: State, site_name: str) -> list[str]:
         cohort_id
         for cohort_id, cohort in site.cohorts.items()
         if not cohort.is_packed
-        and len(cohort.answer_segments) > 1
+        and 1 < len(cohort.answer_segments) <= _MAX_PACKED_SEGMENT_COUNT
         and cohort.answer_byte_count <= _MAX_PACK_BYTES
         and cohort_id not in offered_ids
     ]
@@ -54,9 +56,11 @@ async def pack_tests(writer: Writer, roster_version: str) -> None:
     while (roster := store.state.get_roster(roster_version)).pack_count < len(roster.test_segments):
         digests = roster.test_segments[roster.pack_count : store.state.find_pack_limit(roster_version)]
         segments: list[bytes] = []
-        for digest in digests:
+        byte_count = 0
+        for digest in digests[:_MAX_PACKED_SEGMENT_COUNT]:
             segments.append(await store.log.read_segment(digest))
-            if sum(map(len, segments)) >= _MAX_PACK_BYTES:
+            byte_count += len(segments[-1])
+            if byte_count >= _MAX_PACK_BYTES:
                 break
         pack = await asyncio.to_thread(encode_pack, segments)
         digest = await asyncio.to_thread(compute_digest, pack)

@@ -9,6 +9,7 @@ from typing import Literal
 
 import msgspec
 
+from fedcausal.coordinator.state.records import PreviousGraph
 from fedcausal.evidence.bundle import CohortKey
 from fedcausal.protocol.api import PairRequest, TestPageRequest, TestRequest
 from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError, UnavailableError
@@ -25,7 +26,7 @@ class WorkerCrashedError(UnavailableError):
 
 
 class WorkerStarvedError(WorkerCrashedError):
-    """The worker ran out of memory or stopped running. That is the machine's fault, not the task's."""
+    """The worker ran out of memory, stalled or was killed. That is the machine's fault, not the task's."""
 
 
 # The errors that keep their type when they cross the process boundary.
@@ -67,7 +68,7 @@ class RunSearch(Message, frozen=True):
     settings: SearchSettings
     waiting: dict[str, WaitingRecords] = {}
     # The official graph that the search may continue from.
-    previous: GraphReference | None = None
+    previous: PreviousGraph | None = None
     # Wait for tests with FollowTests instead of computing them, until its reply is empty.
     is_following: bool = False
 

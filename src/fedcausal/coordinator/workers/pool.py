@@ -3,12 +3,14 @@
 import asyncio
 import logging
 import os
+import signal
 import socket
 import subprocess
 import sys
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -36,6 +38,9 @@ _DECODER: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(Call | Success 
 _BUFFER_BYTES = 4 << 20
 _MAX_REPORTED_FAULT_COUNT = 3
 _FAULT_REPORT_DURATION = 900.0
+_EXIT_TIMEOUT = 10.0
+# A task can cause these. A worker reports its exceptions, so any other exit is a kill or a failed allocation.
+_FAULT_RETURN_CODES = {-signal.SIGSEGV, -signal.SIGBUS, -signal.SIGILL, -signal.SIGFPE}
 _WORKER_ENVIRONMENT = {
     # The test engine has its own threads.
     "OPENBLAS_NUM_THREADS": "1",
@@ -121,7 +126,16 @@ class _Worker:
                 attachment_size
             )
         except (asyncio.IncompleteReadError, ConnectionError) as error:
-            raise WorkerCrashedError(f"worker process {self._process.pid} exited during a task") from error
+            raise await self._describe_exit() from error
+
+    async def _describe_exit(self) -> WorkerCrashedError:
+        with suppress(subprocess.TimeoutExpired):
+            await asyncio.to_thread(self._process.wait, _EXIT_TIMEOUT)
+        code = self._process.returncode
+        description = f"worker process {self._process.pid} exited during a task, with return code {code}"
+        if code in _FAULT_RETURN_CODES:
+            return WorkerCrashedError(description)
+        return WorkerStarvedError(f"{description}; the machine may lack memory")
 
 
 def _build_error(failure: Failure) -> FedcausalError:

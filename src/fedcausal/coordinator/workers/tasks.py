@@ -112,9 +112,8 @@ class TaskRunner:
         check_test_code_version(roster)
         baseline = None
         if previous := task.previous:
-            baseline = select_baseline(
-                roster, self._read_roster(previous.roster), self._load_graph(previous.digest)
-            )
+            previous_roster = self._read_roster(messages.RosterView(previous.roster_digest, ()))
+            baseline = select_baseline(roster, previous_roster, self._load_graph(previous.graph_digest))
         source = ReplicaAnswerSource(self._channel, roster)
         segments = unpack_segments(self._channel.read_segments(task.roster.test_segments))
         decided_tests = (

@@ -13,6 +13,12 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import Knowledge
 
+# These bound the time that one request takes.
+MAX_PATTERN_COUNT = 1000
+MAX_PATTERN_LENGTH = 256
+# Of the pairs that the edges match, counted once for each edge. All pairs of 2,000 variables are 4 million.
+MAX_MATCHED_PAIR_COUNT = 50_000_000
+
 
 class _NameResolver:
     """Finds variables by name. In a name that no variable has, `*` stands for any text."""
@@ -23,6 +29,10 @@ class _NameResolver:
 
     def find_indices(self, name: str, parameter: str) -> list[int]:
         if name not in self._matches:
+            if len(name) > MAX_PATTERN_LENGTH:
+                raise InputError(f"{parameter} has a name of over {MAX_PATTERN_LENGTH} characters")
+            if len(self._matches) >= len(self._names) + MAX_PATTERN_COUNT:
+                raise InputError(f"{parameter} has more than {MAX_PATTERN_COUNT} different names with '*'")
             pattern = "*".join(map(glob.escape, name.split("*")))
             self._matches[name] = [
                 index for index, other in enumerate(self._names) if fnmatchcase(other, pattern)
@@ -75,7 +85,9 @@ class IndexedKnowledge:
         tiers = np.full(len(self._names), -1)
         for tier, names in enumerate(knowledge.tiers):
             for index in (
-                index for name in names for index in self._resolver.find_indices(name, "knowledge.tiers")
+                index
+                for name in dict.fromkeys(names)
+                for index in self._resolver.find_indices(name, "knowledge.tiers")
             ):
                 if tiers[index] not in (-1, tier):
                     raise InputError(
@@ -92,10 +104,14 @@ class IndexedKnowledge:
 
     def _create_matrix(self, pairs: Iterable[tuple[str, str]], parameter: str) -> np.ndarray:
         matrix = np.zeros((len(self._names), len(self._names)), np.bool_)
-        for pair in pairs:
+        pair_count = 0
+        for pair in dict.fromkeys(pairs):
             causes, effects = (self._resolver.find_indices(name, parameter) for name in pair)
             if causes == effects and len(causes) == 1:
                 raise InputError(f"{parameter} has an edge from {pair[0]!r} to itself")
+            pair_count += len(causes) * len(effects)
+            if pair_count > MAX_MATCHED_PAIR_COUNT:
+                raise InputError(f"the edges of {parameter} match more than {MAX_MATCHED_PAIR_COUNT} pairs")
             matrix[np.ix_(causes, effects)] = True
         np.fill_diagonal(matrix, False)
         return matrix

@@ -10,6 +10,9 @@ from fedcausal.protocol.settings import Knowledge
 _SECTIONS = ("addtemporal", "forbiddirect", "requiredirect", "forbiddengroup", "requiredgroup")
 _TIER_LABEL = re.compile(r"(\d{1,9})(\*?)(-?)")
 _TOKEN = re.compile(r'"([^"]*)"|([^\s,]+)')
+# A group of n causes and m effects expands to n * m edges, each with both names.
+MAX_EDGE_COUNT = 250_000
+MAX_EDGE_CHARACTER_COUNT = 20_000_000
 
 # A line number and the tokens of that line.
 _Line = tuple[int, list[str]]
@@ -77,6 +80,19 @@ def _parse_tiers(lines: Sequence[_Line]) -> tuple[tuple[tuple[str, ...], ...], t
     )
 
 
+def _check_edge_count(sides: Sequence[_Line]) -> None:
+    edge_count = character_count = 0
+    for (line_number, causes), (_, effects) in zip(sides[::2], sides[1::2], strict=True):
+        edge_count += len(causes) * len(effects)
+        character_count += len(effects) * sum(map(len, causes)) + len(causes) * sum(map(len, effects))
+        if edge_count > MAX_EDGE_COUNT or character_count > MAX_EDGE_CHARACTER_COUNT:
+            raise _create_error(
+                line_number,
+                f"the edges exceed the limit of {MAX_EDGE_COUNT} edges or {MAX_EDGE_CHARACTER_COUNT} "
+                "characters; use tiers, or names with '*'",
+            )
+
+
 def _parse_edges(direct_lines: Sequence[_Line], group_lines: Sequence[_Line]) -> tuple[tuple[str, str], ...]:
     if len(group_lines) % 2:
         raise _create_error(group_lines[-1][0], "a line of causes needs a line of effects after it")
@@ -86,6 +102,7 @@ def _parse_edges(direct_lines: Sequence[_Line], group_lines: Sequence[_Line]) ->
         if len(tokens) != 2:
             raise _create_error(line_number, f"expected a cause and an effect, found {len(tokens)} names")
         sides += [(line_number, tokens[:1]), (line_number, tokens[1:])]
+    _check_edge_count(sides)
     names = [tokens for _, tokens in sides]
     edges = (
         edge

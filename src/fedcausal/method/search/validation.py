@@ -9,6 +9,7 @@ from fedcausal.protocol.settings import SearchSettings
 
 # The limit of `graph.enumeration`, which is not imported here because it loads numba.
 MAX_IOD_VARIABLE_COUNT = 6
+_MAX_DEPTH = 2**63 - 1
 
 
 def select_variables(settings: SearchSettings, variable_names: Sequence[str]) -> list[int]:
@@ -23,6 +24,8 @@ def select_variables(settings: SearchSettings, variable_names: Sequence[str]) ->
 
 def check_settings(settings: SearchSettings, dictionary: Dictionary) -> None:
     """Raise InputError if no search can run with `settings`."""
+    if (settings.max_depth or 0) > _MAX_DEPTH:
+        raise InputError(f"max_depth exceeds {_MAX_DEPTH}; leave it unset for no limit")
     variable_count = len(select_variables(settings, dictionary.names))
     if variable_count < 2:
         raise InputError(f"a search needs at least 2 different variables, not {variable_count}")

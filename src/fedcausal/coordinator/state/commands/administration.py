@@ -102,9 +102,10 @@ class Seal(Command, frozen=True):
 
 
 class ExpireUnusedData(Command, frozen=True):
-    """Deletes what no published graph, active search or current offer has needed for `retention` seconds.
+    """Deletes what no search or current offer has needed for `retention` seconds.
 
-    Ledgers never expire.
+    Ledgers never expire. From format 4, neither does a search that had a roster, nor any of its rosters,
+    because their decided tests must stay readable until an admin deletes the search.
     """
 
     retention: float
@@ -122,7 +123,10 @@ class ExpireUnusedData(Command, frozen=True):
         cutoff = state.retention_clock - self.retention
         for search_id, search in list(state.searches.items()):
             status = search.status
-            if search.publication and status.roster_version:
+            if state.format_version >= 4 and status.finished_at is not None and status.roster_versions:
+                for roster_version in state.rosters.keys() & status.roster_versions:
+                    state.rosters[roster_version].used_at = state.retention_clock
+            elif search.publication and status.roster_version:
                 state.rosters[status.roster_version].used_at = state.retention_clock
             elif status.finished_at is None:
                 for roster_version in status.roster_versions:

@@ -7,9 +7,12 @@ from msgspec.structs import replace
 
 from fedcausal.coordinator.state.commands.base import Command, ConflictError
 from fedcausal.coordinator.state.official_settings import (
+    find_previous_graph,
     find_previous_id,
     list_official_differences,
+    record_fallback_settings,
     record_official_settings,
+    restore_fallback_settings,
 )
 from fedcausal.coordinator.state.records import Publication, RosterState, ScheduleState, SearchRecord, State
 from fedcausal.protocol.api import (
@@ -50,6 +53,14 @@ class SubmitSearch(Command, frozen=True):
             existing = state.searches[self.search_id].status
             if existing.settings not in (self.settings, demoted) or existing.name != self.name:
                 raise InputError(f"search {self.search_id!r} already exists with other settings or name")
+            is_new_change = self.changes_official and not state.searches[self.search_id].changes_official
+            if is_new_change and (
+                existing.settings != self.settings or list_official_differences(state, self.settings)
+            ):
+                raise InputError(
+                    f"search {self.search_id!r} was submitted without --change-official (changes_official); "
+                    "submit it under a new id to change the official settings"
+                )
             return
         if self.search_id in state.retired_search_ids:
             raise InputError(f"search id {self.search_id!r} was in use before a restore; choose another")
@@ -74,9 +85,13 @@ class SubmitSearch(Command, frozen=True):
             for name, site in state.sites.items()
             if not state.has_left(name)
         }
+        search = SearchRecord(status, baseline)
         if self.changes_official:
+            if state.format_version >= 4:
+                search.changes_official = True
+                record_fallback_settings(state, settings)
             record_official_settings(state, settings, self.submitted_by)
-        state.searches[self.search_id] = SearchRecord(status, baseline)
+        state.searches[self.search_id] = search
 
     def list_affected_paths(self) -> tuple[str, ...]:
         return (LIST_OFFICIAL_SETTINGS.path,) if self.changes_official else ()
@@ -114,7 +129,9 @@ class CommitRoster(Command, frozen=True):
             excluded_sites=self.excluded_sites,
             pause_reason="",
         )
-        if state.format_version >= 3:
+        if state.format_version >= 4:
+            search.previous = find_previous_graph(state, search.status)
+        elif state.format_version == 3:
             search.previous_id = find_previous_id(state, search.status)
 
 
@@ -178,6 +195,8 @@ class PublishGraph(Command, frozen=True):
     roster_version: str
     graph_digest: str
     progress: SearchProgress
+    # False if the search started anew, although it had a previous graph.
+    has_baseline: bool = True
 
     def apply(self, state: State) -> None:
         search = _get_active_search(state, self.search_id)
@@ -185,10 +204,11 @@ class PublishGraph(Command, frozen=True):
             raise ConflictError(
                 f"search {self.search_id!r} is not running under roster {self.roster_version}"
             )
-        if departed := [name for name in search.status.sites if state.has_left(name)]:
+        baseline_sites = search.previous.sites if search.previous and self.has_baseline else ()
+        if departed := sorted(filter(state.has_left, {*search.status.sites, *baseline_sites})):
             raise ConflictError(f"sites {departed} left before the graph was published")
         segment_count = len(state.rosters[self.roster_version].test_segments)
-        search.publication = Publication(self.graph_digest, segment_count)
+        search.publication = Publication(self.graph_digest, segment_count, baseline_sites)
         search.status = replace(search.status, progress=self.progress)
         state.unsealed_searches.add(self.search_id)
         _finish_search(state, search, "published")
@@ -204,6 +224,7 @@ class CancelSearch(Command, frozen=True):
             if state.format_version > 1:
                 search.status = replace(search.status, cancelled_by=self.cancelled_by)
             _finish_search(state, search, "cancelled")
+            restore_fallback_settings(state, self.cancelled_by)
 
 
 class FailSearch(Command, frozen=True):
@@ -214,6 +235,7 @@ class FailSearch(Command, frozen=True):
         search = _get_active_search(state, self.search_id)
         search.status = replace(search.status, error=self.error)
         _finish_search(state, search, "failed")
+        restore_fallback_settings(state, f"search:{self.search_id}")
 
 
 class DeleteSearch(Command, frozen=True):
@@ -267,6 +289,7 @@ class SetSchedule(Command, frozen=True):
                 "exploratory, or change the official settings with --change-official (changes_official)"
             )
         record_official_settings(state, settings, self.set_by)
+        state.fallback_settings.clear()
 
 
 class RewindSchedule(Command, frozen=True):
@@ -297,8 +320,11 @@ class SubmitScheduledSearch(Command, frozen=True):
         submitted_by = SCHEDULE_PREFIX + self.name
         SubmitSearch(self.search_id, entry.schedule.settings, submitted_by).apply(state)
         entry.handled_until = self.due_at
+        if state.format_version >= 4:
+            state.searches[self.search_id].scheduled_by = entry.set_by
         for search in state.iterate_active_searches():
-            if search.status.submitted_by == submitted_by and search.status.state == "paused":
+            is_own = search.status.submitted_by == submitted_by and search.scheduled_by in ("", entry.set_by)
+            if is_own and search.status.state == "paused":
                 CancelSearch(search.status.search_id, submitted_by).apply(state)
 
 
@@ -315,3 +341,4 @@ def _finish_search(state: State, search: SearchRecord, search_state: SearchState
         search.status, state=search_state, finished_at=state.clock, progress=progress, pause_reason=""
     )
     search.baseline, search.waiting, search.used_at = {}, {}, state.retention_clock
+    search.previous = None

@@ -1,0 +1,11 @@
+# The listing of decided tests held keys twice
+
+**Found by** an independent test, by a model (records 8).
+
+**Symptom.** After concurrent searches, `total_count` was 2,403 for 2,328 keys.
+
+**Cause.** Each search commits its own segments, and the index gave a position to every row.
+
+**Fix.** The index keeps only a key's first row. The cost is a copy of each segment that repeats a key.
+
+**Test.** `test_key_that_two_segments_hold_is_counted_and_listed_once`.

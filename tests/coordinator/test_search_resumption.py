@@ -1,0 +1,117 @@
+"""No search waits for a cause that has ended, or for another search's site."""
+
+import os
+import signal
+
+import pytest
+
+from fedcausal.coordinator.searches import attempt, run
+from fedcausal.coordinator.sites import dispatch
+from fedcausal.coordinator.workers import pool
+from fedcausal.protocol import api
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.site_messages import WorkPoll
+from tests.coordinator.harness import wait_until
+from tests.coordinator.scripted_site import DICTIONARY, create_table
+from tests.coordinator.test_dispatch import add_batch
+from tests.coordinator.test_roster_life_cycle import (
+    SITE_TIMEOUT,
+    check_graph,
+    script_row_level_work,
+    start_sites,
+)
+
+
+def test_variable_that_the_dictionary_dropped_is_no_loss(cluster, create_site):
+    site, dictionary = create_site().start(), Dictionary(DICTIONARY.variables[1:])
+    api.SET_DICTIONARY.call(cluster.admin, dictionary)
+    try:
+        search_id = cluster.submit_search()
+        cluster.wait_for_state(search_id, "paused")
+        site.set_tables(create_table(0, variable_names=dictionary.names), dictionary=dictionary)
+        site.send_offer()
+        assert cluster.wait_for_graph(search_id).sites == (site.name,)
+    finally:
+        api.SET_DICTIONARY.call(cluster.admin, DICTIONARY)
+
+
+def test_refusal_for_lack_of_quota_ends_a_pause(cluster, create_site):
+    site = create_site()
+    script_row_level_work(site, "hold")
+    site.start()
+    search_id = cluster.submit_search(site_timeout=SITE_TIMEOUT)
+    wait_until(lambda: cluster.get_status(search_id).roster_versions)
+    cluster.wait_for_state(search_id, "paused")
+    script_row_level_work(site, "quota_exhausted")
+    graph = cluster.wait_for_graph(search_id)
+    assert graph.sites == (site.name,) and graph.skipped_tests
+
+
+def test_site_that_refuses_its_count_for_lack_of_quota_is_excluded(cluster, sites):
+    sites[0].choose_action = lambda batch: "quota_exhausted"
+    start_sites(sites)
+    check_graph(cluster, cluster.submit_search(), sites, {sites[0].name: "quota_exhausted"})
+
+
+def test_searches_that_wait_for_a_site_do_not_block_another(cluster, sites, monkeypatch):
+    monkeypatch.setattr(attempt, "_SLOT_TIMEOUT", 0.5)
+    script_row_level_work(sites[0], "hold")
+    start_sites(sites)
+    waiting_ids = [cluster.submit_search(site_timeout=86400) for _ in range(2)]
+
+    def is_waiting(search_id):
+        progress = cluster.get_status(search_id).progress
+        return (progress.phase, progress.pending_sites) == ("site_answers", (sites[0].name,))
+
+    wait_until(lambda: all(map(is_waiting, waiting_ids)))
+    graph = cluster.wait_for_graph(cluster.submit_search(site_timeout=SITE_TIMEOUT))
+    assert [site.name for site in graph.excluded_sites] == [sites[0].name]
+    script_row_level_work(sites[0], "answer")
+    for search_id in waiting_ids:
+        check_graph(cluster, search_id, sites, {})
+
+
+def test_killed_workers_pause_a_search_and_never_fail_it(cluster, create_site, monkeypatch):
+    site, killed_pids, run_task = create_site().start(), [], pool._Worker.run_task
+
+    async def kill_worker(worker, *arguments):
+        killed_pids.append(worker._process.pid)
+        os.kill(worker._process.pid, signal.SIGKILL)
+        return await run_task(worker, *arguments)
+
+    monkeypatch.setattr(run, "_STARVATION_PAUSE", 0.2)
+    with monkeypatch.context() as patch:
+        patch.setattr(pool._Worker, "run_task", kill_worker)
+        search_id = cluster.submit_search()
+        assert "may lack memory" in cluster.wait_for_state(search_id, "paused").pause_reason
+        wait_until(lambda: len(killed_pids) > run._MAX_CRASH_COUNT)
+    check_graph(cluster, search_id, [site], {})
+
+
+def test_site_that_keeps_reading_outlasts_any_number_of_link_outages():
+    queue = dispatch.SiteQueue(now=0)
+    add_batch(queue, "batch")
+    for now in range(300):
+        if now % 10 < 4:
+            queue.record_poll(WorkPoll(("batch",), now), now)
+        assert not queue.check_overdue(waiting_since=0, timeout=20, now=now)
+
+
+@pytest.mark.parametrize(
+    ("behaviour", "max_duration"),
+    [
+        ("unheld_progress", 30),
+        ("offers", 30),
+        ("silence", 60),
+        ("progress", dispatch.MAX_PROGRESS_DURATION + 30),
+    ],
+)
+def test_site_that_never_answers_times_out(behaviour, max_duration):
+    queue = dispatch.SiteQueue(now=0)
+    add_batch(queue, "batch")
+    held_ids = () if behaviour == "unheld_progress" else ("batch",)
+    for now in range(0, int(max_duration), 10 if behaviour == "silence" else 1):
+        queue.record_poll(WorkPoll(held_ids, now if "progress" in behaviour else 0), now)
+        if behaviour == "offers":
+            queue.record_new_offer(now)
+    assert queue.check_overdue(waiting_since=0, timeout=20, now=max_duration)
