@@ -10,6 +10,7 @@ import warnings
 import zipfile
 from collections.abc import Callable, Iterable, Sequence
 from concurrent import futures
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -159,21 +160,30 @@ class Client:
         return self._call(api.LIST_OFFICIAL_SETTINGS)
 
     def wait_for_search(
-        self, search_id: str, on_progress: ProgressCallback | None = None, timeout: float | None = None
+        self,
+        search_id: str,
+        on_progress: ProgressCallback | None = None,
+        timeout: float | None = None,
+        on_outage: Callable[[UnavailableError], None] | None = None,
     ) -> api.SearchStatus:
         """Return once the search is published. Waiting outlasts a pause and an outage of the cluster.
 
+        `on_outage` is called instead of `on_progress` while no replica can report the status.
         Raise SearchFailedError if it fails or is cancelled, and UnavailableError after `timeout` seconds.
         """
         deadline = None if timeout is None else time.monotonic() + timeout
-        status = None
         while True:
             try:
                 status = self._call(api.GET_SEARCH, api.StatusRequest(_POLL_SECONDS), search_id=search_id)
             except UnavailableError as error:
-                if status is None:
-                    raise
-                status = msgspec.structs.replace(status, state="paused", pause_reason=str(error))
+                if deadline is not None and time.monotonic() >= deadline:
+                    raise UnavailableError(
+                        f"the state of search {search_id} is unknown after timeout={timeout:g} s: {error}"
+                    ) from error
+                if on_outage:
+                    on_outage(error)
+                time.sleep(_POLL_SECONDS)
+                continue
             if on_progress:
                 on_progress(status)
             if status.state == "published":
@@ -196,7 +206,7 @@ class Client:
         state: api.SearchState | None = None,
         allow_stale: bool = False,
     ) -> list[api.SearchStatus]:
-        """Newest first. With `allow_stale`, a replica without a quorum lists its own state."""
+        """Newest first. With `allow_stale`, a replica without a quorum lists its last official search."""
         statuses: dict[str, api.SearchStatus] = {}
         while limit is None or len(statuses) < limit:
             page_size = _PAGE_SIZE if limit is None else min(_PAGE_SIZE, limit - len(statuses))
@@ -318,18 +328,23 @@ class Client:
     def _call_slow(
         self, endpoint: api.Endpoint[RequestT, ResponseT], request: RequestT | None, **path: str
     ) -> ResponseT:
-        """Probe the replica while it computes. If the probe fails over, repeat the request there."""
-        url = None
-        while True:
-            if url != self._connection.url:
-                url = self._connection.url
-                response = _run_in_background(
-                    lambda: endpoint.call(self._connection, request, _COMPUTE_TIMEOUT, **path)
-                )
-            if not futures.wait([response], _PROBE_INTERVAL).done:
-                api.GET_HEALTH.call(self._connection, None, _PROBE_TIMEOUT)
-            if response.done():
-                return response.result()
+        """Probe the replica while it computes. If it fails or is slow, send the request to another too.
+
+        The first outcome counts, so a repeated request does not extend the timeout of an earlier one.
+        """
+        connection, slow_ids = self._connection, set()
+        send_request = partial(endpoint.call, connection, request, _COMPUTE_TIMEOUT, **path)
+        responses = [_run_in_background(send_request)]
+        while not (done := futures.wait(responses, _PROBE_INTERVAL, futures.FIRST_COMPLETED).done):
+            url = connection.url
+            health = api.GET_HEALTH.call(connection, None, _PROBE_TIMEOUT)
+            # A replica with a hung disk answers the probe, but not the request.
+            if health.replica_id in health.slow_replicas and health.replica_id not in slow_ids:
+                slow_ids.add(health.replica_id)
+                connection.switch_replica()
+            if url != connection.url and not any(response.done() for response in responses):
+                responses.append(_run_in_background(send_request))
+        return min(done, key=lambda response: response.exception() is not None).result()
 
 
 def _run_in_background(function: Callable[[], ResponseT]) -> futures.Future[ResponseT]:

@@ -7,6 +7,7 @@ import threading
 
 import pytest
 
+from fedcausal.protocol.api import STALE_HEADER
 from fedcausal.protocol.connection import LEADER_HEADER, Connection, Credential
 from fedcausal.protocol.credentials import create_authority, issue_replica_certificate
 from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
@@ -105,3 +106,16 @@ def test_unusable_proxy_variable_is_named_without_its_password(start_server, mon
     with pytest.raises((InputError, UnavailableError), match=f"proxy settings in {name}") as raised:
         fetch_content([url])
     assert "secret" not in str(raised.value)
+
+
+def test_hint_to_a_failed_replica_does_not_keep_the_others_from_being_tried(start_server):
+    leader_url, _ = start_server(500)
+    urls = [start_server(503, headers=[(LEADER_HEADER, leader_url)])[0], start_server(200, b"result")[0]]
+    assert fetch_content([leader_url, *urls]) == b"result"
+
+
+def test_stale_response_is_used_only_if_no_replica_has_a_current_one(start_server):
+    stale_url, _ = start_server(200, b"stale", headers=[(STALE_HEADER, "true")])
+    failing_url, _ = start_server(503)
+    assert fetch_content([stale_url, failing_url, start_server(200, b"current")[0]]) == b"current"
+    assert fetch_content([stale_url, failing_url], retry_timeout=600) == b"stale"

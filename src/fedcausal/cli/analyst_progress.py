@@ -66,6 +66,12 @@ class ProgressDisplay:
             # What follows a pause is shown again.
             self._shown_phases.clear()
 
+    def show_outage(self, error: Exception) -> None:
+        text = "the search's state is unknown: the cluster is unavailable"
+        self._show_text(f"{text} ({error})", is_new=text != self._shown_state)
+        self._shown_state = text
+        self._shown_phases.clear()
+
     def _show_text(self, text: str, is_new: bool) -> None:
         from rich.text import Text
 

@@ -103,7 +103,9 @@ def list_searches(
         statuses = Client(credential, retry_timeout=0).list_searches(*arguments)
     except UnavailableError:
         statuses = Client(credential).list_searches(*arguments, allow_stale=True)
-        print_warning("no replica had a quorum, so this list may be out of date")
+        print_warning(
+            "no replica had a quorum, so this list has only the last official search, and may be out of date"
+        )
     if not lists_all and len(statuses) > limit:
         statuses.pop()
         print_line(f"There are more: pass --offset {offset + limit}, or --all", style="dim", stderr=True)
@@ -210,7 +212,7 @@ def _create_client(credential: Path | None) -> "Client":
 def _wait_for_search(client: "Client", search_id: str) -> "SearchStatus":
     try:
         with ProgressDisplay() as display:
-            return client.wait_for_search(search_id, display.show_status)
+            return client.wait_for_search(search_id, display.show_status, on_outage=display.show_outage)
     except KeyboardInterrupt:
         print_line(f"The search continues. To stop it: fedcausal search cancel {search_id}", stderr=True)
         raise

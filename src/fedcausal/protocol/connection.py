@@ -5,7 +5,7 @@ import os
 import secrets
 import threading
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -13,6 +13,7 @@ from pathlib import Path
 import httpx
 import msgspec
 
+from fedcausal.protocol.api import STALE_HEADER
 from fedcausal.protocol.credentials import create_client_context
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.errors import (
@@ -157,10 +158,15 @@ class Connection:
         response_timeout: float = 10.0,
         should_retry: bool = True,
     ) -> httpx.Response:
-        """Return a 2xx response or a 409 (a lost compare-and-swap). Raise for any other outcome."""
+        """Return a 2xx response or a 409 (a lost compare-and-swap). Raise for any other outcome.
+
+        A response from a replica without a quorum is returned only after the others have been tried.
+        """
         request = Request(method, path, response_timeout, content, content_type, params)
         deadline = time.monotonic() + self._retry_timeout
         attempt_count = resend_count = 0
+        failed_urls: set[str] = set()
+        stale_response = None
         while True:
             route, leader_url = self._route, ""
             try:
@@ -171,7 +177,9 @@ class Connection:
                 if variables := _describe_proxy_variables():
                     cause += f" (with the proxy settings{variables})"
             else:
-                if response.status_code < 500:
+                if response.is_success and STALE_HEADER in response.headers:
+                    stale_response = response
+                elif response.status_code < 500:
                     return _check_status(response)
                 if RETRY_HEADER in response.headers and resend_count < _MAX_RESEND_COUNT:
                     resend_count += 1
@@ -180,15 +188,26 @@ class Connection:
             attempt_count += 1
             round_count, attempt_index = divmod(attempt_count, len(self.credential.urls))
             failure = UnavailableError(f"no replica served {method} {path}; last tried {route.url}: {cause}")
+            if stale_response is not None and round_count:
+                return stale_response
             if should_retry and round_count and time.monotonic() >= deadline:
                 raise failure
+            failed_urls.add(route.url)
+            if failed_urls.issuperset(self.credential.urls):
+                failed_urls = {route.url}
             # TLS admits only the cluster's replicas, so a hint cannot lead to any other server.
-            next_url = leader_url if leader_url.startswith("https://") else self._get_next_url(route.url)
+            is_followed = leader_url.startswith("https://") and leader_url not in failed_urls
+            next_url = leader_url if is_followed else self._get_next_url(route.url, failed_urls)
             self._advance_route(
                 route, next_url, 0 if attempt_index else min(_MAX_BACKOFF, 0.05 * round_count)
             )
             if not should_retry:
                 raise failure
+
+    def switch_replica(self) -> None:
+        """Send the next request to the next replica."""
+        route = self._route
+        self._advance_route(route, self._get_next_url(route.url), 0)
 
     def _advance_route(self, failed_route: Route, next_url: str, backoff: float) -> None:
         """Keep a route that another thread chose after the failed attempt began, since it is newer."""
@@ -224,9 +243,11 @@ class Connection:
         stream.headers.pop("Content-Encoding", None)
         return httpx.Response(stream.status_code, headers=stream.headers, content=b"".join(chunks))
 
-    def _get_next_url(self, url: str) -> str:
+    def _get_next_url(self, url: str, failed_urls: Collection[str] = ()) -> str:
         urls = self.credential.urls
-        return urls[(urls.index(url) + 1) % len(urls)] if url in urls else urls[0]
+        start = urls.index(url) + 1 if url in urls else 0
+        candidates = (*urls[start:], *urls[:start])
+        return next((candidate for candidate in candidates if candidate not in failed_urls), candidates[0])
 
 
 def _describe_proxy_variables() -> str:

@@ -49,7 +49,11 @@ class LocalSearch:
             if small_count == len(self._cluster.sites):
                 raise InputError("every site has too few records to release an answer")
 
-        return self._call_cluster(lambda: self._client.wait_for_search(SEARCH_ID, check_status))
+        return self._call_cluster(
+            lambda: self._client.wait_for_search(
+                SEARCH_ID, check_status, on_outage=lambda _: self._cluster.check_nodes()
+            )
+        )
 
     def download_results(self, output_directory: Path) -> GraphDocument:
         return self._call_cluster(lambda: self._client.download_results(SEARCH_ID, output_directory)).document

@@ -13,8 +13,6 @@ from fedcausal.evidence.stability import EdgeStability
 from fedcausal.method.inspection import Inspector
 from fedcausal.protocol.graph_document import Edge, GraphDocument, Separation
 from fedcausal.protocol.roster import Roster
-from fedcausal.runtime.cores import count_usable_cores
-from fedcausal.runtime.forking import map_in_processes
 from fedcausal.runtime.garbage_collection import reduce_collection_frequency
 from fedcausal.web.dossier import create_dossier
 from fedcausal.web.graph_view import GraphView, build_graph_view
@@ -28,9 +26,6 @@ _MAX_COMPLETE_EDGE_COUNT = 500
 _MAX_EXPLAINED_SEPARATION_COUNT = 500
 # The browser decompresses only the block of the selected pair.
 _DOSSIERS_PER_BLOCK = 32
-# A forked process pays for itself from this many edges on.
-_MIN_EDGES_PER_PROCESS = 64
-_MAX_PROCESS_COUNT = 12
 _ABRIDGEMENT_NOTICE = (
     "The report abridges this pair's evidence. The commands fedcausal explain and fedcausal dossier give all "
     "of it, from evidence.zip."
@@ -64,8 +59,7 @@ def render_report(
     """The file is passed on like a bundle, so it conceals what depends on `withheld_sites`."""
     graph = Concealment(roster, withheld_sites).conceal_graph(graph)
     view = build_graph_view(graph, roster, publication)
-    thread_count = (inspector and inspector.thread_count) or count_usable_cores()
-    blocks = _build_blocks(graph, view, PairExplainer(graph, inspector, withheld_sites, roster), thread_count)
+    blocks = _build_blocks(graph, view, PairExplainer(graph, inspector, withheld_sites, roster))
     data = _ReportData(
         view=view,
         dossier_blocks=blocks,
@@ -77,20 +71,18 @@ def render_report(
 
 
 def _build_blocks(
-    graph: GraphDocument, provenance: Provenance, explainer: PairExplainer, core_count: int
+    graph: GraphDocument, provenance: Provenance, explainer: PairExplainer
 ) -> list[_DossierBlock]:
     findings = _select_findings(graph)
     evidence = explainer.load_evidence(findings)
     complete_count = min(len(graph.edges), _MAX_COMPLETE_EDGE_COUNT)
-    starts = range(0, len(findings), _DOSSIERS_PER_BLOCK)
 
     def explain_finding(index: int) -> Explanation:
         is_complete = index < complete_count
         entry = explainer.explain_finding(findings[index], evidence, is_complete)
         return entry if is_complete else replace(entry, notices=(*entry.notices, _ABRIDGEMENT_NOTICE))
 
-    def build_block(block_index: int) -> _DossierBlock:
-        start = starts[block_index]
+    def build_block(start: int) -> _DossierBlock:
         entries = list(map(explain_finding, range(start, min(start + _DOSSIERS_PER_BLOCK, len(findings)))))
         dossiers = [str(create_dossier(provenance, entry, None)) for entry in entries]
         return _DossierBlock(
@@ -99,8 +91,7 @@ def _build_blocks(
             stabilities=[entry.stability for entry in entries if entry.stability],
         )
 
-    process_count = max(1, min(core_count, len(graph.edges) // _MIN_EDGES_PER_PROCESS, _MAX_PROCESS_COUNT))
-    return map_in_processes(build_block, _DossierBlock, len(starts), process_count)
+    return list(map(build_block, range(0, len(findings), _DOSSIERS_PER_BLOCK)))
 
 
 def _select_findings(graph: GraphDocument) -> list[Edge | Separation]:

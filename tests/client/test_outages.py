@@ -1,0 +1,84 @@
+"""The client against real replicas that lack a quorum, have a hung disk, or are still empty."""
+
+import asyncio
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from fedcausal import client as client_module
+from fedcausal.client import Client, SearchFailedError
+from fedcausal.coordinator.http import routing
+from fedcausal.protocol import api
+from fedcausal.protocol.errors import NotFoundError, UnavailableError
+from fedcausal.replication.driver import Driver
+from tests.coordinator.harness import TIMEOUT, Cluster, wait_until
+from tests.coordinator.scripted_site import DICTIONARY
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path, DICTIONARY, replica_count=3) as running_cluster:
+        yield running_cluster
+
+
+def test_download_without_a_quorum_ends_while_two_replicas_answer(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(client_module, "_PROBE_INTERVAL", 0.2)
+    for replica_id in list(cluster.nodes):
+        cluster.stop_replica(replica_id)
+    for replica_id in ("replica-1", "replica-2"):
+        cluster.start_replica(replica_id)
+    with Client(cluster.analyst.credential, retry_timeout=4) as client:
+        download = client_module._run_in_background(
+            lambda: client.download_evidence(tmp_path / "evidence.zip")
+        )
+        assert isinstance(download.exception(timeout=60), UnavailableError)
+
+
+def test_wait_outlasts_an_outage_that_precedes_it_and_reports_no_pause(cluster):
+    search_id = cluster.submit_search()
+    api.CANCEL_SEARCH.call(cluster.analyst, search_id=search_id)
+    replica_ids, statuses, errors = list(cluster.nodes), [], []
+    for replica_id in replica_ids:
+        cluster.stop_replica(replica_id)
+    with Client(cluster.analyst.credential, retry_timeout=0) as client, ThreadPoolExecutor(1) as executor:
+        with pytest.raises(UnavailableError, match="is unknown after timeout"):
+            client.wait_for_search(search_id, timeout=0.1)
+        waiting = executor.submit(client.wait_for_search, search_id, statuses.append, TIMEOUT, errors.append)
+        wait_until(lambda: errors or waiting.done())
+        for replica_id in replica_ids:
+            cluster.start_replica(replica_id)
+        assert isinstance(waiting.exception(), SearchFailedError)
+    assert [status.state for status in statuses] == ["cancelled"]
+
+
+def test_slow_call_leaves_a_replica_with_a_hung_disk(cluster, monkeypatch):
+    node, call_handler = cluster.nodes["replica-1"], routing._call_handler
+
+    async def hang_read(operation, context, request):
+        if context.node is node and operation.endpoint is not api.GET_HEALTH:
+            await asyncio.Event().wait()
+        return await call_handler(operation, context, request)
+
+    monkeypatch.setattr(routing, "_call_handler", hang_read)
+    monkeypatch.setattr(node.store.log._driver.disk_probe, "get_delay", lambda: 7.0)
+    with Client(cluster.analyst.credential) as client:
+        call = client_module._run_in_background(client.get_stability)
+        assert isinstance(call.exception(timeout=60), NotFoundError)
+
+
+def test_read_leaves_a_replica_that_has_not_caught_up(cluster, monkeypatch):
+    receive_message = Driver.receive_message
+
+    async def drop_at_empty_replica(driver, peer_id, message):
+        if driver.core.replica_id != "replica-1":
+            await receive_message(driver, peer_id, message)
+
+    wait_until(lambda: not api.GET_CLUSTER.call(cluster.admin).is_degraded)
+    cluster.stop_replica("replica-1")
+    shutil.rmtree(cluster.layout.replica_directories["replica-1"] / "data")
+    monkeypatch.setattr(Driver, "receive_message", drop_at_empty_replica)
+    cluster.start_replica("replica-1")
+    with Client(cluster.analyst.credential) as client:
+        assert client.list_sites() == []
+    assert cluster.nodes["replica-1"].store.log.get_status().applied_slot == 0
