@@ -20,11 +20,6 @@ def canonicalize_key(key: Json) -> CanonicalKey:
     return key["x"], key["y"], given, restriction, key.get("method", "moment")
 
 
-def is_reinterpreted(test: Json | None) -> bool:
-    """Return whether a later release summarized the record of an earlier one, by its own rules."""
-    return test is not None and "other_release" in test["summary"]["flags"]
-
-
 def list_graph_tests(graph: Json) -> Iterator[tuple[Json, Json | None]]:
     """Yield the key of each test that the graph cites, with its summary where the graph has one."""
     for edge in graph["edges"]:

@@ -6,7 +6,7 @@ from urllib.parse import parse_qs
 
 from checker.history import Exchange
 from checker.observations import Observations
-from checker.wire import CanonicalKey, Json, canonicalize_key, is_reinterpreted, list_graph_tests
+from checker.wire import CanonicalKey, Json, canonicalize_key, list_graph_tests
 from checker.workload import AUDITOR_NAME
 
 # Roster version and test key.
@@ -16,13 +16,12 @@ _Key = tuple[str, CanonicalKey]
 def check_decided_tests(observations: Observations) -> Iterator[str]:
     reads = observations.test_reads
     decided_by: dict[_Key, Exchange] = {}
-    first_tests: dict[tuple[_Key, bool], Json] = {}
-    records: dict[_Key, str] = {}
+    first_tests: dict[_Key, Json] = {}
     for exchange, key, test in sorted(reads, key=lambda read: read[0].end):
         if test is not None:
             decided_by.setdefault(key, exchange)
-            first_test = first_tests.setdefault((key, is_reinterpreted(test)), test)
-            if first_test != test or records.setdefault(key, test["record"]) != test["record"]:
+            first_test = first_tests.setdefault(key, test)
+            if first_test != test:
                 yield f"test {key} was {first_test} in {decided_by[key]} and {test} in {exchange}"
     for exchange, _, published in {
         read[2]["search_id"]: read for read in observations.graph_reads[::-1]

@@ -12,7 +12,7 @@ from checker.exports import Exports
 from checker.history import Exchange
 from checker.observations import Observations
 from checker.promises.disclosure import MIN_RECORD_COUNT
-from checker.wire import FINAL_STATES, Json, canonicalize_key, is_reinterpreted, list_graph_tests
+from checker.wire import FINAL_STATES, Json, canonicalize_key, list_graph_tests
 from fedcausal.evidence.verification import verify_bundle
 from fedcausal.protocol.settings import Thresholds
 
@@ -26,8 +26,7 @@ def check_graphs(observations: Observations, exports: Exports) -> Iterator[str]:
     yield from _check_graph_reads(observations)
     yield from _check_latest_graph(observations)
     yield from _check_bundles(observations)
-    reads = sorted(observations.test_reads, key=lambda read: not is_reinterpreted(read[2]))
-    tests = {key: test for _, key, test in reads if test}
+    tests = {key: test for _, key, test in observations.test_reads if test}
     for search_id, graph in observations.graphs.items():
         yield from _check_roster(observations, search_id, graph)
         if graph.get("baseline") and not _has_official_baseline(observations, exports, graph):
@@ -40,10 +39,7 @@ def check_graphs(observations: Observations, exports: Exports) -> Iterator[str]:
             test = tests.get((graph["roster_version"], canonicalize_key(key)))
             if test is None:
                 yield f"graph {search_id} cites {key}, which is not decided under its roster"
-            elif summary and any(
-                summary[name] != test["summary"][name]
-                for name in (_COUNTS if is_reinterpreted(test) else names)
-            ):
+            elif summary and any(summary[name] != test["summary"][name] for name in names):
                 yield f"graph {search_id} cites {summary}, but its roster decided {test['summary']}"
 
 

@@ -478,7 +478,7 @@ def vote_before_repair(editor):
 @register_violation("P1", " was {")
 def change_record_in_upgrade(editor):
     test = editor.get_test()
-    test["record"], test["summary"]["flags"] = test["record"][::-1], ["other_release"]
+    test["record"] = test["record"][::-1]
     editor.append_read(f"{editor.tests_path}/find", [test], request={"keys": [test["summary"]["key"]]})
 
 

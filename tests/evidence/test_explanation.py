@@ -118,7 +118,7 @@ def test_edge_near_the_threshold_is_unstable():
     tests = [edge.weakest_test for edge in search.graph.edges if edge.weakest_test.site_count > 1]
     test = max(tests, key=lambda test: test.effect)
     description = search.inspector.describe_test(test.key)
-    strict, loose = (Thresholds(min_effect=share * test.effect) for share in (0.99, 0.01))
+    strict, loose = (Thresholds(min_effect=share * test.effect_lower) for share in (0.999, 0.01))
     [unstable], [stable] = (assess_tests([description], t, search.inspector) for t in (strict, loose))
     assert stable.is_stable and not unstable.is_stable
     assert unstable.critical_sites[0] in describe_stability(unstable)[0]

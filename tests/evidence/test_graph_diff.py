@@ -1,9 +1,12 @@
 from itertools import permutations
 
+import pytest
 from msgspec.structs import replace
 
 from fedcausal.evidence.graph_diff import compare_graphs
-from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.baseline import Baseline
+from fedcausal.protocol.dictionary import Derivation, Dictionary, Subgroup, Variable, build_dictionary
+from fedcausal.protocol.graph_document import TestKey as Key
 from fedcausal.protocol.roster import ExcludedSite, NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from tests.graph.formats.documents import build_document, build_edge
@@ -72,3 +75,42 @@ def test_data_change_with_and_without_rosters():
     [inferred] = compare_graphs(old, new).input_changes
     assert {added.kind, replaced.kind, inferred.kind} == {"data"}
     assert "added patients" in added.description and "new snapshot" in replaced.description
+
+
+@pytest.mark.parametrize(
+    "declaration", [{"derivations": (Derivation("a", ("b",)),)}, {"subgroups": (Subgroup("a", "b", ("1",)),)}]
+)
+def test_changed_declaration_is_named(declaration):
+    old, roster = parse_document("a --> b"), build_roster("1")
+    variables = (*roster.dictionary.variables, Variable("b", "binary", ("0", "1")))
+    roster, declared = (
+        replace(roster, dictionary=Dictionary(variables, **item)) for item in ({}, declaration)
+    )
+    [change] = compare_graphs(old, replace(old, roster_version="r2"), roster, declared).input_changes
+    assert (change.kind, change.description) == ("roster", "The dictionary changed for a.")
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"skipped_tests": (Key("a", "b", method="row_level"),)}, "0 before, 1 now"),
+        ({"baseline": Baseline("r0", 1, None, (), (), (), (), ())}, "a graph of roster r0 now"),
+        ({"settings": SearchSettings(kind="exploratory")}, "kind changed from official to exploratory"),
+    ],
+)
+def test_input_besides_roster_and_thresholds_is_named(fields, expected):
+    old = parse_document("a --> b")
+    [change] = compare_graphs(old, replace(old, **fields)).input_changes
+    assert expected in change.description
+
+
+def test_order_of_the_variables_is_no_change():
+    document = parse_document("a --> b")
+    graphs = [replace(document, settings=SearchSettings(variables=names)) for names in permutations("ab")]
+    assert compare_graphs(*graphs).input_changes == ()
+
+
+def test_site_without_cohorts_is_a_change_of_data():
+    old = parse_document("a --> b")
+    [change] = compare_graphs(old, old, build_roster("1"), build_roster()).input_changes
+    assert change.kind == "data"

@@ -50,9 +50,10 @@ def test_stored_clusters_start_with_their_graphs_tests_and_ledgers(tmp_path):
         with cluster, Client(cluster.read_credential(), retry_timeout=300) as client:
             assert client.get_graph(SEARCH_ID).document == graph
             summaries = [edge.weakest_test for edge in graph.edges if edge.weakest_test]
-            tests = client.find_tests(graph.roster_version, [summary.key for summary in summaries])
+            keys = [summary.key for summary in summaries]
+            tests = client.find_tests(graph.roster_version, keys, graph.settings.thresholds)
             assert summaries
-            assert [test.summary.effect for test in tests] == [summary.effect for summary in summaries]
+            assert [test.summary for test in tests] == summaries
             client.download_results(SEARCH_ID, directory / "again")
             assert read_members(directory / "again/evidence.zip") == read_members(
                 directory / "results/evidence.zip"

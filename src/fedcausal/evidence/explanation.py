@@ -267,6 +267,8 @@ class PairExplainer:
 
 def _get_adjusted_set(finding: Finding) -> tuple[str, ...]:
     """Prefer the weakest test to the doubtful one, which often has too few records for an estimate."""
+    if isinstance(finding, Edge) and finding.adjusted_test:
+        return finding.adjusted_test.given
     return next((key.given for key in reversed(list_deciding_tests(finding))), ())
 
 

@@ -7,7 +7,7 @@ import msgspec
 
 from fedcausal.evidence import wording
 from fedcausal.evidence.concealment import Concealment
-from fedcausal.evidence.stability import EdgeStability, assess_tests, list_adjacency_keys
+from fedcausal.evidence.stability import EdgeStability, assess_adjacencies, list_adjacency_keys
 from fedcausal.protocol.graph_document import Edge, MarkName, MarkReason, Separation, TestKey, TestSummary
 from fedcausal.protocol.settings import Thresholds
 from fedcausal.protocol.test_keys import list_keys
@@ -89,8 +89,8 @@ class Evidence:
         self._descriptions = inspector.describe_tests(
             [key for key in deciding_keys if not concealment.covers_pair(key.x, key.y)]
         )
-        descriptions = [self._descriptions[key] for key in adjacency_keys]
-        self.stabilities = {entry.test: entry for entry in assess_tests(descriptions, thresholds, inspector)}
+        entries = assess_adjacencies(edges, thresholds, inspector, self._descriptions)
+        self.stabilities = {entry.test: entry for entry in entries}
 
     def explain_tests(self, finding: Finding, holding_sites: Collection[str]) -> tuple[ExplainedTest, ...]:
         """Return the deciding tests and, for comparison, the pair's row-level and unadjusted tests."""
@@ -196,6 +196,8 @@ def list_deciding_tests(finding: Finding) -> dict[TestKey, str]:
     titles = {finding.doubtful_test: _DOUBTFUL_TITLE} if finding.doubtful_test else {}
     if finding.weakest_test:
         titles.setdefault(finding.weakest_test.key, "Weakest test")
+    if finding.adjusted_test:
+        titles.setdefault(finding.adjusted_test, "Weakest adjusted test")
     return titles
 
 

@@ -6,12 +6,13 @@ import msgspec
 
 from fedcausal.evidence.wording import join_names
 from fedcausal.graph.formats.pairs import format_leaning, format_marks
+from fedcausal.protocol.dictionary import Derivation, Dictionary, Subgroup, Variable
 from fedcausal.protocol.graph_document import Grade, GraphDocument
 from fedcausal.protocol.roster import Roster, RosterSite
 
 _MIRRORED_SYMBOLS = str.maketrans("<>", "><")
 # The other settings decide whether a search finishes, not what it finds from a given roster.
-_RESULT_SETTINGS = ("algorithm", "variables", "max_depth", "knowledge")
+_RESULT_SETTINGS = ("algorithm", "variables", "max_depth", "knowledge", "kind")
 
 
 class PairChange(msgspec.Struct, frozen=True):
@@ -32,7 +33,8 @@ class PairChange(msgspec.Struct, frozen=True):
 
 
 class InputChange(msgspec.Struct, frozen=True):
-    # "data": a site's snapshot. "roster": which sites, the dictionary or the test code.
+    # "data": a site's snapshot, the skipped tests or the baseline.
+    # "roster": which sites, the dictionary or the test code.
     kind: Literal["data", "roster", "settings"]
     description: str
 
@@ -86,13 +88,13 @@ def compare_graphs(
     input_changes = _compare_sites(old, new)
     if old_roster and new_roster:
         input_changes += _compare_rosters(old_roster, new_roster)
-    elif old.roster_version != new.roster_version and not input_changes:
+    if old.roster_version != new.roster_version and not input_changes:
         description = (
             "The sites are the same but the roster version is not: a snapshot, the dictionary or the "
             "test code changed."
         )
         input_changes.append(InputChange("data", description))
-    input_changes += _compare_settings(old, new)
+    input_changes += _compare_availability(old, new) + _compare_settings(old, new)
     return GraphDiff(tuple(changes), tuple(input_changes), unchanged_count, uncompared_count)
 
 
@@ -133,7 +135,7 @@ def _compare_rosters(old: Roster, new: Roster) -> list[InputChange]:
         for site in new.sites
         if old_sites.get(site.name, site) != site
     ]
-    if names := sorted({v.name for v in set(old.dictionary.variables) ^ set(new.dictionary.variables)}):
+    if names := sorted({item.name for item in _list_entries(old.dictionary) ^ _list_entries(new.dictionary)}):
         changes.append(InputChange("roster", f"The dictionary changed for {join_names(names)}."))
     if old.test_code_version != new.test_code_version:
         description = (
@@ -143,9 +145,13 @@ def _compare_rosters(old: Roster, new: Roster) -> list[InputChange]:
     return changes
 
 
+def _list_entries(dictionary: Dictionary) -> set[Variable | Derivation | Subgroup]:
+    return {*dictionary.variables, *dictionary.derivations, *dictionary.subgroups}
+
+
 def _describe_snapshot_change(old: RosterSite, new: RosterSite) -> str:
     # A pool of added patients is replaced as it grows, so only the first cohort identifies the snapshot.
-    has_grown = old.cohorts[0] == new.cohorts[0] and old.noisy_record_count < new.noisy_record_count
+    has_grown = old.cohorts[:1] == new.cohorts[:1] and old.noisy_record_count < new.noisy_record_count
     change = "added patients" if has_grown else "has a new snapshot"
     return (
         f"Site {new.name} {change}: about {old.noisy_record_count:,} records before, "
@@ -153,10 +159,30 @@ def _describe_snapshot_change(old: RosterSite, new: RosterSite) -> str:
     )
 
 
+def _compare_availability(old: GraphDocument, new: GraphDocument) -> list[InputChange]:
+    changes = []
+    old_skipped, new_skipped = ({*(graph.skipped_tests or ())} for graph in (old, new))
+    if old_skipped != new_skipped:
+        description = (
+            "Other row-level tests were skipped, for lack of quota or of stored answers: "
+            f"{len(old_skipped):,} before, {len(new_skipped):,} now."
+        )
+        changes.append(InputChange("data", description))
+    if old.baseline != new.baseline:
+        before, after = (
+            f"a graph of roster {graph.baseline.roster_version}" if graph.baseline else "no earlier graph"
+            for graph in (old, new)
+        )
+        description = f"The baseline changed: the search continued from {before} before, and {after} now."
+        changes.append(InputChange("data", description))
+    return changes
+
+
 def _compare_settings(old: GraphDocument, new: GraphDocument) -> list[InputChange]:
     old_values, new_values = (
         {name: getattr(settings, name) for name in _RESULT_SETTINGS}
         | msgspec.structs.asdict(settings.thresholds)
+        | {"variables": settings.variables and sorted(settings.variables)}
         for settings in (old.settings, new.settings)
     )
     return [

@@ -1,16 +1,20 @@
 """Whether an edge survives leaving out one site, or other thresholds.
 
-Each edge's weakest test is evaluated again. The search is not repeated, so marks are not assessed.
+Each edge's weakest, adjusted and unadjusted tests are combined and judged again, by the search's own rules.
+The search is not repeated, so marks are not assessed.
 """
 
-from collections.abc import Sequence
+import math
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.evidence.releases import is_recomputable
 from fedcausal.evidence.wording import join_names
+from fedcausal.method.parameters import NOTABLE_Z
 from fedcausal.protocol.graph_document import Edge, GraphDocument, TestKey, VerdictName
 from fedcausal.protocol.settings import Thresholds
 
@@ -33,6 +37,8 @@ class EdgeStability(msgspec.Struct, frozen=True):
     # The smallest lower bound of the effect when one site is left out. None without site effects.
     lowest_bound_without_site: float | None
     threshold_verdicts: tuple[ThresholdVerdict, ...]
+    # Whether the test is dependent with all sites, under the graph's thresholds.
+    is_dependent: bool = True
 
     @property
     def failed_thresholds(self) -> list[ThresholdVerdict]:
@@ -61,9 +67,45 @@ def list_adjacency_keys(edges: Sequence[Edge]) -> list[TestKey]:
 
 def assess_edges(graph: GraphDocument, inspector: "Inspector") -> list[EdgeStability]:
     """A graph of another test code version has no entries."""
-    keys = list_adjacency_keys(graph.edges) if is_recomputable(inspector.roster) else []
-    descriptions = inspector.describe_tests(keys)
-    return assess_tests([descriptions[key] for key in keys], graph.settings.thresholds, inspector)
+    edges = graph.edges if is_recomputable(inspector.roster) else ()
+    return assess_adjacencies(edges, graph.settings.thresholds, inspector, {})
+
+
+def assess_adjacencies(
+    edges: Sequence[Edge],
+    thresholds: Thresholds,
+    inspector: "Inspector",
+    known_descriptions: Mapping[TestKey, "TestDescription"],
+) -> list[EdgeStability]:
+    """A required edge has no entry, because no site and no threshold can remove it."""
+    groups = [
+        list(dict.fromkeys([key, edge.adjusted_test or key, TestKey(key.x, key.y)]))
+        for edge in edges
+        if "required" not in edge.flags
+        for key in list_adjacency_keys([edge])
+    ]
+    keys = [key for group in groups for key in group]
+    missing_keys = [key for key in keys if key not in known_descriptions]
+    descriptions = {**known_descriptions, **inspector.describe_tests(missing_keys)}
+    entries = assess_tests([descriptions[key] for key in keys], thresholds, inspector)
+    by_key = {entry.test: entry for entry in entries}
+    return [_merge_entries([by_key[key] for key in group]) for group in groups]
+
+
+def _merge_entries(entries: Sequence[EdgeStability]) -> EdgeStability:
+    """`entries` starts with the weakest test. Another test counts if it is dependent with all sites."""
+    weakest = entries[0]
+    entries = [weakest, *(entry for entry in entries[1:] if entry.is_dependent)]
+    bounds = [item.lowest_bound_without_site for item in entries]
+    return replace(
+        weakest,
+        critical_sites=tuple(sorted({site for entry in entries for site in entry.critical_sites})),
+        lowest_bound_without_site=min((bound for bound in bounds if bound is not None), default=None),
+        threshold_verdicts=tuple(
+            next((item for item in column if item.verdict != "dependent"), column[0])
+            for column in zip(*(entry.threshold_verdicts for entry in entries), strict=True)
+        ),
+    )
 
 
 def assess_tests(
@@ -75,21 +117,33 @@ def assess_tests(
             ThresholdVerdict(other.alpha, other.min_effect, verdict)
             for verdict in inspector.find_verdicts(keys, other)
         ]
-        for other in list_stricter_thresholds(thresholds)
+        for other in (thresholds, *list_stricter_thresholds(thresholds))
     ]
+    omissions = inspector.judge_records(keys, [item.omission_records for item in descriptions], thresholds)
     entries = []
-    for description, verdicts in zip(descriptions, zip(*columns, strict=True), strict=True):
-        bounds = {site.site: site.effect_lower_without_site for site in description.sites}
-        critical_sites = tuple(site for site, bound in bounds.items() if bound <= thresholds.min_effect)
+    for description, outcomes, (own, *stricter) in zip(
+        descriptions, omissions, zip(*columns, strict=True), strict=True
+    ):
+        # A dependent test within this margin of the threshold leaves its edge unresolved.
+        margins = np.maximum(NOTABLE_Z * outcomes.noise_error, outcomes.error)
+        is_lost = outcomes.effect_lower <= thresholds.min_effect + margins
+        is_dependent, sites = own.verdict == "dependent", description.sites
         entries.append(
             EdgeStability(
-                description.key, len(bounds), critical_sites, min(bounds.values(), default=None), verdicts
+                description.key,
+                len(sites),
+                tuple(sites[row].site for row in np.flatnonzero(is_lost & is_dependent)),
+                min(outcomes.effect_lower.tolist(), default=None),
+                tuple(stricter),
+                is_dependent,
             )
         )
     return entries
 
 
 def describe_stability(stability: EdgeStability) -> list[str]:
+    if not stability.is_dependent:
+        return ["The weakest test shows no dependence even with all sites. The edge rests on other tests."]
     sentences = []
     if stability.site_count <= 1:
         sentences.append("The weakest test rests on one site, so no site can be left out of it.")
@@ -97,9 +151,10 @@ def describe_stability(stability: EdgeStability) -> list[str]:
         names = join_names(sites) if len(sites) == 1 else f"any one of {join_names(sites)}"
         sentences.append(f"Without {names}, the effect is no longer credibly above the minimum.")
     else:
+        bound = math.floor(1000 * (stability.lowest_bound_without_site or 0)) / 1000
         sentences.append(
-            f"The edge holds without any one of the weakest test's {stability.site_count} sites: "
-            f"its strength stays above {stability.lowest_bound_without_site:.3f}."
+            f"The edge's tests stay dependent without any one of their {stability.site_count} sites: "
+            f"its strength stays above {bound:.3f}."
         )
     failed = stability.failed_thresholds
     entries = [f"alpha {e.alpha:g} with minimum effect {e.min_effect:g}" for e in failed]

@@ -188,7 +188,12 @@ def describe_edge(edge: Edge, algorithm: str) -> list[str]:
     )
     # A test may have separated an unresolved pair, or one whose edge is required.
     if edge.status == "adjacent" and "required" not in edge.flags:
-        search += " None separated it."
+        is_independent = edge.weakest_test is not None and edge.weakest_test.verdict == "independent"
+        search += (
+            " The weakest test finds no dependence, but other tests do, so it was not taken as a separation."
+            if is_independent
+            else " None separated it."
+        )
     return [*paragraphs, search, *describe_flags(edge.flags)]
 
 

@@ -29,7 +29,9 @@ def select_baseline(roster: Roster, previous_roster: Roster, previous: GraphDocu
     ):
         return None
     get_index = roster.dictionary.get_index
-    weakest_tests = (edge.weakest_test for edge in previous.edges if edge.weakest_test)
+    weakest_tests = (
+        edge.weakest_test for edge in previous.edges if edge.weakest_test and not edge.adjusted_test
+    )
     # A pair stays listed if replicates dispute its separation.
     disputed: list[TestKey] = [test.key for test in weakest_tests if test.verdict == "independent"]
     separators: dict[tuple[str, ...], list[int]] = defaultdict(list)

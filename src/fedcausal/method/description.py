@@ -10,10 +10,13 @@ from numpy.typing import NDArray
 from fedcausal.method.kernel.combination import (
     Estimates,
     Shape,
+    allocate_estimates,
     convert_excess_to_effect,
     get_cell_range,
     select_statistic,
+    write_record,
 )
+from fedcausal.method.records import RECORD_DTYPE, Records
 from fedcausal.protocol.graph_document import TestKey
 from fedcausal.runtime.compilation import compile_kernel, compile_subroutine
 
@@ -41,6 +44,8 @@ class SiteEffect(msgspec.Struct, frozen=True):
 class TestDescription(msgspec.Struct, frozen=True):
     key: TestKey
     sites: tuple[SiteEffect, ...]
+    # For each of `sites`, the record that the test has in a roster without that site.
+    omission_records: Records
 
 
 def describe_estimates(
@@ -51,7 +56,31 @@ def describe_estimates(
     figures = np.empty((len(sites), len(SiteEffect.__struct_fields__) - 1))
     _describe_sites(estimates, shape, component // 2, np.array(sites, np.int64), figures)
     rows = zip(sites, figures.tolist(), strict=True)
-    return TestDescription(key, tuple(SiteEffect(site_names[site], *row) for site, row in rows))
+    records, others = np.zeros(len(sites), RECORD_DTYPE), allocate_estimates(*estimates.effects.shape)
+    _omit_each_site(estimates, shape, np.array(sites, np.int64), others, records)
+    return TestDescription(key, tuple(SiteEffect(site_names[site], *row) for site, row in rows), records)
+
+
+@compile_kernel
+def _omit_each_site(
+    estimates: Estimates, shape: Shape, sites: NDArray[np.int64], others: Estimates, records: Records
+) -> None:
+    """Write the record of all other sites, for each of `sites`. `others` is working memory."""
+    for index in range(len(sites)):
+        count = 0
+        for row in range(shape.row_count):
+            if estimates.sites[row] != sites[index]:
+                for cell in range(shape.cell_count):
+                    others.effects[count, cell] = estimates.effects[row, cell]
+                    others.precisions[count, cell] = estimates.precisions[row, cell]
+                for group in range(2):
+                    others.misfits[count, group] = estimates.misfits[row, group]
+                others.noise_shares[count] = estimates.noise_shares[row]
+                others.record_counts[count] = estimates.record_counts[row]
+                others.sites[count] = estimates.sites[row]
+                count += 1
+        if count:
+            write_record(others, Shape(count, shape.main_cell_count, shape.cell_count), records, index)
 
 
 @compile_kernel

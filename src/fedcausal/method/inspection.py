@@ -8,6 +8,7 @@ import numpy as np
 
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.description import TestDescription
+from fedcausal.method.earlier_verdicts import LAST_EARLIER_VERSION, summarize_earlier_tests
 from fedcausal.method.engine import TestEngine
 from fedcausal.method.records import Records
 from fedcausal.method.verdicts import VERDICT_NAMES, VerdictRule
@@ -16,7 +17,7 @@ from fedcausal.protocol.graph_document import TestKey, TestSummary, VerdictName
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import Thresholds
 from fedcausal.protocol.test_keys import build_batches
-from fedcausal.protocol.tester import TestBatch
+from fedcausal.protocol.tester import TestBatch, TestOutcomes
 
 
 @dataclass(frozen=True)
@@ -101,6 +102,29 @@ class Inspector:
             for row, description in zip(rows, self.load_engine().describe_batch(batch), strict=True)
         }
 
+    def judge_records(
+        self, keys: Sequence[TestKey], records: Sequence[Records], thresholds: Thresholds
+    ) -> list[TestOutcomes]:
+        """Judge the given records of each key in place of its decided one."""
+        outcomes: dict[int, TestOutcomes] = {}
+        for rows, batch in build_batches(keys, self.roster.dictionary):
+            counts = np.array([len(records[row]) for row in rows])
+            judged = self._judge_batch(
+                batch.select_rows(np.repeat(np.arange(len(rows)), counts)),
+                np.concatenate([records[row] for row in rows]),
+                thresholds,
+            )
+            for row, stop, count in zip(rows, np.cumsum(counts), counts, strict=True):
+                outcomes[row] = judged.select_rows(np.arange(stop - count, stop))
+        return [outcomes[row] for row in range(len(keys))]
+
+    def _judge_batch(self, batch: TestBatch, records: Records, thresholds: Thresholds) -> TestOutcomes:
+        def get_records(part: TestBatch) -> Records:
+            # The rule also reads each pair's unconditional test.
+            return records if part is batch else self._read_batch(part)
+
+        return self.create_verdict_rule(thresholds, get_records).run_tests(batch)
+
     def _read_batch(self, batch: TestBatch) -> Records:
         return self.decided_tests.find_records(batch)[1]
 
@@ -112,9 +136,11 @@ class Inspector:
     def _summarize_batch(
         self, batch: TestBatch, thresholds: Thresholds, get_records: Callable[[TestBatch], Records]
     ) -> list[InspectedTest]:
-        summaries = self.create_verdict_rule(thresholds, get_records).summarize_tests(
-            batch, self.roster.dictionary
-        )
+        version, dictionary = self.roster.test_code_version, self.roster.dictionary
+        if version <= LAST_EARLIER_VERSION:
+            summaries = summarize_earlier_tests(version, batch, dictionary.names, get_records, thresholds)
+        else:
+            summaries = self.create_verdict_rule(thresholds, get_records).summarize_tests(batch, dictionary)
         records = get_records(batch)
         return [
             InspectedTest(summary, record.tobytes())

@@ -84,6 +84,8 @@ class Edge(msgspec.Struct, frozen=True, omit_defaults=True):
     target_support: float | None = None
     # The test that leaves an unresolved pair in doubt.
     doubtful_test: TestKey | None = None
+    # Set if the unadjusted test is the weakest: the weakest of the tests that the search weighed.
+    adjusted_test: TestKey | None = None
 
 
 class Separation(TestKey, frozen=True, omit_defaults=True, gc=False):

@@ -16,7 +16,6 @@ from fedcausal.evidence.bundle import BundleContent, write_bundle
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.explanation import PairExplainer
 from fedcausal.evidence.graph_diff import compare_graphs
-from fedcausal.evidence.releases import is_recomputable
 from fedcausal.evidence.stability import assess_edges
 from fedcausal.graph.formats.export import export_graph
 from fedcausal.method.availability import Availability
@@ -226,9 +225,6 @@ def _convert_tests(
 
     def convert_test(test: InspectedTest) -> api.DecidedTest:
         summary = concealment.conceal_test(test.summary)
-        if not is_recomputable(roster):
-            # The record is the stored one, but this release's rules turned it into a verdict.
-            summary = msgspec.structs.replace(summary, flags=(*summary.flags, "other_release"))
         return api.DecidedTest(summary, "" if summary.effect is None else test.record.hex())
 
     return [convert_test(test) if test else None for test in tests]

@@ -1,0 +1,89 @@
+"""What `graph stability` and the weakest test claim is compared with searches on fewer sites."""
+
+import numpy as np
+import pytest
+
+from fedcausal.evidence.explanation import PairExplainer
+from fedcausal.evidence.stability import assess_edges
+from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.graph_document import TestKey as Key
+from fedcausal.protocol.settings import Knowledge, SearchSettings, Thresholds
+from fedcausal.simulation.reference import PooledSites, run_reference
+from fedcausal.site.table import MemoryTable
+
+
+def run_search(sites, **settings):
+    dictionary = build_dictionary([Variable(name, "continuous") for name in next(iter(sites.values()))])
+    tables = {
+        site: MemoryTable({name: column.astype(np.float32) for name, column in sorted(columns.items())})
+        for site, columns in sites.items()
+    }
+    return run_reference(PooledSites(dictionary, tables, seed=1, thread_count=1), SearchSettings(**settings))
+
+
+def generate_pairs(generator, row_count, slopes):
+    columns = {}
+    for index, slope in enumerate(slopes):
+        cause, noise = generator.normal(size=(2, row_count))
+        columns |= {f"x{index:02}": cause, f"y{index:02}": slope * cause + noise}
+    return columns
+
+
+WEAK_SLOPES = [*np.arange(0.035, 0.095, 0.005), 0.3]
+
+
+@pytest.mark.parametrize(
+    "designs",
+    [
+        {"large": (150_000, WEAK_SLOPES), "small": (10_000, WEAK_SLOPES)},
+        {
+            "a": (80_000, [0.3, 0.3]),
+            "b": (30_000, [0.3, 0.3]),
+            "c": (30_000, [0, 0.3]),
+            "d": (30_000, [0, 0.3]),
+        },
+    ],
+    ids=["weak edges", "effect at two sites"],
+)
+def test_edge_stays_adjacent_without_each_site_that_is_not_critical(designs):
+    generator = np.random.default_rng(7)
+    sites = {name: generate_pairs(generator, *design) for name, design in designs.items()}
+    result = run_search(sites)
+    entries = assess_edges(result.graph, result.inspector)
+    assert any(entry.is_stable for entry in entries)
+    for omitted in sites:
+        graph = run_search({name: columns for name, columns in sites.items() if name != omitted}).graph
+        adjacent = {(edge.source, edge.target) for edge in graph.edges if edge.status == "adjacent"}
+        claimed = {(entry.test.x, entry.test.y) for entry in entries if omitted not in entry.critical_sites}
+        assert claimed <= adjacent, omitted
+
+
+def test_required_edge_needs_no_site():
+    generator = np.random.default_rng(7)
+    sites = {name: generate_pairs(generator, 10_000, [0, 0.3]) for name in "ab"}
+    result = run_search(sites, knowledge=Knowledge(required=(("x00", "y00"),)))
+    assert [entry.test.x for entry in assess_edges(result.graph, result.inspector)] == ["x01"]
+    assert not PairExplainer(result.graph, result.inspector).explain_pair("x00", "y00").stability_sentences
+
+
+@pytest.mark.parametrize("min_effect", [0.002, 0.1])
+def test_weakest_test_is_the_unadjusted_one_where_paths_partly_cancel(min_effect):
+    generator, sites = np.random.default_rng(7), {}
+    for site in "ab":
+        age, dose_noise, outcome_noise = generator.normal(size=(3, 50_000))
+        dose = 0.7 * age + dose_noise
+        sites[site] = {"age": age, "dose": dose, "outcome": 0.3 * dose - 0.5 * age + outcome_noise}
+    result = run_search(sites, thresholds=Thresholds(min_effect=min_effect))
+    explainer = PairExplainer(result.graph, result.inspector)
+    for edge in result.graph.edges:
+        explanation = explainer.explain_pair(edge.source, edge.target)
+        dependent = [test.summary for test in explanation.tests if test.summary.verdict == "dependent"]
+        assert all(
+            edge.weakest_test.effect <= test.effect for test in dependent if test.key.method == "moment"
+        )
+        is_any_independent = any(test.summary.verdict == "independent" for test in explanation.tests)
+        assert not (is_any_independent and "None separated it" in " ".join(explanation.paragraphs))
+    explanation = explainer.explain_pair("age", "outcome")
+    titles = {test.title: test.summary.key for test in explanation.tests}
+    assert titles["Weakest test"] == Key("age", "outcome")
+    assert titles["Weakest adjusted test"].given == explanation.effects[0].given == ("dose",)
