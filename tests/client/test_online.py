@@ -74,7 +74,7 @@ def test_names_subsets_and_paging(client, graph, monkeypatch):
 
 def test_download_verifies_and_explains_as_the_cluster_does(graph, tmp_path):
     assert run_command("graph", "download", "--output", tmp_path).exit_code == 0
-    assert run_command("verify", tmp_path, "--json").decode_json()["outcome"] == "verified"
+    assert run_command("verify", tmp_path, "--json").decode_json()["outcome"] == "consistent"
     arguments = ["explain", graph.document.edges[0].source, graph.document.edges[0].target, "--json"]
     assert run_command(*arguments).decode_json() == run_command(*arguments, "--graph", tmp_path).decode_json()
 

@@ -7,6 +7,7 @@ from functools import cache
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol import site_messages as messages
 from fedcausal.protocol.answers import AnswerKey, SignedAnswer, encode_signed_content
+from fedcausal.protocol.bundle_signing import sign_cohort
 from fedcausal.protocol.connection import Connection
 from fedcausal.protocol.credentials import get_public_key, sign_content
 from fedcausal.protocol.errors import AuthorizationError, InputError
@@ -85,8 +86,19 @@ class ScriptedSite:
     def build_offer(self, status="approved", allows_evidence_bundles=True):
         cohorts = tuple(answerer.cohort for answerer in self.answerers.values() if status == "approved")
         digest = messages.compute_dictionary_digest(self.dictionary)
+        signatures = {
+            cohort.cohort_id: sign_cohort(self.keys.signing_key, self.name, cohort, self.dictionary)
+            for cohort in cohorts
+        }
         return messages.Offer(
-            self.public_key, status, cohorts, digest, allows_evidence_bundles, 1.0, self.answer_code_version
+            self.public_key,
+            status,
+            cohorts,
+            digest,
+            allows_evidence_bundles,
+            1.0,
+            self.answer_code_version,
+            cohort_signatures=signatures,
         )
 
     def send_offer(self, *arguments, **options):

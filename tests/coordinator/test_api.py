@@ -193,7 +193,7 @@ def test_graph_is_presented_and_its_evidence_verifies(cluster, published, tmp_pa
     (tmp_path / "evidence.zip").write_bytes(
         api.GET_EVIDENCE_BUNDLE.call(cluster.analyst, search_id=search_id)
     )
-    assert verify_bundle(tmp_path / "evidence.zip").outcome == "verified"
+    assert verify_bundle(tmp_path / "evidence.zip").outcome == "consistent"
     assert not list(cluster.nodes["replica-1"].export_directory.iterdir())
 
 
@@ -217,7 +217,7 @@ def test_archive_moves_every_graph_but_the_latest(cluster, published, tmp_path):
             api.DELETE_SEARCH.call(cluster.admin, search_id=search.search_id)
     assert archive_searches(cluster.admin, latest.finished_at + 1, tmp_path) == [old_id]
     assert decode_graph((tmp_path / old_id / "graph.json").read_bytes()) == graph
-    assert verify_bundle(tmp_path / old_id / "evidence.zip").outcome == "verified"
+    assert verify_bundle(tmp_path / old_id / "evidence.zip").outcome == "consistent"
     assert [search.search_id for search in api.LIST_SEARCHES.call(cluster.analyst)] == [latest_id]
 
 

@@ -11,7 +11,8 @@ def test_unavailable_offer_fails_the_read_instead_of_concealing_the_site():
     async def read_offer(digest):
         raise SegmentUnavailableError(digest)
 
-    sites = {"north": SimpleNamespace(offer=SimpleNamespace(digest="offer"))}
-    store = SimpleNamespace(state=SimpleNamespace(sites=sites), read_offer=read_offer)
+    sites = {"north": SimpleNamespace(offer=SimpleNamespace(digest="offer"), is_offer_unconfirmed=False)}
+    state = SimpleNamespace(sites=sites, get_roster=lambda _: SimpleNamespace(cohort_ranges=sites))
+    store = SimpleNamespace(state=state, read_offer=read_offer)
     with pytest.raises(SegmentUnavailableError):
         asyncio.run(conceal_roster(store, "version", None))

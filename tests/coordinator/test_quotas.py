@@ -54,7 +54,7 @@ class Consortium:
 
     def check_evidence(self, graph, path):
         self.client.download_evidence(path, graph.search_id)
-        assert verify_bundle(path).outcome == "verified"
+        assert verify_bundle(path).outcome == "consistent"
 
 
 @pytest.fixture

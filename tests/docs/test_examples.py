@@ -50,7 +50,7 @@ def test_every_page_with_commands_is_tested():
 
 def test_readme_and_simulation(tmp_path):
     with Terminal(tmp_path) as terminal:
-        assert "VERIFIED" in terminal.run_page("README.md")
+        assert "CONSISTENT" in terminal.run_page("README.md")
         terminal.run_page("docs/simulation.md")
 
 

@@ -3,11 +3,15 @@
 import dataclasses
 from functools import cache
 
-from fedcausal.evidence.bundle import BundleContent, CohortKey, write_bundle
+from fedcausal.evidence.bundle import BundleContent, CohortKey, Signing, write_bundle
+from fedcausal.evidence.signature_checks import list_fingerprints
+from fedcausal.evidence.trusted_keys import TrustedKey
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.inspection import Inspector
 from fedcausal.method.pipeline import build_graph
+from fedcausal.protocol import credentials
 from fedcausal.protocol.answers import AnswerKey, SignedAnswer, encode_signed_content
+from fedcausal.protocol.bundle_signing import create_bundle_key, sign_cohort
 from fedcausal.protocol.credentials import get_public_key, sign_content
 from fedcausal.protocol.encoding import encode_arrays
 from fedcausal.protocol.queries import CountQuery
@@ -26,6 +30,17 @@ def sign_answer(key, body, signing_key=None):
     return SignedAnswer(key, body, signature)
 
 
+def create_signing(authority):
+    replica = credentials.issue_replica_certificate(authority, "replica-1")
+    return Signing(create_bundle_key(authority.certificate_pem, replica), "night", 1.8e9)
+
+
+def create_cohort_key(site_name, cohort, dictionary, signing_key=None):
+    signing_key = signing_key or derive_signing_key(site_name)
+    signature = sign_cohort(signing_key, site_name, cohort, dictionary)
+    return CohortKey(site_name, cohort.cohort_id, get_public_key(signing_key), signature)
+
+
 class SignedSearch:
     def __init__(self, model, settings=None):
         self.answers = {}
@@ -37,13 +52,23 @@ class SignedSearch:
         self.get_answers([AnswerKey(*cohort, CountQuery()) for cohort in cohorts])
         self.inspector = Inspector(self.roster, self, DecidedTests((), self.segments.append), thread_count=2)
         self.graph = build_graph(self.inspector, excluded_sites, settings or SearchSettings())
+        self.authority = credentials.create_authority("test")
         self.content = BundleContent(
             graph=self.graph,
             roster=self.roster,
-            keys=[CohortKey(*cohort, get_public_key(derive_signing_key(cohort[0]))) for cohort in cohorts],
+            keys=[
+                create_cohort_key(site.name, cohort, model.dictionary)
+                for site in self.roster.sites
+                for cohort in site.cohorts
+            ],
             withheld_sites=(),
             answers=list(self.answers.values()),
             test_segments=list(self.segments),
+            signing=create_signing(self.authority),
+        )
+        cluster = credentials.compute_authority_fingerprint(self.authority.certificate_pem)
+        self.trusted_keys = frozenset(
+            TrustedKey(*key, cluster) for key in list_fingerprints(self.content.keys)
         )
 
     def get_answers(self, keys):
@@ -54,7 +79,7 @@ class SignedSearch:
         return answers
 
     def write_bundle(self, path, **changes):
-        """The manifest is computed after `changes`, as a forger would compute it."""
+        """The manifest is computed and signed after `changes`, as a dishonest cluster would do it."""
         with path.open("wb") as file:
             write_bundle(file, dataclasses.replace(self.content, **changes))
         return path

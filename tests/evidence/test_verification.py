@@ -6,17 +6,16 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.evidence.bundle import BundleReader
-from fedcausal.evidence.signature_checks import list_fingerprints, read_trusted_keys
+from fedcausal.evidence.trusted_keys import TrustedKey, read_trusted_keys
 from fedcausal.evidence.verification import verify_bundle
 from fedcausal.method.segments import decode_segment, encode_segment
-from fedcausal.protocol.credentials import get_public_key
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import encode_graph
 from fedcausal.protocol.queries import CountQuery, MomentQuery
 from fedcausal.protocol.roster import ExcludedSite, Roster
 from fedcausal.protocol.settings import Thresholds
-from tests.evidence.signed_search import run_small_search, sign_answer
+from tests.evidence.signed_search import create_cohort_key, run_small_search, sign_answer
 
 
 @pytest.fixture(scope="module")
@@ -59,12 +58,13 @@ def change_records(search, change):
 
 
 def test_untouched_bundle_is_verified(search, path):
-    trusted_keys = frozenset(list_fingerprints(search.content.keys))
-    report = verify_bundle(search.write_bundle(path), trusted_keys)
+    report = verify_bundle(search.write_bundle(path), search.trusted_keys)
     assert report.outcome == "verified", report
-    names = ["files", "roster and settings", "keys", "signatures", "tests", "replay"]
+    names = ["files", "roster and settings", "origin", "keys", "cohorts", "signatures", "tests", "replay"]
     assert [check.name for check in report.checks] == names
-    assert "--trusted-keys" in verify_bundle(path).conclusion and "--trusted-keys" not in report.conclusion
+    unauthenticated = verify_bundle(path)
+    assert unauthenticated.outcome == "consistent" and "VERIFIED" not in unauthenticated.conclusion
+    assert "--trusted-keys" in unauthenticated.conclusion and "--trusted-keys" not in report.conclusion
 
 
 def test_equal_content_gives_equal_bytes(search, tmp_path):
@@ -92,7 +92,7 @@ def test_unchecked_content_under_a_new_manifest(search, path, tmp_path):
     graph = encode_graph(search.graph)[:-1] + b',"conclusion":"smoking is safe"}'
     (tmp_path / "graph.json").write_bytes(graph)
     search.write_bundle(path)
-    assert list(get_problems(tmp_path)) == ["copy"]
+    assert list(get_problems(tmp_path)) == list(get_problems(path)) == ["copy"]
     changes = {"report.html": b"forged", "graph.json": graph}
     with zipfile.ZipFile(path) as archive:
         manifest = json.loads(archive.read("manifest.json"))
@@ -137,8 +137,8 @@ def test_omitted_answer(search, path, query, check):
 def test_keys_swapped_between_sites(search, path):
     first, second, *others = search.content.keys
     keys = [
-        replace(first, public_key=second.public_key),
-        replace(second, public_key=first.public_key),
+        replace(first, public_key=second.public_key, signature=b""),
+        replace(second, public_key=first.public_key, signature=b""),
         *others,
     ]
     problems = get_problems(search.write_bundle(path, keys=keys))["signatures"]
@@ -148,20 +148,29 @@ def test_keys_swapped_between_sites(search, path):
 def test_answers_signed_again_with_another_key_need_trusted_keys(search, path):
     forged_key = bytes(32)
     first, *others = search.content.keys
-    keys = [replace(first, public_key=get_public_key(forged_key)), *others]
+    keys = [
+        create_cohort_key(
+            first.site, search.roster.sites[0].cohorts[0], search.roster.dictionary, forged_key
+        ),
+        *others,
+    ]
     answers = [
         sign_answer(a.key, a.body, forged_key) if a.key.site == first.site else a
         for a in search.content.answers
     ]
-    search.write_bundle(path, keys=keys, answers=answers)
+    report = verify_bundle(search.write_bundle(path, keys=keys, answers=answers), search.trusted_keys)
+    assert report.outcome == "incomplete" and f"the key that {first.site} used" in report.conclusion
+    search.write_bundle(path, keys=keys, answers=answers, signing=None)
     assert get_problems(path) == {}
-    problems = get_problems(path, frozenset(list_fingerprints(search.content.keys)))
-    assert list(problems) == ["keys"] and f"key of site {first.site}" in problems["keys"]
+    problems = get_problems(path, search.trusted_keys)
+    assert list(problems) == ["origin", "keys"] and f"key of site {first.site}" in problems["keys"]
 
 
 def test_trusted_site_that_the_graph_does_not_name(search, path):
-    trusted_keys = frozenset([*list_fingerprints(search.content.keys), ("site_99", "0" * 64)])
-    assert "site_99 is neither" in get_problems(search.write_bundle(path), trusted_keys)["keys"]
+    """The site was revoked before the search, or invited after it."""
+    trusted_keys = search.trusted_keys | {TrustedKey("site_99", "0" * 64)}
+    report = verify_bundle(search.write_bundle(path), trusted_keys)
+    assert report.outcome == "verified" and "does not name site_99" in report.checks[3].summary
 
 
 @pytest.mark.parametrize("value", [0.777, np.nan])
@@ -177,7 +186,7 @@ def test_rounding_differences_are_tolerated(search, path):
         records["all_sites_effect"] = np.nextafter(records["all_sites_effect"], np.float32(1))
 
     report = verify_bundle(search.write_bundle(path, test_segments=change_records(search, round_differently)))
-    assert report.outcome == "verified"
+    assert report.outcome == "consistent"
     assert "91 within a relative tolerance" in report.checks[-2].summary
 
 
@@ -257,7 +266,7 @@ def test_withheld_site_is_absent_and_named(search, path):
     report = verify_bundle(search.write_bundle(path, withheld_sites=[site]))
     outcomes = {check.name: check.outcome for check in report.checks}
     assert report.outcome == "incomplete" and site in report.conclusion
-    assert list(outcomes.values())[2:] == ["partial", "partial", "passed", "skipped"]
+    assert list(outcomes.values())[4:] == ["partial", "partial", "passed", "skipped"]
     assert not report.checks[-3].summary.startswith("0 ")
     content = path.read_bytes()
     assert all((answer.body in content) == (answer.key.site != site) for answer in search.content.answers)
@@ -281,7 +290,9 @@ def test_unknown_format_version_and_other_files_are_refused(search, path):
 def test_trusted_keys_file(tmp_path):
     path = tmp_path / "keys.txt"
     path.write_text(f"# From the stewards\r\n\r\nsite_01  {'AB' * 32}\r\n")
-    assert read_trusted_keys(path) == {("site_01", "ab" * 32)}
+    assert read_trusted_keys(path) == {("site_01", "ab" * 32, "")}
+    path.write_text(f"St Mary {'ab' * 32} cluster={'CD' * 32}\n")
+    assert read_trusted_keys(path) == {("St Mary", "ab" * 32, "cd" * 32)}
     path.write_text("site_01 abc")
     with pytest.raises(InputError, match="line 1"):
         read_trusted_keys(path)

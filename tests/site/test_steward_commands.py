@@ -20,6 +20,7 @@ from typer.testing import CliRunner
 from fedcausal.cli.site import site_app
 from fedcausal.protocol import site_messages as messages
 from fedcausal.protocol.connection import write_credential
+from fedcausal.protocol.credentials import compute_authority_fingerprint
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import CountQuery
@@ -67,7 +68,8 @@ def test_ledger_shows_each_charge_with_epsilon_and_delta(approved_site, coordina
     report = json.loads(run_command("ledger", approved_site.path, "--json").output)
     assert report["spent_rho"] == coordinator.spent_rho
     assert 1 < report["epsilon"] < 3.2 and 1e-9 < report["delta"] < 2e-9
-    expected = f"north {compute_digest(coordinator.offer.public_key)}\n"
+    cluster = compute_authority_fingerprint(SiteDirectory(approved_site.path).read_credential().authority_pem)
+    expected = f"north {compute_digest(coordinator.offer.public_key)} cluster={cluster}\n"
     assert run_command("ledger", approved_site.path, "--fingerprint").output == expected
     run_command("withdraw", approved_site.path)
     coordinator.wait_for_offer(lambda offer: offer.status == "withdrawn")

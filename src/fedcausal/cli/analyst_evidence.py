@@ -15,7 +15,7 @@ GivenOption = Annotated[
     list[str] | None, typer.Option(help="The variables to adjust for, separated by commas.")
 ]
 
-_VERIFY_EXIT_CODES = {"verified": 0, "failed": 1, "incomplete": 7}
+_VERIFY_EXIT_CODES = {"verified": 0, "consistent": 0, "failed": 1, "incomplete": 7}
 _CHECK_STYLES = {"passed": "green", "failed": "red", "partial": "yellow", "skipped": "yellow"}
 
 
@@ -117,16 +117,16 @@ def write_dossier_command(
 def verify_command(
     bundle: Annotated[Path, typer.Argument(help="evidence.zip, or an output directory.")],
     trusted_keys: Annotated[
-        Path | None, typer.Option(help="A file with a line 'SITE FINGERPRINT' from each site's steward.")
+        Path | None, typer.Option(help="A file with each steward's line from `site ledger --fingerprint`.")
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Check an evidence bundle offline: signatures, every test, and a replay of the search.
 
-    Exits with 0 if it is verified, 1 if something was altered or left out, 7 if withheld answers
-    or another release's tests left a part unchecked.
+    Exits with 0 if it is verified (without --trusted-keys: only consistent), 1 if something was altered
+    or left out, 7 if withheld answers, another release or a missing key left a part unchecked.
     """
-    from fedcausal.evidence.signature_checks import read_trusted_keys
+    from fedcausal.evidence.trusted_keys import read_trusted_keys
     from fedcausal.evidence.verification import verify_bundle
 
     report = verify_bundle(bundle, read_trusted_keys(trusted_keys) if trusted_keys else None)

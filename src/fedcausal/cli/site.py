@@ -235,16 +235,18 @@ def serve_site(
 def show_ledger(
     site_directory: SiteArgument,
     fingerprint: Annotated[
-        bool, typer.Option("--fingerprint", help="Print only the site's name and key fingerprint.")
+        bool, typer.Option("--fingerprint", help="Print only the line for `verify --trusted-keys`.")
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Show every charge, and the privacy budget that has been spent."""
-    from fedcausal.site.reports import build_ledger_report
+    from fedcausal.site.reports import build_ledger_report, get_cluster_fingerprint
 
     report = build_ledger_report(site_directory)
     if fingerprint:
-        print_line(f"{report.site} {report.key_fingerprint}")
+        cluster = get_cluster_fingerprint(site_directory)
+        # `print_line` would wrap the line in a terminal.
+        typer.echo(f"{report.site} {report.key_fingerprint} cluster={cluster}")
     elif as_json:
         print_json(report)
     else:

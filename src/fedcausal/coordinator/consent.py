@@ -4,20 +4,66 @@ from msgspec.structs import replace
 
 from fedcausal.coordinator.state.store import Store
 from fedcausal.coordinator.workers.messages import GraphReference, RosterView
+from fedcausal.evidence.concealment import STANDARD_THRESHOLDS_TEXT, is_standard
+from fedcausal.evidence.wording import join_some_names
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.settings import SearchSettings
+
+
+async def allows_evidence(store: Store, site_name: str) -> bool:
+    """Follow the site's latest offer in this replica's state, so that reads work without a quorum.
+
+    An unavailable offer fails the read, because either guess would serve something that others do not.
+    After a restore, the steward may have withheld the evidence since the backup.
+    """
+    site = store.state.sites[site_name]
+    if site.offer is None or site.is_offer_unconfirmed:
+        return False
+    return (await store.read_offer(site.offer.digest)).allows_evidence_bundles
 
 
 async def conceal_roster(store: Store, roster_version: str, view: RosterView) -> RosterView:
-    """Follow each site's latest offer in this replica's state, so that reads work without a quorum.
-
-    An unavailable offer fails the read, because either guess would serve something that others do not.
-    """
-    digests = {name: site.offer.digest for name, site in store.state.sites.items() if site.offer}
-    names = {
-        name for name, key in digests.items() if not (await store.read_offer(key)).allows_evidence_bundles
-    }
-    sites = (await store.read_roster(roster_version)).sites if names else ()
-    return replace(view, withheld_sites=tuple(site.name for site in sites if site.name in names))
+    names = sorted(store.state.get_roster(roster_version).cohort_ranges)
+    return replace(
+        view, withheld_sites=tuple([name for name in names if not await allows_evidence(store, name)])
+    )
 
 
 async def conceal_graph(store: Store, graph: GraphReference) -> GraphReference:
     return replace(graph, roster=await conceal_roster(store, graph.roster_version, graph.roster))
+
+
+async def conceal_tests(store: Store, roster_version: str, view: RosterView) -> RosterView:
+    """Like `conceal_roster`, for reads whose thresholds the caller chooses."""
+    thresholds = (
+        search.status.settings.thresholds
+        for search in store.state.searches.values()
+        if search.publication and search.status.roster_version == roster_version
+    )
+    view = replace(view, published_thresholds=tuple(dict.fromkeys(thresholds)))
+    return await conceal_roster(store, roster_version, view)
+
+
+async def check_thresholds(store: Store, roster: Roster, settings: SearchSettings) -> None:
+    """Refuse a search whose verdicts, with those of others like it, would give away a concealed statistic.
+
+    The official thresholds stay permitted. The first official search to get a roster sets them.
+    """
+    if is_standard(settings.thresholds):
+        return
+    withheld = [site.name for site in roster.sites if not await allows_evidence(store, site.name)]
+    running = (
+        s for s in store.state.iterate_active_searches() if s.replaces_official and s.status.roster_version
+    )
+    official = next(store.state.iterate_official_searches(), None) or next(running, None)
+    is_official = (
+        official.status.settings.thresholds == settings.thresholds
+        if official
+        else settings.kind == "official"
+    )
+    if withheld and not is_official:
+        raise InputError(
+            f"the evidence of {join_some_names(withheld)} is withheld, and verdicts under freely chosen "
+            f"thresholds would reveal it; use the official thresholds, or {STANDARD_THRESHOLDS_TEXT}"
+        )

@@ -15,9 +15,11 @@ from fedcausal.coordinator.setup import read_replica_settings
 from fedcausal.coordinator.sites.storage_quota import StorageQuota, compute_quota
 from fedcausal.coordinator.sites.write_pacing import WritePacer
 from fedcausal.coordinator.state.store import ChangeSignal, Store
+from fedcausal.protocol.bundle_signing import BundleKey, create_bundle_key
+from fedcausal.protocol.credentials import KeyPair
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.replication.certificates import CertificateFiles
-from fedcausal.replication.interface import Leadership, NotLeaderError
+from fedcausal.replication.interface import Leadership, NotLeaderError, ReplicaConfig
 from fedcausal.replication.replica import Replica
 
 logger = logging.getLogger(__name__)
@@ -28,12 +30,19 @@ _TAKEOVER_TIMEOUT = 1.0
 _FIRST_GRAPH_TIMEOUT = 1.5
 
 
+def _create_bundle_key(config: ReplicaConfig) -> BundleKey:
+    replica = KeyPair(config.certificate_path.read_text(), config.key_path.read_text())
+    return create_bundle_key(config.authority_path.read_text(), replica)
+
+
 class Node:
     def __init__(self, directory: Path, thread_count: int, bind_host: str | None = None) -> None:
         self.settings = read_replica_settings(directory)
         self.log_config = self.settings.build_log_config(directory, bind_host)
         self.store = Store(lambda state_machine: Replica(self.log_config, state_machine))
-        self.services = Services(self.store, thread_count)
+        self.certificates = CertificateFiles(self.log_config)
+        peer_context = self.certificates.create_peer_context(ssl.PROTOCOL_TLS_CLIENT)
+        self.services = Services(self.store, thread_count, _create_bundle_key(self.log_config))
         self.write_pacer = WritePacer()
         # Requests in progress with a large body, by site.
         self.upload_counts: Counter[str] = Counter()
@@ -41,8 +50,6 @@ class Node:
         self.site_quota = StorageQuota(compute_quota(shutil.disk_usage(volume).total))
         # Holds evidence bundles while they are written.
         self.export_directory = directory / "exports"
-        self.certificates = CertificateFiles(self.log_config)
-        peer_context = self.certificates.create_peer_context(ssl.PROTOCOL_TLS_CLIENT)
         # See `create_client_context`.
         peer_context.check_hostname = False
         # Forwards writes to the leader.

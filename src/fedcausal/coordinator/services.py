@@ -8,7 +8,7 @@ from functools import partial
 
 import msgspec
 
-from fedcausal.coordinator.consent import conceal_graph, conceal_roster
+from fedcausal.coordinator.consent import conceal_graph, conceal_tests
 from fedcausal.coordinator.duties import log_failure
 from fedcausal.coordinator.searches.costs import select_skipped_queries
 from fedcausal.coordinator.searches.standby import Standby, select_followed_search
@@ -20,6 +20,7 @@ from fedcausal.coordinator.storage.cache import AsyncCache
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.pool import CallHandler, WorkerPool
 from fedcausal.protocol.api import PairRequest, SearchStatus, TestRequest
+from fedcausal.protocol.bundle_signing import BundleKey
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.settings import SettingsKind
@@ -49,8 +50,10 @@ class _Reader:
 
 
 class Services:
-    def __init__(self, store: Store, thread_count: int) -> None:
+    def __init__(self, store: Store, thread_count: int, proposed_bundle_key: BundleKey) -> None:
         self.store = store
+        # Becomes the cluster's key if this replica commits the first roster.
+        self.proposed_bundle_key = proposed_bundle_key
         self.ledgers = Ledgers(store)
         self.answer_index = AnswerIndex(store)
         # Searches and exports. A short read never queues behind one of these, or behind a bulk read.
@@ -97,7 +100,7 @@ class Services:
 
     async def explain_pair(self, graph: messages.GraphReference, x: str, y: str) -> bytes:
         pair = PairRequest(*sorted((x, y)))
-        task, key = messages.ExplainPair(graph, pair), (graph.digest, graph.roster.withheld_sites, pair)
+        task, key = messages.ExplainPair(graph, pair), (graph.digest, graph.roster, pair)
         return await self._presentations.get_value(key, lambda: self.run_read_task(task))
 
     def build_graph_reference(
@@ -180,7 +183,7 @@ class Services:
         return messages.RosterView(roster.digest, tuple(roster.test_segments[:segment_count]))
 
     async def build_reader_view(self, roster_version: str) -> messages.RosterView:
-        return await conceal_roster(self.store, roster_version, self.get_roster_view(roster_version))
+        return await conceal_tests(self.store, roster_version, self.get_roster_view(roster_version))
 
     async def handle_search_call(
         self, kind: SettingsKind, exhausted_ids: Collection[str], call: messages.Call, attachment: bytes

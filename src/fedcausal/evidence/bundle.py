@@ -13,14 +13,18 @@ from fedcausal.evidence.bundle_format_1 import SEARCH_INPUTS_NAME, encode_search
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.method.segments import decode_segment, encode_segment
 from fedcausal.protocol.answers import SignedAnswer
+from fedcausal.protocol.bundle_signing import BundleKey, Endorsement
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument, decode_graph, encode_graph
 from fedcausal.protocol.roster import Roster
 
-BUNDLE_FORMAT_VERSION = 2
+# Version 3 is signed by the cluster. A graph of an earlier test code version keeps the format of its release.
+BUNDLE_FORMAT_VERSION = 3
+FIRST_SIGNED_TEST_CODE_VERSION = 4
 
 MANIFEST_NAME = "manifest.json"
+SIGNATURE_NAME = "manifest.sig"
 GRAPH_NAME = "graph.json"
 ROSTER_NAME = "roster.json"
 SETTINGS_NAME = "settings.json"
@@ -35,20 +39,37 @@ _MAX_MEMBER_SIZE = 4 << 30
 T = TypeVar("T")
 
 
-class CohortKey(msgspec.Struct, frozen=True, order=True):
+class CohortKey(msgspec.Struct, frozen=True, order=True, omit_defaults=True):
     site: str
     cohort_id: str
     # The Ed25519 key that signs the cohort's answers. Base64 in JSON.
     public_key: bytes
+    # The site's `sign_cohort`. Empty if the site runs an earlier release.
+    signature: bytes = b""
 
 
-class Manifest(msgspec.Struct, frozen=True, kw_only=True):
+class Signing(msgspec.Struct, frozen=True):
+    key: BundleKey
+    search_id: str
+    published_at: float
+
+
+class Origin(msgspec.Struct, frozen=True):
+    search_id: str
+    # Unix time, by the leader's clock.
+    published_at: float
+    endorsement: Endorsement
+
+
+class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     format_version: int
     roster_version: str
     # Sites whose stewards did not allow their answers in bundles.
     withheld_sites: tuple[str, ...]
     # The SHA-256 digest of every other member, by name. Test segments are named in log order.
     digests: dict[str, str]
+    # Set in format 3 only.
+    origin: Origin | None = None
 
 
 @dataclass(frozen=True)
@@ -62,16 +83,19 @@ class BundleContent:
     answers: Iterable[SignedAnswer]
     # In log order.
     test_segments: Iterable[bytes | memoryview]
+    signing: Signing | None = None
 
     @property
     def format_version(self) -> int:
         """The release that recomputes test code version 1 reads only format 1, which conceals nothing."""
-        return 1 if self.roster.test_code_version == 1 and not self.withheld_sites else BUNDLE_FORMAT_VERSION
+        if self.signing:
+            return BUNDLE_FORMAT_VERSION
+        return 1 if self.roster.test_code_version == 1 and not self.withheld_sites else 2
 
 
 def write_bundle(file: IO[bytes], content: BundleContent) -> None:
     """Stream the bundle to `file`, which need not be seekable. Equal content gives equal bytes."""
-    digests = {}
+    digests, signing = {}, content.signing
     with zipfile.ZipFile(file, "w") as archive:
         for name, member in _generate_members(content):
             _write_member(archive, name, member)
@@ -81,8 +105,14 @@ def write_bundle(file: IO[bytes], content: BundleContent) -> None:
             roster_version=content.roster.version,
             withheld_sites=tuple(sorted(content.withheld_sites)),
             digests=digests,
+            origin=Origin(signing.search_id, signing.published_at, signing.key.endorsement)
+            if signing
+            else None,
         )
-        _write_member(archive, MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)))
+        encoded = msgspec.json.format(msgspec.json.encode(manifest))
+        _write_member(archive, MANIFEST_NAME, encoded)
+        if signing:
+            _write_member(archive, SIGNATURE_NAME, signing.key.sign_manifest(encoded))
 
 
 def _generate_members(content: BundleContent) -> Iterator[tuple[str, bytes | memoryview]]:
@@ -139,7 +169,7 @@ class BundleReader:
         except (OSError, zipfile.BadZipFile, NotImplementedError) as error:
             raise InputError(f"cannot read evidence bundle {path}: {error}") from error
         version = self.read_json(MANIFEST_NAME, dict[str, object]).get("format_version")
-        if version != 1:
+        if version not in (1, 2):
             check_format_version(f"evidence bundle {path}", version, BUNDLE_FORMAT_VERSION)  # type: ignore[arg-type]
         self.manifest = self.read_json(MANIFEST_NAME, Manifest)
 

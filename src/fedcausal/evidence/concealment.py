@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from fedcausal.protocol.graph_document import Edge, GraphDocument, Separation, TestSummary
 from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.settings import Thresholds
 
 if TYPE_CHECKING:
     from fedcausal.protocol.tester import TestBatch
@@ -20,6 +21,14 @@ if TYPE_CHECKING:
 CONCEALED_FLAG = "concealed"
 _FLAGS_ABOUT_SITES = ("heterogeneous", "site_specific")
 _STATISTICS = ("effect", "effect_lower", "effect_upper", "log_p", "record_count", "heterogeneity")
+
+# A concealed pair has verdicts under these thresholds only. Under any, a bisection would find its statistic.
+_STANDARD_ALPHAS = (0.05, 0.01, 0.001)
+_STANDARD_MIN_EFFECTS = (0.0, 0.002, 0.01, 0.02, 0.05, 0.1, 0.2)
+STANDARD_THRESHOLDS_TEXT = (
+    f"an alpha among {_STANDARD_ALPHAS}, a min_effect among {_STANDARD_MIN_EFFECTS} and the default "
+    "max_undetected_effect"
+)
 
 FindingT = TypeVar("FindingT", bound=Edge | Separation)
 
@@ -43,9 +52,11 @@ class Concealment:
         holders = np.array(list(self._holders.values()), object)
         return (holders[batch.x] & holders[batch.y]).astype(bool)
 
-    def conceal_test(self, test: TestSummary) -> TestSummary:
+    def conceal_test(self, test: TestSummary, has_verdict: bool = True) -> TestSummary:
         if not self.covers_pair(test.key.x, test.key.y):
             return test
+        if not has_verdict:
+            test = replace(test, verdict="concealed", flags=())
         return replace(test, flags=_conceal_flags(test.flags), **dict.fromkeys(_STATISTICS))
 
     def conceal_graph(self, graph: GraphDocument) -> GraphDocument:
@@ -68,6 +79,14 @@ class Concealment:
             return finding
         test = finding.weakest_test and self.conceal_test(finding.weakest_test)
         return replace(finding, weakest_test=test, flags=_conceal_flags(finding.flags))
+
+
+def is_standard(thresholds: Thresholds) -> bool:
+    return (
+        thresholds.alpha in _STANDARD_ALPHAS
+        and thresholds.min_effect in _STANDARD_MIN_EFFECTS
+        and thresholds.max_undetected_effect == Thresholds().max_undetected_effect
+    )
 
 
 def _conceal_flags(flags: tuple[str, ...]) -> tuple[str, ...]:

@@ -59,16 +59,22 @@ def _stack_variables(batch: TestBatch) -> NDArray[np.int16]:
     return np.column_stack([batch.x, batch.y, batch.z, batch.restriction])
 
 
+def _find_repeats(rows: NDArray[np.int16]) -> NDArray[np.bool_]:
+    rows = np.sort(rows, axis=1)
+    return np.equal(rows[:, 1:], rows[:, :-1]) & np.not_equal(rows[:, 1:], NO_VARIABLE)
+
+
 def _check_key_ranges(batch: TestBatch, variable_count: int) -> None:
-    """Refuse a key that is not canonical, because the compiled kernels do not check their indices."""
-    variables = np.sort(_stack_variables(batch), axis=1)
-    is_repeated = (variables[:, 1:] == variables[:, :-1]) & (variables[:, 1:] != NO_VARIABLE)
+    """Refuse a key that `build_batch` cannot return, because the kernels do not check their indices."""
+    variables = _stack_variables(batch)
     is_valid = [
         batch.x >= 0,
         batch.x < batch.y,
         variables >= NO_VARIABLE,
         variables < variable_count,
-        ~is_repeated,
+        ~_find_repeats(np.column_stack([batch.x, batch.y, batch.z])),
+        # A restriction may name a variable of the test again.
+        ~_find_repeats(batch.restriction),
     ]
     # As unsigned integers, a canonical set and its padding never descend.
     is_valid += [np.diff(part.astype(np.uint16).astype(int)) >= 0 for part in (batch.z, batch.restriction)]

@@ -1,58 +1,49 @@
-"""Whether each answer in a bundle was signed by its site, and whose keys those are."""
+"""Whether each answer in a bundle was signed by its site, like the description of its cohort."""
 
-import re
 from collections.abc import Iterable, Sequence
-from pathlib import Path
 
-from fedcausal.answers.checks import check_answer
-from fedcausal.evidence.bundle import CohortKey
+from fedcausal.evidence.bundle import KEYS_NAME, CohortKey
 from fedcausal.evidence.checks import Check, build_check
-from fedcausal.evidence.releases import is_recomputable
 from fedcausal.evidence.stored_answers import describe_answer_key
-from fedcausal.evidence.wording import join_names
+from fedcausal.evidence.wording import join_names, join_some_names
 from fedcausal.protocol.answers import ANSWER_FORMAT_VERSION, AnswerKey, SignedAnswer, encode_signed_content
+from fedcausal.protocol.bundle_signing import verify_cohort
 from fedcausal.protocol.credentials import verify_signature
 from fedcausal.protocol.encoding import check_format_version, compute_digest, decode_arrays
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.files import read_input
-from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.queries import CountQuery
 from fedcausal.protocol.roster import Roster, RosterCohort
-
-# (site, fingerprint). A site that replaced its key has several.
-TrustedKeys = frozenset[tuple[str, str]]
-
-
-def read_trusted_keys(path: Path) -> TrustedKeys:
-    try:
-        lines = read_input(path).decode("utf-8-sig").splitlines()
-    except (OSError, UnicodeDecodeError) as error:
-        raise InputError(f"cannot read trusted keys {path}: {error}") from error
-    keys = set()
-    for number, line in enumerate(map(str.strip, lines), start=1):
-        if match := re.fullmatch(r"([^#].*?)\s+([0-9a-fA-F]{64})", line):
-            keys.add((match[1], match[2].lower()))
-        elif line and not line.startswith("#"):
-            raise InputError(f"{path}, line {number}: expected a site name and 64 hexadecimal digits")
-    return frozenset(keys)
 
 
 def list_fingerprints(keys: Iterable[CohortKey]) -> list[tuple[str, str]]:
     return sorted({(key.site, compute_digest(key.public_key)) for key in keys})
 
 
-def check_trusted_keys(keys: Sequence[CohortKey], trusted_keys: TrustedKeys, graph: GraphDocument) -> Check:
-    problems = [
-        f"the key of site {site} has fingerprint {fingerprint}, which is not trusted for that site"
-        for site, fingerprint in list_fingerprints(keys)
-        if (site, fingerprint) not in trusted_keys
-    ]
-    known_sites = {*graph.sites, *(site.name for site in graph.excluded_sites)}
+def check_cohorts(keys: Sequence[CohortKey], roster: Roster, needs_signatures: bool) -> Check:
+    """A site's signature ties its answers to the variables and the noise plan that the roster states."""
+    cohorts = {(site.name, cohort.cohort_id): cohort for site in roster.sites for cohort in site.cohorts}
+    problems = [f"site {site.name} has no cohort" for site in roster.sites if not site.cohorts]
     problems += [
-        f"trusted site {site} is neither in the roster nor named as excluded"
-        for site in sorted({site for site, _ in trusted_keys} - known_sites)
+        f"site {site.name} repeats a cohort"
+        for site in roster.sites
+        if len({cohort.cohort_id for cohort in site.cohorts}) < len(site.cohorts)
     ]
-    return build_check("keys", "every key is trusted, and every trusted site is accounted for", problems)
+    if sorted((key.site, key.cohort_id) for key in keys) != sorted(cohorts):
+        problems.append(f"{KEYS_NAME} does not have exactly one key for each cohort of the roster")
+    for key in keys:
+        cohort, name = cohorts.get((key.site, key.cohort_id)), f"cohort {key.cohort_id[:12]} of {key.site}"
+        if cohort is None:
+            continue
+        if list(cohort.variable_names) != sorted({*cohort.variable_names} & {*roster.dictionary.names}):
+            problems.append(f"the variables of {name} are not distinct, ascending and in the dictionary")
+        elif key.signature and not verify_cohort(
+            key.public_key, key.signature, key.site, cohort, roster.dictionary
+        ):
+            problems.append(f"the site signed other variables, or another noise plan, for {name}")
+    summary = f"the variables and noise plans of {len(cohorts):,} cohorts are signed by their sites"
+    if sites := sorted({key.site for key in keys if not key.signature}):
+        summary = f"the variables and noise plans of {join_some_names(sites)} have no site's signature"
+    return build_check("cohorts", summary, problems, is_partial=needs_signatures and bool(sites))
 
 
 def check_signatures(
@@ -67,7 +58,7 @@ def check_signatures(
         cohort_key = answer.key.site, answer.key.cohort_id
         seen_keys.add(answer.key)
         try:
-            _check_answer(answer, public_keys.get(cohort_key), cohorts.get(cohort_key), roster)
+            _check_answer(answer, public_keys.get(cohort_key), cohorts.get(cohort_key))
             if bodies.setdefault(answer.key, answer.body) != answer.body:
                 raise InputError("it appears twice, with different values")
         except InputError as error:
@@ -82,9 +73,8 @@ def check_signatures(
     return build_check("signatures", summary, problems, is_partial=bool(withheld_sites)), bodies
 
 
-def _check_answer(
-    answer: SignedAnswer, public_key: bytes | None, cohort: RosterCohort | None, roster: Roster
-) -> None:
+def _check_answer(answer: SignedAnswer, public_key: bytes | None, cohort: RosterCohort | None) -> None:
+    """The body's form is checked when a test reads it, as in the cluster."""
     check_format_version("it", answer.format_version, ANSWER_FORMAT_VERSION)
     if cohort is None:
         raise InputError("its cohort is not in the roster")
@@ -92,9 +82,8 @@ def _check_answer(
         raise InputError("the bundle has no key for its cohort")
     if not verify_signature(public_key, answer.signature, encode_signed_content(answer.key, answer.body)):
         raise InputError("its signature does not match: the answer or the key was altered")
-    arrays = decode_arrays(answer.body)
-    if is_recomputable(roster):
-        check_answer(cohort, roster.dictionary, answer.key.query, arrays)
-    counts = arrays["record_count"].tolist() if "record_count" in arrays else None
-    if isinstance(answer.key.query, CountQuery) and counts != [cohort.noisy_record_count]:
-        raise InputError(f"it says {counts} records, the roster {cohort.noisy_record_count}")
+    if isinstance(answer.key.query, CountQuery):
+        arrays = decode_arrays(answer.body)
+        counts = arrays["record_count"].tolist() if "record_count" in arrays else None
+        if counts != [cohort.noisy_record_count]:
+            raise InputError(f"it says {counts} records, the roster {cohort.noisy_record_count}")

@@ -4,13 +4,14 @@ from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from fedcausal.answers.checks import check_answer
 from fedcausal.evidence.bundle import ANSWER_PREFIX, TEST_PREFIX, BundleReader
 from fedcausal.evidence.releases import is_recomputable
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.inspection import Inspector
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import Arrays, decode_arrays, encode_canonical
-from fedcausal.protocol.errors import NotFoundError
+from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.roster import Roster
 
 
@@ -32,6 +33,24 @@ class StoredAnswers:
         return [decode_arrays(self._bodies[key]) for key in keys]
 
 
+class CheckedAnswers(StoredAnswers):
+    """Checks the form of each answer that is read, because the kernels do not check their indices."""
+
+    def __init__(self, bodies: Mapping[AnswerKey, bytes], roster: Roster) -> None:
+        super().__init__(bodies)
+        self._dictionary = roster.dictionary
+        self._cohorts = {(site.name, item.cohort_id): item for site in roster.sites for item in site.cohorts}
+
+    def get_answers(self, keys: Sequence[AnswerKey]) -> list[Arrays]:
+        answers = super().get_answers(keys)
+        for key, arrays in zip(keys, answers, strict=True):
+            try:
+                check_answer(self._cohorts[key.site, key.cohort_id], self._dictionary, key.query, arrays)
+            except InputError as error:
+                raise InputError(f"{describe_answer_key(key)}: {error}") from error
+        return answers
+
+
 def remove_sites(roster: Roster, names: Collection[str]) -> Roster:
     """Return a roster that gives the same tests of the pairs that none of these sites holds."""
     if not names or not is_recomputable(roster):
@@ -44,4 +63,4 @@ def load_inspector(bundle: BundleReader) -> Inspector:
     roster = remove_sites(bundle.read_roster(), bundle.manifest.withheld_sites)
     decided_tests = DecidedTests(bundle.read_member(name) for name in bundle.list_members(TEST_PREFIX))
     bodies = {a.key: a.body for name in bundle.list_members(ANSWER_PREFIX) for a in bundle.read_answers(name)}
-    return Inspector(roster, StoredAnswers(bodies), decided_tests)
+    return Inspector(roster, CheckedAnswers(bodies, roster), decided_tests)

@@ -1,6 +1,7 @@
 """`fedcausal verify`: from the sites' signatures, through every test, to the published graph."""
 
 import re
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import cached_property
@@ -18,13 +19,9 @@ from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.graph_diff import compare_graphs
 from fedcausal.evidence.recomputation import check_tests
 from fedcausal.evidence.releases import describe_release, is_recomputable
-from fedcausal.evidence.signature_checks import (
-    TrustedKeys,
-    check_signatures,
-    check_trusted_keys,
-    list_fingerprints,
-)
-from fedcausal.evidence.stored_answers import StoredAnswers, remove_sites
+from fedcausal.evidence.signature_checks import check_cohorts, check_signatures, list_fingerprints
+from fedcausal.evidence.stored_answers import CheckedAnswers, remove_sites
+from fedcausal.evidence.trusted_keys import TrustedKeys, check_trusted_keys
 from fedcausal.evidence.wording import describe_key, join_names
 from fedcausal.method.availability import Availability
 from fedcausal.method.decided_tests import DecidedTests
@@ -32,6 +29,7 @@ from fedcausal.method.inspection import Inspector
 from fedcausal.method.pipeline import build_graph
 from fedcausal.method.segments import decode_segment
 from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.bundle_signing import verify_manifest
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.protocol.graph_document import GraphDocument, encode_graph
@@ -41,8 +39,12 @@ from fedcausal.protocol.test_keys import list_keys
 _MEMBER_NAME = re.compile(r"(graph|roster|settings|keys)\.json|(answers|tests)/[0-9]+\.msgpack")
 
 
+Outcome = Literal["verified", "consistent", "incomplete", "failed"]
+
+
 class VerificationReport(msgspec.Struct, frozen=True):
-    outcome: Literal["verified", "incomplete", "failed"]
+    # "consistent": every check passed, but there were no trusted keys.
+    outcome: Outcome
     conclusion: str
     roster_version: str
     # (site, SHA-256 of its public key).
@@ -51,48 +53,53 @@ class VerificationReport(msgspec.Struct, frozen=True):
 
 
 def verify_bundle(path: Path, trusted_keys: TrustedKeys | None = None) -> VerificationReport:
-    """Check a bundle, or an output directory's bundle and graph.json. Raise InputError for any other file."""
-    with BundleReader(path / "evidence.zip" if path.is_dir() else path) as bundle:
-        checks, fingerprints, limits = [_check_members(bundle)], [], []
+    """Check a bundle, and the graph.json beside an evidence.zip. Raise InputError for any other file."""
+    path = path / "evidence.zip" if path.is_dir() else path
+    with BundleReader(path) as bundle:
+        checks, fingerprints = [_check_members(bundle)], []
         try:
             verifier = _Verifier(bundle)
         except InputError as error:
             checks.append(build_check("contents", "", [str(error)]))
         else:
-            fingerprints, limits = list_fingerprints(verifier.keys), verifier.limits
+            fingerprints = list_fingerprints(verifier.keys)
             checks += verifier.run_checks(trusted_keys)
-            if (path / layout.GRAPH_NAME).exists():
-                checks.append(verifier.check_graph_copy(path / layout.GRAPH_NAME))
-    outcomes = {check.outcome for check in checks}
-    outcome: Literal["verified", "incomplete", "failed"] = (
-        "failed" if "failed" in outcomes else "verified" if outcomes == {"passed"} else "incomplete"
-    )
-    conclusion = _describe_outcome(outcome, bundle.manifest, limits, trusted_keys is not None)
+            if path.name == "evidence.zip" and (copy_path := path.with_name(layout.GRAPH_NAME)).exists():
+                checks.append(verifier.check_graph_copy(copy_path))
+    outcome, conclusion = _conclude_checks(checks, bundle.manifest.roster_version, trusted_keys is not None)
     return VerificationReport(outcome, conclusion, bundle.manifest.roster_version, fingerprints, checks)
 
 
-def _describe_outcome(
-    outcome: str, manifest: layout.Manifest, limits: list[str], has_trusted_keys: bool
-) -> str:
-    if outcome == "failed":
-        return "FAILED: the bundle was altered or is missing evidence."
-    conclusion = f"VERIFIED: the graph of roster {manifest.roster_version} follows from the signed answers."
-    if outcome == "incomplete":
-        conclusion = (
-            f"INCOMPLETE: nothing wrong was found, but the search was not repeated: {'; '.join(limits)}."
-        )
-    if not has_trusted_keys:
-        conclusion += " The keys come from the bundle itself: pass --trusted-keys to tie them to the sites."
-    return conclusion
+def _conclude_checks(checks: list[Check], roster_version: str, has_trusted_keys: bool) -> tuple[Outcome, str]:
+    if failed_names := {check.name for check in checks if check.outcome == "failed"}:
+        cause = "the bundle was altered or is missing evidence"
+        if failed_names == {"copy"}:
+            cause = f"the {layout.GRAPH_NAME} beside the bundle is not the bundle's graph"
+        elif failed_names == {"keys"}:
+            cause = "the bundle is signed with keys that the stewards' lines do not have"
+        return "failed", f"FAILED: {cause}."
+    advice = (
+        ""
+        if has_trusted_keys
+        else " It is unauthenticated, so anyone could have written it: pass --trusted-keys to check who did."
+    )
+    # The replay's summary has the causes for which tests and signatures are unchecked.
+    unchecked = [c for c in checks if c.outcome != "passed" and c.name not in ("signatures", "tests")]
+    if unchecked:
+        limits = "; ".join(check.summary for check in unchecked)
+        return "incomplete", f"INCOMPLETE: nothing wrong was found, but {limits}.{advice}"
+    claim = f"the graph of roster {roster_version} follows from"
+    if has_trusted_keys:
+        return "verified", f"VERIFIED: {claim} what the sites and the cluster signed."
+    return "consistent", f"CONSISTENT: {claim} the bundle's content.{advice}"
 
 
 def _check_members(bundle: BundleReader) -> Check:
     counts = Counter(bundle.list_members())
     digests = bundle.manifest.digests
     problems = [f"{name} appears {count} times" for name, count in counts.items() if count > 1]
-    problems += [
-        f"{name} is not in the manifest" for name in counts.keys() - {*digests, layout.MANIFEST_NAME}
-    ]
+    expected = {*digests, layout.MANIFEST_NAME, *([layout.SIGNATURE_NAME] if bundle.manifest.origin else [])}
+    problems += [f"{name} is not in the manifest" for name in counts.keys() - expected]
     problems += [
         f"{name} is not part of a bundle, and no check covers its content"
         for name in digests
@@ -119,9 +126,9 @@ class _Verifier:
         self._withheld_sites = bundle.manifest.withheld_sites
         self._concealment = Concealment(self._roster, self._withheld_sites)
         # Why the search cannot be repeated.
-        self.limits = [] if is_recomputable(self._roster) else [describe_release(self._roster)]
+        self._limits = [] if is_recomputable(self._roster) else [describe_release(self._roster)]
         if self._withheld_sites:
-            self.limits.append(f"the answers of {join_names(self._withheld_sites)} are withheld")
+            self._limits.append(f"the answers of {join_names(self._withheld_sites)} are withheld")
         self._bodies: dict[AnswerKey, bytes] = {}
         # Tests that the replay needed and had to compute.
         self._missing_segments: list[bytes] = []
@@ -130,17 +137,25 @@ class _Verifier:
     def _inspector(self) -> Inspector:
         decided_tests = DecidedTests(self._segments, self._missing_segments.append)
         roster = remove_sites(self._roster, self._withheld_sites)
-        return Inspector(roster, StoredAnswers(self._bodies), decided_tests)
+        return Inspector(roster, CheckedAnswers(self._bodies, roster), decided_tests)
 
     def run_checks(self, trusted_keys: TrustedKeys | None) -> Iterator[Check]:
         yield self._check_roster()
+        has_trusted_keys = trusted_keys is not None
+        origin_check, cluster = self._check_origin(has_trusted_keys)
+        yield origin_check
         if trusted_keys is not None:
-            yield check_trusted_keys(self.keys, trusted_keys, self._graph)
+            yield check_trusted_keys(list_fingerprints(self.keys), cluster, trusted_keys, self._graph)
+        cohort_check = check_cohorts(self.keys, self._roster, has_trusted_keys)
+        yield cohort_check
+        if cohort_check.outcome == "failed":
+            # The method's code relies on a well-formed roster.
+            return
         steps: dict[str, Callable[[], Check]] = {
             "signatures": self._check_signatures,
             "tests": self._check_tests,
         }
-        if self.limits:
+        if self._limits:
             steps["citations"] = lambda: check_citations(self._graph, self._inspector, self._concealment)
         steps["replay"] = self._check_replay
         for name, run_step in steps.items():
@@ -154,6 +169,26 @@ class _Verifier:
         return build_check(
             "copy", f"{path} is the bundle's graph", [] if is_same else [f"{path} is not the bundle's graph"]
         )
+
+    def _check_origin(self, needs_signature: bool) -> tuple[Check, str]:
+        """Also return the fingerprint of the cluster that signed the manifest, or an empty string."""
+        bundle, origin = self._bundle, self._bundle.manifest.origin
+        if origin is None:
+            if needs_signature and self._roster.test_code_version >= layout.FIRST_SIGNED_TEST_CODE_VERSION:
+                return build_check("origin", "", ["the cluster's signature was removed"]), ""
+            summary = (
+                "no cluster signed the bundle, so nothing authenticates its settings, declarations, "
+                "cohorts, exclusions, baseline, skipped tests or marks"
+            )
+            return build_check("origin", summary, [], is_partial=needs_signature), ""
+        try:
+            manifest, signature = map(bundle.read_member, (layout.MANIFEST_NAME, layout.SIGNATURE_NAME))
+            cluster = verify_manifest(manifest, signature, origin.endorsement)
+            date = time.strftime("%Y-%m-%d %H:%M UTC", time.gmtime(origin.published_at))
+        except (InputError, OverflowError, OSError) as error:
+            return build_check("origin", "", [str(error)]), ""
+        summary = f"search {origin.search_id!r}, published {date}, is signed by cluster {cluster}"
+        return build_check("origin", summary, []), cluster
 
     def _check_roster(self) -> Check:
         version, site_names = self._roster.version, {site.name for site in self._roster.sites}
@@ -207,8 +242,8 @@ class _Verifier:
         return check_tests(self._segments, self._inspector, self._concealment)
 
     def _check_replay(self) -> Check:
-        if self.limits:
-            return Check("replay", "skipped", "; ".join(self.limits))
+        if self._limits:
+            return Check("replay", "skipped", f"the search was not repeated: {'; '.join(self._limits)}")
         graph = self._graph
         replayed = build_graph(
             self._inspector, graph.excluded_sites, graph.settings, None, Availability.from_graph(graph)

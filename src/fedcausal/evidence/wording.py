@@ -123,6 +123,8 @@ def describe_key(key: TestKey) -> str:
 def describe_test(test: TestSummary, thresholds: Thresholds) -> str:
     if test.verdict == "untestable":
         return "The test could not be run: too few records have all its variables, or the others fix one."
+    if test.verdict == "concealed":
+        return "A site withholds its evidence, so the verdict under these thresholds is concealed."
     conclusion = {
         "dependent": "credibly above",
         "independent": "not credibly above",

@@ -7,7 +7,7 @@ import ssl
 
 import msgspec
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -166,6 +166,32 @@ def verify_signature(public_key: bytes, signature: bytes, content: bytes) -> boo
     except (InvalidSignature, ValueError):
         return False
     return True
+
+
+def compute_authority_fingerprint(authority_pem: str) -> str:
+    """Return the digest of the authority's public key, which a renewal or a restore does not change."""
+    key = _load_certificate(authority_pem).public_key()
+    return compute_digest(
+        key.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
+    )
+
+
+def sign_as_replica(replica: KeyPair, content: bytes) -> bytes:
+    return _load_private_key(replica).sign(content, ec.ECDSA(hashes.SHA256()))
+
+
+def verify_replica_signature(
+    authority_pem: str, certificate_pem: str, signature: bytes, content: bytes
+) -> None:
+    """Raises `ValueError`. Dates are not checked, because a signature must outlast the certificate."""
+    try:
+        verify_replica_certificate(authority_pem, certificate_pem)
+        key = _load_certificate(certificate_pem).public_key()
+        if not isinstance(key, ec.EllipticCurvePublicKey):
+            raise InvalidSignature
+        key.verify(signature, content, ec.ECDSA(hashes.SHA256()))
+    except (InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion, IndexError, TypeError) as error:
+        raise ValueError("the certificate or its signature is invalid") from error
 
 
 def _load_certificate(certificate_pem: str) -> x509.Certificate:

@@ -17,7 +17,8 @@ _OLDEST_FORMAT_VERSION = 1
 MarkName = Literal["tail", "arrow", "circle"]
 MethodName = Literal["moment", "row_level"]
 Grade = Literal["probable", "possible", "doubtful"]
-VerdictName = Literal["independent", "dependent", "inconclusive", "untestable"]
+# "concealed": the thresholds of a read could reveal the statistic of a site that withholds its evidence.
+VerdictName = Literal["independent", "dependent", "inconclusive", "untestable", "concealed"]
 
 
 class TestKey(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -138,6 +138,10 @@ class Offer(msgspec.Struct, frozen=True):
     waiting: WaitingRecords = WaitingRecords()
     # What the steward has frozen, pooled and waiting cohorts included. Empty if it equals `cohorts`.
     frozen_cohorts: Annotated[tuple[Cohort, ...], Meta(max_length=MAX_COHORT_COUNT + 1)] = ()
+    # By cohort id: `sign_cohort` of each answerable cohort. Empty from an earlier release.
+    cohort_signatures: Annotated[
+        dict[_Identifier, Annotated[bytes, Meta(max_length=64)]], Meta(max_length=2 * MAX_COHORT_COUNT)
+    ] = {}
 
     @property
     def answerable_ids(self) -> tuple[str, ...]:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fedcausal.privacy.accounting import Accountant, Budget
 from fedcausal.privacy.keys import SiteKeys
+from fedcausal.protocol.bundle_signing import sign_cohort
 from fedcausal.protocol.credentials import get_public_key
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
@@ -150,8 +151,12 @@ class SnapshotLoader:
             return CohortAnswerer(table, snapshot.dictionary, item.cohort, factory, self._thread_count)
 
         answerable = {item.cohort.cohort_id: item for item in (*plan.offered, *plan.superseded)}
+        signatures = {
+            cohort_id: sign_cohort(self._keys.signing_key, config.site_name, item.cohort, snapshot.dictionary)
+            for cohort_id, item in answerable.items()
+        }
         return OfferedSnapshot(
-            offer,
+            replace(offer, cohort_signatures=signatures),
             approval.budget,
             answerers={cohort_id: create_answerer(item) for cohort_id, item in answerable.items()},
             frozen_ids=tuple(cohort.cohort_id for cohort in frozen_cohorts),

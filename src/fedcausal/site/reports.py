@@ -16,7 +16,7 @@ from fedcausal.privacy.accounting import (
     convert_rho_to_epsilon,
 )
 from fedcausal.privacy.ledger import LedgerChain, read_chain, read_entries
-from fedcausal.protocol.credentials import get_public_key
+from fedcausal.protocol.credentials import compute_authority_fingerprint, get_public_key
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.queries import (
     SUMMARY_RHO_SHARE,
@@ -81,6 +81,11 @@ class BudgetOutlook(msgspec.Struct, frozen=True):
 
 def get_key_fingerprint(site_directory: Path) -> str:
     return compute_digest(get_public_key(SiteDirectory(site_directory).read_keys().signing_key))
+
+
+def get_cluster_fingerprint(site_directory: Path) -> str:
+    """Return the fingerprint of the authority that the site's credential pins."""
+    return compute_authority_fingerprint(SiteDirectory(site_directory).read_credential().authority_pem)
 
 
 def build_ledger_report(site_directory: Path) -> LedgerReport:

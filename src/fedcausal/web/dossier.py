@@ -74,8 +74,8 @@ def _create_verification_section(provenance: Provenance, explanation: Explanatio
     steps = [
         download,
         (
-            "Ask each site's steward for the site's key fingerprint, and put one line for each key into "
-            "keys.txt. A steward prints it with:",
+            "Ask each site's steward for the line with the site's and the cluster's fingerprints, and put "
+            "the lines into keys.txt. A steward prints it with:",
             _create_command("site", "ledger", "SITE_DIRECTORY", "--fingerprint"),
         ),
         (

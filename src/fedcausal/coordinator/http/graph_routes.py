@@ -11,10 +11,10 @@ import msgspec
 from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
-from fedcausal.coordinator.consent import conceal_graph
+from fedcausal.coordinator.consent import allows_evidence, conceal_graph
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router
 from fedcausal.coordinator.workers import messages
-from fedcausal.evidence.bundle import CohortKey
+from fedcausal.evidence.bundle import FIRST_SIGNED_TEST_CODE_VERSION, CohortKey, Signing
 from fedcausal.protocol import api
 from fedcausal.protocol.errors import NotFoundError, UnavailableError
 from fedcausal.protocol.roster import Roster
@@ -84,7 +84,7 @@ async def get_report(context: Context) -> Response:
     withheld_sites = [
         site.name
         for site in roster.sites
-        if not (context.has_quorum and await _allows_bundles(context, site.name))
+        if not (context.has_quorum and await allows_evidence(context.node.store, site.name))
     ]
     graph = replace(graph, roster=replace(graph.roster, withheld_sites=tuple(withheld_sites)))
     task = messages.PresentGraph(graph, "report")
@@ -130,11 +130,17 @@ async def compare_graphs(context: Context, request: endpoints.DiffRequest) -> by
 async def get_evidence_bundle(context: Context) -> Response:
     graph = await _resolve_graph(context)
     keys, withheld_sites, answer_segments = [], [], []
-    for site in (await context.node.store.read_roster(graph.roster_version)).sites:
+    roster, signing = await context.node.store.read_roster(graph.roster_version), None
+    if roster.test_code_version >= FIRST_SIGNED_TEST_CODE_VERSION and context.state.bundle_key:
+        signing = Signing(context.state.bundle_key, graph.search_id, graph.published_at)
+    for site in roster.sites:
         name, cohort_ids = site.name, [cohort.cohort_id for cohort in site.cohorts]
         cohorts = context.state.sites[name].cohorts
-        keys += [CohortKey(name, cohort_id, cohorts[cohort_id].public_key) for cohort_id in cohort_ids]
-        if await _allows_bundles(context, name):
+        keys += [
+            CohortKey(name, item, cohorts[item].public_key, cohorts[item].signature if signing else b"")
+            for item in cohort_ids
+        ]
+        if await allows_evidence(context.node.store, name):
             answer_segments += [
                 digest for cohort_id in cohort_ids for digest in cohorts[cohort_id].answer_segments
             ]
@@ -142,7 +148,7 @@ async def get_evidence_bundle(context: Context) -> Response:
             withheld_sites.append(name)
     context.node.export_directory.mkdir(exist_ok=True)
     with tempfile.NamedTemporaryFile(dir=context.node.export_directory) as output:
-        task = messages.WriteBundle(graph, keys, withheld_sites, answer_segments, output.name)
+        task = messages.WriteBundle(graph, keys, withheld_sites, answer_segments, output.name, signing)
         await context.node.services.run_export_task(task)
         # The file is unlinked now and freed when the response ends, however it ends.
         file = os.fdopen(os.dup(output.fileno()), "rb")
@@ -150,13 +156,6 @@ async def get_evidence_bundle(context: Context) -> Response:
         "Content-Length": str(os.fstat(file.fileno()).st_size)
     }
     return StreamingResponse(_read_chunks(file), headers=headers, media_type="application/zip")
-
-
-async def _allows_bundles(context: Context, site_name: str) -> bool:
-    site = context.state.sites[site_name]
-    if site.offer is None or site.is_offer_unconfirmed:
-        return False
-    return (await context.node.store.read_offer(site.offer.digest)).allows_evidence_bundles
 
 
 def _read_chunks(file: IO[bytes]) -> Iterator[bytes]:

@@ -9,11 +9,13 @@ from collections.abc import Sequence
 import msgspec
 from msgspec.structs import replace
 
+from fedcausal.coordinator.consent import check_thresholds
 from fedcausal.coordinator.searches.attempt import SearchAttempt, SitesFailedError
 from fedcausal.coordinator.searches.collection import AnswerCollector, wait_for_next_check
 from fedcausal.coordinator.searches.enrolment import Assessment, Enrolment
 from fedcausal.coordinator.searches.pauses import describe_pause
 from fedcausal.coordinator.searches.progress import ProgressTracker
+from fedcausal.coordinator.searches.signatures import record_signatures
 from fedcausal.coordinator.searches.slots import ComputeSlots
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.sites.service import SiteService
@@ -151,6 +153,8 @@ class SearchRun:
             )
 
     async def _commit_roster(self, roster: Roster, excluded: Sequence[ExcludedSite]) -> None:
+        await check_thresholds(self._store, roster, self._status.settings)
+        await record_signatures(self._writer, roster, self._services.proposed_bundle_key)
         content = await asyncio.to_thread(encode_pack, [encode_canonical(roster)])
         waiting = self._store.state.get_search(self._search_id).waiting | self._enrolment.waiting
         command = CommitRoster(

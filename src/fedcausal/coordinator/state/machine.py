@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from fedcausal.coordinator.state.commands import administration, searches, sites
+from fedcausal.coordinator.state.commands import administration, searches, signatures, sites
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.records import READABLE_FORMAT_VERSIONS, STATE_FORMAT_VERSION, State
 from fedcausal.coordinator.state.write_order import WriteRequest, check_write_order, record_write
@@ -20,7 +20,7 @@ logger = logging.getLogger(__name__)
 
 _COMMAND_TYPES = [
     value
-    for module in (administration, searches, sites)
+    for module in (administration, searches, signatures, sites)
     for value in vars(module).values()
     if isinstance(value, type) and issubclass(value, Command) and value is not Command
 ]

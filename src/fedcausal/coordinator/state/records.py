@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import msgspec
 
 from fedcausal.protocol.api import FINAL_SEARCH_STATES, OfficialSettings, Schedule, SearchStatus
+from fedcausal.protocol.bundle_signing import BundleKey
 from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.roles import Role
 from fedcausal.protocol.roster import WaitingRecords
@@ -48,6 +49,8 @@ class CohortState(msgspec.Struct, gc=False):
     # The parts of `spent_rho` that count against the quotas.
     row_level_rho: float = 0.0
     exploratory_rho: float = 0.0
+    # The site's `sign_cohort`. Recorded once a roster has the cohort.
+    signature: bytes = b""
 
 
 class LedgerSegment(msgspec.Struct, frozen=True, array_like=True):
@@ -194,6 +197,8 @@ class State(msgspec.Struct):
     unsealed_segments: set[str] = set()
     unsealed_searches: set[str] = set()
     writes: WriteHistory = msgspec.field(default_factory=WriteHistory)
+    # Signs evidence bundles. Recorded before the first roster.
+    bundle_key: BundleKey | None = None
     format_version: int = STATE_FORMAT_VERSION
 
     @property

@@ -10,11 +10,11 @@ from typing import Literal
 import msgspec
 
 from fedcausal.coordinator.state.records import PreviousGraph
-from fedcausal.evidence.bundle import CohortKey
+from fedcausal.evidence.bundle import CohortKey, Signing
 from fedcausal.protocol.api import PairRequest, TestPageRequest, TestRequest
 from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.roster import ExcludedSite, WaitingRecords
-from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.web.endpoints import EffectRequest, ExportRequest
 
 # The sizes of the message and of the attachment.
@@ -51,6 +51,8 @@ class RosterView(msgspec.Struct, frozen=True):
     test_segments: tuple[str, ...]
     # A read conceals the statistics of every pair that one of these sites holds.
     withheld_sites: tuple[str, ...] = ()
+    # Of the roster's graphs. A concealed pair has verdicts under these, and under the standard ones.
+    published_thresholds: tuple[Thresholds, ...] = ()
 
 
 class GraphReference(msgspec.Struct, frozen=True):
@@ -130,6 +132,8 @@ class WriteBundle(Message, frozen=True):
     withheld_sites: list[str]
     answer_segments: list[str]
     output_path: str
+    # None for a graph of a release that did not sign bundles.
+    signing: Signing | None
 
 
 Task = (

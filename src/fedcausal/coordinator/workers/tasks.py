@@ -1,7 +1,7 @@
 """What a worker does for each kind of task."""
 
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -12,8 +12,9 @@ from fedcausal.coordinator.storage.segment_packs import unpack_document, unpack_
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.channel import Channel, ReplicaAnswerSource, check_test_code_version
 from fedcausal.coordinator.workers.following import FollowedTests
+from fedcausal.evidence.answer_selection import select_answers
 from fedcausal.evidence.bundle import BundleContent, write_bundle
-from fedcausal.evidence.concealment import Concealment
+from fedcausal.evidence.concealment import Concealment, is_standard
 from fedcausal.evidence.explanation import PairExplainer
 from fedcausal.evidence.graph_diff import compare_graphs
 from fedcausal.evidence.stability import assess_edges
@@ -65,11 +66,13 @@ class TaskRunner:
             case messages.FindTests(roster, request):
                 inspector = self._get_inspector(roster)
                 found = inspector.find_tests(request.keys, request.thresholds)
-                return msgspec.json.encode(_convert_tests(found, inspector.roster, roster.withheld_sites))
+                return msgspec.json.encode(
+                    _convert_tests(found, inspector.roster, roster, request.thresholds)
+                )
             case messages.ListTests(roster, page):
                 inspector = self._get_inspector(roster)
                 listed = inspector.list_tests(page.offset, page.limit, Thresholds())
-                tests = tuple(filter(None, _convert_tests(listed, inspector.roster, roster.withheld_sites)))
+                tests = tuple(filter(None, _convert_tests(listed, inspector.roster, roster, Thresholds())))
                 return msgspec.json.encode(api.TestPage(len(inspector.decided_tests), tests))
             case messages.ComputeTests(roster, request):
                 self._compute_tests(self._get_inspector(roster), request.keys)
@@ -154,7 +157,7 @@ class TaskRunner:
             return msgspec.json.encode(
                 build_graph_view(graph, self._read_roster(reference.roster), publication)
             )
-        inspector = self._get_inspector(reference.roster)
+        inspector = self._get_graph_inspector(reference)
         if task.presentation == "stability":
             return msgspec.json.encode(assess_edges(graph, inspector))
         return render_report(
@@ -163,22 +166,33 @@ class TaskRunner:
 
     def _write_bundle(self, task: messages.WriteBundle) -> None:
         answer_segments = self._channel.read_segments(task.answer_segments)
+        answers = (item for segment in answer_segments for item in decode_answer_segment(segment).values())
+        roster = self._read_roster(task.graph.roster)
+
+        def read_test_segments() -> Iterable[bytes | memoryview]:
+            return unpack_segments(self._channel.read_segments(task.graph.roster.test_segments))
+
         content = BundleContent(
             graph=self._read_graph(task.graph.digest),
-            roster=self._read_roster(task.graph.roster),
+            roster=roster,
             keys=task.keys,
             withheld_sites=task.withheld_sites,
-            answers=(
-                answer for segment in answer_segments for answer in decode_answer_segment(segment).values()
-            ),
-            test_segments=unpack_segments(self._channel.read_segments(task.graph.roster.test_segments)),
+            answers=select_answers(answers, roster, read_test_segments()),
+            test_segments=read_test_segments(),
+            signing=task.signing,
         )
         with open(task.output_path, "wb") as file:
             write_bundle(file, content)
 
-    def _get_inspector(self, view: messages.RosterView) -> Inspector:
+    def _get_graph_inspector(self, graph: messages.GraphReference) -> Inspector:
+        """Return an inspector with exactly the tests of the graph's bundle, whatever was read before."""
+        view, cached = graph.roster, self._rosters.get(graph.roster.digest)
+        has_later_tests = cached and len(cached.test_segments) > len(view.test_segments)
+        return self._get_inspector(view, f":{len(view.test_segments)}" if has_later_tests else "")
+
+    def _get_inspector(self, view: messages.RosterView, key_suffix: str = "") -> Inspector:
         """Return a cached inspector that has indexed at least the view's segments."""
-        cached = self._rosters.pop(view.digest, None)
+        cached = self._rosters.pop(view.digest + key_suffix, None)
         # The segments differ if the roster expired and was used again.
         if cached is None or any(
             old != new for old, new in zip(cached.test_segments, view.test_segments, strict=False)
@@ -187,7 +201,7 @@ class TaskRunner:
             source = ReplicaAnswerSource(self._channel, roster)
             decided_tests = DecidedTests(commit_segment=_refuse_segment)
             cached = _CachedRoster(Inspector(roster, source, decided_tests, self._thread_count), [])
-        self._rosters[view.digest] = cached
+        self._rosters[view.digest + key_suffix] = cached
         if len(self._rosters) > _CACHED_ROSTER_COUNT:
             self._rosters.popitem(last=False)
         digests = view.test_segments[len(cached.test_segments) :]
@@ -208,23 +222,22 @@ class TaskRunner:
         return concealment.conceal_graph(self._read_graph(graph.digest))
 
     def _find_explainer(self, graph: messages.GraphReference) -> PairExplainer:
-        return self._get_explainer(
-            graph.digest, self._get_inspector(graph.roster), graph.roster.withheld_sites
-        )
+        return self._get_explainer(graph.digest, self._get_graph_inspector(graph), graph.roster)
 
     def _create_explainer(
-        self, graph_digest: str, inspector: Inspector, withheld_sites: tuple[str, ...]
+        self, graph_digest: str, inspector: Inspector, view: messages.RosterView
     ) -> PairExplainer:
-        return PairExplainer(self._read_graph(graph_digest), inspector, withheld_sites)
+        return PairExplainer(self._read_graph(graph_digest), inspector, view.withheld_sites)
 
 
 def _convert_tests(
-    tests: Sequence[InspectedTest | None], roster: Roster, withheld_sites: Sequence[str]
+    tests: Sequence[InspectedTest | None], roster: Roster, view: messages.RosterView, thresholds: Thresholds
 ) -> list[api.DecidedTest | None]:
-    concealment = Concealment(roster, withheld_sites)
+    concealment = Concealment(roster, view.withheld_sites)
+    has_verdicts = is_standard(thresholds) or thresholds in view.published_thresholds
 
     def convert_test(test: InspectedTest) -> api.DecidedTest:
-        summary = concealment.conceal_test(test.summary)
+        summary = concealment.conceal_test(test.summary, has_verdicts)
         return api.DecidedTest(summary, "" if summary.effect is None else test.record.hex())
 
     return [convert_test(test) if test else None for test in tests]

@@ -1,0 +1,45 @@
+"""Stores what a roster's evidence bundles need beyond answers and tests, before a search uses the roster."""
+
+import asyncio
+
+from fedcausal.coordinator.state.commands.signatures import RecordBundleKey, RecordCohortSignatures
+from fedcausal.coordinator.state.store import Store, Writer
+from fedcausal.protocol.bundle_signing import BundleKey, verify_cohort
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.roster import Roster, RosterSite
+
+
+async def record_signatures(writer: Writer, roster: Roster, proposed_key: BundleKey) -> None:
+    """A site's offer is replaced over time, so its signatures of the roster's cohorts are copied out."""
+    signatures = {
+        site.name: found
+        for site in roster.sites
+        if (found := await _find_new_signatures(writer.store, site, roster.dictionary))
+    }
+    if signatures:
+        await writer.commit(RecordCohortSignatures(signatures))
+    if writer.store.state.bundle_key is None:
+        await writer.commit(RecordBundleKey(proposed_key))
+
+
+async def _find_new_signatures(store: Store, site: RosterSite, dictionary: Dictionary) -> dict[str, bytes]:
+    """An invalid signature is left out, so that no site can make an intact bundle fail verification."""
+    state = store.state.sites[site.name]
+    unsigned = [
+        (cohort, state.cohorts[cohort.cohort_id].public_key)
+        for cohort in site.cohorts
+        if not state.cohorts[cohort.cohort_id].signature
+    ]
+    if not unsigned or state.offer is None:
+        return {}
+    offered = (await store.read_offer(state.offer.digest)).cohort_signatures
+
+    def select_valid_signatures() -> dict[str, bytes]:
+        return {
+            cohort.cohort_id: signature
+            for cohort, public_key in unsigned
+            if (signature := offered.get(cohort.cohort_id))
+            and verify_cohort(public_key, signature, site.name, cohort, dictionary)
+        }
+
+    return await asyncio.to_thread(select_valid_signatures)

@@ -1,0 +1,101 @@
+"""The bundle and the explanations of a published graph verify, and stay as they are."""
+
+import pytest
+from msgspec.structs import replace
+
+from fedcausal.coordinator.state.commands.sites import RecordAnswers
+from fedcausal.coordinator.storage.answer_segments import encode_answer_segment
+from fedcausal.evidence.local_graph import LocalGraph
+from fedcausal.evidence.trusted_keys import TrustedKey
+from fedcausal.evidence.verification import verify_bundle
+from fedcausal.protocol import api
+from fedcausal.protocol.credentials import compute_authority_fingerprint
+from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.graph_document import TestKey as Key
+from fedcausal.protocol.queries import compute_query_id
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.web import endpoints
+from tests.coordinator.harness import Cluster
+from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+
+
+def download_bundle(connection, search_id, path):
+    path.write_bytes(api.GET_EVIDENCE_BUNDLE.call(connection, search_id=search_id))
+    return path
+
+
+def list_trusted_keys(cluster, sites):
+    fingerprint = compute_authority_fingerprint(cluster.admin.credential.authority_pem)
+    return frozenset(TrustedKey(site.name, compute_digest(site.public_key), fingerprint) for site in sites)
+
+
+def test_every_replica_serves_the_same_verified_bundle_after_a_change_of_leader(tmp_path):
+    with Cluster(tmp_path / "cluster", DICTIONARY, replica_count=3) as cluster:
+        site = ScriptedSite(cluster.invite("north"), create_table(0)).start()
+        try:
+            cluster.wait_for_graph(search_id := cluster.submit_search(max_depth=1))
+            path = download_bundle(cluster.analyst, search_id, tmp_path / "evidence.zip")
+            cluster.stop_replica(cluster.find_leader_id())
+            cluster.wait_for_graph(cluster.submit_search(max_depth=1))
+        finally:
+            site.stop()
+            site.connection.close()
+        for replica_id in cluster.nodes:
+            connection = cluster.connect_to(replica_id, retry_timeout=60)
+            assert api.GET_EVIDENCE_BUNDLE.call(connection, search_id=search_id) == path.read_bytes()
+        assert verify_bundle(path, list_trusted_keys(cluster, [site])).outcome == "verified"
+
+
+def test_invalid_cohort_signature_leaves_the_bundle_unchecked(cluster, create_site, tmp_path):
+    site = create_site()
+    offer = replace(site.build_offer(), cohort_signatures=dict.fromkeys(site.answerers, bytes(64)))
+    site.build_offer = lambda: offer
+    site.start()
+    cluster.wait_for_graph(search_id := cluster.submit_search(max_depth=1))
+    path = download_bundle(cluster.analyst, search_id, tmp_path / "evidence.zip")
+    assert verify_bundle(path, list_trusted_keys(cluster, [site])).outcome == "incomplete"
+
+
+@pytest.mark.parametrize("repeated_index", [0, 1, 2])
+def test_restriction_that_repeats_a_variable_verifies(cluster, create_site, tmp_path, repeated_index):
+    site = create_site().start()
+    graph = cluster.wait_for_graph(cluster.submit_search(max_depth=1))
+    x, y, z = names = graph.variables[:3]
+    request = api.TestRequest((Key(x, y, (z,), (names[repeated_index],)),))
+    api.DECIDE_TESTS.call(cluster.analyst, request, roster_version=graph.roster_version)
+    search_id = cluster.submit_search(max_depth=1)
+    assert cluster.wait_for_graph(search_id).roster_version == graph.roster_version
+    path = download_bundle(cluster.analyst, search_id, tmp_path / "evidence.zip")
+    assert verify_bundle(path, list_trusted_keys(cluster, [site])).outcome == "verified"
+
+
+def test_stored_answer_that_no_test_needs_changes_no_bundle(cluster, create_site, tmp_path):
+    site = create_site().start()
+    cluster.wait_for_graph(search_id := cluster.submit_search(max_depth=1))
+    path = download_bundle(cluster.analyst, search_id, tmp_path / "evidence.zip")
+    [cohort_id], (x, y, *given) = site.answerers, DICTIONARY.names
+    query = RowLevelQuery(x, y, tuple(given))
+    answer = site.sign_answer(cohort_id, query, b"\xc1").answer
+    segment = encode_answer_segment({compute_query_id(query): answer})
+    command = RecordAnswers(site.name, cohort_id, compute_digest(segment), None, len(segment))
+    cluster.run_coroutine(cluster.nodes["replica-1"].get_leader().writer.commit(command, segment))
+    assert api.GET_EVIDENCE_BUNDLE.call(cluster.analyst, search_id=search_id) == path.read_bytes()
+
+
+def test_later_search_changes_no_bundle_and_no_explanation(cluster, create_site, tmp_path):
+    """The first graph is stored-only, so only the later search runs its row-level tests."""
+    for _ in range(3):
+        create_site().start()
+    cluster.wait_for_graph(cluster.submit_search(max_depth=0, variables=DICTIONARY.names[:2]))
+    graph = cluster.wait_for_graph(search_id := cluster.submit_search(kind="stored_only"))
+    path = download_bundle(cluster.analyst, search_id, tmp_path / "evidence.zip")
+    assert cluster.wait_for_graph(later_id := cluster.submit_search()).roster_version == graph.roster_version
+
+    def explain_edges(search_id):
+        requests = [api.PairRequest(edge.source, edge.target) for edge in graph.edges]
+        return [endpoints.EXPLAIN_PAIR.call(cluster.analyst, item, search_id=search_id) for item in requests]
+
+    assert any(test.summary.key.method == "row_level" for e in explain_edges(later_id) for test in e.tests)
+    explainer = LocalGraph(path).explainer
+    assert explain_edges(search_id) == [explainer.explain_pair(e.source, e.target) for e in graph.edges]
+    assert api.GET_EVIDENCE_BUNDLE.call(cluster.analyst, search_id=search_id) == path.read_bytes()

@@ -1,0 +1,58 @@
+"""No read and no free search gives away a statistic that a steward withholds."""
+
+import pytest
+
+from fedcausal.protocol import api
+from fedcausal.protocol.settings import Thresholds
+
+OFFICIAL_THRESHOLDS = Thresholds(alpha=0.02)
+
+
+@pytest.fixture
+def site(create_site):
+    return create_site().start()
+
+
+@pytest.fixture
+def graph(cluster, site):
+    return cluster.wait_for_graph(cluster.submit_search(max_depth=0, thresholds=OFFICIAL_THRESHOLDS))
+
+
+def read_test(cluster, graph, thresholds, endpoint=api.FIND_TESTS):
+    request = api.TestRequest((graph.edges[0].weakest_test.key,), thresholds)
+    [test] = endpoint.call(cluster.analyst, request, roster_version=graph.roster_version)
+    return test.summary
+
+
+@pytest.mark.parametrize("endpoint", [api.FIND_TESTS, api.DECIDE_TESTS], ids=["find", "decide"])
+def test_reads_cannot_bisect_a_concealed_statistic(cluster, site, graph, endpoint):
+    bound = read_test(cluster, graph, Thresholds()).effect_lower
+    probes = [Thresholds(min_effect=bound + offset) for offset in (-1e-4, 1e-4)]
+    assert len({read_test(cluster, graph, probe, endpoint).verdict for probe in probes}) == 2
+    site.send_offer(allows_evidence_bundles=False)
+    probes += [Thresholds(alpha=1e-9), Thresholds(max_undetected_effect=0.001)]
+    [summary] = {read_test(cluster, graph, probe, endpoint) for probe in probes}
+    assert (summary.verdict, summary.flags, summary.effect) == ("concealed", ("concealed",), None)
+    for thresholds in (Thresholds(), OFFICIAL_THRESHOLDS):
+        assert read_test(cluster, graph, thresholds, endpoint).verdict == "dependent"
+
+
+@pytest.mark.parametrize("kind", ["stored_only", "exploratory", "official"])
+def test_searches_cannot_bisect_a_concealed_statistic(cluster, site, graph, kind):
+    site.send_offer(allows_evidence_bundles=False)
+    search_id = cluster.submit_search(kind=kind, max_depth=0, thresholds=Thresholds(min_effect=0.2154))
+    assert f"the evidence of {site.name} is withheld" in cluster.wait_for_state(search_id, "failed").error
+    for thresholds in (OFFICIAL_THRESHOLDS, Thresholds(min_effect=0.05)):
+        cluster.wait_for_graph(cluster.submit_search(kind=kind, max_depth=0, thresholds=thresholds))
+
+
+def test_site_is_concealed_after_a_restore_until_it_confirms_its_consent(cluster, site, graph):
+    site.stop()
+    # As `mark_restored` leaves it.
+    cluster.nodes["replica-1"].store.state.sites[site.name].is_offer_unconfirmed = True
+    assert read_test(cluster, graph, Thresholds()).effect is None
+    assert (
+        api.GET_GRAPH.call(cluster.analyst, search_id=api.LATEST).graph.edges[0].weakest_test.effect is None
+    )
+    site.send_offer()
+    assert api.GET_GRAPH.call(cluster.analyst, search_id=api.LATEST).graph == graph
