@@ -115,7 +115,7 @@ def change_effect(members):
 @pytest.mark.parametrize("release", EARLIER_COMMITS)
 def test_altered_bundle_of_an_earlier_release_fails(tmp_path, release, alter_members, check):
     extract_fixture(release, tmp_path)
-    path = tmp_path / "results" / "evidence.zip"
+    path = (tmp_path / "results" / "evidence.zip").rename(tmp_path / "evidence.zip")
     members = read_members(path)
     changes, manifest = alter_members(members), json.loads(members["manifest.json"])
     rewrite_members(path, changes)
