@@ -23,6 +23,7 @@ def study():
         (CountQuery(), "record_count", lambda array: array * 1.0, "expected int64"),
         (MarginalQuery(), "level_counts", lambda array: array[1:], "level_counts"),
         (MarginalQuery(), "quantiles", lambda array: array * np.nan, "quantiles"),
+        (MarginalQuery(), "zero_counts", lambda array: array + 10_000, "zero_counts"),
         (MomentQuery(), "gram", lambda array: array[1:], "do not match"),
         (MomentQuery(), "gram", lambda array: array[None], "gram"),
         (MomentQuery(), "gram", lambda array: array * np.inf, "gram"),

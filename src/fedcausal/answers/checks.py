@@ -76,6 +76,9 @@ def _check_marginals(variables: Sequence[Variable], arrays: Arrays) -> None:
     for name in layout:
         _check_range(arrays, name, 0, _MAX_MAGNITUDE)
     _check_range(arrays, "quantiles", -1e42, 1e42)
+    observed_counts = arrays["observed_counts"][[not variable.is_discrete for variable in variables]]
+    if ((arrays["zero_counts"] >= observed_counts) & (observed_counts > 0)).any():
+        raise InputError("array 'zero_counts' of the answer is not below 'observed_counts'")
 
 
 def _check_moments(variables: Sequence[Variable], arrays: Arrays) -> None:

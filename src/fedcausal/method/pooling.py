@@ -22,6 +22,8 @@ from fedcausal.runtime.kernels import compile_cached
 
 # Bounds the time that a variable with many levels adds to the order search.
 _MAX_DIRECTION_COUNT = 64
+# Of all variables together. The pooled matrices take about 50 bytes for each pair of slots.
+_MAX_SLOT_COUNT = 4096
 
 
 class _Projection(NamedTuple):
@@ -40,7 +42,8 @@ class CorrelationPool:
         self._site_keys = site_keys
         counts = np.maximum(slot_counts.primary, np.minimum(slot_counts.target, 2))
         is_curved = counts > slot_counts.primary
-        self._project_strata(strata, [np.eye(count) for count in counts])
+        selections = _select_slots(strata, counts, is_curved)
+        self._project_strata(strata, selections)
         starts, matrix, errors = self._average_strata(0)
         is_primary = ~np.isin(np.arange(starts[-1]), starts[1:][is_curved] - 1)
         directions = []
@@ -50,7 +53,9 @@ class CorrelationPool:
                 excess = np.abs(matrix[rows.stop - 1]) - NOTABLE_Z * errors[rows.stop - 1]
                 directions.append(np.eye(1 + (excess[is_primary].max() > MIN_CURVED_CORRELATION), 2))
             else:
-                directions.append(_find_directions(matrix[rows], errors[rows], rows))
+                found = _find_directions(matrix[rows], errors[rows], rows)
+                directions.append(np.zeros((len(found), counts[variable])))
+                directions[-1][:, selections[variable].argmax(axis=1)] = found
         self._project_strata(strata, directions)
 
     def pool_correlations(self, replicate: int) -> Correlations:
@@ -87,6 +92,29 @@ class CorrelationPool:
                     features, *_project(moments, moments.positions[owners[features]], loadings[features])
                 )
             )
+
+
+def _select_slots(strata: Sequence[Moments], counts: Indices, is_curved: NDArray[np.bool_]) -> list[Floats]:
+    """Return rows of each variable's identity matrix: all of them, unless that exceeds _MAX_SLOT_COUNT.
+
+    Then the slots that no stratum holds are left out, and next the rarest of the variables with the most.
+    """
+    if counts.sum() <= _MAX_SLOT_COUNT:
+        return [np.eye(count) for count in counts]
+    holder_counts = np.zeros((len(counts), counts.max()), np.int64)
+    for moments in strata:
+        for variable in np.flatnonzero(moments.positions != ABSENT):
+            slots = moments.slots[slice(*moments.starts[moments.positions[variable] :][:2])]
+            holder_counts[variable, slots[slots < counts[variable]]] += 1
+    held_counts = np.where(is_curved, counts, np.maximum(np.count_nonzero(holder_counts, axis=1), 1))
+    limit = held_counts.max()
+    while limit > 2 and np.minimum(held_counts, limit).sum() > _MAX_SLOT_COUNT:
+        limit -= 1
+    ranks = np.argsort(-holder_counts, axis=1, kind="stable")
+    return [
+        np.eye(count)[np.sort(slots[: min(held_count, limit)])]
+        for count, held_count, slots in zip(counts, held_counts, ranks, strict=True)
+    ]
 
 
 def _find_directions(rows: Floats, errors: Floats, own: slice) -> Floats:

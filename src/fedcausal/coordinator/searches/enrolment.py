@@ -9,7 +9,8 @@ import msgspec
 from msgspec.structs import replace
 
 from fedcausal.coordinator.searches.collection import AnswerCollector, Readiness
-from fedcausal.coordinator.searches.quorum import SiteShare, find_quorum_failure
+from fedcausal.coordinator.searches.quorum import SiteShare, describe_lost_variables, find_quorum_failure
+from fedcausal.coordinator.searches.site_history import SiteHistory
 from fedcausal.coordinator.sites.dispatch import EncodedQueries
 from fedcausal.coordinator.state.records import OfferState, SiteState
 from fedcausal.coordinator.state.store import Store
@@ -48,9 +49,12 @@ class Assessment:
 class Enrolment:
     """Each site moves on to its next batch as soon as it has answered, whatever the other sites do."""
 
-    def __init__(self, store: Store, collector: AnswerCollector, search_id: str) -> None:
+    def __init__(
+        self, store: Store, collector: AnswerCollector, history: SiteHistory, search_id: str
+    ) -> None:
         self._store = store
         self._collector = collector
+        self._history = history
         self._search_id = search_id
         self._waiting_since: dict[str, float] = {}
         # (site, cohort id, whether its count was known)
@@ -129,7 +133,28 @@ class Enrolment:
             for name, offer in list(search.baseline.items())
             if (share := await self._measure_share(name, offer, remaining.get(name)))
         }
-        return find_quorum_failure(submitted, remaining, search.status.settings)
+        settings = search.status.settings
+        if failure := find_quorum_failure(submitted, remaining, settings):
+            return failure
+        # Sites can have a column without usable values, so the offered names do not show every loss.
+        lost_names: set[str] = set()
+        for name in submitted.keys() - remaining.keys():
+            measured_names = await self._find_measured_names(name, search.baseline.get(name))
+            lost_names |= measured_names & submitted[name].variable_names
+        lost_names.intersection_update(settings.variables or dictionary.names)
+        for site in sites:
+            for cohort in site.cohorts:
+                if not lost_names.isdisjoint(cohort.variable_names):
+                    lost_names -= await self._history.find_measured_names(site.name, [cohort])
+        return describe_lost_variables(lost_names)
+
+    async def _find_measured_names(self, name: str, offer_state: OfferState | None) -> set[str]:
+        """If the site has answered for none of its offered cohorts, its last roster stands in for them."""
+        cohorts = (await self._store.read_offer(offer_state.digest)).cohorts if offer_state else ()
+        if names := await self._history.find_measured_names(name, cohorts):
+            return names
+        last = await self._history.find_last_roster_site(name)
+        return await self._history.find_measured_names(name, last.cohorts if last else ())
 
     async def _assess_site(self, name: str, dictionary_digest: str) -> RosterSite | Readiness | ExcludedSite:
         if departure := self._collector.check_departure(name):
@@ -184,16 +209,29 @@ class Enrolment:
     ) -> SiteShare | None:
         """Return the site's part of the roster as submitted, or None if it does not count."""
         states = self._store.state.sites[name].cohorts
-        largest_count = max((state.noisy_record_count or 0 for state in states.values()), default=0)
-        estimate = current.record_count if current else largest_count or None
         if offer_state is None:
-            return None if self._store.state.has_left(name) else SiteShare(estimate, frozenset())
+            has_left = self._store.state.has_left(name)
+            return (
+                None if has_left else SiteShare(await self._estimate_record_count(name, current), frozenset())
+            )
         cohorts = self._list_usable_cohorts(name, (await self._store.read_offer(offer_state.digest)).cohorts)
         if offer_state.cohort_ids and not cohorts:
             return None
-        known_count = sum(states[cohort.cohort_id].noisy_record_count or 0 for cohort in cohorts)
+        counts = [states[cohort.cohort_id].noisy_record_count or 0 for cohort in cohorts]
+        record_count = sum(counts)
+        if not (counts and all(counts)):
+            record_count = max(record_count, await self._estimate_record_count(name, current) or 0)
         variable_names = frozenset(variable for cohort in cohorts for variable in cohort.variable_names)
-        return SiteShare(known_count or estimate, variable_names)
+        return SiteShare(record_count or None, variable_names)
+
+    async def _estimate_record_count(self, name: str, current: SiteShare | None) -> int | None:
+        """For a site with a cohort that has no count yet, as after a refresh, a merge or an addition."""
+        if current:
+            return current.record_count
+        if last := await self._history.find_last_roster_site(name):
+            return last.noisy_record_count
+        states = self._store.state.sites[name].cohorts.values()
+        return max((state.noisy_record_count or 0 for state in states), default=0) or None
 
 
 def _find_obstacle(name: str, site: SiteState, offer: Offer) -> ExcludedSite | None:

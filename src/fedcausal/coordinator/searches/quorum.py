@@ -1,7 +1,7 @@
 """Decides whether the remaining sites are enough for a search. No I/O."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 from fedcausal.protocol.settings import SearchSettings
@@ -51,9 +51,11 @@ def find_quorum_failure(
     lost_names = _unite_variables(submitted) - _unite_variables(remaining)
     if settings.variables is not None:
         lost_names &= set(settings.variables)
-    if lost_names:
-        return f"no available site holds {format_names(sorted(lost_names))}"
-    return None
+    return describe_lost_variables(lost_names)
+
+
+def describe_lost_variables(names: Collection[str]) -> str | None:
+    return f"no available site holds {format_names(sorted(names))}" if names else None
 
 
 def format_names(names: Sequence[str]) -> str:

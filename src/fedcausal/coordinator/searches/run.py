@@ -16,6 +16,7 @@ from fedcausal.coordinator.searches.enrolment import Assessment, Enrolment
 from fedcausal.coordinator.searches.pauses import describe_pause
 from fedcausal.coordinator.searches.progress import ProgressTracker
 from fedcausal.coordinator.searches.signatures import record_signatures
+from fedcausal.coordinator.searches.site_history import SiteHistory
 from fedcausal.coordinator.searches.slots import ComputeSlots
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.sites.service import SiteService
@@ -58,7 +59,8 @@ class SearchRun:
         self._services, self._writer, self._store = services, writer, services.store
         self._search_id = search_id
         self._collector = AnswerCollector(self._store, site_service, self._status.settings)
-        self._enrolment = Enrolment(self._store, self._collector, search_id)
+        history = SiteHistory(self._store, services.answer_index)
+        self._enrolment = Enrolment(self._store, self._collector, history, search_id)
         self._tracker = ProgressTracker(writer, search_id)
         self._crash_counts: Counter[type[WorkerCrashedError]] = Counter()
         self._segment_count_at_crash = 0

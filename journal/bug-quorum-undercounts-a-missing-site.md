@@ -1,0 +1,14 @@
+# The quorum undercounted a missing site
+
+**Found by** an independent test of the core, by a model.
+
+**Symptoms.** A site with three cohorts refreshed and then failed: the official graph was published with 57% of the records. The only site that measured a variable failed,
+while the others had an empty column for it: the graph lost the variable's edges, and gained a false one.
+
+**Causes.** A site whose new cohort had no count was estimated by its largest single cohort. Lost variables were compared by column name.
+
+**Fix.** Such a site counts as in its last roster. A variable is also lost if a missing site's stored moments have features for it, and no remaining site's do.
+
+**Cost.** More searches pause. The leader reads those answers once for each search that lacks a site. A cohort that was never counted still adds nothing to its site's share.
+
+**Test.** `tests/coordinator/test_quorum_history.py`.

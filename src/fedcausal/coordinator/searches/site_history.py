@@ -1,0 +1,60 @@
+"""What stored rosters and answers show about a site, for the quorum of a search that it is missing from."""
+
+import asyncio
+from collections.abc import Iterable
+from contextlib import suppress
+
+from fedcausal.coordinator.state.store import Store
+from fedcausal.coordinator.storage.answer_index import AnswerIndex
+from fedcausal.coordinator.storage.answer_segments import decode_answer_segment
+from fedcausal.protocol.encoding import decode_arrays
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.queries import MomentQuery, compute_query_id
+from fedcausal.protocol.roster import Cohort, RosterSite
+
+_MOMENT_QUERY_ID = compute_query_id(MomentQuery())
+
+
+class SiteHistory:
+    """A paused search asks twice a second, so each stored document is read once."""
+
+    def __init__(self, store: Store, answer_index: AnswerIndex) -> None:
+        self._store, self._answer_index = store, answer_index
+        # By roster version and site.
+        self._roster_sites: dict[tuple[str, str], RosterSite] = {}
+        # By site and cohort id.
+        self._measured_names: dict[tuple[str, str], frozenset[str]] = {}
+
+    async def find_last_roster_site(self, name: str) -> RosterSite | None:
+        """Return the site as the newest search that has it used it."""
+        statuses = (search.status for search in reversed(self._store.state.searches.values()))
+        version = next((status.roster_version for status in statuses if name in status.sites), None)
+        if version is None:
+            return None
+        if (version, name) not in self._roster_sites:
+            sites = (await self._store.read_roster(version)).sites
+            self._roster_sites[version, name] = next(site for site in sites if site.name == name)
+        return self._roster_sites[version, name]
+
+    async def find_measured_names(self, name: str, cohorts: Iterable[Cohort]) -> set[str]:
+        """Return the variables that have features in a stored answer. An empty or constant one has none."""
+        return {item for cohort in cohorts for item in await self._read_measured_names(name, cohort)}
+
+    async def _read_measured_names(self, name: str, cohort: Cohort) -> frozenset[str]:
+        key = name, cohort.cohort_id
+        if key not in self._measured_names:
+            digests, _ = await self._answer_index.find_answers(name, cohort.cohort_id, [_MOMENT_QUERY_ID])
+            if not digests:
+                return frozenset()
+            segment = await self._store.log.read_segment(digests[0])
+            self._measured_names[key] = await asyncio.to_thread(_decode_measured_names, segment, cohort)
+        return self._measured_names[key]
+
+
+def _decode_measured_names(segment: bytes, cohort: Cohort) -> frozenset[str]:
+    """A malformed answer measures nothing. The worker that reads it excludes its site."""
+    with suppress(InputError):
+        counts = decode_arrays(decode_answer_segment(segment)[_MOMENT_QUERY_ID].body).get("feature_counts")
+        if counts is not None and counts.shape == (len(cohort.variable_names),):
+            return frozenset(name for name, count in zip(cohort.variable_names, counts, strict=True) if count)
+    return frozenset()
