@@ -109,7 +109,16 @@ class Client:
             raise InputError(f"no credential file: pass one with --credential, or set {CREDENTIAL_VARIABLE}")
         if not isinstance(credential, Credential):
             credential = read_credential(Path(credential))
-        self._connection = Connection(credential, retry_timeout)
+        self._create_connection = partial(Connection, credential, retry_timeout)
+        # By process id. A forked process that shared a socket would read the other's responses.
+        self._connections = {os.getpid(): self._create_connection()}
+
+    @property
+    def _connection(self) -> Connection:
+        process_id = os.getpid()
+        return self._connections.get(process_id) or self._connections.setdefault(
+            process_id, self._create_connection()
+        )
 
     def __enter__(self) -> "Client":
         return self

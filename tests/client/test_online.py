@@ -1,3 +1,6 @@
+import subprocess
+import sys
+
 import pytest
 
 import fedcausal
@@ -151,3 +154,20 @@ def test_bad_output_directory_is_refused_before_the_search_is_submitted(client, 
     assert result.exit_code == 2 and "it is a file" in result.stderr
     with pytest.raises(NotFoundError):
         client.get_search("never-submitted")
+
+
+def test_forked_workers_get_their_own_responses(cluster, graph):
+    """It runs in a new interpreter, because this one has threads."""
+    program = """
+import itertools, multiprocessing, fedcausal
+client = fedcausal.Client()
+def explain_pair(pair):
+    explanation = client.explain_pair(*pair)
+    return {explanation.x, explanation.y} == set(pair)
+pairs = list(itertools.combinations(client.get_graph().document.variables, 2))
+with multiprocessing.get_context("fork").Pool(4) as pool:
+    assert all(pool.map(explain_pair, pairs))
+# The workers have not used the parent's socket, whose TLS state would no longer match.
+client._connection.send_request("GET", "/health", should_retry=False)
+"""
+    subprocess.run([sys.executable, "-c", program], check=True)

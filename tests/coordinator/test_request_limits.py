@@ -155,3 +155,9 @@ def test_progress_is_reported_after_a_failed_report(cluster, create_site, monkey
     monkeypatch.setattr(Writer, "commit", fail_first_report)
     search_id = cluster.submit_search()
     assert wait_until(lambda: cluster.get_status(search_id).progress.pending_sites)
+
+
+def test_misspelled_field_of_a_test_key_is_refused(cluster):
+    content = msgspec.json.encode({"keys": [{"x": "a", "y": "b", "conditioning_set": ["c"]}]})
+    with pytest.raises(InputError, match="unknown field `conditioning_set`"):
+        cluster.analyst.send_request("POST", "/v1/rosters/any/tests/decide", content=content)

@@ -21,7 +21,7 @@ Grade = Literal["probable", "possible", "doubtful"]
 VerdictName = Literal["independent", "dependent", "inconclusive", "untestable", "concealed"]
 
 
-class TestKey(msgspec.Struct, frozen=True, omit_defaults=True):
+class TestKey(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """With a roster version, the key of one test. Names are in ascending order, and x < y."""
 
     x: str

@@ -1,6 +1,6 @@
 """The settings that an analyst submits with a search."""
 
-import sys
+import math
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -55,7 +55,11 @@ class SearchSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     kind: SettingsKind = "official"
     quorum: Quorum = Quorum()
     # Seconds without progress from a site that owes answers, before it is excluded or the run pauses.
-    site_timeout: Annotated[float, Meta(gt=0, le=sys.float_info.max)] = 300.0
+    site_timeout: Annotated[float, Meta(gt=0)] = 300.0
+
+    def __post_init__(self) -> None:
+        if self.site_timeout == math.inf:
+            raise ValueError("site_timeout must be finite")
 
 
 def _convert_array(value: Any) -> object:

@@ -29,13 +29,16 @@ def _describe_cost(kind: SettingsKind, sites: Sequence[SiteCost]) -> list[str]:
     planned_rho = round(max(site.planned_rho for site in sites), 8)
     max_rho = round(max(site.max_rho for site in sites), 8)
     failures = f", or {max_rho:.3g} if sites fail during it" if max_rho > 1.001 * planned_rho else ""
-    return [f"It costs any patient at most rho {planned_rho:.3g}{failures}. Stored answers are free."]
+    return [
+        f"It costs any patient at most rho {planned_rho:.3g}{failures}. Stored answers are free.",
+        "Records that a site freezes before the search ends are charged too, within its lifetime budget.",
+    ]
 
 
 def _describe_quotas(sites: Sequence[SiteCost]) -> list[str]:
     def describe_lowest(field: str) -> str:
         quotas: dict[str, Quota] = {site.name: getattr(site, field) for site in sites}
-        name = min(quotas, key=lambda key: quotas[key].remaining_rho / (quotas[key].total_rho or 1))
+        name = min(quotas, key=lambda key: quotas[key].remaining_rho)
         return f"{field} {round(quotas[name].remaining_rho, 8):.3g} of {quotas[name].total_rho:.3g} ({name})"
 
     fields = ("official", "exploratory", "lifetime")

@@ -20,6 +20,7 @@ const KINDS = [
   ["official", "Official: replaces the graph"],
 ];
 const ESTIMATE_DELAY_MS = 250;
+const ESTIMATE_INTERVAL_MS = 5000;
 const THRESHOLD_LABELS = { alpha: "Alpha", min_effect: "Minimum effect" };
 const SETTING_LABELS = { max_depth: "Largest conditioning set", site_timeout: "Site timeout (s)" };
 
@@ -68,6 +69,8 @@ export class SearchForm {
     this.baseText = createParagraph("", "muted");
     this.estimate = createParagraph("", "muted");
     this.estimateTimer = null;
+    // The request whose cost is on display, with the most that any patient pays.
+    this.shown = null;
     this.message = createElement("div", { role: "status" });
     this.element = this.createForm(variableNames);
   }
@@ -129,15 +132,33 @@ export class SearchForm {
   scheduleEstimate() {
     clearTimeout(this.estimateTimer);
     const timer = setTimeout(async () => {
-      let text;
       try {
-        text = (await sendJson("POST", "v1/search-estimates", this.buildRequest())).summary.join(" ");
+        await this.showEstimate(this.buildRequest());
       } catch {
-        text = "The cost is unknown until the settings are valid and the cluster responds.";
+        const text = "The cost is unknown until the settings are valid and the cluster responds.";
+        if (this.estimateTimer === timer) setChildren(this.estimate, text);
       }
-      if (this.estimateTimer === timer) setChildren(this.estimate, text);
     }, ESTIMATE_DELAY_MS);
-    this.estimateTimer = timer;
+    Object.assign(this, { estimateTimer: timer, shown: null });
+  }
+
+  /** Return the most that any patient pays. */
+  async showEstimate(request) {
+    const timer = this.estimateTimer;
+    const { summary, sites } = await sendJson("POST", "v1/search-estimates", request);
+    const rho = Math.max(0, ...sites.map((site) => site.planned_rho));
+    if (this.estimateTimer === timer) {
+      this.shown = { request, rho, time: Date.now() };
+      setChildren(this.estimate, summary.join(" "));
+    }
+    return rho;
+  }
+
+  /** Other searches and new snapshots change the cost while the form is open. */
+  refreshEstimate() {
+    if (!this.shown || Date.now() - this.shown.time < ESTIMATE_INTERVAL_MS) return;
+    this.shown.time = Date.now();
+    this.showEstimate(this.shown.request).catch(() => {});
   }
 
   /** Call on a return to the page, so that a trial's settings do not carry over into the next search. */
@@ -182,7 +203,11 @@ export class SearchForm {
     this.isEdited = true;
     this.searchId ??= createSearchId();
     try {
-      const search = await sendJson("PUT", `v1/searches/${this.searchId}`, this.buildRequest());
+      const [request, searchId, shown] = [this.buildRequest(), this.searchId, this.shown];
+      if (shown && !this.isSubmitted && (await this.showEstimate(request)) > shown.rho) {
+        throw new Error("The cost has risen since it was shown. Check it, and submit the search again.");
+      }
+      const search = await sendJson("PUT", `v1/searches/${searchId}`, request);
       setChildren(this.message, this.describeSubmission(search));
       this.isSubmitted = this.searchId === search.search_id;
       this.onSubmitted();

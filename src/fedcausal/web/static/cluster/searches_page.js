@@ -91,6 +91,7 @@ export class SearchesPage {
   render() {
     if (this.form) this.form.setBase(this.searchList.findOfficial() ?? null);
     else if (!this.isFormLoading) this.loadForm();
+    this.form?.refreshEstimate();
     this.renderList();
   }
 
