@@ -8,7 +8,8 @@
 
 **Fix.** A publication records the sites of every graph that its baseline descends from, and a search starts anew if any has left. The same held for a site
 that left during a search whose roster lacked it: the publication is now refused, and the search runs again without that baseline.
-Graphs of earlier releases lack the record, but never become a baseline, because their test code version differs.
+A graph names its baseline only by roster version. The first attempt continued from a clean graph whose roster also had a graph with the departed site's
+baseline, which a reader cannot tell apart; now all graphs of that roster count. Graphs of earlier releases lack the record, but never become a baseline, because their test code version differs.
 
 **Cost.** State format 4.
 

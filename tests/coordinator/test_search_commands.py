@@ -61,6 +61,16 @@ def test_no_baseline_descends_from_a_site_that_missed_searches_and_left(replica,
     assert publish_search(replica, "fifth") == "graph-fourth"
 
 
+def test_baseline_names_no_roster_that_also_has_a_graph_from_a_departed_site(replica):
+    publish_search(replica, "first", ("site", "other"))
+    publish_search(replica, "second")
+    replica.commit(administration.SetToken("other", None))
+    submit_search(replica, "repeat")
+    replica.commit(searches.CommitRoster("repeat", "second", "roster-second", {"site": (0, 0)}, ()))
+    replica.publish_graph("repeat", "second")
+    assert publish_search(replica, "third") is None
+
+
 def test_graph_is_refused_if_a_site_of_its_baseline_left_during_the_search(replica):
     publish_search(replica, "first", ("site", "other"))
     submit_search(replica, "second")

@@ -38,7 +38,14 @@ def find_previous_graph(state: State, status: SearchStatus) -> PreviousGraph | N
     search = _find_previous_search(state, status)
     if search is None or search.publication is None or search.status.roster_version is None:
         return None
-    sites = tuple(sorted({*search.status.sites, *search.publication.baseline_sites}))
+    # A graph names its baseline by roster version, so every graph of that roster must be free of such a site.
+    baseline_sites = (
+        name
+        for item in state.iterate_official_searches()
+        if item.publication and item.status.roster_version == search.status.roster_version
+        for name in item.publication.baseline_sites
+    )
+    sites = tuple(sorted({*search.status.sites, *baseline_sites}))
     if any(map(state.has_left, sites)):
         return None
     roster_digest = state.rosters[search.status.roster_version].digest
