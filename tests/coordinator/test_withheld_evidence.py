@@ -4,6 +4,8 @@ import pytest
 
 from fedcausal.protocol import api
 from fedcausal.protocol.settings import Thresholds
+from tests.coordinator.harness import Cluster, wait_until
+from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
 
 OFFICIAL_THRESHOLDS = Thresholds(alpha=0.02)
 
@@ -56,3 +58,25 @@ def test_site_is_concealed_after_a_restore_until_it_confirms_its_consent(cluster
     )
     site.send_offer()
     assert api.GET_GRAPH.call(cluster.analyst, search_id=api.LATEST).graph == graph
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lone replica follows its last known consent")
+def test_lone_replica_conceals_a_site_that_withheld_its_evidence_meanwhile(tmp_path):
+    with Cluster(tmp_path, DICTIONARY, replica_count=3) as cluster:
+        site = ScriptedSite(cluster.invite("north"), create_table(0)).start()
+        try:
+            search_id = cluster.submit_search(max_depth=0)
+            wait_until(lambda: cluster.get_status(search_id).is_sealed)
+            lone_id = next(name for name in cluster.nodes if name != cluster.find_leader_id())
+            api.GET_GRAPH.call(cluster.connect_to(lone_id, retry_timeout=60), search_id=api.LATEST)
+            site.stop()
+            cluster.stop_replica(lone_id)
+            site.send_offer(allows_evidence_bundles=False)
+        finally:
+            site.stop()
+            site.connection.close()
+        for replica_id in list(cluster.nodes):
+            cluster.stop_replica(replica_id)
+        cluster.start_replica(lone_id)
+        graph = api.GET_GRAPH.call(cluster.connect_to(lone_id, retry_timeout=60), search_id=api.LATEST).graph
+        assert graph.edges[0].weakest_test.effect is None

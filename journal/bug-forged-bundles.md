@@ -1,0 +1,22 @@
+# Anyone could forge a bundle that verified
+
+Found by independent tests of the clients and of bundles, by a model (clients 1 and 10, evidence 2 and 3), and known in part (K24). A relaxed test (W2) hid one form.
+
+**Symptoms.** `verify --trusted-keys` said VERIFIED after swapped variables, a new declaration, repeated or dropped cohorts, invented sites, answers removed as "skipped",
+or other settings, exclusions or baseline. With a site named as withheld, a changed mark gave 7. `verify evidence.zip` ignored the `graph.json` beside it.
+
+**Cause.** Only answers were signed, and an answer names no variable. Every other input was taken from the bundle.
+
+**Fix.** A site signs each cohort's variables and noise plan in its offer; no answer changes. The cluster signs the manifest, and so every byte. The stewards' lines name
+the authority's public key. The authority issued a replica's certificate, and that replica endorsed one bundle key in the replicated state. Without keys the conclusion is CONSISTENT.
+
+| Signer considered | Why not |
+|---|---|
+| The serving replica | Replicas would serve different bytes for one graph |
+| The leader, at publication | A bundle changes with the stewards' consent, so the signature could not cover its bytes |
+| The authority itself | It is not on the replicas, and an upgrade would need a step by the operator |
+
+**Cost.** Bundle format 3, a longer line from each steward, 64 bytes for each cohort. The bundle key is in backups, and cannot be revoked: an admin or a removed replica can sign what
+is the cluster's word, though nothing of a site's. Bundles of two searches or two clusters differ even for equal graphs. Graphs of earlier releases stay unsigned, so that their release can recompute them.
+
+**Tests.** `tests/evidence/test_forgeries.py` alters every field in turn, and repeats the search on forged inputs. `tests/coordinator/test_bundles.py` covers the running cluster.
