@@ -104,6 +104,7 @@ def test_ad_hoc_test_is_canonical(search, output_directory):
 def test_verify_exit_codes(search, output_directory):
     path = output_directory / "evidence.zip"
     assert run_command("verify", output_directory, "--json").decode_json()["outcome"] == "consistent"
+    path = path.with_name("other.zip")
     search.write_bundle(path, withheld_sites=["site_01"])
     assert run_command("verify", path).exit_code == 7
     search.write_bundle(path, graph=replace(search.graph, edges=search.graph.edges[1:]))

@@ -93,13 +93,13 @@ def test_changed_declaration_is_named(declaration):
 @pytest.mark.parametrize(
     ("fields", "expected"),
     [
-        ({"skipped_tests": (Key("a", "b", method="row_level"),)}, "0 before, 1 now"),
+        ({"skipped_tests": ()}, "1 before, 0 now"),
         ({"baseline": Baseline("r0", 1, None, (), (), (), (), ())}, "a graph of roster r0 now"),
         ({"settings": SearchSettings(kind="exploratory")}, "kind changed from official to exploratory"),
     ],
 )
 def test_input_besides_roster_and_thresholds_is_named(fields, expected):
-    old = parse_document("a --> b")
+    old = parse_document("a --> b", skipped_tests=(Key("a", "b", method="row_level"),))
     [change] = compare_graphs(old, replace(old, **fields)).input_changes
     assert expected in change.description
 

@@ -12,7 +12,7 @@ from fedcausal.protocol.roster import Roster, RosterSite
 
 _MIRRORED_SYMBOLS = str.maketrans("<>", "><")
 # The other settings decide whether a search finishes, not what it finds from a given roster.
-_RESULT_SETTINGS = ("algorithm", "variables", "max_depth", "knowledge", "kind")
+_RESULT_SETTINGS = ("algorithm", "variables", "max_depth", "knowledge")
 
 
 class PairChange(msgspec.Struct, frozen=True):
@@ -179,8 +179,10 @@ def _compare_availability(old: GraphDocument, new: GraphDocument) -> list[InputC
 
 
 def _compare_settings(old: GraphDocument, new: GraphDocument) -> list[InputChange]:
+    # The kind decides which tests are skipped, and whether their pairs may be adjacent.
+    names = (*_RESULT_SETTINGS, "kind") if old.skipped_tests or new.skipped_tests else _RESULT_SETTINGS
     old_values, new_values = (
-        {name: getattr(settings, name) for name in _RESULT_SETTINGS}
+        {name: getattr(settings, name) for name in names}
         | msgspec.structs.asdict(settings.thresholds)
         | {"variables": settings.variables and sorted(settings.variables)}
         for settings in (old.settings, new.settings)
