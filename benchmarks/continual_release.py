@@ -39,8 +39,9 @@ from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.simulation.synthetic.truth import build_truth
 from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
 from fedcausal.site.directory import Approval, CohortEntry, Snapshot
+from fedcausal.site.frozen_cohorts import PlannedCohort
 from fedcausal.site.queries.executor import get_query_rho
-from fedcausal.site.release_plan import PlannedCohort, plan_releases
+from fedcausal.site.release_plan import plan_releases
 from fedcausal.site.release_schedule import DAY
 from fedcausal.site.table import ConcatenatedTable, MemoryTable, load_table
 

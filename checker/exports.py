@@ -18,6 +18,7 @@ from fedcausal.protocol.roster import NoisePlan
 from fedcausal.simulation.local_study import derive_site_secret
 from fedcausal.site.data.digest import compute_content_digest
 from fedcausal.site.data.source import open_source
+from fedcausal.site.frozen_cohorts import compute_addition_digest
 from fedcausal.site.table import MemoryTable, load_table
 
 # By variable name, in ascending order. A level is its index, and a missing value is NaN.
@@ -49,6 +50,10 @@ class Exports:
         self.paths: dict[str, tuple[Path, ...]] = {
             self._compute_cohort_id(plan.seed, site, path): (path,) for site, path in paths
         }
+        for first_id, (site, first_path) in zip(list(self.paths), paths, strict=True):
+            for path, addition_site in self._addition_paths.items():
+                if site == addition_site and first_path not in self._addition_paths:
+                    self.paths[self._compute_cohort_id(plan.seed, site, path, first_id)] = (path,)
         self.paths |= {key: (directory.get_export_path(site),) for key, site in earlier_cohorts.items()}
         self.paths |= {
             key: tuple(self.paths[member][0] for member in members) for key, members in pools.items()
@@ -70,9 +75,12 @@ class Exports:
             return 0
         return int(np.count_nonzero(~np.isnan([columns[name] for name in names]).any(axis=0)))
 
-    def _compute_cohort_id(self, seed: int, site: str, path: Path) -> str:
+    def _compute_cohort_id(self, seed: int, site: str, path: Path, first_id: str | None = None) -> str:
+        """With `first_id`, return the id as an addition to that cohort. Earlier releases did not use it."""
         table = open_source(path, self.dictionary)
         keys, digest = SiteKeys(derive_site_secret(seed, site)), compute_content_digest(table)
+        if first_id:
+            digest = compute_addition_digest(first_id, digest, 0)
         return keys.describe_cohort(digest, self.dictionary, table.variable_names, NoisePlan()).cohort_id
 
     def _read_columns(self, *paths: Path) -> Columns:

@@ -115,7 +115,7 @@ def _check_spending(
     """The budget follows patients. The exports tell which cohorts share them, not the site's own indices."""
     lifetime_rho = Fraction(observations.plan.lifetime_rhos[site])
     offered = [
-        set(offer.frozen_cohorts or offer.cohorts)
+        {cohort.cohort_id for cohort in offer.frozen_cohorts or offer.cohorts}
         for item, offer in observations.offers
         if item.actor == site and offer.cohorts
     ]

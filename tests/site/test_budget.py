@@ -130,7 +130,10 @@ def test_merge_uses_only_what_the_snapshot_has_left_and_survives_a_loss_of_state
         add_cohort(site.path, generate_table(seed, 300), is_known_disjoint=True)
     (merge,) = coordinator.wait_for_offer(lambda offer: len(offer.frozen_cohorts) == 91).cohorts
     assert 0.06 < merge.noise_plan.search_rho <= 0.2 - site.get_spending().rho
-    assert coordinator.request_answers(ROW_LEVEL_QUERIES[-1:], first_id).reason == "unknown_cohort"
+    # A search that is still running on the first cohort keeps the site, and is charged nothing more.
+    assert first_id in coordinator.offer.answerable_ids
+    assert coordinator.request_answers(ROW_LEVEL_QUERIES[-1:], first_id).reason == "quota_exhausted"
+    assert len(coordinator.request_answers(SCREENING_QUERIES, first_id)) == 3
     answers = coordinator.request_answers(SCREENING_QUERIES, merge.cohort_id)
     assert decode_arrays(answers[CountQuery()])["record_count"][0] == pytest.approx(47_000, abs=150)
     site.stop()

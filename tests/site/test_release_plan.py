@@ -10,7 +10,8 @@ from fedcausal.privacy.accounting import Accountant
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.site_messages import Charge
 from fedcausal.site.directory import Approval, CohortEntry, Snapshot
-from fedcausal.site.release_plan import PlannedCohort, plan_releases
+from fedcausal.site.frozen_cohorts import PlannedCohort
+from fedcausal.site.release_plan import plan_releases
 from fedcausal.site.release_schedule import DAY
 from tests.site.harness import DICTIONARY
 

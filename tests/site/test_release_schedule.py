@@ -30,7 +30,7 @@ def test_nightly_additions_count_within_the_interval_in_one_pool(first_day):
         assert len(schedule.releases) <= 2 and len(schedule.waiting) <= POLICY.interval + 1
         if previous and schedule.releases != previous.releases:
             assert (first_day + night) % POLICY.interval == 0
-            assert schedule.superseded in (None, previous.releases[-1])
+            assert schedule.superseded == (*previous.superseded, *previous.releases[1:])
         previous = schedule
 
 
@@ -46,7 +46,7 @@ def test_site_that_grew_much_merges_after_a_quarter_and_then_starts_a_new_pool()
     assert [item.kind for item in schedules[97].releases] == ["single", "pool"]
     (merge,) = schedules[98].releases
     assert (merge.members, merge.kind, merge.rho_share) == (tuple(range(98)), "merge", 0.75)
-    assert schedules[98].superseded is None
+    assert not schedules[98].superseded
     assert [item.members for item in schedules[115].releases] == [merge.members, tuple(range(98, 112))]
 
 
@@ -84,3 +84,43 @@ def test_no_clock_error_or_missed_search_adds_a_release_to_a_patient(seed):
             index for item in schedule.releases if item.kind == "pool" for index in item.members
         }
     assert max(release_counts.values()) > 1
+
+
+def test_addition_of_an_eighth_counts_at_once_at_a_small_site():
+    schedule, _ = list(run_nights([20_000, 3000]))[-1]
+    assert [item.members for item in schedule.releases] == [(0,), (1,)]
+
+
+def test_addition_with_a_time_in_the_future_counts_within_the_interval():
+    cohorts = [FrozenCohort(1_000_000, 100 * DAY), FrozenCohort(20_000, 465 * DAY)]
+    assert not build_schedule(cohorts, History(), 100, NoisePlan(), (100 + POLICY.interval) * DAY).waiting
+
+
+@pytest.mark.parametrize(
+    "merge_share",
+    [
+        pytest.param(9 / 16, id="after an official search"),
+        pytest.param(
+            3 / 16,
+            id="after exploratory searches",
+            marks=pytest.mark.xfail(
+                strict=True, reason="the budget that is left would give a noisier cohort"
+            ),
+        ),
+    ],
+)
+def test_site_that_grew_by_about_a_third_merges(merge_share):
+    schedule, _ = list(run_nights([1_000_000] + [3700] * 100, merge_share=merge_share))[-1]
+    assert schedule.releases[0].kind == "merge"
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a pool has a seventh of the rho, and the first cohort is released apart"
+)
+def test_added_records_have_the_precision_of_a_snapshot_within_the_interval():
+    counts = [1_000_000] + [10_000] * 42
+    schedule, _ = list(run_nights(counts, merge_share=9 / 16))[-1]
+    precision = sum(
+        item.rho_share * sum(counts[index] for index in item.members) ** 2 for item in schedule.releases
+    )
+    assert precision >= sum(counts[: -POLICY.interval]) ** 2

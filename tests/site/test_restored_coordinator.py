@@ -96,8 +96,21 @@ def test_site_that_lost_its_ledger_does_not_trust_a_restored_copy(deployment, tm
         assert isinstance(error, LedgerError)
         assert "from a backup" in str(error)
     enrol_site(site.path, site.directory.read_credential(), checkpoint_path=tmp_path / "checkpoint")
+    assert "from a backup" in str(site.start().wait_for_exit())
+    enrol_site(site.path, site.directory.read_credential(), is_ledger_assumed_complete=True)
     site.start()
     assert deployment.run_search() == spent_rho
+
+
+def test_site_that_lost_its_ledger_does_not_trust_a_backup_without_entries(deployment):
+    site = deployment.site
+    deployment.write_backup()
+    deployment.run_search()
+    site.stop()
+    deployment.restore_backup()
+    shutil.rmtree(site.directory.state_directory)
+    for _ in range(2):
+        assert "from a backup" in str(site.start().wait_for_exit())
 
 
 def test_withdrawal_needs_no_service_and_survives_a_restore(deployment):

@@ -8,12 +8,12 @@ import typer
 from fedcausal.cli import site_output
 from fedcausal.cli.analyst_options import JsonOption, split_names
 from fedcausal.cli.analyst_output import print_json, print_line, print_warning
-from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.errors import FedcausalError, InputError
 
 if TYPE_CHECKING:
     from fedcausal.protocol.dictionary import Dictionary
     from fedcausal.site.data.source import Source
-    from fedcausal.site.directory import SiteDirectory
+    from fedcausal.site.directory import Approval, SiteConfig, SiteDirectory
 
 site_app = typer.Typer(
     help="Run a site: enrol, freeze data, approve the study and serve.", no_args_is_help=True
@@ -29,6 +29,7 @@ DictionaryOption = Annotated[
     Path | None, typer.Option("--dictionary", help="A variables.csv to use in place of the coordinator's.")
 ]
 _DATA_HELP = "A Parquet, CSV, SAS or Stata file, or a directory of parts."
+_LEDGER_TIMEOUT = 10.0
 
 
 @site_app.command("enrol")
@@ -39,6 +40,13 @@ def enrol_site(
     checkpoint: Annotated[
         Path | None, typer.Option(help="Keep the ledger checkpoint in this file, on another disk.")
     ] = None,
+    assume_ledger_complete: Annotated[
+        bool,
+        typer.Option(
+            "--assume-ledger-complete",
+            help="After a coordinator restore: you vouch that no charge is lost, or have lowered the budget.",
+        ),
+    ] = False,
 ) -> None:
     """Create a site directory, or install a new invitation in an existing one."""
     from fedcausal.protocol.connection import read_credential
@@ -47,7 +55,13 @@ def enrol_site(
 
     credential, directory = read_credential(invitation), SiteDirectory(site_directory)
     is_new = not directory.config_path.exists()
-    enrolment.enrol_site(site_directory, credential, read_secret(secret) if secret else None, checkpoint)
+    enrolment.enrol_site(
+        site_directory,
+        credential,
+        read_secret(secret) if secret else None,
+        checkpoint,
+        is_ledger_assumed_complete=assume_ledger_complete,
+    )
     print_line(f"Enrolled {credential.name} in {site_directory}.")
     if is_new and not secret:
         print_line(f"Back up {directory.secret_path}. Protect it like the records: it can remove the noise.")
@@ -57,7 +71,7 @@ def enrol_site(
         )
     if is_new and not checkpoint:
         print_line("To detect a shortened ledger after a disk loss, enrol with --checkpoint on another disk.")
-    if is_new:
+    if directory.read_config().snapshot is None:
         print_line(f"Next: fedcausal site snapshot {site_directory} DATA")
 
 
@@ -70,7 +84,6 @@ def check_data(
     as_json: JsonOption = False,
 ) -> None:
     """Validate data, and preview what a search would release and cost. Nothing is sent or charged."""
-    from fedcausal.site.data.cohort import open_cohort
     from fedcausal.site.directory import Approval, SiteDirectory
     from fedcausal.site.preview import preview_cohort, preview_source
 
@@ -79,7 +92,7 @@ def check_data(
     ignored_columns: tuple[str, ...] = ()
     if data is None:
         snapshot = directory.read_newest_snapshot()
-        table = open_cohort(directory.get_cohort_path(snapshot.cohorts[-1]))
+        table = directory.open_cohort(snapshot.get_newest_entry())
         preview = preview_cohort(table, snapshot.dictionary, approval or Approval(table.variable_names))
     else:
         dictionary = _load_dictionary(site_directory, dictionary_path)
@@ -110,7 +123,11 @@ def freeze_data(
         typer.Option("--assume-disjoint", help="With --add: you vouch that each row is another new patient."),
     ] = False,
     may_shrink: Annotated[
-        bool, typer.Option("--replace", help="Replace the snapshot even by fewer than half as many records.")
+        bool,
+        typer.Option(
+            "--replace",
+            help="Delete all earlier records, even for under half as many, or for the same export.",
+        ),
     ] = False,
 ) -> None:
     """Freeze the records that searches read. Without --add, they replace the previous snapshot.
@@ -143,9 +160,10 @@ def freeze_data(
             'in the mapping file, as in patient_id = "mrn", or pass --one-row-per-patient if there is none'
         )
     if add:
-        snapshots.add_cohort(
+        if not snapshots.add_cohort(
             site_directory, source, mapping_path=mapping, is_known_disjoint=assume_disjoint, is_trial=False
-        )
+        ):
+            print_line("The snapshot already lists these records, so they are not added twice.")
     else:
         snapshots.take_snapshot(
             site_directory, source, dictionary, mapping_path=mapping, may_shrink=may_shrink, is_trial=False
@@ -157,9 +175,11 @@ def freeze_data(
 def approve_study(
     site_directory: SiteArgument,
     variables: Annotated[
-        str | None, typer.Option(help="The variables to release, separated by commas, or 'all'.")
+        list[str] | None, typer.Option(help="The variables to release, separated by commas, or 'all'.")
     ] = None,
-    exclude: Annotated[str, typer.Option(help="Variables to withhold, separated by commas.")] = "",
+    exclude: Annotated[
+        list[str] | None, typer.Option(help="Variables to withhold, separated by commas.")
+    ] = None,
     lifetime_rho: Annotated[float | None, typer.Option(help="The most any patient is ever charged.")] = None,
     search_rho: Annotated[
         float | None, typer.Option(help="The planned cost of searching a snapshot.")
@@ -179,39 +199,38 @@ def approve_study(
     """Approve the study's variables and budget. An option that is left out keeps its current value."""
     from fedcausal.site import enrolment
     from fedcausal.site.directory import SiteDirectory
-    from fedcausal.site.reports import build_outlook
-    from fedcausal.site.snapshots import install_waiting_snapshot
+    from fedcausal.site.snapshots import commit_approval
 
-    current, directory = enrolment.get_default_approval(site_directory), SiteDirectory(site_directory)
-    approval = _override_fields(
-        current,
-        variable_names=_select_variables(directory, current.variable_names, variables, exclude),
-        budget=_override_fields(
-            current.budget,
-            lifetime_rho=lifetime_rho,
-            exploratory_fraction=exploratory_fraction,
-            planned_refresh_count=planned_refreshes,
-        ),
-        noise_plan=_override_fields(
-            current.noise_plan, search_rho=search_rho, min_record_count=min_record_count
-        ),
-        allows_evidence_bundles=evidence,
-    )
-    if approval.noise_plan.search_rho > approval.budget.lifetime_rho:
-        raise InputError(
-            f"--search-rho {approval.noise_plan.search_rho:g} exceeds --lifetime-rho "
-            f"{approval.budget.lifetime_rho:g}, so a search could spend the budget and never finish; "
-            "lower --search-rho"
+    directory = SiteDirectory(site_directory)
+    config = directory.read_config()
+    is_spending_known = config.approval is None or _fetch_ledger(directory)
+    while True:
+        current = config.approval or enrolment.get_default_approval(site_directory)
+        approval = _override_fields(
+            current,
+            variable_names=_select_variables(directory, current.variable_names, variables, exclude or []),
+            budget=_override_fields(
+                current.budget,
+                lifetime_rho=lifetime_rho,
+                exploratory_fraction=exploratory_fraction,
+                planned_refresh_count=planned_refreshes,
+            ),
+            noise_plan=_override_fields(
+                current.noise_plan, search_rho=search_rho, min_record_count=min_record_count
+            ),
+            allows_evidence_bundles=evidence,
         )
-    site_output.print_approval(approval)
-    site_output.print_outlook(build_outlook(site_directory, approval))
-    if waiting_snapshot := directory.read_config().waiting_snapshot:
-        is_affordable = build_outlook(site_directory, approval, waiting_snapshot).is_affordable
-        print_line(f"The waiting refresh {'goes into service' if is_affordable else 'keeps waiting'}.")
-    if not yes:
-        typer.confirm("Approve?", abort=True)
-    enrolment.approve_study(site_directory, approval)
-    install_waiting_snapshot(site_directory)
+        installs_waiting_snapshot = _review_approval(directory, config, approval, is_spending_known)
+        if not yes:
+            typer.confirm("Approve?", abort=True)
+        if commit_approval(directory, config, approval, installs_waiting_snapshot):
+            break
+        was_withdrawn, config = config.is_withdrawn, directory.read_config()
+        if not yes or (config.is_withdrawn and not was_withdrawn):
+            raise InputError(
+                f"another command has changed {directory.config_path} meanwhile, so nothing was approved; "
+                "repeat the command"
+            )
     print_line(
         f"Approved. The coordinator learns of it only while `fedcausal site serve {site_directory}` runs."
     )
@@ -265,14 +284,51 @@ def withdraw_site(site_directory: SiteArgument) -> None:
     )
 
 
+def _fetch_ledger(directory: "SiteDirectory") -> bool:
+    """Return whether the local ledger is complete. A steward can restrict an approval without it."""
+    from fedcausal.site.replicated_ledger import fetch_lost_ledger
+
+    try:
+        fetch_lost_ledger(directory, _LEDGER_TIMEOUT)
+    except FedcausalError as error:
+        print_warning(f"more rho may be spent than is shown, because the ledger is incomplete: {error}")
+        return False
+    return True
+
+
+def _review_approval(
+    directory: "SiteDirectory", config: "SiteConfig", approval: "Approval", is_spending_known: bool
+) -> bool:
+    """Print what `approval` means. Return whether it puts the waiting snapshot into service."""
+    from fedcausal.site.reports import build_outlook
+
+    if approval.noise_plan.search_rho > approval.budget.lifetime_rho:
+        raise InputError(
+            f"--search-rho {approval.noise_plan.search_rho:g} exceeds --lifetime-rho "
+            f"{approval.budget.lifetime_rho:g}, so a search could spend the budget and never finish; "
+            "lower --search-rho"
+        )
+    site_output.print_approval(approval)
+    site_output.print_outlook(build_outlook(directory.path, approval))
+    waiting = config.waiting_snapshot
+    is_installed = bool(
+        waiting and is_spending_known and build_outlook(directory.path, approval, waiting).is_affordable
+    )
+    if snapshot := waiting if is_installed else config.snapshot:
+        changed_names = set(config.list_changed_variables(snapshot)) & set(approval.variable_names)
+        site_output.print_names("Defined otherwise than at the last approval", sorted(changed_names))
+    if waiting:
+        print_line(f"The waiting refresh {'goes into service' if is_installed else 'keeps waiting'}.")
+    return is_installed
+
+
 def _print_snapshot(directory: "SiteDirectory") -> None:
-    from fedcausal.site.data.cohort import open_cohort
     from fedcausal.site.directory import Approval
     from fedcausal.site.preview import passes_count_gate
     from fedcausal.site.reports import build_outlook, build_release_plan
 
     snapshot, config = directory.read_newest_snapshot(), directory.read_config()
-    table, approval = open_cohort(directory.get_cohort_path(snapshot.cohorts[-1])), config.approval
+    table, approval = directory.open_cohort(snapshot.get_newest_entry()), config.approval
     if config.waiting_snapshot and approval:
         print_line(f"Frozen, but NOT IN SERVICE: {table.row_count:,} records.")
         return site_output.warn_about_waiting_refresh(build_outlook(directory.path, approval, snapshot))
@@ -280,7 +336,9 @@ def _print_snapshot(directory: "SiteDirectory") -> None:
         f"Cohorts in the snapshot: {len(snapshot.cohorts)}. "
         f"The newest has {table.row_count:,} records of {len(table.variable_names)} variables."
     )
-    if snapshot.cohorts[1:]:
+    if lost := [entry for entry in snapshot.cohorts if entry.is_lost]:
+        site_output.warn_about_lost_additions(lost)
+    elif snapshot.cohorts[1:]:
         planned_approval = approval or Approval(table.variable_names)
         site_output.print_release_plan(build_release_plan(directory.path, planned_approval, snapshot))
     elif not passes_count_gate(table, snapshot.dictionary, approval or Approval(table.variable_names)):
@@ -292,6 +350,11 @@ def _print_snapshot(directory: "SiteDirectory") -> None:
             "Not approved", sorted(set(table.variable_names) - set(approval.variable_names))
         )
         site_output.print_outlook(build_outlook(directory.path, approval))
+        if changed_names := config.list_changed_variables(snapshot):
+            print_warning(
+                f"the dictionary has changed the definition of {', '.join(changed_names)}. The site releases "
+                f"nothing until `fedcausal site approve {directory.path}`"
+            )
 
 
 def _load_dictionary(site_directory: Path, path: Path | None) -> "Dictionary":
@@ -329,25 +392,31 @@ def _find_mapping(directory: "SiteDirectory", data: Path) -> Path | None:
         raise InputError(f"{misnamed_path} would be ignored; rename it to {path.name}, or pass --mapping")
     config = directory.read_config()
     snapshot = config.waiting_snapshot or config.snapshot
-    if snapshot and data.exists() and (previous_path := snapshot.cohorts[-1].mapping_path):
+    paths = [entry.mapping_path for entry in snapshot.cohorts if entry.mapping_path] if snapshot else []
+    if paths and data.exists():
         raise InputError(
-            f"the last export was read with the mapping file {previous_path}, but {path} does not exist; "
+            f"an earlier export was read with the mapping file {paths[-1]}, but {path} does not exist; "
             "pass --mapping with that file, or with an empty file if this export needs none"
         )
     return None
 
 
 def _select_variables(
-    directory: "SiteDirectory", current_names: tuple[str, ...], variables: str | None, exclude: str
+    directory: "SiteDirectory",
+    current_names: tuple[str, ...],
+    variables: list[str] | None,
+    exclude: list[str],
 ) -> tuple[str, ...]:
     from fedcausal.site.enrolment import list_frozen_variables
 
     dictionary = directory.read_snapshot().dictionary
-    if variables is None:
+    if not variables:
         names = set(current_names) & set(dictionary.names)
     else:
-        names = set(list_frozen_variables(directory) if variables == "all" else split_names(variables))
-    excluded_names = set(split_names(exclude))
+        names = set(
+            list_frozen_variables(directory) if variables == ["all"] else split_names(",".join(variables))
+        )
+    excluded_names = set(split_names(",".join(exclude)))
     # A misspelled exclusion would otherwise release the variable.
     for name in sorted(names | excluded_names):
         dictionary.get_index(name)

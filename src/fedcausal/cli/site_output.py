@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 from fedcausal.cli.analyst_output import format_time, print_line, print_table, print_warning
 
 if TYPE_CHECKING:
-    from fedcausal.site.directory import Approval
+    from fedcausal.site.directory import Approval, CohortEntry
     from fedcausal.site.preview import CohortPreview, VariablePreview
     from fedcausal.site.release_plan import ReleasePlan
     from fedcausal.site.reports import BudgetOutlook, LedgerReport
@@ -115,11 +115,23 @@ def warn_about_waiting_refresh(outlook: "BudgetOutlook") -> None:
     )
 
 
+def warn_about_lost_additions(entries: Sequence["CohortEntry"]) -> None:
+    sources = (entry.export_path or f"the export of {format_time(entry.frozen_at)}" for entry in entries)
+    print_warning(
+        f"additions that are lost: {len(entries)}. Graphs lack their records, and no further addition is "
+        f"accepted, until you repeat --add for each or pass --replace: {', '.join(sources)}"
+    )
+
+
 def print_release_plan(plan: "ReleasePlan") -> None:
     """Say when the added records will count."""
     from fedcausal.site.release_schedule import POLICY
 
     schedule = plan.schedule
+    if schedule is None and not plan.waiting.addition_count:
+        return print_line("The added records count from the next search.")
+    if schedule is None and plan.waiting.reason != "budget":
+        return print_warning("the added records wait until --add is repeated for each addition in the ledger")
     if schedule is None:
         return print_warning(
             "the added records are waiting for budget; raise --lifetime-rho with `fedcausal site approve`"

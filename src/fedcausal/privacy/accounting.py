@@ -141,6 +141,16 @@ class Accountant:
         with self._lock:
             return sorted(self._pools.get(snapshot_index, ()))
 
+    def list_frozen_ids(self, snapshot_index: int) -> list[str]:
+        """Return the frozen cohorts that have been charged under the index, by their first charge."""
+        with self._lock:
+            return list(self._rho.frozen_units.get(snapshot_index, ()))
+
+    def share_snapshot(self, first_id: str, second_id: str) -> bool:
+        """Return whether both frozen cohorts have been charged under one index."""
+        with self._lock:
+            return any(first_id in item and second_id in item for item in self._rho.frozen_units.values())
+
     def get_cohort_rho(self, cohort_id: str, kind: "SearchKind" = "official") -> float:
         """Return what counts against the cohort's quota of `kind`. Every charge counts as official."""
         totals = self._exploratory_rho if kind == "exploratory" else self._rho
@@ -149,14 +159,16 @@ class Accountant:
     def choose_snapshot_index(self, disjoint_cohort_ids: Collection[str]) -> int:
         """Return the index under which to charge frozen cohorts that the site knows to be mutually disjoint.
 
-        An index is reused only if every cohort charged under it is among them. Anything else, such as a
-        refresh, another noise plan, or a cohort added by a clone of the site, composes sequentially.
+        The cohorts of an index must stay mutually disjoint. So it is reused only if every cohort charged
+        under it is among them or, as during a recovery, if they add no cohort to it. Anything else, such as
+        a refresh, another noise plan, or a cohort added by a clone of the site, composes sequentially.
         """
         known_ids = set(disjoint_cohort_ids)
         with self._lock:
             snapshots = self._rho.frozen_units
             reusable_indices = [index for index, cohorts in snapshots.items() if cohorts.keys() <= known_ids]
-            return max(reusable_indices, default=max(snapshots, default=-1) + 1)
+            covering_indices = [index for index, cohorts in snapshots.items() if known_ids <= cohorts.keys()]
+            return max(reusable_indices or covering_indices, default=max(snapshots, default=-1) + 1)
 
     def project_rho(self, snapshot_index: int, frozen_ids: Sequence[str], rhos: Iterable[float]) -> float:
         """Return `Spending.rho` as it would be after these charges to each of `frozen_ids`."""

@@ -48,8 +48,9 @@ MAX_SUBMISSION_BYTES = 512 << 20
 # A ledger page, and a submission, end with the first item that takes them past this size.
 TARGET_PAGE_BYTES = 8 << 20
 
-# A site keeps a file open for each cohort, and two while it reloads; 1,024 is a common limit.
-MAX_COHORT_COUNT = 400
+# The first and 400 additions. A site keeps a file open for each, and during a refresh for those of two
+# snapshots; 1,024 is a common limit.
+MAX_COHORT_COUNT = 401
 MAX_BATCH_QUERY_COUNT = 16_384
 MAX_ENTRY_CHARGE_COUNT = 16_384
 MAX_REFUSAL_DETAIL_LENGTH = 1000
@@ -137,6 +138,7 @@ class Offer(msgspec.Struct, frozen=True):
     quotas: Annotated[tuple[CohortQuota, ...], Meta(max_length=MAX_COHORT_COUNT + 1)] = ()
     waiting: WaitingRecords = WaitingRecords()
     # What the steward has frozen, pooled and waiting cohorts included. Empty if it equals `cohorts`.
+    # An addition that is not among `cohorts` lists no variables.
     frozen_cohorts: Annotated[tuple[Cohort, ...], Meta(max_length=MAX_COHORT_COUNT + 1)] = ()
     # By cohort id: `sign_cohort` of each answerable cohort. Empty from an earlier release.
     cohort_signatures: Annotated[

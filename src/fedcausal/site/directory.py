@@ -1,6 +1,7 @@
 """A site's directory: its secret, credential, configuration, frozen cohorts and state."""
 
 import fcntl
+import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -9,17 +10,20 @@ from typing import Annotated
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import replace
 
 from fedcausal.privacy.accounting import Budget
 from fedcausal.privacy.keys import SECRET_BYTE_COUNT, SiteKeys
 from fedcausal.protocol.connection import Credential, read_credential
-from fedcausal.protocol.dictionary import Dictionary
-from fedcausal.protocol.encoding import check_format_version
+from fedcausal.protocol.credentials import get_public_key
+from fedcausal.protocol.dictionary import Dictionary, Variable
+from fedcausal.protocol.encoding import check_format_version, compute_digest
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import read_input, write_atomically
 from fedcausal.protocol.roster import NoisePlan
+from fedcausal.site.data.cohort import FrozenTable, open_cohort
 
-SITE_FORMAT_VERSION = 1
+SITE_FORMAT_VERSION = 2
 
 # A steward can raise a plan's `min_record_count`, but never lower it below this value.
 MIN_RECORD_COUNT = 10
@@ -58,6 +62,13 @@ class CohortEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     has_identifiers: bool = False
     # The mapping file that the export was read with.
     mapping_path: str | None = None
+    export_path: str | None = None
+    # Of the secret that keys the identifier hashes. Format 1 lacks it, and "" stands for the current one.
+    key_fingerprint: str = ""
+    # Whether an addition's id comes from `compute_addition_digest`.
+    is_salted: bool = False
+    # An addition whose records are gone, until the steward adds them again.
+    is_lost: bool = False
 
 
 class Snapshot(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -65,6 +76,9 @@ class Snapshot(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     dictionary: Dictionary
     # Mutually disjoint, oldest first.
     cohorts: tuple[CohortEntry, ...]
+
+    def get_newest_entry(self) -> CohortEntry:
+        return next(entry for entry in reversed(self.cohorts) if not entry.is_lost)
 
 
 class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -77,6 +91,29 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     snapshot: Snapshot | None = None
     # A refresh that the budget does not cover. It replaces `snapshot` at an approval that does.
     waiting_snapshot: Snapshot | None = None
+    # The approved variables as they were defined at the approval.
+    approved_variables: tuple[Variable, ...] = ()
+
+    def apply_approval(self, approval: Approval) -> "SiteConfig":
+        """Approve the variables as `snapshot` defines them, and end a withdrawal."""
+        variables = self.snapshot.dictionary.variables if self.snapshot else ()
+        names = set(approval.variable_names)
+        approved = tuple(variable for variable in variables if variable.name in names)
+        return replace(self, approval=approval, approved_variables=approved, is_withdrawn=False)
+
+    def list_changed_variables(self, snapshot: Snapshot) -> list[str]:
+        """Return the approved names that `snapshot` defines otherwise. They need a new approval."""
+        names = set(self.approval.variable_names if self.approval else ())
+        changed = set(snapshot.dictionary.variables).difference(self.approved_variables)
+        return sorted(variable.name for variable in changed if variable.name in names)
+
+
+class DamagedConfigError(InputError):
+    """site.json is of no known format version, or is not valid in it."""
+
+
+class LockedError(InputError):
+    """Another process holds the lock."""
 
 
 class _VersionedFile(msgspec.Struct):
@@ -119,6 +156,17 @@ class SiteDirectory:
     def get_cohort_path(self, entry: CohortEntry) -> Path:
         return self.cohorts_directory / entry.directory_name
 
+    def open_cohort(self, entry: CohortEntry) -> FrozenTable:
+        table = open_cohort(path := self.get_cohort_path(entry))
+        if table.content_digest != entry.content_digest:
+            raise InputError(f"{path} is not the cohort that {self.config_path} lists")
+        return table
+
+    def delete_check_directories(self) -> None:
+        """Delete the copies of records that a killed `site check` of release 0.3.0 left."""
+        for path in self.path.glob(".check-*"):
+            shutil.rmtree(path, ignore_errors=True)
+
     def get_checkpoint_path(self, config: SiteConfig) -> Path:
         return Path(config.checkpoint_path or self.state_directory / "checkpoint.json")
 
@@ -134,10 +182,14 @@ class SiteDirectory:
         content = self.read_config_content()
         try:
             version = msgspec.json.decode(content, type=_VersionedFile).format_version
-            check_format_version(str(self.config_path), version, SITE_FORMAT_VERSION)
-            return msgspec.json.decode(content, type=SiteConfig)
+            if version != 1:
+                check_format_version(str(self.config_path), version, SITE_FORMAT_VERSION)
+            config = msgspec.json.decode(content, type=SiteConfig)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise InputError(f"cannot read {self.config_path}: {error}") from error
+            raise DamagedConfigError(f"cannot read {self.config_path}: {error}") from error
+        if version == 1 and config.approval:
+            config = replace(config.apply_approval(config.approval), is_withdrawn=config.is_withdrawn)
+        return replace(config, format_version=SITE_FORMAT_VERSION)
 
     def read_snapshot(self) -> Snapshot:
         snapshot = self.read_config().snapshot
@@ -150,6 +202,16 @@ class SiteDirectory:
 
     def write_config(self, config: SiteConfig) -> None:
         write_atomically(self.config_path, msgspec.json.format(msgspec.json.encode(config)), mode=0o600)
+
+    def swap_config(self, expected: SiteConfig, config: SiteConfig) -> bool:
+        """Write `config` only if site.json still holds `expected`. Return whether it did."""
+        with self.hold_lock("config"):
+            if is_current := self.read_config() == expected:
+                self.write_config(config)
+            return is_current
+
+    def read_key_fingerprint(self) -> str:
+        return compute_digest(get_public_key(self.read_keys().signing_key))
 
     def read_keys(self) -> SiteKeys:
         return SiteKeys(read_secret(self.secret_path))
@@ -166,7 +228,7 @@ class SiteDirectory:
             try:
                 fcntl.flock(lock_file, fcntl.LOCK_EX | (0 if should_wait else fcntl.LOCK_NB))
             except BlockingIOError as error:
-                raise InputError(f"another `fedcausal site {purpose}` is running in {self.path}") from error
+                raise LockedError(f"another `fedcausal site {purpose}` is running in {self.path}") from error
             yield
 
 

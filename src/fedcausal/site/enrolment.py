@@ -1,21 +1,29 @@
 """The steward's changes that read no records: enrolment, approval and withdrawal."""
 
 import secrets
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from fedcausal.privacy.keys import SECRET_BYTE_COUNT, SiteKeys
+from fedcausal.privacy.ledger import LedgerError, read_entries
 from fedcausal.protocol.connection import Credential, write_credential
+from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.protocol.files import write_atomically
 from fedcausal.protocol.site_messages import Offer
 from fedcausal.site.coordinator_link import CoordinatorLink
-from fedcausal.site.data.cohort import open_cohort
-from fedcausal.site.directory import Approval, SiteConfig, SiteDirectory, read_secret
+from fedcausal.site.directory import (
+    Approval,
+    DamagedConfigError,
+    SiteConfig,
+    SiteDirectory,
+    Snapshot,
+    read_secret,
+)
 from fedcausal.site.offer import build_empty_offer
-from fedcausal.site.replicated_ledger import Checkpoint, read_checkpoint, write_checkpoint
+from fedcausal.site.replicated_ledger import Checkpoint, read_checkpoint, read_intact_chain, write_checkpoint
 
 
 class _ApprovedAgainError(InputError):
@@ -27,10 +35,13 @@ def enrol_site(
     invitation: Credential,
     secret: bytes | None = None,
     checkpoint_path: Path | None = None,
+    *,
+    is_ledger_assumed_complete: bool = False,
 ) -> None:
     """Create the site directory or, if it exists, install a new invitation and keep everything else.
 
     `secret` restores a site from the steward's backup; by default a new site gets a random one.
+    A damaged site.json is kept as site.json.damaged, and counts as lost.
     """
     if invitation.role != "site":
         raise InputError(f"the invitation of {invitation.name!r} has role {invitation.role!r}, not 'site'")
@@ -38,17 +49,33 @@ def enrol_site(
         SiteKeys(secret)
     directory = SiteDirectory(site_directory)
     site_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with directory.hold_lock("config"):
+    with directory.hold_lock("config"), directory.hold_lock("checkpoint"):
         is_enrolled = directory.config_path.exists()
-        config = directory.read_config() if is_enrolled else SiteConfig(site_name=invitation.name)
-        if config.site_name != invitation.name:
+        try:
+            config = directory.read_config() if is_enrolled else None
+        except DamagedConfigError:
+            config = None
+        if config and config.site_name != invitation.name:
             raise InputError(
                 f"{site_directory} holds the ledger of site {config.site_name!r}, "
                 f"but the invitation is for {invitation.name!r}"
             )
-        _install_secret(directory, secret, is_enrolled)
+        new_secret = _choose_new_secret(directory, secret, is_enrolled)
         if checkpoint_path is not None:
-            config = replace(config, checkpoint_path=str(_create_checkpoint(checkpoint_path)))
+            _check_checkpoint_path(checkpoint_path)
+        if is_enrolled and config is None:
+            write_atomically(site_directory / "site.json.damaged", directory.read_config_content(), 0o600)
+        if new_secret:
+            if config:
+                directory.write_config(config := _record_earlier_key(directory, config))
+            write_atomically(directory.secret_path, new_secret.hex().encode() + b"\n", mode=0o600)
+        config = config or SiteConfig(site_name=invitation.name)
+        if checkpoint_path is not None:
+            _move_checkpoint(directory, config, checkpoint_path)
+            config = replace(config, checkpoint_path=str(checkpoint_path.resolve()))
+        if is_ledger_assumed_complete:
+            directory.state_directory.mkdir(mode=0o700, exist_ok=True)
+            write_checkpoint(directory.get_checkpoint_path(config), Checkpoint(is_assumed_complete=True))
         write_credential(directory.credential_path, invitation)
         directory.write_config(config)
 
@@ -63,18 +90,20 @@ def get_default_approval(site_directory: Path) -> Approval:
 
 
 def list_frozen_variables(directory: SiteDirectory) -> tuple[str, ...]:
-    paths = (directory.get_cohort_path(entry) for entry in directory.read_snapshot().cohorts)
-    return tuple(sorted({name for path in paths for name in open_cohort(path).variable_names}))
+    tables = (
+        directory.open_cohort(entry) for entry in directory.read_snapshot().cohorts if not entry.is_lost
+    )
+    return tuple(sorted({name for table in tables for name in table.variable_names}))
 
 
 def approve_study(site_directory: Path, approval: Approval) -> None:
     """Replace the approval and end a withdrawal. What has been spent still counts against the budget."""
     directory = SiteDirectory(site_directory)
-    dictionary = directory.read_snapshot().dictionary
-    for name in approval.variable_names:
-        dictionary.get_index(name)
     with directory.hold_lock("config"):
-        directory.write_config(replace(directory.read_config(), approval=approval, is_withdrawn=False))
+        dictionary = directory.read_snapshot().dictionary
+        for name in approval.variable_names:
+            dictionary.get_index(name)
+        directory.write_config(directory.read_config().apply_approval(approval))
 
 
 def withdraw_site(site_directory: Path, retry_timeout: float = 30.0) -> None:
@@ -105,25 +134,63 @@ def withdraw_site(site_directory: Path, retry_timeout: float = 30.0) -> None:
         ) from error
 
 
-def _install_secret(directory: SiteDirectory, secret: bytes | None, is_enrolled: bool) -> None:
+def _choose_new_secret(directory: SiteDirectory, secret: bytes | None, is_enrolled: bool) -> bytes | None:
+    """Return the secret to install, or None to keep the directory's."""
     path = directory.secret_path
-    if path.exists():
-        if secret not in (None, read_secret(path)):
-            raise InputError(f"{path} already holds another secret; it is never replaced")
-        return
-    if secret is None and is_enrolled:
-        raise InputError(f"{path} is missing; restore it with --secret, or enrol in a new directory")
-    write_atomically(
-        path, (secret or secrets.token_bytes(SECRET_BYTE_COUNT)).hex().encode() + b"\n", mode=0o600
+    try:
+        installed = read_secret(path)
+    except InputError as error:
+        # A file that cannot be opened may be intact.
+        if path.exists() and (secret is None or error.__cause__):
+            raise InputError(f"{error}; restore it with --secret") from error
+        if secret is None and is_enrolled:
+            message = f"{path} is missing; restore it with --secret, or enrol in a new directory"
+            raise InputError(message) from error
+        return secret or secrets.token_bytes(SECRET_BYTE_COUNT)
+    if secret not in (None, installed):
+        raise InputError(f"{path} already holds another secret; it is never replaced")
+    return None
+
+
+def _record_earlier_key(directory: SiteDirectory, config: SiteConfig) -> SiteConfig:
+    """A cohort of format 1 does not name its key, and the secret to be installed may be another one."""
+    fingerprint = "unknown"
+    with suppress(LedgerError):
+        for entry in read_entries(directory.ledger_path):
+            fingerprint = compute_digest(entry.public_key)
+
+    def add_fingerprints(snapshot: Snapshot | None) -> Snapshot | None:
+        if snapshot is None:
+            return None
+        entries = (
+            replace(item, key_fingerprint=item.key_fingerprint or fingerprint) for item in snapshot.cohorts
+        )
+        return replace(snapshot, cohorts=tuple(entries))
+
+    return replace(
+        config,
+        snapshot=add_fingerprints(config.snapshot),
+        waiting_snapshot=add_fingerprints(config.waiting_snapshot),
     )
 
 
-def _create_checkpoint(path: Path) -> Path:
-    """Keep an existing checkpoint: after a lost disk, it is the evidence of what was spent."""
+def _check_checkpoint_path(path: Path) -> None:
     if path.exists():
         read_checkpoint(path)
     elif not path.parent.is_dir():
         raise InputError(f"the directory of checkpoint {path} does not exist")
-    else:
-        write_checkpoint(path, Checkpoint())
-    return path.resolve()
+
+
+def _move_checkpoint(directory: SiteDirectory, config: SiteConfig, path: Path) -> None:
+    """Write the local head to `path`, unless a checkpoint is ahead: it is the evidence of what was spent."""
+    chain, previous_path = (
+        read_intact_chain(directory, config.site_name),
+        directory.get_checkpoint_path(config),
+    )
+    checkpoints = [read_checkpoint(path)] if path.exists() else []
+    with suppress(LedgerError):
+        checkpoints.append(read_checkpoint(previous_path))
+    ahead = (item for item in checkpoints if not chain.contains_entry(item.sequence_number, item.digest))
+    is_confirmed = path.exists() and checkpoints[0].is_confirmed
+    head = Checkpoint(chain.head_sequence_number, chain.head_digest, is_confirmed=is_confirmed)
+    write_checkpoint(path, max(ahead, key=lambda item: item.sequence_number, default=head))

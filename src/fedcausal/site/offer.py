@@ -1,5 +1,6 @@
 """What the steward's configuration currently permits the site to answer."""
 
+import logging
 import math
 import threading
 import time
@@ -17,8 +18,12 @@ from fedcausal.protocol.roster import ANSWER_CODE_VERSION
 from fedcausal.protocol.site_messages import CohortQuota, Offer, RefusalReason, compute_dictionary_digest
 from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
 from fedcausal.site.directory import SiteConfig, SiteDirectory
-from fedcausal.site.release_plan import PlannedCohort, open_frozen_cohorts, plan_releases
+from fedcausal.site.frozen_cohorts import PlannedCohort, open_frozen_cohorts
+from fedcausal.site.release_plan import plan_releases
+from fedcausal.site.release_schedule import DAY
 from fedcausal.site.table import CohortTable, Column
+
+_logger = logging.getLogger(__name__)
 
 
 class RefusalError(Exception):
@@ -41,7 +46,10 @@ class OfferedSnapshot:
     member_ids: dict[str, tuple[str, ...]] = field(default_factory=dict)
     # The offer depends on the noisy counts of these cohorts.
     counted_answerers: Sequence[CohortAnswerer] = ()
-    # When waiting records become due, in Unix seconds.
+    # These repeat their paid answers, and give no others.
+    replaced_ids: frozenset[str] = frozenset()
+    # In Unix seconds: the plan is void if the clock is set back before the first, or reaches the second.
+    valid_from: float = -math.inf
     expires_at: float = math.inf
 
     def get_quota(self, cohort_id: str) -> CohortQuota:
@@ -104,7 +112,7 @@ class SnapshotLoader:
             if (
                 self._loaded is None
                 or self._loaded[0] != content
-                or time.time() >= self._loaded[1].expires_at
+                or not self._loaded[1].valid_from <= time.time() < self._loaded[1].expires_at
             ):
                 # While this lock is held, no refresh can replace and delete the cohorts.
                 with self._directory.hold_lock("config"):
@@ -132,9 +140,20 @@ class SnapshotLoader:
         offer = build_empty_offer(config, self._keys)
         if approval is None or snapshot is None or config.is_withdrawn:
             return OfferedSnapshot(offer, approval.budget if approval else Budget())
-        frozen = open_frozen_cohorts(self._directory, self._keys, approval, snapshot)
+        if changed_names := config.list_changed_variables(snapshot):
+            _logger.warning("approval_needed", extra={"changed_variables": changed_names})
+            return OfferedSnapshot(offer, approval.budget)
+        frozen, snapshot = open_frozen_cohorts(
+            self._directory, self._keys, approval, snapshot, self._accountant
+        )
         plan = plan_releases(frozen, snapshot, self._keys, approval, self._accountant, now)
-        cohorts, frozen_cohorts = (tuple(item.cohort for item in items) for items in (plan.offered, frozen))
+        cohorts = tuple(item.cohort for item in plan.offered)
+        # The columns of an addition that is too small for a release are facts about its few patients.
+        listed = {frozen[0].cohort, *cohorts}
+        frozen_cohorts = tuple(
+            item.cohort if item.cohort in listed else replace(item.cohort, variable_names=())
+            for item in frozen
+        )
         waiting = replace(plan.waiting, has_waiting_refresh=config.waiting_snapshot is not None)
         offer = replace(
             offer,
@@ -162,6 +181,8 @@ class SnapshotLoader:
             frozen_ids=tuple(cohort.cohort_id for cohort in frozen_cohorts),
             member_ids={cohort_id: item.member_ids for cohort_id, item in answerable.items()},
             counted_answerers=list(map(create_answerer, frozen)) if plan.schedule else (),
+            replaced_ids=plan.replaced_ids,
+            valid_from=now - DAY,
             expires_at=plan.schedule.due_at if plan.schedule else math.inf,
         )
 

@@ -2,7 +2,6 @@
 
 import secrets
 import tempfile
-from pathlib import Path
 
 import msgspec
 
@@ -15,13 +14,14 @@ from fedcausal.protocol.queries import CountQuery, MarginalQuery
 from fedcausal.protocol.rowlevel_queries import ROW_LEVEL_RHO_SHARE, get_allowance
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
-from fedcausal.site.data.cohort import open_cohort
+from fedcausal.site.data.blocks import DEFAULT_THREAD_COUNT
+from fedcausal.site.data.cohort import FrozenTable, write_records
 from fedcausal.site.data.summary import ColumnSummary, summarize_table
 from fedcausal.site.directory import Approval, SiteDirectory
 from fedcausal.site.offer import ApprovedTable
 from fedcausal.site.queries import executor
 from fedcausal.site.reports import QUERY_NAMES
-from fedcausal.site.snapshots import check_one_row_per_patient, freeze_records
+from fedcausal.site.snapshots import check_frozen_records, check_one_row_per_patient
 from fedcausal.site.table import CohortTable
 
 
@@ -58,13 +58,14 @@ class CohortPreview(msgspec.Struct, frozen=True):
 def preview_source(
     directory: SiteDirectory, source: CohortTable, dictionary: Dictionary, approval: Approval
 ) -> CohortPreview:
-    """Read the files once, as a snapshot would, into a temporary cohort."""
-    with tempfile.TemporaryDirectory(dir=directory.path, prefix=".check-") as temporary_directory:
-        path = Path(temporary_directory) / "cohort"
-        freeze_records(directory, source, path)
-        records = open_cohort(path)
-        check_one_row_per_patient(source, records)
-        return preview_cohort(records, dictionary, approval)
+    """Read the files once, as a snapshot would, into a file without a name, which ends with the process."""
+    directory.delete_check_directories()
+    with tempfile.TemporaryFile(dir=directory.path) as file:
+        write_records(file, source, DEFAULT_THREAD_COUNT)
+        records = FrozenTable(file.fileno(), "the temporary copy of an export")
+    check_frozen_records(directory, source, records)
+    check_one_row_per_patient(source, records)
+    return preview_cohort(records, dictionary, approval)
 
 
 def preview_cohort(table: CohortTable, dictionary: Dictionary, approval: Approval) -> CohortPreview:

@@ -163,6 +163,9 @@ class Releaser:
         snapshot = self._get_snapshot()
         answerer = snapshot.get_answerer(batch.cohort_id)
         summary_rhos = [rho for query, rho in rhos.items() if not isinstance(query, RowLevelQuery)]
+        if rhos and batch.cohort_id in snapshot.replaced_ids:
+            detail = "a merge has replaced the cohort, and has the rest of its quota"
+            raise RefusalError("unknown_cohort" if summary_rhos else "quota_exhausted", detail)
         index = self._check_lifetime_limits(snapshot, batch.cohort_id, "official", summary_rhos)
         if row_level_rhos := [rho for query, rho in rhos.items() if isinstance(query, RowLevelQuery)]:
             try:

@@ -11,7 +11,7 @@ It continues from the releases in the ledger, so no clock error undoes a release
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
@@ -24,8 +24,10 @@ DAY = 86400
 _MAX_USEFUL_NOISE = 0.15
 # Above the count gate's margin, in standard deviations.
 _GATE_MARGIN = 8
-# A merge must divide the variance of the noise on a correlation by at least this factor.
+# A merge must divide the variance of the noise on a correlation by at least this factor. Once the site has
+# grown by _MERGE_GROWTH, the added records' full weight is gain enough, and the variance only must not rise.
 _MIN_MERGE_GAIN = 1.5
+_MERGE_GROWTH = 1 / 3
 
 
 @dataclass(frozen=True)
@@ -65,8 +67,8 @@ class Release:
 class Schedule:
     # Mutually disjoint.
     releases: tuple[Release, ...]
-    # The previous release of the newest pool, for searches that are still running on it.
-    superseded: Release | None
+    # The earlier releases of the two newest pools, for searches that are still running on them.
+    superseded: tuple[Release, ...]
     waiting: tuple[int, ...]
     # Unless records are missing, the waiting cohorts are released after these additions or at `due_at`.
     missing_record_count: int
@@ -88,6 +90,8 @@ class History:
     first: Release = Release((0,))
     # The share of `search_rho` that a new merge can have.
     merge_share: float = 0.0
+    # The additions that have been charged for more than their count, on their own.
+    singles: Collection[int] = ()
 
 
 def build_schedule(
@@ -100,9 +104,9 @@ def build_schedule(
 ) -> Schedule:
     """`cohorts` are those of one snapshot, oldest first."""
     counts = [cohort.noisy_record_count for cohort in cohorts]
-    first = history.first
+    times, first = _list_addition_times(cohorts, now), history.first
     # Each pool's releases so far.
-    pools = _group_releases([members for members in history.pools if min(members) >= len(first.members)])
+    pools = _group_paid_releases(history)
     pooled = {index for releases in pools for index in releases[-1]}
     singles, waiting, due_at = list[int](), list[int](), math.inf
     min_pool_count = get_min_record_count(variable_count, get_pool_plan(plan, policy), counts[0])
@@ -122,28 +126,29 @@ def build_schedule(
     def is_merge_due(stop: int) -> bool:
         """Whether to merge the cohorts before `stop`. Precision is the rho times the squared record count."""
         start = len(first.members)
-        age = max(stop - start, (cohorts[stop - 1].frozen_at - cohorts[start].frozen_at) / DAY)
+        age = max(stop - start, (times[stop - 1] - times[start]) / DAY)
         precision = sum(
             release.rho_share * sum(counts[index] for index in release.members) ** 2
             for release in list_releases()
         )
+        has_grown = sum(counts[start:stop]) >= _MERGE_GROWTH * sum(counts[:start])
         return (
             age >= policy.merge_age
             and max(pooled, default=0) < stop
-            and history.merge_share * sum(counts[:stop]) ** 2 > _MIN_MERGE_GAIN * precision
+            and history.merge_share * sum(counts[:stop]) ** 2
+            > (1 if has_grown else _MIN_MERGE_GAIN) * precision
         )
 
     indices = sorted(set(range(len(first.members), len(cohorts))) - pooled)
     for index in indices:
-        earlier_count = sum(counts[:index])
-        min_count = get_min_record_count(variable_count, plan, earlier_count)
-        is_large = counts[index] >= max(min_count, policy.large_share * earlier_count)
+        min_count = max(_get_gate_record_count(plan), policy.large_share * sum(counts[:index]))
+        is_large = index in history.singles or counts[index] >= min_count
         (singles if is_large else waiting).append(index)
         recent_count += not is_large
         if not waiting:
             continue
-        due_at = min(due_at, _find_release_time(cohorts[index].frozen_at, policy))
-        next_time = cohorts[index + 1].frozen_at if index < indices[-1] else now
+        due_at = min(due_at, _find_release_time(times[index], policy))
+        next_time = times[index + 1] if index < indices[-1] else now
         if next_time < due_at and recent_count < backlog_count:
             continue
         recent_count = 0
@@ -159,9 +164,11 @@ def build_schedule(
         waiting, due_at = [], math.inf
     return Schedule(
         releases=tuple(sorted(list_releases(), key=lambda release: release.members)),
-        superseded=Release(pools[-1][-2], "pool", 1 / policy.release_count)
-        if pools and pools[-1][1:]
-        else None,
+        superseded=tuple(
+            Release(members, "pool", 1 / policy.release_count)
+            for releases in pools[-2:]
+            for members in releases[:-1]
+        ),
         waiting=tuple(waiting),
         missing_record_count=count_missing_records(),
         missing_addition_count=backlog_count - recent_count,
@@ -169,8 +176,29 @@ def build_schedule(
     )
 
 
-def _group_releases(paid_pools: Sequence[tuple[int, ...]]) -> list[list[tuple[int, ...]]]:
+def list_paid_releases(history: History, policy: Policy = POLICY) -> list[Release]:
+    """Return the mutually disjoint releases that need no new summaries, apart from the first cohort's."""
+    pools = [releases[-1] for releases in _group_paid_releases(history)]
+    singles = set(history.singles).difference(history.first.members, *pools)
+    releases = [
+        history.first,
+        *(Release((index,)) for index in singles),
+        *(Release(members, "pool", 1 / policy.release_count) for members in pools),
+    ]
+    return sorted(releases, key=lambda release: release.members)
+
+
+def _list_addition_times(cohorts: Sequence[FrozenCohort], now: float) -> list[float]:
+    """A time in the future is a clock error. The earliest possible time replaces it, so no record waits."""
+    times: list[float] = []
+    for cohort in cohorts:
+        times.append(cohort.frozen_at if cohort.frozen_at <= now + DAY else times[-1] if times else 0.0)
+    return times
+
+
+def _group_paid_releases(history: History) -> list[list[tuple[int, ...]]]:
     """Group the releases that share a member. The last releases of the groups are mutually disjoint."""
+    paid_pools = [members for members in history.pools if min(members) >= len(history.first.members)]
     groups: list[list[tuple[int, ...]]] = []
     # A superseded release can be charged after its successor.
     for members in sorted(paid_pools, key=lambda members: (max(members), len(members))):
@@ -187,8 +215,12 @@ def _find_release_time(after: float, policy: Policy) -> float:
 
 def get_min_record_count(variable_count: int, plan: NoisePlan, earlier_count: int) -> int:
     """Return the size at which a release passes the count gate, and is useful or doubles a small site."""
-    count_noise = compute_noise_scale(1.0, plan.search_rho * RHO_SHARES[CountQuery])
-    gate_count = plan.min_record_count + _GATE_MARGIN * max(count_noise, plan.min_record_count)
     squared_norm_bound = 2.5 * variable_count + 12
     useful_count = squared_norm_bound / (math.sqrt(2 * plan.search_rho) * _MAX_USEFUL_NOISE)
-    return max(2 * gate_count, min(math.ceil(useful_count), earlier_count))
+    return max(_get_gate_record_count(plan), min(math.ceil(useful_count), earlier_count))
+
+
+def _get_gate_record_count(plan: NoisePlan) -> int:
+    """Return the size at which a release passes the count gate safely."""
+    count_noise = compute_noise_scale(1.0, plan.search_rho * RHO_SHARES[CountQuery])
+    return 2 * (plan.min_record_count + _GATE_MARGIN * max(count_noise, plan.min_record_count))

@@ -1,19 +1,23 @@
 """Keeps the local ledger, the replicas' copy and the steward's checkpoint in agreement."""
 
 import logging
+import time
 from collections.abc import Sequence
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
 
-from fedcausal.privacy.ledger import Ledger, LedgerError
+from fedcausal.privacy.ledger import Ledger, LedgerChain, LedgerError, read_chain
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.protocol.files import read_input, write_atomically
 from fedcausal.protocol.site_messages import Charge, SearchKind, SignedLedgerEntry
 from fedcausal.site.coordinator_link import CoordinatorLink
+from fedcausal.site.directory import LockedError, SiteDirectory
 
 CHECKPOINT_FORMAT_VERSION = 1
+_SERVICE_CHECK_INTERVAL = 0.2
 
 _logger = logging.getLogger(__name__)
 
@@ -24,6 +28,10 @@ class Checkpoint(msgspec.Struct, frozen=True):
     sequence_number: int = 0
     digest: str = ""
     format_version: int = CHECKPOINT_FORMAT_VERSION
+    # False until the site has compared its ledger with the replicas'. Until then, earlier charges may exist.
+    is_confirmed: bool = True
+    # The steward accepts the ledger of a restored coordinator, once.
+    is_assumed_complete: bool = False
 
 
 def read_checkpoint(path: Path) -> Checkpoint:
@@ -39,34 +47,77 @@ def write_checkpoint(path: Path, checkpoint: Checkpoint) -> None:
     write_atomically(path, msgspec.json.encode(checkpoint))
 
 
+def read_intact_chain(directory: SiteDirectory, site_name: str) -> LedgerChain:
+    """A damaged ledger counts as a lost one."""
+    signing_key = directory.read_keys().signing_key
+    with suppress(LedgerError):
+        return read_chain(directory.ledger_path, site_name, signing_key)
+    return LedgerChain(site_name, signing_key)
+
+
+def fetch_lost_ledger(directory: SiteDirectory, timeout: float) -> None:
+    """Return once the local ledger shows what has been spent, so that a steward's command can rely on it."""
+    deadline, config = time.monotonic() + timeout, directory.read_config()
+    with suppress(LedgerError):
+        checkpoint = read_checkpoint(directory.get_checkpoint_path(config))
+        chain = read_intact_chain(directory, config.site_name)
+        if checkpoint.is_confirmed and chain.contains_entry(checkpoint.sequence_number, checkpoint.digest):
+            return
+    with closing(CoordinatorLink(directory.credential_path, timeout)) as link:
+        while time.monotonic() < deadline:
+            with suppress(LockedError), directory.hold_lock("serve", should_wait=False):
+                directory.state_directory.mkdir(mode=0o700, exist_ok=True)
+                signing_key = directory.read_keys().signing_key
+                with closing(Ledger(directory.ledger_path, config.site_name, signing_key)) as ledger:
+                    return ReplicatedLedger(ledger, link, directory).catch_up()
+            # The running service fetches the ledger.
+            page = link.get_ledger_page(0)
+            chain = read_intact_chain(directory, config.site_name)
+            if chain.contains_entry(page.head_sequence_number, page.head_digest):
+                return
+            time.sleep(_SERVICE_CHECK_INTERVAL)
+    raise UnavailableError(f"the service has not restored {directory.ledger_path}; restart it")
+
+
+def _prepare_checkpoint(directory: SiteDirectory) -> None:
+    """A checkpoint beside the ledger is lost with it. One that the steward keeps must be readable."""
+    config = directory.read_config()
+    try:
+        read_checkpoint(path := directory.get_checkpoint_path(config))
+    except LedgerError:
+        if config.checkpoint_path:
+            raise
+        write_checkpoint(path, Checkpoint(is_confirmed=False))
+
+
 class ReplicatedLedger:
     """Used by one thread at a time, except for `repair_replicas`.
 
     LedgerError means that the site must stop; UnavailableError allows a retry.
     """
 
-    def __init__(
-        self, ledger: Ledger, link: CoordinatorLink, checkpoint_path: Path, is_checkpoint_separate: bool
-    ) -> None:
+    def __init__(self, ledger: Ledger, link: CoordinatorLink, directory: SiteDirectory) -> None:
         self.chain = ledger.chain
         self._ledger = ledger
         self._link = link
-        self._checkpoint_path = checkpoint_path
-        self._is_checkpoint_separate = is_checkpoint_separate
+        # Its site.json names the checkpoint, which the steward can move while the site runs.
+        self._directory = directory
+        _prepare_checkpoint(directory)
         # The last entry that was built, with its arguments. A retry sends the same bytes, and so resumes.
         self._built_entry: tuple[object, SignedLedgerEntry] | None = None
 
     def catch_up(self) -> None:
         """Return once the local ledger equals the replicas' copy and contains the checkpoint."""
-        checkpoint = read_checkpoint(self._checkpoint_path)
-        self._resend_entries(self._fetch_entries())
+        config = self._directory.read_config()
+        checkpoint = read_checkpoint(path := self._directory.get_checkpoint_path(config))
+        self._resend_entries(self._fetch_entries(checkpoint, bool(config.checkpoint_path)))
         if not self.chain.contains_entry(checkpoint.sequence_number, checkpoint.digest):
             raise LedgerError(
-                f"checkpoint {self._checkpoint_path} names ledger entry {checkpoint.sequence_number}, which "
+                f"checkpoint {path} names ledger entry {checkpoint.sequence_number}, which "
                 f"is missing from the {self.chain.head_sequence_number} entries that the site and the "
                 "coordinator hold; restore the ledger of either from a backup"
             )
-        if checkpoint.digest != self.chain.head_digest:
+        if checkpoint != self._get_head():
             self._advance_checkpoint()
 
     def repair_replicas(self) -> None:
@@ -78,7 +129,7 @@ class ReplicatedLedger:
 
     def confirm_checkpoint(self) -> None:
         """Catch up unless the checkpoint is at the local head, as after an interrupted commit."""
-        if read_checkpoint(self._checkpoint_path).digest != self.chain.head_digest:
+        if read_checkpoint(self._get_checkpoint_path()) != self._get_head():
             self.catch_up()
 
     def try_commit(
@@ -102,20 +153,28 @@ class ReplicatedLedger:
         if self.chain.head_digest == previous_digest:
             raise UnavailableError("the coordinator rejected a ledger entry that extends its chain head")
 
-    def _advance_checkpoint(self) -> None:
-        write_checkpoint(
-            self._checkpoint_path, Checkpoint(self.chain.head_sequence_number, self.chain.head_digest)
-        )
+    def _get_head(self) -> Checkpoint:
+        return Checkpoint(self.chain.head_sequence_number, self.chain.head_digest)
 
-    def _fetch_entries(self) -> int:
+    def _get_checkpoint_path(self) -> Path:
+        return self._directory.get_checkpoint_path(self._directory.read_config())
+
+    def _advance_checkpoint(self) -> None:
+        with self._directory.hold_lock("checkpoint"):
+            write_checkpoint(self._get_checkpoint_path(), self._get_head())
+
+    def _fetch_entries(self, checkpoint: Checkpoint, is_separate: bool) -> int:
         """Store the entries that the local ledger lacks, and return the replicas' head sequence number."""
+        is_trusted = checkpoint.is_assumed_complete or (is_separate and checkpoint.is_confirmed)
+        has_no_history = not (checkpoint.is_confirmed or self.chain.head_sequence_number)
         while True:
             page = self._link.get_ledger_page(self.chain.head_sequence_number)
-            if page.entries and page.may_be_incomplete and not self._is_checkpoint_separate:
+            if page.may_be_incomplete and not is_trusted and (page.entries or has_no_history):
                 raise LedgerError(
-                    "the site lost ledger entries, and the coordinator's copy is from a backup, so later "
+                    "the site has no complete ledger, and the coordinator's copy is from a backup, so later "
                     "charges may be missing from both. Restore the site's ledger from a backup; or lower "
-                    "--lifetime-rho by what may be missing, and run `fedcausal site enrol` with --checkpoint"
+                    "--lifetime-rho by what may be missing, and run `fedcausal site enrol` with "
+                    "--assume-ledger-complete"
                 )
             for signed_entry in page.entries:
                 self._ledger.append_entry(signed_entry)

@@ -16,8 +16,7 @@ from fedcausal.privacy.accounting import (
     convert_rho_to_epsilon,
 )
 from fedcausal.privacy.ledger import LedgerChain, read_chain, read_entries
-from fedcausal.protocol.credentials import compute_authority_fingerprint, get_public_key
-from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.credentials import compute_authority_fingerprint
 from fedcausal.protocol.queries import (
     SUMMARY_RHO_SHARE,
     CountQuery,
@@ -28,7 +27,8 @@ from fedcausal.protocol.queries import (
 )
 from fedcausal.protocol.site_messages import Charge, SearchKind
 from fedcausal.site.directory import Approval, SiteDirectory, Snapshot
-from fedcausal.site.release_plan import ReleasePlan, open_frozen_cohorts, plan_releases
+from fedcausal.site.frozen_cohorts import open_frozen_cohorts
+from fedcausal.site.release_plan import ReleasePlan, plan_releases
 
 QUERY_NAMES: dict[Query, str] = {
     CountQuery(): "count",
@@ -80,7 +80,7 @@ class BudgetOutlook(msgspec.Struct, frozen=True):
 
 
 def get_key_fingerprint(site_directory: Path) -> str:
-    return compute_digest(get_public_key(SiteDirectory(site_directory).read_keys().signing_key))
+    return SiteDirectory(site_directory).read_key_fingerprint()
 
 
 def get_cluster_fingerprint(site_directory: Path) -> str:
@@ -158,7 +158,7 @@ def _plan_snapshot(
 ) -> tuple[ReleasePlan, Accountant]:
     config, keys = directory.read_config(), directory.read_keys()
     accountant = read_chain(directory.ledger_path, config.site_name, keys.signing_key).accountant
-    frozen = open_frozen_cohorts(directory, keys, approval, snapshot)
+    frozen, snapshot = open_frozen_cohorts(directory, keys, approval, snapshot, accountant)
     return plan_releases(frozen, snapshot, keys, approval, accountant, time.time()), accountant
 
 

@@ -6,16 +6,16 @@ import threading
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
-from fedcausal.privacy.ledger import Ledger, LedgerError
+from fedcausal.privacy.ledger import Ledger
 from fedcausal.protocol.errors import AuthorizationError, UnavailableError
 from fedcausal.runtime.json_logging import configure_json_logging
 from fedcausal.site.agent import SiteAgent
 from fedcausal.site.answer_store import AnswerStore
 from fedcausal.site.coordinator_link import CoordinatorLink
-from fedcausal.site.directory import SiteConfig, SiteDirectory
+from fedcausal.site.directory import SiteDirectory
 from fedcausal.site.offer import SnapshotLoader, build_empty_offer
 from fedcausal.site.release import Releaser
-from fedcausal.site.replicated_ledger import Checkpoint, ReplicatedLedger, read_checkpoint, write_checkpoint
+from fedcausal.site.replicated_ledger import ReplicatedLedger
 
 # How long one request tries the replicas before the outage is logged and the request starts again.
 _RETRY_TIMEOUT = 5.0
@@ -39,15 +39,14 @@ def serve_site(site_directory: Path, stop_event: threading.Event, thread_count: 
     config, keys = directory.read_config(), directory.read_keys()
     with directory.hold_lock("serve", should_wait=False), ExitStack() as stack:
         directory.state_directory.mkdir(mode=0o700, exist_ok=True)
+        directory.delete_check_directories()
         link = stack.enter_context(closing(CoordinatorLink(directory.credential_path, _RETRY_TIMEOUT)))
         store = stack.enter_context(closing(AnswerStore(directory.answers_path)))
         ledger = stack.enter_context(
             closing(Ledger(directory.ledger_path, config.site_name, keys.signing_key))
         )
         loader = SnapshotLoader(directory, keys, ledger.chain.accountant, thread_count, stop_event)
-        replicated_ledger = ReplicatedLedger(
-            ledger, link, _prepare_checkpoint(directory, config), bool(config.checkpoint_path)
-        )
+        replicated_ledger = ReplicatedLedger(ledger, link, directory)
         releaser = Releaser(keys, replicated_ledger, store, loader.get_snapshot)
         if _wait_until_caught_up(replicated_ledger, link, directory, stop_event):
             _logger.info(
@@ -73,15 +72,3 @@ def _wait_until_caught_up(
             _logger.warning("coordinator_unavailable", extra={"cause": str(error)})
             link.reload_credential()
     return False
-
-
-def _prepare_checkpoint(directory: SiteDirectory, config: SiteConfig) -> Path:
-    """A checkpoint beside the ledger is lost with it. One that the steward keeps must be readable."""
-    path = directory.get_checkpoint_path(config)
-    try:
-        read_checkpoint(path)
-    except LedgerError:
-        if config.checkpoint_path:
-            raise
-        write_checkpoint(path, Checkpoint())
-    return path

@@ -8,31 +8,36 @@ from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
-import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.protocol.site_messages import MAX_COHORT_COUNT
 from fedcausal.site.coordinator_link import CoordinatorLink
-from fedcausal.site.data.cohort import freeze_cohort, open_cohort
+from fedcausal.site.data.cohort import FrozenTable, compute_projection_digest, freeze_cohort, open_cohort
+from fedcausal.site.data.errors import CorruptCohortError
 from fedcausal.site.data.identifiers import (
     Hashes,
     check_undeclared_identifiers,
     count_shared_identifiers,
     hash_identifiers,
-    read_identifier_hashes,
     write_identifier_hashes,
 )
 from fedcausal.site.data.missing_codes import check_missing_codes
 from fedcausal.site.data.repeats import check_repeated_records
 from fedcausal.site.data.source import Source
-from fedcausal.site.directory import CohortEntry, SiteDirectory, Snapshot
+from fedcausal.site.directory import Approval, CohortEntry, SiteConfig, SiteDirectory, Snapshot
+from fedcausal.site.equal_cohorts import (
+    IDENTIFIERS_FILE_NAME,
+    can_compare_identifiers,
+    find_repeated_cohort,
+    read_hashes,
+)
+from fedcausal.site.replicated_ledger import fetch_lost_ledger
 from fedcausal.site.reports import build_outlook
 from fedcausal.site.table import CohortTable
 
 _STUDY_TIMEOUT = 30.0
-_IDENTIFIERS_FILE_NAME = "identifiers.bin"
 # A complete cohort, or the staging directory of an interrupted freeze.
 _COHORT_DIRECTORY_NAME = re.compile(r"[0-9a-f]{16}|\.[0-9a-f]{16}\..*\.incomplete")
 
@@ -55,29 +60,37 @@ def take_snapshot(
 ) -> None:
     """Replace all cohorts by `table`. Searching it is charged on top of every earlier snapshot.
 
+    Without `may_shrink`, the records of a snapshot's first cohort replace only it, and the additions stay.
     If the budget does not cover `table`, it becomes the waiting snapshot and the paid one stays in service.
     A trial may resample its patients and exceed its budget. The steward's commands are not trials.
     """
     directory = SiteDirectory(site_directory)
     with _change_cohorts(directory):
-        entry = _freeze_entry(directory, table, mapping_path)
-        records, snapshot = open_cohort(directory.get_cohort_path(entry)), Snapshot(dictionary, (entry,))
-        # The replaced cohorts are deleted, and their exports may no longer exist.
-        replaced = _open_intact_cohorts(directory, directory.read_config().snapshot)
-        if not is_trial:
-            check_one_row_per_patient(table, records)
-        if not may_shrink:
-            _check_record_count(records, replaced)
         config = directory.read_config()
-        if (
-            replaced
-            and not is_trial
-            and config.approval
-            and not build_outlook(site_directory, config.approval, snapshot).is_affordable
-        ):
-            _update_config(directory, waiting_snapshot=snapshot)
-        else:
-            _update_config(directory, snapshot=snapshot, waiting_snapshot=None)
+        # The replaced cohorts are deleted, and their exports may no longer exist.
+        replaced = _open_intact_cohorts(directory, config.snapshot.cohorts if config.snapshot else ())
+        if replaced and config.approval and not is_trial:
+            _require_ledger(directory)
+        entry = _freeze_entry(directory, table, mapping_path)
+        if not is_trial:
+            check_one_row_per_patient(table, directory.open_cohort(entry))
+        while True:
+            config, snapshot = directory.read_config(), Snapshot(dictionary, (entry,))
+            if not may_shrink:
+                snapshot = _keep_additions(directory, config, snapshot)
+                if len(snapshot.cohorts) == 1:
+                    _check_record_count(directory.open_cohort(entry), replaced)
+            if (
+                replaced
+                and not is_trial
+                and config.approval
+                and not build_outlook(site_directory, config.approval, snapshot).is_affordable
+            ):
+                changed = replace(config, waiting_snapshot=snapshot)
+            else:
+                changed = replace(config, snapshot=snapshot, waiting_snapshot=None)
+            if directory.swap_config(config, changed):
+                return
 
 
 def add_cohort(
@@ -87,56 +100,76 @@ def add_cohort(
     mapping_path: Path | None = None,
     is_known_disjoint: bool = False,
     is_trial: bool = True,
-) -> None:
+) -> bool:
     """Add patients who are in no cohort of the snapshot. They are charged in parallel with the others.
 
     Identifiers are compared wherever both cohorts have them. Anywhere else, the steward must state
     `is_known_disjoint`, because a patient in two cohorts would be charged for only one.
+    Return False if the snapshot has these patients. Their frozen copy is then renewed.
     """
     directory = SiteDirectory(site_directory)
     with _change_cohorts(directory):
         snapshot = directory.read_newest_snapshot()
         # Patients who are new since a waiting refresh wait with it.
         field = "waiting_snapshot" if directory.read_config().waiting_snapshot else "snapshot"
+        if isinstance(table, Source) and table.dictionary.variables != snapshot.dictionary.variables:
+            raise InputError(
+                "a refresh changed the dictionary while the export was opened; repeat the command"
+            )
         entry = _freeze_entry(directory, table, mapping_path)
+        cohorts = _mark_lost_additions(directory, snapshot.cohorts)
         # Adding the same records again changes nothing, so a nightly job can be repeated.
-        if any(_is_same_cohort(directory, entry, cohort) for cohort in snapshot.cohorts):
-            return
-        if len(snapshot.cohorts) >= MAX_COHORT_COUNT:
-            raise InputError(f"a snapshot has at most {MAX_COHORT_COUNT} cohorts; take a new snapshot")
-        _check_disjoint(directory, entry, snapshot.cohorts, is_known_disjoint)
-        if not is_trial:
-            records = open_cohort(directory.get_cohort_path(entry))
-            check_one_row_per_patient(table, records, _open_intact_cohorts(directory, snapshot))
-        _update_config(directory, **{field: replace(snapshot, cohorts=(*snapshot.cohorts, entry))})
+        if repeated := find_repeated_cohort(directory, entry, cohorts):
+            if repeated.has_identifiers and not entry.has_identifiers and not repeated.is_lost:
+                return False
+            _check_shared_identifiers(directory, entry, [item for item in cohorts if item is not repeated])
+            renewed = replace(
+                entry,
+                frozen_at=min(entry.frozen_at, repeated.frozen_at),
+                export_path=repeated.export_path or entry.export_path,
+                is_salted=repeated.is_salted,
+            )
+            cohorts = tuple(renewed if item is repeated else item for item in cohorts)
+        else:
+            if len(cohorts) >= MAX_COHORT_COUNT:
+                raise InputError(
+                    f"a snapshot has at most {MAX_COHORT_COUNT - 1} additions; take a new snapshot"
+                )
+            _check_disjoint(directory, entry, cohorts, is_known_disjoint)
+            if not is_trial:
+                earlier_records = _open_intact_cohorts(directory, cohorts)
+                check_one_row_per_patient(table, directory.open_cohort(entry), earlier_records)
+            cohorts = (*cohorts, entry)
+        with directory.hold_lock("config"):
+            snapshots = {field: replace(snapshot, cohorts=cohorts)}
+            directory.write_config(replace(directory.read_config(), **snapshots))
+        return repeated is None
 
 
-def install_waiting_snapshot(site_directory: Path) -> bool:
-    """Put the waiting snapshot into service if the budget now covers it. Return whether that happened."""
-    directory = SiteDirectory(site_directory)
-    if directory.read_config().waiting_snapshot is None:
-        return False
+def commit_approval(
+    directory: SiteDirectory, expected: SiteConfig, approval: Approval, installs_waiting_snapshot: bool
+) -> bool:
+    """Approve, and put the waiting snapshot into service, in one write.
+
+    Return False, without a change, if site.json no longer holds `expected`, from which both were decided.
+    """
+    if not installs_waiting_snapshot:
+        return directory.swap_config(expected, expected.apply_approval(approval))
     with _change_cohorts(directory):
-        config = directory.read_config()
-        snapshot, approval = config.waiting_snapshot, config.approval
-        if not (snapshot and approval and build_outlook(site_directory, approval, snapshot).is_affordable):
-            return False
-        _update_config(directory, snapshot=snapshot, waiting_snapshot=None)
-    return True
+        config = replace(expected, snapshot=expected.waiting_snapshot, waiting_snapshot=None)
+        return directory.swap_config(expected, config.apply_approval(approval))
 
 
-def freeze_records(directory: SiteDirectory, table: CohortTable, path: Path) -> str:
-    """Freeze `table` into the new directory `path`, with its identifier hashes, and return its digest."""
-    content_digest = freeze_cohort(table, path)
+def check_frozen_records(directory: SiteDirectory, table: CohortTable, records: CohortTable) -> Hashes | None:
+    """Validate `records`, the frozen copy of `table`, and return its identifier hashes if it has any."""
+    hashes = None
     if isinstance(table, Source):
-        records = open_cohort(path)
         if table.has_identifiers:
             hashes = hash_identifiers(table, directory.read_keys().identifier_key)
             if len(hashes) != records.row_count:
                 raise InputError("the export changed while it was being read; repeat the command")
-            write_identifier_hashes(path / _IDENTIFIERS_FILE_NAME, hashes)
         check_missing_codes(table, records)
-    return content_digest
+    return hashes
 
 
 def check_one_row_per_patient(
@@ -148,22 +181,95 @@ def check_one_row_per_patient(
     check_repeated_records(records, earlier_records)
 
 
+def _require_ledger(directory: SiteDirectory) -> None:
+    try:
+        fetch_lost_ledger(directory, _STUDY_TIMEOUT)
+    except FedcausalError as error:
+        raise type(error)(
+            "the snapshot was not replaced, because the site cannot tell whether its budget covers a "
+            f"refresh until it has the coordinator's ledger. Cause: {error}"
+        ) from error
+
+
 def _freeze_entry(directory: SiteDirectory, table: CohortTable, mapping_path: Path | None) -> CohortEntry:
     name = secrets.token_hex(8)
     path = directory.cohorts_directory / name
-    content_digest = freeze_records(directory, table, path)
-    has_identifiers = (path / _IDENTIFIERS_FILE_NAME).exists()
-    mapping = str(mapping_path.absolute()) if mapping_path else None
-    return CohortEntry(name, content_digest, int(time.time()), has_identifiers, mapping)
+    content_digest = freeze_cohort(table, path)
+    if (hashes := check_frozen_records(directory, table, open_cohort(path))) is not None:
+        write_identifier_hashes(path / IDENTIFIERS_FILE_NAME, hashes)
+    return CohortEntry(
+        name,
+        content_digest,
+        frozen_at=int(time.time()),
+        has_identifiers=hashes is not None,
+        mapping_path=str(mapping_path.absolute()) if mapping_path else None,
+        export_path=str(table.path.resolve()) if isinstance(table, Source) else None,
+        key_fingerprint=directory.read_key_fingerprint(),
+        is_salted=True,
+    )
 
 
-def _open_intact_cohorts(directory: SiteDirectory, snapshot: Snapshot | None) -> list[CohortTable]:
-    tables: list[CohortTable] = []
-    for cohort in snapshot.cohorts if snapshot else ():
+def _open_intact_cohorts(directory: SiteDirectory, cohorts: Sequence[CohortEntry]) -> list[FrozenTable]:
+    tables = []
+    for cohort in cohorts:
         # A lost or damaged cohort has nothing to protect.
         with suppress(FedcausalError):
-            tables.append(open_cohort(directory.get_cohort_path(cohort)))
+            tables.append(directory.open_cohort(cohort))
     return tables
+
+
+def _mark_lost_additions(directory: SiteDirectory, cohorts: Sequence[CohortEntry]) -> tuple[CohortEntry, ...]:
+    def is_lost(cohort: CohortEntry) -> bool:
+        try:
+            directory.open_cohort(cohort)
+            if cohort.has_identifiers:
+                read_hashes(directory, cohort)
+        except FedcausalError:
+            return True
+        return False
+
+    return cohorts[0], *(replace(cohort, is_lost=is_lost(cohort)) for cohort in cohorts[1:])
+
+
+def _keep_additions(directory: SiteDirectory, config: SiteConfig, snapshot: Snapshot) -> Snapshot:
+    """Return `snapshot` with the additions of an earlier one, if its only cohort repeats that one's first.
+
+    So a new dictionary, a new column or a recovery of cohorts/ removes no record and causes no charge.
+    """
+    (entry,) = snapshot.cohorts
+    for earlier in filter(None, (config.snapshot, config.waiting_snapshot)):
+        first, *additions = _mark_lost_additions(directory, earlier.cohorts)
+        if not additions or not _has_same_records(directory, config.approval, entry, first):
+            continue
+        # The frozen codes have the meaning that the earlier dictionary gave them.
+        changed = set(earlier.dictionary.variables).difference(snapshot.dictionary.variables)
+        tables = _open_intact_cohorts(directory, [entry, *additions])
+        if not {name for table in tables for name in table.variable_names}.isdisjoint(
+            variable.name for variable in changed
+        ):
+            continue
+        if first.key_fingerprint in ("", entry.key_fingerprint):
+            _check_shared_identifiers(directory, entry, additions)
+            return replace(snapshot, cohorts=(entry, *additions))
+    return snapshot
+
+
+def _has_same_records(
+    directory: SiteDirectory, approval: Approval | None, entry: CohortEntry, other: CohortEntry
+) -> bool:
+    """Return whether the cohorts are equal in the approved variables."""
+
+    def compute_approved_digest(cohort: CohortEntry, approval: Approval) -> str:
+        table = directory.open_cohort(cohort)
+        names = sorted(set(table.variable_names) & set(approval.variable_names))
+        return compute_projection_digest(directory.get_cohort_path(cohort), table, names)
+
+    if entry.content_digest == other.content_digest:
+        return True
+    with suppress(CorruptCohortError):
+        if approval:
+            return compute_approved_digest(entry, approval) == compute_approved_digest(other, approval)
+    return False
 
 
 def _check_record_count(records: CohortTable, replaced: Sequence[CohortTable]) -> None:
@@ -175,47 +281,42 @@ def _check_record_count(records: CohortTable, replaced: Sequence[CohortTable]) -
         )
 
 
-def _read_hashes(directory: SiteDirectory, cohort: CohortEntry) -> Hashes:
-    return read_identifier_hashes(directory.get_cohort_path(cohort) / _IDENTIFIERS_FILE_NAME)
-
-
-def _is_same_cohort(directory: SiteDirectory, entry: CohortEntry, other: CohortEntry) -> bool:
-    """Raise InputError if only the identifiers differ."""
-    if entry.content_digest != other.content_digest:
-        return False
-    if (
-        entry.has_identifiers
-        and other.has_identifiers
-        and not np.array_equal(_read_hashes(directory, entry), _read_hashes(directory, other))
-    ):
-        raise InputError(
-            "the snapshot already holds these records, under other identifiers; export only new patients, "
-            "and keep each patient's identifier from one export to the next"
-        )
-    return True
+def _check_shared_identifiers(
+    directory: SiteDirectory, entry: CohortEntry, others: Sequence[CohortEntry]
+) -> None:
+    comparable = [other for other in others if can_compare_identifiers(entry, other) and not other.is_lost]
+    if comparable:
+        hashes = read_hashes(directory, entry)
+        counts = (count_shared_identifiers(hashes, read_hashes(directory, other)) for other in comparable)
+        if shared_count := sum(counts):
+            raise InputError(
+                f"{shared_count} of the cohort's patients are already in the snapshot; export only new "
+                "patients, or take a new snapshot of all of them with --replace"
+            )
 
 
 def _check_disjoint(
     directory: SiteDirectory, entry: CohortEntry, others: Sequence[CohortEntry], is_known_disjoint: bool
 ) -> None:
-    if entry.has_identifiers:
-        hashes = _read_hashes(directory, entry)
-        comparable = (_read_hashes(directory, other) for other in others if other.has_identifiers)
-        if shared_count := sum(count_shared_identifiers(hashes, other) for other in comparable):
-            raise InputError(
-                f"{shared_count} of the cohort's patients are already in the snapshot; export only new "
-                "patients, or take a new snapshot of all of them"
-            )
-    if not is_known_disjoint and not all(cohort.has_identifiers for cohort in (entry, *others)):
+    if lost := [other for other in others if other.is_lost]:
+        raise InputError(
+            f"cannot check that the cohort's patients are new, because {len(lost)} earlier additions are "
+            f"lost, such as that of {lost[0].export_path or time.ctime(lost[0].frozen_at)}; add those again "
+            "first, or take a new snapshot with --replace"
+        )
+    _check_shared_identifiers(directory, entry, others)
+    if is_known_disjoint:
+        return
+    if not all(cohort.has_identifiers for cohort in (entry, *others)):
         raise InputError(
             "cannot check that the cohort's patients are new, because it or an earlier cohort was frozen "
             "without patient_id in its mapping file; name that column, or pass --assume-disjoint"
         )
-
-
-def _update_config(directory: SiteDirectory, **snapshots: Snapshot | None) -> None:
-    with directory.hold_lock("config"):
-        directory.write_config(replace(directory.read_config(), **snapshots))
+    if not all(can_compare_identifiers(entry, other) for other in others):
+        raise InputError(
+            "cannot check that the cohort's patients are new, because an earlier cohort's identifiers may "
+            "be hashed under another secret; repeat `snapshot` and each --add, or take a new snapshot"
+        )
 
 
 @contextmanager
@@ -224,6 +325,7 @@ def _change_cohorts(directory: SiteDirectory) -> Iterator[None]:
     directory.read_config()
     with directory.hold_lock("snapshot", should_wait=False):
         directory.cohorts_directory.mkdir(mode=0o700, exist_ok=True)
+        directory.delete_check_directories()
         try:
             yield
         finally:

@@ -76,8 +76,11 @@ class CachedTable:
 class ConcatenatedTable:
     """The blocks of several tables. A variable is missing in the records of a table that lacks it."""
 
-    def __init__(self, tables: Sequence[CohortTable], dictionary: Dictionary) -> None:
-        self.variable_names = tuple(sorted({name for table in tables for name in table.variable_names}))
+    def __init__(
+        self, tables: Sequence[CohortTable], dictionary: Dictionary, extra_names: Sequence[str] = ()
+    ) -> None:
+        names = {name for table in tables for name in table.variable_names}
+        self.variable_names = tuple(sorted(names.union(extra_names)))
         self.row_count = sum(table.row_count for table in tables)
         self._blocks = [(table, index) for table in tables for index in range(table.block_count)]
         self.block_count = len(self._blocks)

@@ -165,11 +165,19 @@ class FrozenTable:
         )
 
 
+# By the device, inode, size and modification time of records.bin.
+_open_tables = weakref.WeakValueDictionary[tuple[int, ...], FrozenTable]()
+
+
 def open_cohort(directory: Path) -> FrozenTable:
+    """All users of one file share a table, and so one descriptor."""
     path = directory / RECORDS_FILE_NAME
     try:
         with path.open("rb") as file:
-            return FrozenTable(file.fileno(), str(path))
+            status = os.fstat(file.fileno())
+            key = status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
+            table = _open_tables[key] = _open_tables.get(key) or FrozenTable(file.fileno(), str(path))
+            return table
     except OSError as error:
         raise CorruptCohortError(f"cannot open the frozen cohort {path}: {error.strerror}") from error
 

@@ -1,0 +1,92 @@
+"""Tells a repeated `snapshot` or `--add` from other patients whose values happen to be equal."""
+
+import math
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+
+from fedcausal.protocol.errors import InputError
+from fedcausal.site.data.blocks import DEFAULT_THREAD_COUNT, map_blocks
+from fedcausal.site.data.digest import hash_rows
+from fedcausal.site.data.identifiers import Hashes, read_identifier_hashes
+from fedcausal.site.directory import CohortEntry, SiteDirectory
+from fedcausal.site.table import CohortTable, Column
+
+IDENTIFIERS_FILE_NAME = "identifiers.bin"
+# An equal cohort that is larger, or less probable, is a copy.
+_MAX_CHANCE_ROW_COUNT = 100
+_MIN_CHANCE_PROBABILITY = 1e-6
+
+
+def read_hashes(directory: SiteDirectory, cohort: CohortEntry) -> Hashes:
+    return read_identifier_hashes(directory.get_cohort_path(cohort) / IDENTIFIERS_FILE_NAME)
+
+
+def can_compare_identifiers(entry: CohortEntry, other: CohortEntry) -> bool:
+    """`entry` is newly frozen. Hashes under different secrets never match."""
+    return (
+        entry.has_identifiers
+        and other.has_identifiers
+        and other.key_fingerprint in ("", entry.key_fingerprint)
+    )
+
+
+def find_repeated_cohort(
+    directory: SiteDirectory, entry: CohortEntry, cohorts: Sequence[CohortEntry]
+) -> CohortEntry | None:
+    """Return the one of `cohorts` that has the patients of the newly frozen `entry`, or None if they are new.
+
+    Raise InputError if the records are equal and the patients may be either.
+    """
+    equal = [other for other in cohorts if other.content_digest == entry.content_digest]
+    lost = [other for other in equal if other.is_lost]
+    unidentified = [other for other in equal if not (other.is_lost or can_compare_identifiers(entry, other))]
+    for other in equal:
+        if other not in (*lost, *unidentified) and np.array_equal(
+            read_hashes(directory, entry), read_hashes(directory, other)
+        ):
+            return other
+    same_file = [other for other in (*lost, *unidentified) if other.export_path in (None, entry.export_path)]
+    if lost:
+        return (same_file or lost)[0]
+    if not equal:
+        return None
+    if not _is_equal_by_chance(directory.open_cohort(entry), directory.open_cohort(cohorts[0])):
+        if unidentified:
+            return unidentified[0]
+        raise InputError(
+            "the snapshot already holds these records, under other identifiers; export only new patients, "
+            "and keep each patient's identifier from one export to the next"
+        )
+    if same_file and _was_rewritten(same_file[-1]):
+        raise InputError(
+            f"{entry.export_path} was written again with the values of an earlier addition, and without "
+            "patient_id they may be the same patients or others. If they are others, rename the file"
+        )
+    return same_file[-1] if same_file else None
+
+
+def _was_rewritten(cohort: CohortEntry) -> bool:
+    return cohort.export_path is not None and int(Path(cohort.export_path).stat().st_mtime) > cohort.frozen_at
+
+
+def _is_equal_by_chance(records: CohortTable, population: CohortTable) -> bool:
+    """Return whether a sample from `population` can have exactly the values of `records`."""
+    names = records.variable_names
+    if not 0 < records.row_count <= _MAX_CHANCE_ROW_COUNT or not set(names) <= set(population.variable_names):
+        return False
+    blocks = map_blocks(lambda columns: hash_rows(columns)[0], records, 1)
+    keys, counts = np.unique(np.concatenate(list(blocks)), return_counts=True)
+
+    def count_matches(columns: list[Column]) -> Column:
+        return np.count_nonzero(hash_rows(columns)[0] == keys[:, None], axis=1)
+
+    totals = sum(map_blocks(count_matches, population, DEFAULT_THREAD_COUNT, names), np.zeros(len(keys)))
+    if not totals.all():
+        return False
+    log_probability = math.lgamma(records.row_count + 1) + sum(
+        count * math.log(total / population.row_count) - math.lgamma(count + 1)
+        for count, total in zip(counts, totals, strict=True)
+    )
+    return log_probability >= math.log(_MIN_CHANCE_PROBABILITY)

@@ -1,0 +1,73 @@
+"""The id and the variables of each cohort that the steward has frozen."""
+
+from collections import Counter
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from fedcausal.privacy.accounting import Accountant
+from fedcausal.privacy.keys import SiteKeys
+from fedcausal.protocol.encoding import compute_digest, encode_canonical
+from fedcausal.protocol.roster import Cohort
+from fedcausal.site.data.cohort import compute_projection_digest
+from fedcausal.site.directory import Approval, CohortEntry, SiteDirectory, Snapshot
+from fedcausal.site.table import CohortTable, ConcatenatedTable
+
+
+@dataclass(frozen=True)
+class PlannedCohort:
+    cohort: Cohort
+    # It has all frozen columns, approved or not.
+    table: CohortTable
+    # Of a pool or a merge: the ids of the frozen cohorts whose patients it charges.
+    member_ids: tuple[str, ...] = ()
+
+
+def compute_addition_digest(first_id: str, content_digest: str, equal_count: int) -> str:
+    """Return what an addition's id is derived from, after `equal_count` additions with its values.
+
+    Equal values thus give unrelated ids, within a snapshot and across snapshots.
+    """
+    return compute_digest(encode_canonical(["addition", first_id, content_digest, equal_count]))
+
+
+def open_frozen_cohorts(
+    directory: SiteDirectory, keys: SiteKeys, approval: Approval, snapshot: Snapshot, accountant: Accountant
+) -> tuple[list[PlannedCohort], Snapshot]:
+    """Return the cohorts, and `snapshot` with its entries in their order. Lost entries are last.
+
+    The order is that of the ledger, so the order in which a steward repeats the additions changes nothing.
+    """
+
+    def describe_content(entry: CohortEntry) -> tuple[PlannedCohort, str]:
+        table = directory.open_cohort(entry)
+        names = sorted(set(table.variable_names) & set(approval.variable_names))
+        digest = compute_projection_digest(directory.get_cohort_path(entry), table, names)
+        cohort = keys.describe_cohort(digest, snapshot.dictionary, names, approval.noise_plan)
+        return PlannedCohort(cohort, table), digest
+
+    first, _ = describe_content(snapshot.cohorts[0])
+    first_id = first.cohort.cohort_id
+    opened, equal_counts = {first_id: (first, snapshot.cohorts[0])}, Counter[str]()
+    for entry in (entry for entry in snapshot.cohorts[1:] if not entry.is_lost):
+        item, digest = describe_content(entry)
+        content_id = item.cohort.cohort_id
+        # Release 0.3.0 derived an addition's id from its content alone, and may have charged that id.
+        if content_id in opened or (entry.is_salted and not accountant.share_snapshot(first_id, content_id)):
+            # The columns of a few patients are facts about them, so the first cohort's are always listed.
+            names = sorted({*first.cohort.variable_names, *item.cohort.variable_names})
+            salted_digest = compute_addition_digest(first_id, digest, equal_counts[digest])
+            equal_counts[digest] += 1
+            item = PlannedCohort(
+                keys.describe_cohort(salted_digest, snapshot.dictionary, names, approval.noise_plan),
+                ConcatenatedTable([item.table], snapshot.dictionary, names),
+            )
+        opened[item.cohort.cohort_id] = item, entry
+    index = accountant.choose_snapshot_index(opened)
+    merges = (members for members in accountant.list_pools(index) if first_id in members)
+    ids = dict.fromkeys(
+        [first_id, *max(merges, key=len, default=()), *accountant.list_frozen_ids(index), *opened]
+    )
+    ordered = [opened[cohort_id] for cohort_id in ids if cohort_id in opened]
+    entries = (*(entry for _, entry in ordered), *(entry for entry in snapshot.cohorts if entry.is_lost))
+    return [item for item, _ in ordered], replace(snapshot, cohorts=entries)

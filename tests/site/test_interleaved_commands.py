@@ -1,0 +1,136 @@
+"""Seeded sequences of the steward's commands beside the running service. Each is killed at every step."""
+
+import itertools
+import os
+import random
+import shutil
+import threading
+from collections import Counter
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from fedcausal.privacy.ledger import read_chain
+from fedcausal.protocol.site_messages import verify_ledger_entry
+from fedcausal.site.enrolment import withdraw_site
+from fedcausal.site.frozen_cohorts import open_frozen_cohorts
+from fedcausal.site.snapshots import add_cohort, take_snapshot
+from tests.site.harness import DICTIONARY, ROW_LEVEL_QUERIES, SCREENING_QUERIES, generate_table
+from tests.site.test_steward_commands import run_command
+
+LIFETIME_RHO = 0.3
+
+
+class KilledError(BaseException):
+    """Raised by a change of the file system, and by each later one, so that no cleanup has an effect."""
+
+
+def run_until_step(command, step_count):
+    """Return whether `command` finished within `step_count` changes of the file system."""
+    thread, steps = threading.current_thread(), itertools.count()
+
+    def run_step(function, *arguments, **options):
+        if threading.current_thread() is thread and next(steps) >= step_count:
+            raise KilledError
+        return function(*arguments, **options)
+
+    with pytest.MonkeyPatch.context() as patch:
+        for name in ("replace", "rename", "unlink", "rmdir"):
+            patch.setattr(os, name, partial(run_step, getattr(os, name)))
+        try:
+            command()
+        except KilledError:
+            return False
+    return True
+
+
+def describe_decisions(directory):
+    config = directory.read_config()
+    records = [
+        [directory.open_cohort(entry).content_digest for entry in snapshot.cohorts] if snapshot else []
+        for snapshot in (config.snapshot, config.waiting_snapshot)
+    ]
+    return config.is_withdrawn, config.approval, records
+
+
+def run_with_kills(directory, command):
+    """Every killed attempt must leave the decisions and records from before the command, or from after it."""
+    before, states = describe_decisions(directory), []
+    for step_count in itertools.count():
+        is_finished = run_until_step(command, step_count)
+        states.append(describe_decisions(directory))
+        if is_finished or states[-1] != before:
+            break
+    command()
+    assert len(states) > 1 and states[-1] == describe_decisions(directory)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_consent_records_and_budget_hold_after_any_sequence(network, coordinator, seed):
+    generator = random.Random(seed)
+    site = network.create_site(generate_table(0, 3000), lifetime_rho=LIFETIME_RHO).start()
+    directory, keys = site.directory, site.directory.read_keys()
+    coordinator.wait_for_offer()
+    # A group of patients is named by the seed of its first export. A refresh has all earlier groups.
+    groups_by_digest, groups_by_id = {directory.read_snapshot().cohorts[0].content_digest: {0}}, {}
+    actions = ["add", "refresh", "exclude", "withdraw", "approve", "lose_state"] * 2 + ["add"]
+    generator.shuffle(actions)
+    for number, action in enumerate(actions, 1):
+        groups = {number}
+        if action == "add":
+            table = generate_table(number, generator.choice([1, 1500]))
+            run_with_kills(directory, partial(add_cohort, site.path, table, is_known_disjoint=True))
+        elif action == "refresh":
+            table, groups = generate_table(number, 3000), set().union(*groups_by_digest.values())
+            run_with_kills(directory, partial(take_snapshot, site.path, table, DICTIONARY, is_trial=False))
+        elif action == "withdraw":
+            run_with_kills(directory, partial(withdraw_site, site.path))
+            assert coordinator.offer.status == "withdrawn"
+        elif action == "lose_state":
+            site.stop()
+            shutil.rmtree(directory.state_directory)
+            coordinator.offer = None
+            site.start()
+        else:
+            options = ("--exclude", "crp", "--no-evidence") if action == "exclude" else ("--evidence",)
+            run_with_kills(directory, partial(run_command, "approve", site.path, "--yes", *options))
+        groups_by_digest.setdefault(directory.read_newest_snapshot().cohorts[-1].content_digest, groups)
+
+        config = directory.read_config()
+        if config.is_withdrawn:
+            coordinator.wait_for_offer(lambda offer: offer.status == "withdrawn")
+            assert coordinator.request_answers(SCREENING_QUERIES, "any").reason == "withdrawn"
+            continue
+        coordinator.wait_for_offer(lambda offer: True)
+        accountant = read_chain(directory.ledger_path, "north", keys.signing_key).accountant
+        frozen, snapshot = open_frozen_cohorts(directory, keys, config.approval, config.snapshot, accountant)
+        ids = [item.cohort.cohort_id for item in frozen]
+        groups_by_id |= {
+            key: groups_by_digest[entry.content_digest]
+            for key, entry in zip(ids, snapshot.cohorts, strict=True)
+        }
+        offer = coordinator.wait_for_offer(partial(is_offer_current, config, ids))
+        assert {cohort.variable_names for cohort in offer.cohorts} == {config.approval.variable_names}
+        assert len(offer.cohorts) + offer.waiting.addition_count == len(ids)
+        for cohort in offer.cohorts:
+            coordinator.request_answers(SCREENING_QUERIES, cohort.cohort_id)
+            # This batch overlaps the next command.
+            coordinator.issue_batch([replace(ROW_LEVEL_QUERIES[0], y="event")], cohort.cohort_id)
+
+    site.stop()
+    totals = Counter()
+    for entry in map(verify_ledger_entry, coordinator.entries):
+        for charge in entry.charges:
+            totals.update(dict.fromkeys(groups_by_id[charge.cohort_id], charge.rho))
+    assert (
+        0.14 < max(totals.values()) <= coordinator.spent_rho + 1e-12 and coordinator.spent_rho <= LIFETIME_RHO
+    )
+
+
+def is_offer_current(config, frozen_ids, offer):
+    return (
+        [cohort.cohort_id for cohort in offer.frozen_cohorts or offer.cohorts] == frozen_ids
+        and offer.allows_evidence_bundles == config.approval.allows_evidence_bundles
+        and offer.waiting.has_waiting_refresh == bool(config.waiting_snapshot)
+    )

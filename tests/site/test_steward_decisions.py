@@ -1,0 +1,220 @@
+"""Each of the steward's commands is one atomic change, and no other command or fault undoes it."""
+
+import json
+import shutil
+
+import pytest
+import typer
+from msgspec.structs import replace
+
+from fedcausal.protocol.errors import InputError, UnavailableError
+from fedcausal.site import preview, snapshots
+from fedcausal.site.data.source import open_source
+from fedcausal.site.enrolment import enrol_site, withdraw_site
+from fedcausal.site.replicated_ledger import read_checkpoint
+from tests.site import test_steward_commands
+from tests.site.fake_coordinator import DroppedConnectionError
+from tests.site.harness import DICTIONARY, SCREENING_QUERIES, generate_table
+from tests.site.test_steward_commands import run_command, write_export
+
+site, approved_site = test_steward_commands.site, test_steward_commands.approved_site
+
+
+def change_variable(name, **fields):
+    variables = (replace(item, **fields) if item.name == name else item for item in DICTIONARY.variables)
+    return replace(DICTIONARY, variables=tuple(variables))
+
+
+def convert_to_format_1(site):
+    """Rewrite site.json as release 0.3.0 wrote it."""
+    config = json.loads(site.directory.config_path.read_text()) | {"format_version": 1}
+    del config["approved_variables"]
+    for entry in config["snapshot"]["cohorts"]:
+        for name in ("export_path", "key_fingerprint", "is_salted", "is_lost"):
+            del entry[name]
+    site.directory.config_path.write_text(json.dumps(config))
+
+
+@pytest.mark.parametrize(
+    "command", [("approve", "--yes", "--exclude", "crp", "--no-evidence"), ("withdraw",)]
+)
+def test_approval_at_its_prompt_does_not_revert_another_command(approved_site, monkeypatch, command):
+    configs = []
+
+    def run_other_command(*arguments, **options):
+        run_command(command[0], approved_site.path, *command[1:])
+        configs.append(approved_site.directory.read_config())
+
+    monkeypatch.setattr(typer, "confirm", run_other_command)
+    with pytest.raises(InputError, match="nothing was approved"):
+        run_command("approve", approved_site.path, "--lifetime-rho", 2)
+    assert [approved_site.directory.read_config()] == configs
+
+
+def test_overlapping_approvals_keep_the_options_of_both(approved_site, monkeypatch):
+    commit_approval = snapshots.commit_approval
+
+    def commit_after_other_command(*arguments):
+        monkeypatch.setattr(snapshots, "commit_approval", commit_approval)
+        run_command("approve", approved_site.path, "--yes", "--exclude", "crp")
+        return commit_approval(*arguments)
+
+    monkeypatch.setattr(snapshots, "commit_approval", commit_after_other_command)
+    run_command("approve", approved_site.path, "--yes", "--lifetime-rho", 2)
+    approval = approved_site.directory.read_config().approval
+    assert approval.budget.lifetime_rho == 2 and "crp" not in approval.variable_names
+
+
+def test_each_repeat_of_a_variable_option_counts(approved_site):
+    options = (
+        "--variables",
+        "age,crp",
+        "--variables",
+        "event,grade",
+        "--exclude",
+        "age",
+        "--exclude",
+        "grade",
+    )
+    run_command("approve", approved_site.path, "--yes", *options)
+    assert approved_site.directory.read_config().approval.variable_names == ("crp", "event")
+
+
+def test_approval_that_cannot_install_the_waiting_refresh_changes_nothing(
+    approved_site, coordinator, tmp_path
+):
+    run_command("approve", approved_site.path, "--lifetime-rho", 0.14, "--yes")
+    approved_site.start()
+    coordinator.request_answers(SCREENING_QUERIES)
+    run_command("snapshot", approved_site.path, write_export(tmp_path / "new.csv", 1))
+    config = approved_site.directory.read_config()
+    with approved_site.directory.hold_lock("snapshot"), pytest.raises(InputError, match="is running"):
+        run_command("approve", approved_site.path, "--search-rho", 0.08, "--yes")
+    assert approved_site.directory.read_config() == config and config.waiting_snapshot
+
+
+def test_addition_is_not_stored_with_the_codes_of_a_replaced_dictionary(approved_site, coordinator, tmp_path):
+    source = open_source(write_export(tmp_path / "night.csv", 10_000), DICTIONARY)
+    coordinator.dictionary = change_variable("grade", levels=("high", "middle", "low"))
+    run_command("snapshot", approved_site.path, tmp_path / "export.csv")
+    with pytest.raises(InputError, match="changed the dictionary"):
+        snapshots.add_cohort(approved_site.path, source, is_known_disjoint=True)
+
+
+@pytest.mark.parametrize("is_format_1", [False, True])
+def test_changed_definition_needs_approval(approved_site, coordinator, tmp_path, is_format_1):
+    if is_format_1:
+        convert_to_format_1(approved_site)
+    approved_site.start()
+    coordinator.wait_for_offer()
+    coordinator.dictionary = change_variable("grade", levels=("high", "middle", "low"))
+    assert (
+        "definition of grade" in run_command("snapshot", approved_site.path, tmp_path / "export.csv").output
+    )
+    assert not coordinator.wait_for_offer(lambda offer: offer.status == "not_approved").cohorts
+    assert "last approval: grade" in run_command("approve", approved_site.path, "--yes").output
+    coordinator.wait_for_offer()
+
+
+def test_budget_below_the_spent_rho_makes_additions_wait_and_keeps_paid_ones(network, coordinator):
+    site = network.create_site()
+    site.start()
+    coordinator.request_answers(SCREENING_QUERIES)
+    snapshots.take_snapshot(site.path, generate_table(1), DICTIONARY)
+    snapshots.add_cohort(site.path, generate_table(2), is_known_disjoint=True)
+    paid = coordinator.wait_for_offer(lambda offer: len(offer.cohorts) == 2).cohorts
+    for cohort in paid:
+        coordinator.request_answers(SCREENING_QUERIES, cohort.cohort_id)
+    for addition_count, lifetime_rho in enumerate((0.149, 0.13), 1):
+        site.approve(lifetime_rho)
+        snapshots.add_cohort(site.path, generate_table(2 + addition_count, 100), is_known_disjoint=True)
+        offer = coordinator.wait_for_offer(lambda offer, n=addition_count: offer.waiting.addition_count == n)
+        assert (offer.cohorts, offer.waiting.reason) == (paid, "budget")
+    assert coordinator.spent_rho == pytest.approx(0.15)
+
+
+def test_running_site_advances_a_new_checkpoint(network, coordinator, tmp_path):
+    site, path = network.create_site().start(), tmp_path / "checkpoint.json"
+    coordinator.request_answers(SCREENING_QUERIES[:1])
+    enrol_site(site.path, coordinator.invitation, checkpoint_path=path)
+    assert read_checkpoint(path).digest == coordinator.entries[0].digest
+    coordinator.request_answers(SCREENING_QUERIES)
+    assert (
+        read_checkpoint(path).digest == coordinator.entries[1].digest and read_checkpoint(path).is_confirmed
+    )
+
+
+def test_moved_checkpoint_keeps_the_evidence_of_a_lost_ledger(network, coordinator, tmp_path):
+    site = network.create_site(checkpoint_path=tmp_path / "first.json").start()
+    coordinator.request_answers(SCREENING_QUERIES)
+    site.stop()
+    shutil.rmtree(site.directory.state_directory)
+    enrol_site(site.path, coordinator.invitation, checkpoint_path=tmp_path / "second.json")
+    assert read_checkpoint(tmp_path / "second.json").digest == coordinator.entries[0].digest
+
+
+def test_refresh_without_the_ledger_keeps_the_paid_snapshot(
+    approved_site, coordinator, tmp_path, monkeypatch
+):
+    def drop_connection(*arguments):
+        raise DroppedConnectionError
+
+    run_command("approve", approved_site.path, "--lifetime-rho", 0.14, "--yes")
+    approved_site.start()
+    coordinator.request_answers(SCREENING_QUERIES)
+    approved_site.stop()
+    shutil.rmtree(approved_site.directory.state_directory)
+    snapshot = approved_site.directory.read_snapshot()
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="was not replaced"):
+        patch.setattr(snapshots, "_STUDY_TIMEOUT", 0.1)
+        patch.setattr(coordinator, "hook", drop_connection)
+        snapshots.take_snapshot(approved_site.path, generate_table(1), DICTIONARY, is_trial=False)
+    output = run_command("snapshot", approved_site.path, write_export(tmp_path / "new.csv", 1)).output
+    assert "NOT IN SERVICE" in output and approved_site.directory.read_snapshot() == snapshot
+
+
+@pytest.mark.parametrize("is_format_1", [False, True])
+def test_known_patients_are_not_added_under_a_new_secret(approved_site, coordinator, tmp_path, is_format_1):
+    if is_format_1:
+        convert_to_format_1(approved_site)
+    approved_site.directory.secret_path.unlink()
+    enrol_site(approved_site.path, coordinator.invitation, b"n" * 32)
+    with pytest.raises(InputError, match="another secret"):
+        run_command("snapshot", approved_site.path, write_export(tmp_path / "night.csv", 5000), "--add")
+    run_command("snapshot", approved_site.path, tmp_path / "export.csv")
+    with pytest.raises(InputError, match="1000 of the cohort's patients"):
+        run_command("snapshot", approved_site.path, tmp_path / "night.csv", "--add")
+
+
+@pytest.mark.parametrize("name", ["secret", "site.json"])
+def test_enrolment_replaces_a_damaged_file(approved_site, tmp_path, name):
+    backup, path = shutil.copy(approved_site.directory.secret_path, tmp_path), approved_site.path / name
+    withdraw_site(approved_site.path)
+    path.write_bytes(path.read_bytes()[:20])
+    run_command("enrol", approved_site.path, tmp_path / "invitation.json", "--secret", backup)
+    assert approved_site.directory.secret_path.read_bytes() == (tmp_path / "secret").read_bytes()
+    config = approved_site.directory.read_config()
+    assert config.is_withdrawn or config.approval is None
+
+
+def test_check_gives_its_copy_of_the_records_no_name(site, tmp_path, monkeypatch):
+    (site.path / ".check-earlier/cohort").mkdir(parents=True)
+    preview_cohort, paths = preview.preview_cohort, []
+
+    def list_files(*arguments):
+        paths.extend(path.name for path in site.path.rglob("*") if path.suffix != ".lock")
+        return preview_cohort(*arguments)
+
+    monkeypatch.setattr(preview, "preview_cohort", list_files)
+    run_command("check", site.path, write_export(tmp_path / "export.csv"))
+    assert sorted(paths) == ["credential.json", "secret", "site.json"]
+
+
+def test_export_with_an_empty_mapping_does_not_end_the_need_for_one(approved_site, tmp_path):
+    options = ("--add", "--assume-disjoint", "--one-row-per-patient")
+    export = write_export(tmp_path / "first.csv", 10_000, has_identifiers=False)
+    run_command("snapshot", approved_site.path, export, *options)
+    export = write_export(tmp_path / "second.csv", 20_000, has_identifiers=False)
+    export.with_suffix(".mapping.toml").unlink()
+    with pytest.raises(InputError, match="read with the mapping file"):
+        run_command("snapshot", approved_site.path, export, *options)
