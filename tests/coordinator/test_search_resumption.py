@@ -2,6 +2,7 @@
 
 import os
 import signal
+from itertools import count
 
 import pytest
 
@@ -10,7 +11,7 @@ from fedcausal.coordinator.sites import dispatch
 from fedcausal.coordinator.workers import pool
 from fedcausal.protocol import api
 from fedcausal.protocol.dictionary import Dictionary
-from fedcausal.protocol.site_messages import WorkPoll
+from fedcausal.protocol.site_messages import WORK_PATH, WorkPoll
 from tests.coordinator.harness import wait_until
 from tests.coordinator.scripted_site import DICTIONARY, create_table
 from tests.coordinator.test_dispatch import add_batch
@@ -69,6 +70,21 @@ def test_searches_that_wait_for_a_site_do_not_block_another(cluster, sites, monk
     script_row_level_work(sites[0], "answer")
     for search_id in waiting_ids:
         check_graph(cluster, search_id, sites, {})
+
+
+def test_site_that_keeps_offering_new_cohorts_times_out(cluster, sites):
+    start_sites(sites[1:])
+    row_counts = count(9000, -1)
+
+    def offer_new_cohort():
+        sites[0].set_tables(create_table(0, next(row_counts)))
+        sites[0].send_offer()
+        sites[0].send_message("POST", WORK_PATH, WorkPoll((), 0))
+        return cluster.get_status(search_id).roster_version
+
+    search_id = cluster.submit_search(site_timeout=SITE_TIMEOUT, max_depth=0)
+    wait_until(offer_new_cohort)
+    check_graph(cluster, search_id, sites, {sites[0].name: "timeout"})
 
 
 def test_killed_workers_pause_a_search_and_never_fail_it(cluster, create_site, monkeypatch):

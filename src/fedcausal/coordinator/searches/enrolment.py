@@ -57,6 +57,8 @@ class Enrolment:
         self._history = history
         self._search_id = search_id
         self._waiting_since: dict[str, float] = {}
+        # By site: since when it has owed summaries.
+        self._pending_since: dict[str, float] = {}
         # (site, cohort id, whether its count was known)
         self._requested: set[tuple[str, str, bool]] = set()
         # By site, from the offer that its cohorts were last taken from.
@@ -180,8 +182,13 @@ class Enrolment:
         # Row-level demands outlast a pause. A lack of quota skips their tests, and excludes no site.
         self._collector.close_exhausted_cohorts([name])
         readiness = self._collector.assess_site(name, counts)
+        if readiness is Readiness.PENDING:
+            # A new cohort has new demands, but does not give the site a new timeout.
+            since = self._pending_since.setdefault(name, time.monotonic())
+            return self._collector.check_timeout(name, since, "made no progress")
         if readiness is not Readiness.READY:
             return readiness
+        self._pending_since.pop(name, None)
         cohorts = [
             RosterCohort(cohort.cohort_id, cohort.variable_names, cohort.noise_plan, count)
             for cohort in offer.cohorts
