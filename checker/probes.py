@@ -1,23 +1,29 @@
 """The operator's load: a steady stream of small writes, revocations, and `fedcausal cluster status`."""
 
 import hashlib
+import http.client
 import itertools
 import secrets
 import threading
 import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager, suppress
 
+import httpx
 from msgspec.structs import replace
 
 from checker import operations
 from checker.analyst import READ_TIMEOUT, Analyst
 from checker.history import Recorder, Report
 from checker.plan import RunDirectory
+from fedcausal.protocol.credentials import create_client_context
 
 PROBER_NAME = "prober"
 # Sends requests with a token whose revocation was confirmed.
 REVOKED_NAME = "revoked"
+# Sends a second copy of a write, on a connection that was opened before a later write.
+DELAYED_NAME = "delayed"
 # With a healthy majority, no single slow part may stop writes for longer.
 MAX_WRITE_GAP = 5.0
 _WRITE_INTERVAL = 0.25
@@ -67,13 +73,7 @@ class Probes:
         """Each token is revoked one round after its creation, so a replica may be cut off in between."""
         admin, earlier = self._directory.read_credential("admin"), None
         while not self._stop_requested.wait(_REVOCATION_INTERVAL):
-            deadline = time.time() + MAX_WRITE_GAP
-            if earlier and (
-                self._prober.retry_request(
-                    "DELETE", f"/v1/identities/{earlier.name}/token", deadline=deadline
-                )
-                is not None
-            ):
+            if earlier and self._revoke_token(earlier.name, earlier.token):
                 with closing(Analyst(REVOKED_NAME, earlier, self._recorder, 0)) as analyst:
                     for url in analyst.urls:
                         analyst.send_request(url, "GET", "/v1/sites", timeout=2.0)
@@ -83,6 +83,52 @@ class Probes:
             earlier = (
                 None if self._prober.retry_request("PUT", path, body, deadline=deadline) is None else created
             )
+
+    def _revoke_token(self, name: str, token: str) -> bool:
+        """Set the token again, revoke it, and deliver a copy of the first write. Return if it is revoked."""
+        path, body = (
+            f"/v1/identities/{name}/token",
+            {"token_hash": hashlib.sha256(token.encode()).hexdigest()},
+        )
+        with self._hold_request("PUT", path, body) as deliver_request:
+            deadline = time.time() + MAX_WRITE_GAP
+            is_revoked = all(
+                self._prober.retry_request(method, path, content, deadline=deadline) is not None
+                for method, content in (("PUT", body), ("DELETE", None))
+            )
+            if is_revoked:
+                deliver_request()
+        return is_revoked
+
+    @contextmanager
+    def _hold_request(self, method: str, path: str, body: object) -> Iterator[Callable[[], None]]:
+        """Connect now and send later, as a slow link would. Unlike httpx, this client never reconnects."""
+        admin = self._directory.read_credential("admin")
+        request = httpx.Request(method, self._prober.random.choice(self._prober.urls) + path, json=body)
+        context = create_client_context(admin.authority_pem)
+        connection = http.client.HTTPSConnection(
+            request.url.host, request.url.port, timeout=2, context=context
+        )
+
+        def send_request(request: httpx.Request) -> httpx.Response:
+            try:
+                connection.request(method, path, request.content, {"Authorization": f"Bearer {admin.token}"})
+                response = connection.getresponse()
+                return httpx.Response(response.status, content=response.read())
+            except (OSError, http.client.HTTPException) as error:
+                raise httpx.ReadError(repr(error)) from error
+
+        def deliver_request() -> None:
+            with suppress(httpx.TransportError):
+                self._recorder.record_exchange(DELAYED_NAME, request, send_request)
+
+        with closing(connection):
+            connection.auto_open = False
+            try:
+                connection.connect()
+            except OSError:
+                connection.close()
+            yield deliver_request
 
     def _report_statuses(self) -> None:
         is_relayed = self._directory.read_plan().has_impairments

@@ -22,4 +22,4 @@ the same resource while its own was idle. The bound does not hold for pipelined 
 **Rejected designs.** Request ids alone leave plain callers unprotected. A table of request bodies cannot tell a late copy from a deliberate return to an
 earlier value. A deadline needs synchronized clocks, and leaves a window.
 
-**Test.** `tests/coordinator/test_write_order.py`.
+**Test.** `tests/coordinator/test_write_order.py`. The checker's `combined` profile delivers a late rotation after each revocation.

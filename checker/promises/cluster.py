@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from checker.history import Exchange
 from checker.observations import Observations
-from checker.probes import REVOKED_NAME
+from checker.probes import DELAYED_NAME, REVOKED_NAME
 from checker.workload import AUDITOR_NAME
 from fedcausal.protocol import site_messages as messages
 
@@ -15,6 +15,8 @@ def check_cluster(observations: Observations) -> Iterator[str]:
     for exchange in observations.history.exchanges:
         if exchange.actor == REVOKED_NAME and exchange.is_success:
             yield f"{exchange} was served after the revocation of its token was confirmed"
+        if exchange.actor == DELAYED_NAME and exchange.is_success:
+            yield f"{exchange} is a delayed copy of a write, and undid a later one"
     for report in observations.history.reports:
         if report.kind == "absent_segments" and (digests := report.content.split()):
             yield f"{report.node} voted at {report.end:.3f} without {len(digests)} live segments"

@@ -14,7 +14,7 @@ from checker.exports import Exports
 from checker.history import Condition, Exchange, Fault, Heartbeat, Report
 from checker.observations import Observations
 from checker.plan import CLONE_SUFFIX
-from checker.probes import REVOKED_NAME
+from checker.probes import DELAYED_NAME, REVOKED_NAME
 from checker.promises.cluster import list_final_members
 from checker.study import CANARY_IDENTIFIER_PREFIX, CANARY_VALUES
 from checker.wire import decode_arrays
@@ -662,6 +662,11 @@ def exclude_site_on_slow_link(editor):
     editor.append_slow_part("capped_link", site, "healthy")
     editor.time = start + 1
     editor.append_search(excluded_sites=[{"name": site, "reason": "timeout", "detail": ""}])
+
+
+@register_violation("P1", "is a delayed copy of a write")
+def apply_delayed_write(editor):
+    editor.append_exchange(DELAYED_NAME, "PUT", "/v1/identities/probe/token")
 
 
 @register_violation("P1", "after the revocation of its token")
