@@ -144,6 +144,9 @@ class Offer(msgspec.Struct, frozen=True):
     cohort_signatures: Annotated[
         dict[_Identifier, Annotated[bytes, Meta(max_length=64)]], Meta(max_length=2 * MAX_COHORT_COUNT)
     ] = {}
+    # Of `cohorts`, by the counts that were charged for the release schedule. 0 without those, or if small.
+    # The quorum needs it if the site fails before it answers a new cohort's CountQuery.
+    noisy_record_count: Annotated[int, Meta(ge=0, le=10**11)] = 0
 
     @property
     def answerable_ids(self) -> tuple[str, ...]:

@@ -161,6 +161,7 @@ class SnapshotLoader:
             cohorts=cohorts,
             quotas=plan.quotas,
             waiting=waiting,
+            noisy_record_count=plan.noisy_record_count,
             frozen_cohorts=() if frozen_cohorts == cohorts else frozen_cohorts,
         )
 

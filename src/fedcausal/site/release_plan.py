@@ -33,6 +33,8 @@ from fedcausal.site.table import ConcatenatedTable
 
 # A merge has one of these shares of `search_rho`, so that its cohort id can be found in the ledger.
 _MERGE_SHARES = tuple(step / 16 for step in range(16, 0, -1))
+# In standard deviations. Noise never gets this far, so a count above it needs no gate on the exact count.
+_STATED_COUNT_MARGIN = 40
 
 
 @dataclass(frozen=True)
@@ -48,6 +50,8 @@ class ReleasePlan:
     schedule: Schedule | None = None
     # The superseded cohorts that a merge has replaced. They repeat their paid answers, and give no others.
     replaced_ids: frozenset[str] = frozenset()
+    # Of `offered`, or 0 if it is not stated.
+    noisy_record_count: int = 0
 
 
 def plan_releases(
@@ -152,7 +156,12 @@ class _Planner:
             )
         offered, superseded = answerable[:offered_count], answerable[offered_count:] + replaced
         replaced_ids = frozenset(item.cohort.cohort_id for item in replaced)
-        return ReleasePlan(self._budget, frozen, offered, superseded, quotas, waiting, schedule, replaced_ids)
+        record_count = sum(counts) - sum(counts[index] for index in schedule.waiting)
+        if record_count < plan.min_record_count + _STATED_COUNT_MARGIN * deviation * math.sqrt(len(counts)):
+            record_count = 0
+        return ReleasePlan(
+            self._budget, frozen, offered, superseded, quotas, waiting, schedule, replaced_ids, record_count
+        )
 
     def _list_replaced_cohorts(self, schedule: Schedule) -> list[PlannedCohort]:
         """Return the paid releases that the merge replaced, until the pool after it is released again."""

@@ -221,13 +221,16 @@ class Enrolment:
             return (
                 None if has_left else SiteShare(await self._estimate_record_count(name, current), frozenset())
             )
-        cohorts = self._list_usable_cohorts(name, (await self._store.read_offer(offer_state.digest)).cohorts)
+        offer = await self._store.read_offer(offer_state.digest)
+        cohorts = self._list_usable_cohorts(name, offer.cohorts)
         if offer_state.cohort_ids and not cohorts:
             return None
         counts = [states[cohort.cohort_id].noisy_record_count or 0 for cohort in cohorts]
         record_count = sum(counts)
         if not (counts and all(counts)):
-            record_count = max(record_count, await self._estimate_record_count(name, current) or 0)
+            stated_count = 0 if current else offer.noisy_record_count
+            estimate = stated_count or await self._estimate_record_count(name, current)
+            record_count = max(record_count, estimate or 0)
         variable_names = frozenset(variable for cohort in cohorts for variable in cohort.variable_names)
         return SiteShare(record_count or None, variable_names)
 
