@@ -4,10 +4,11 @@
 
 **Symptoms.** A site with three cohorts refreshed and then failed: the official graph was published with 57% of the records. The only site that measured a variable failed,
 while the others had an empty column for it: the graph lost the variable's edges, and gained a false one. A site added 180,000 records and failed: they counted as 0.
+A site that awaited its approval during a recovery counted with no variables.
 
 **Causes.** A site whose new cohort had no count was estimated by its largest single cohort. Lost variables were compared by column name.
 
-**Fix.** Such a site counts as in its last roster. A site with additions has already charged each one's count, so its offer
+**Fix.** Such a site, and one without an approval, counts as in its last roster. A site with additions has already charged each one's count, so its offer
 states their sum, if that is 40 standard deviations above the gate. A variable is also lost if a missing site's stored moments have features for it, and no remaining site's do.
 
 **Cost.** More searches pause. The leader reads those answers once for each search that lacks a site. A new snapshot has no charged count, so its growth is unknown until the site answers.

@@ -46,3 +46,15 @@ def test_constant_column_does_not_replace_a_lost_variable(cluster, create_site, 
     assert status.pause_reason.startswith(f"no available site holds {names[0]}.")
     graph = cluster.wait_for_graph(cluster.submit_search(**settings, variables=names[1:]))
     assert graph.sites == (sites[0].name,)
+
+
+def test_site_that_lost_its_approval_still_counts_with_its_variables(cluster, create_site):
+    sites = [create_site(create_table(0, variable_names=DICTIONARY.names[1:])), create_site()]
+    start_sites(sites)
+    cluster.wait_for_graph(cluster.submit_search(max_depth=0))
+    sites[1].send_offer("not_approved")
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1))
+    reason = cluster.wait_for_state(search_id, "paused").pause_reason
+    assert reason.startswith(f"no available site holds {DICTIONARY.names[0]}.")
+    sites[1].send_offer()
+    assert len(cluster.wait_for_graph(search_id).sites) == 2

@@ -142,17 +142,17 @@ def test_stored_only_search_needs_no_site_and_no_budget(consortium, model, tmp_p
 
 
 def test_addition_counts_in_the_quorum_before_its_site_has_answered(consortium, model):
-    client, (name, site) = consortium.client, next(iter(consortium.sites.items()))
-    settings = {"max_depth": 0, "site_timeout": 3, "quorum": {"site_fraction": 0.5, "record_fraction": 0.2}}
+    client, (name, site) = consortium.client, list(consortium.sites.items())[-1]
+    settings = {"max_depth": 0, "site_timeout": 3, "quorum": {"site_fraction": 0.5, "record_fraction": 0.6}}
     consortium.start_sites()
     client.run_search(**settings | {"site_timeout": 300})
-    for night in range(1, 6):
-        add_cohort(site.path, model.get_table(name, night, 120_000), is_known_disjoint=True)
-    consortium.wait_for_sites(lambda status: status.name != name or len(status.cohorts) == 6)
+    # The other site's share of the records falls from 91% to 45%.
+    add_cohort(site.path, model.get_table(name, 1, 120_000), is_known_disjoint=True)
+    consortium.wait_for_sites(lambda status: status.name != name or len(status.cohorts) == 2)
     site.stop()
     search_id = client.submit_search(**settings).search_id
     wait_until(lambda: client.get_search(search_id).state in ("paused", "published"))
-    assert "of the records; the quorum is 20.0%" in client.get_search(search_id).pause_reason
+    assert "of the records; the quorum is 60.0%" in client.get_search(search_id).pause_reason
 
 
 def test_graph_states_the_records_that_count_and_those_that_wait(consortium, model, tmp_path):

@@ -217,10 +217,12 @@ class Enrolment:
         """Return the site's part of the roster as submitted, or None if it does not count."""
         states = self._store.state.sites[name].cohorts
         if offer_state is None:
-            has_left = self._store.state.has_left(name)
-            return (
-                None if has_left else SiteShare(await self._estimate_record_count(name, current), frozenset())
-            )
+            if self._store.state.has_left(name):
+                return None
+            # A site that has lost its approval, as during a recovery, still holds its earlier variables.
+            last = await self._history.find_last_roster_site(name)
+            last_names = last.variable_names if last else frozenset()
+            return SiteShare(await self._estimate_record_count(name, current), last_names)
         offer = await self._store.read_offer(offer_state.digest)
         cohorts = self._list_usable_cohorts(name, offer.cohorts)
         if offer_state.cohort_ids and not cohorts:
