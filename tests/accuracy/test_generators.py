@@ -108,9 +108,9 @@ def test_edge_that_a_common_effect_cancels_is_kept():
 
 
 def test_causal_order_adds_no_edge_for_a_hidden_confounder():
-    """With few records, a cancelled edge explains the second collider as well, so its marks are circles."""
+    """With few records, a cancelled edge explains the second collider as well, so it is unresolved."""
     graph = search_case(CASES["latent_confounder"], SMALL).graph
-    assert find_errors(CASES["latent_confounder"], graph) == {}
+    assert find_errors(CASES["latent_confounder"], graph) == {"unresolved": ["a-c (no edge)"]}
     assert [mark for edge in list_marks(graph) for mark in edge[1:3]].count("arrow") == 2
     assert list_marks(search_case(CASES["latent_confounder"], (300_000,) * 3).graph) == {
         ("a", "circle", "arrow", "b"),

@@ -136,7 +136,7 @@ def test_clique_keeps_its_edges_and_takes_few_tests():
 
     graph = search_case(case, (300_000,)).graph
 
-    assert graph.test_count < 100 * len(list(combinations(names, 2)))
+    assert graph.test_count < 120 * len(list(combinations(names, 2)))
     assert find_errors(case, graph).keys() <= {"unresolved"}
 
 

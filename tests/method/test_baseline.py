@@ -1,5 +1,7 @@
 """A search that continues from an earlier graph."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -8,11 +10,13 @@ from fedcausal.method.availability import Availability
 from fedcausal.method.baseline import select_baseline
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.pipeline import run_analysis
+from fedcausal.method.search.allowance import Allowance
 from fedcausal.method.search.continuation import add_hysteresis
 from fedcausal.method.search.support import Support
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import decode_graph, encode_graph
 from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.tester import Verdict
 from tests.method.studies import Study
 
 EDGES = {("a", "c"), ("b", "c"), ("c", "d"), ("d", "e"), ("e", "f")}
@@ -91,3 +95,22 @@ def test_baseline_with_invalid_indices_is_refused(first, grown, fields):
     baseline = replace(select_baseline(grown.roster, *first), **fields)
     with pytest.raises(InputError, match="baseline does not fit"):
         continue_search(grown, Availability(baseline=baseline))
+
+
+def test_search_starts_anew_after_a_site_withholds_a_variable(first, grown):
+    (site,) = grown.roster.sites
+    cohorts = tuple(replace(item, variable_names=item.variable_names[:-1]) for item in site.cohorts)
+    assert select_baseline(replace(grown.roster, sites=(replace(site, cohorts=cohorts),)), *first) is None
+
+
+def test_pairs_of_a_query_that_no_site_can_answer_may_get_another(first, grown):
+    baseline = select_baseline(grown.roster, *first)
+    baseline = replace(
+        baseline, state=replace(baseline.state, tables=((0, 1, 5),)), row_level_separations=(0, 1)
+    )
+    outcomes = SimpleNamespace(verdict=np.full((6, 6), Verdict.DEPENDENT))
+    skeleton = SimpleNamespace(weakest=SimpleNamespace(outcomes=outcomes))
+    for is_held in (True, False):
+        allowance = Allowance(skeleton, np.array([[True] * 5 + [is_held]]), baseline)
+        assert allowance.add_table(0, 1, frozenset((0, 1, 2)), 1.0) != is_held
+        assert allowance.tables == [{0, 1, 5} if is_held else {0, 1, 2}]

@@ -46,7 +46,8 @@ def test_variable_of_a_subgroup_blocks_the_path_through_it(missing_share):
 
     for key in (("x", "y", "first", "sex"), ("first", "w", "second"), ("w", "y", "second")):
         assert study.summarize_test(*key).verdict == "independent", key
-    assert study.summarize_test("first", "y").effect == pytest.approx(np.sqrt(0.4 / 1.4), abs=0.02)
+    expected = np.corrcoef(first[sex], columns["y"][sex])[0, 1]
+    assert study.summarize_test("first", "y").effect == pytest.approx(expected, abs=0.02)
 
 
 def test_levels_that_the_noise_hides_create_no_dependence():

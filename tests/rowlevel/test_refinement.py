@@ -114,6 +114,7 @@ class BiasedOracle:
     def __init__(self, oracle, pair, effect, margin):
         self.oracle, self.site_variables = oracle, oracle.site_variables
         self.pool_correlations, self.table_precisions = oracle.pool_correlations, oracle.table_precisions
+        self.is_irregular, self.deviations = oracle.is_irregular, oracle.deviations
         self.pair, self.effect, self.margin = pair, effect, margin
 
     def run_tests(self, batch, replicates):
@@ -154,6 +155,7 @@ class InconclusiveOracle:
     def __init__(self, oracle, pair):
         self.oracle, self.site_variables, self.pair = oracle, oracle.site_variables, pair
         self.pool_correlations, self.table_precisions = oracle.pool_correlations, oracle.table_precisions
+        self.is_irregular, self.deviations = oracle.is_irregular, oracle.deviations
 
     def run_tests(self, batch, replicates):
         outcomes = self.oracle.run_tests(batch)

@@ -25,6 +25,14 @@ class SeparationOracle:
     def table_precisions(self) -> NDArray[np.float64]:
         return np.full(len(self.site_variables), 1e300)
 
+    @property
+    def is_irregular(self) -> NDArray[np.bool_]:
+        return np.zeros((self.site_variables.shape[1],) * 2, np.bool_)
+
+    @property
+    def deviations(self) -> NDArray[np.float64]:
+        return np.ones(self.site_variables.shape[1])
+
     def pool_correlations(self, replicate: int) -> Correlations:
         return self._correlations
 

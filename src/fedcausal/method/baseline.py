@@ -25,6 +25,7 @@ def select_baseline(roster: Roster, previous_roster: Roster, previous: GraphDocu
         or roster.test_code_version != previous_roster.test_code_version
         or roster.dictionary != previous_roster.dictionary
         or _list_variables(roster) - _list_variables(previous_roster)
+        or _has_lost_variable(roster, previous_roster)
         or _count_records(roster) > _MAX_RECORD_GROWTH * order_record_count
     ):
         return None
@@ -60,6 +61,12 @@ def select_baseline(roster: Roster, previous_roster: Roster, previous: GraphDocu
 
 def _count_records(roster: Roster) -> int:
     return sum(site.noisy_record_count for site in roster.sites)
+
+
+def _has_lost_variable(roster: Roster, previous_roster: Roster) -> bool:
+    """A site that withholds a variable no longer answers the baseline's row-level queries that have it."""
+    previous = {site.name: set(site.variable_names) for site in previous_roster.sites}
+    return any(previous.get(site.name, set()) - set(site.variable_names) for site in roster.sites)
 
 
 def _list_variables(roster: Roster) -> set[str]:

@@ -1,18 +1,23 @@
 """Computes test records from a roster's answers."""
 
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import cached_property
 
 import numpy as np
 
+from fedcausal.method.covariances import Floats, Indices
 from fedcausal.method.description import TestDescription, describe_estimates
 from fedcausal.method.kernel.batch import BatchRunner
 from fedcausal.method.moments import ABSENT, Moments, build_moments, count_slots
 from fedcausal.method.notes import collect_notes
 from fedcausal.method.pooling import CorrelationPool
-from fedcausal.method.records import Records
+from fedcausal.method.records import RECORD_DTYPE, Records
 from fedcausal.method.rowlevel.engine import RowLevelEngine
+from fedcausal.method.shapes import extend_target_slots, find_irregular_effects
 from fedcausal.method.strata import select_strata
+from fedcausal.method.subgroup_tests import list_subgroups, restrict_moments
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.graph_document import TestKey
@@ -44,13 +49,16 @@ class TestEngine:
             return build_moments(dictionary, self.strata[index].cohort, *answers[2 * index : 2 * index + 2])
 
         self.moments = list(self.pool.map(build_stratum, range(len(self.strata))))
+        self.is_irregular = find_irregular_effects(dictionary, self.moments)
+        self.slot_counts = extend_target_slots(count_slots(dictionary), self.is_irregular)
         sites = np.array([stratum.site_index for stratum in self.strata], np.int64)
         # Shape (stratum, variable) and (site, variable): which hold usable data on which variables.
         self.stratum_variables = np.array([item.positions != ABSENT for item in self.moments], np.bool_)
         self.stratum_variables = self.stratum_variables.reshape(len(sites), len(dictionary.names))
         self.site_variables = np.zeros((len(roster.sites), len(dictionary.names)), bool)
         np.logical_or.at(self.site_variables, sites, self.stratum_variables)
-        self._runner = BatchRunner(self.moments, sites, count_slots(dictionary), self.pool)
+        self._runner = BatchRunner(self.moments, sites, self.slot_counts, self.pool)
+        self._subgroups = list_subgroups(dictionary)
         self.row_level = RowLevelEngine(roster, self.strata, self.stratum_variables, source)
 
     @cached_property
@@ -61,12 +69,30 @@ class TestEngine:
     @cached_property
     def correlations(self) -> CorrelationPool:
         site_keys = [int(compute_digest(stratum.site_name.encode())[:15], 16) for stratum in self.strata]
-        return CorrelationPool(self.moments, np.array(site_keys, np.int64), self._runner.slot_counts)
+        return CorrelationPool(self.moments, np.array(site_keys, np.int64), self.slot_counts)
+
+    @cached_property
+    def deviations(self) -> Floats:
+        """The standard deviation of each binary variable over all strata, and 1 for any other."""
+        dictionary = self.roster.dictionary
+        counts = np.zeros((len(dictionary.names), 2), np.int64)
+        for stratum, answer in zip(self.strata, self.marginal_answers, strict=True):
+            indices = list(map(dictionary.get_index, stratum.cohort.variable_names))
+            stops = np.cumsum([len(dictionary.variables[index].levels) for index in indices])
+            for index, level_counts in zip(
+                indices, np.split(answer["level_counts"], stops[:-1]), strict=True
+            ):
+                if len(level_counts) == 2:
+                    counts[index] += level_counts
+        shares = counts[:, 1] / np.maximum(counts.sum(axis=1), 1)
+        return np.where(counts.all(axis=1), np.sqrt(shares * (1 - shares)), 1.0)
 
     def compute_records(self, batch: TestBatch) -> Records:
         if batch.method == Method.ROW_LEVEL:
             return self.row_level.compute_records(list_keys(batch, self.roster.dictionary.names))
-        records = self._runner.compute_records(batch)
+        records = np.zeros(len(batch), RECORD_DTYPE)
+        for rows, runner in self._assign_runners(batch):
+            records[rows] = runner.compute_records(batch.select_rows(rows))
         self._apply_derivations(batch, records)
         return records
 
@@ -78,13 +104,23 @@ class TestEngine:
         keys = list_keys(batch, self.roster.dictionary.names)
         if batch.method == Method.ROW_LEVEL:
             return list(map(self.row_level.describe_test, keys))
-        site_names, descriptions = [site.name for site in self.roster.sites], []
-        for row, key in enumerate(keys):
-            (record,), estimates, shape = self._runner.estimate_tests(batch.select_rows(slice(row, row + 1)))
-            descriptions.append(
-                describe_estimates(key, estimates, shape, int(record["component"]), site_names)
-            )
-        return descriptions
+        site_names, descriptions = [site.name for site in self.roster.sites], {}
+        for rows, runner in self._assign_runners(batch):
+            for row in rows.tolist():
+                (record,), estimates, shape = runner.estimate_tests(batch.select_rows(slice(row, row + 1)))
+                component = int(record["component"])
+                descriptions[row] = describe_estimates(keys[row], estimates, shape, component, site_names)
+        return [descriptions[row] for row in range(len(keys))]
+
+    def _assign_runners(self, batch: TestBatch) -> Iterator[tuple[Indices, BatchRunner]]:
+        """Yield rows of `batch` with their runner. Two variables of one subgroup are tested within it."""
+        is_remaining = np.ones(len(batch), np.bool_)
+        for selector, is_member in self._subgroups:
+            if len(rows := np.flatnonzero(is_member[batch.x] & is_member[batch.y])):
+                is_remaining[rows] = False
+                strata = [restrict_moments(item, is_member) for item in self.moments]
+                yield rows, replace(self._runner, strata=strata, selector=selector)
+        yield np.flatnonzero(is_remaining), self._runner
 
     def _apply_derivations(self, batch: TestBatch, records: Records) -> None:
         """Given its declared inputs a derived variable is constant, so its effect is exactly 0."""

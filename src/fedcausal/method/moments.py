@@ -17,7 +17,7 @@ from fedcausal.method.parameters import (
     TAIL_WEIGHT,
 )
 from fedcausal.method.selection import correct_selection
-from fedcausal.method.subgroups import extend_subgroups, measure_subgroup_shares
+from fedcausal.method.subgroups import extend_subgroups, measure_pair_shares, measure_subgroup_shares
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.roster import Cohort
@@ -48,6 +48,8 @@ class Moments(NamedTuple):
     pair_noises: NDArray[np.float32]
     # By how many standard deviations the means of either move where the other is observed.
     pair_shifts: NDArray[np.float32]
+    # The share of the records for which both exist, by the dictionary's `applies_if`.
+    pair_shares: NDArray[np.float32]
     record_count: float
     noise_deviation: float
 
@@ -77,6 +79,7 @@ def build_moments(dictionary: Dictionary, cohort: Cohort, marginal_answer: Array
     is_discrete = np.array([variable.is_discrete for variable in variables], np.bool_)
     covariances = convert_gram(answer, is_categorical, cohort.noise_plan.min_record_count)
     shares = measure_subgroup_shares(dictionary.subgroups, variables, marginal_answer)
+    pair_shares = measure_pair_shares(covariances, shares)
     covariances = extend_subgroups(covariances, shares)
     owners, counts = covariances.owners, covariances.pair_counts
     inverse_counts = (counts > 0) / np.maximum(counts, 1)
@@ -100,6 +103,8 @@ def build_moments(dictionary: Dictionary, cohort: Cohort, marginal_answer: Array
     curvatures = BASE_CURVATURE * is_nonlinear + _measure_skewness(variables, level_counts)
     # A smooth effect has little in the two highest degrees from 3 on. A step has as much there as beyond.
     is_highest = degrees > np.maximum(released_degrees - 2, 2)[owners]
+    # Ties can also leave only a quadratic, which then stands for all higher degrees.
+    is_highest |= (degrees == 2) & ((released_degrees == 2) & (answer["feature_counts"] > 3))[owners]
     tail_weights = np.where((degrees == 1) & ~is_tied[owners], TAIL_WEIGHT**2, np.where(is_highest, 1.5, 0.1))
     tail_weights *= (is_nonlinear & ~is_discrete)[owners]
     for index in np.flatnonzero(is_categorical):
@@ -123,6 +128,7 @@ def build_moments(dictionary: Dictionary, cohort: Cohort, marginal_answer: Array
         inverse_counts=inverse_counts.astype(np.float32),
         pair_noises=_compute_pair_noises(covariances, noises, answer["mask_kinds"]).astype(np.float32),
         pair_shifts=shifts.astype(np.float32),
+        pair_shares=pair_shares.astype(np.float32),
         record_count=covariances.record_count,
         noise_deviation=covariances.noise_deviation,
     )

@@ -31,6 +31,8 @@ SELECTION_WEIGHT = 0.11
 NONLINEAR_RATIO = 3.0
 # The share of a continuous conditioner's linear effect that lies beyond its clipped range.
 TAIL_WEIGHT = 0.005
+# A variable is irregular if its degrees above 3 explain this many times as much of another as the lower ones.
+MIN_IRREGULAR_RATIO = 0.5
 
 # Missing values
 
@@ -71,6 +73,15 @@ PROPOSAL_Z = 8.0
 MAX_PROPOSED_BOUND = 0.12
 # The expected number of conditioning sets that may cancel an edge by chance, among those tried for it.
 MAX_CHANCE_CANCELLATION = 0.15
+# A member of a separator that correlates this much with an end may only have taken that end's variance.
+MIN_SUBSTITUTE_CORRELATION = 0.3
+# With this correlation it is a near copy of that end.
+MIN_COPY_CORRELATION = 0.8
+# A separation is withdrawn beyond these log odds ratios: of a significant effect that only the bias bound
+# excuses, of a binary pair's bias bound, and of a notable effect, which is about log(1.3).
+MAX_EXCUSED_LOG_ODDS = 0.05
+MAX_BIAS_LOG_ODDS = 0.15
+MAX_UNDETECTED_LOG_ODDS = 0.26
 # An edge is audited if its interval reaches this share above its effect.
 MIN_AUDITED_MARGIN = 0.05
 # A table gains members while its noise is this many times smaller than the effect that it examines.

@@ -33,6 +33,8 @@ from fedcausal.runtime.garbage_collection import reduce_collection_frequency
 class _AnswerTester:
     site_variables: NDArray[np.bool_]
     table_precisions: NDArray[np.float64]
+    is_irregular: NDArray[np.bool_]
+    deviations: NDArray[np.float64]
     correlations: CorrelationPool
     rule: VerdictRule
 
@@ -49,7 +51,14 @@ def create_tester(
     """Return a tester that decides every test that it runs."""
     engine = inspector.load_engine()
     rule = inspector.create_verdict_rule(thresholds, decide_batch or inspector.decide_batch)
-    return _AnswerTester(engine.site_variables, engine.row_level.table_precisions, engine.correlations, rule)
+    return _AnswerTester(
+        engine.site_variables,
+        engine.row_level.table_precisions,
+        engine.is_irregular,
+        engine.deviations,
+        engine.correlations,
+        rule,
+    )
 
 
 def run_analysis(

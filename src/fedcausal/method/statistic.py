@@ -89,6 +89,7 @@ def estimate_stratum(
         var r_ij = 1 / n + sum_fg k_fg u_if^2 v_jg^2 (1 / n_ab - 1 / n + G_f G_g s_ab^2),
 
     where f belongs to a and g to b. k_fg is 2 if both are in Z, since C is symmetric, and otherwise 1.
+    C counts a variable as 0 outside its subgroup, so results are scaled to the records with both ends.
     """
     positions = moments.positions[[x, y, *given]]
     inverse_counts = moments.inverse_counts.astype(np.float64)
@@ -120,13 +121,16 @@ def estimate_stratum(
     groups = is_secondary[0][:, None].astype(np.int64) + is_secondary[1]
     cells = np.ix_(moments.slots[u.features], moments.slots[v.features])
     effects, precisions, noise_shares = np.zeros((3, *groups.shape))
-    effects[cells] = np.clip(u.own_weights @ moments.matrix @ v.weights.T, -1, 1)
-    precisions[cells] = np.outer(u.weights.any(axis=1), v.weights.any(axis=1)) / variances
+    shares = moments.pair_shares[np.ix_(positions[:2], positions[:2])].astype(np.float64)
+    scale = np.sqrt(shares[0, 0] * shares[1, 1]) / shares[0, 1]
+    correlations = u.own_weights @ moments.matrix @ v.weights.T
+    effects[cells] = np.clip(scale * correlations / np.sqrt(1 + (scale**2 - 1) * correlations**2), -1, 1)
+    precisions[cells] = np.outer(u.weights.any(axis=1), v.weights.any(axis=1)) / (scale**2 * variances)
     noise_shares[cells] = noise_variances / variances
     main_precisions = precisions * (groups == MAIN)
     if not main_precisions.any():
         return None
-    bounds = bound_bias(moments, conditioners, u, v, slot_counts.primary[[x, y]])
+    bounds = scale * bound_bias(moments, conditioners, u, v, slot_counts.primary[[x, y]])
     noise_share = noise_shares.flat[main_precisions.argmax()]
     return StratumEstimate(effects, precisions, groups, bounds, record_count, noise_share)
 
@@ -347,22 +351,54 @@ def find_outlying_site(group: Group, sites: Indices) -> tuple[int, float] | None
     remaining_weight = other_weights.sum() - other_weights.max()
     has_power = effect**2 * remaining_weight > NOTABLE_Z**2 * np.sqrt(max(own.cell_counts[-1], 1))
 
+    has_second_site = (measure_shown_effects(group)[sites != site] > SECOND_SITE_RATIO * effect).any()
+    return (site, effect) if has_power and is_contradicted(own, others) and not has_second_site else None
+
+
+def is_contradicted(own: Group, others: Group) -> bool:
     (own_means, own_precisions), (means, precisions) = own.pool_cells(), others.pool_cells()
     is_own = own_precisions > 0
     squared_norm = (own_means[is_own] ** 2 - 1 / own_precisions[is_own]) @ precisions[is_own]
     product, variance = own_means * means @ precisions, own_means**2 @ precisions
-    is_contradicted = abs(product) + 2 * np.sqrt(variance) < OUTLIER_RATIO * squared_norm
+    return bool(abs(product) + 2 * np.sqrt(variance) < OUTLIER_RATIO * squared_norm)
 
-    min_z_score = NOTABLE_Z + 0.25 * np.sqrt(max(len(sites) - 3, 0))
-    rows = zip(others.chi_squares, others.cell_counts, others.weights, others.bias_bounds, strict=True)
-    for chi_square, count, weight, bias_bound in rows:
+
+def measure_shown_effects(group: Group) -> Floats:
+    """Return the effect that each stratum shows by itself beyond its bias bound, or 0 unless notable."""
+    effects = np.zeros(len(group.effects))
+    min_z_score = NOTABLE_Z + 0.25 * np.sqrt(max(len(effects) - 3, 0))
+    rows = zip(group.chi_squares, group.cell_counts, group.weights, group.bias_bounds, strict=True)
+    for row, (chi_square, count, weight, bias_bound) in enumerate(rows):
         if chi_square > count > 0:
-            other_effect = np.sqrt((chi_square - count) / weight)
+            effect = np.sqrt((chi_square - count) / weight)
             z_score = convert_chi_square_to_z(chi_square - VARIANCE_TOLERANCE * (count - 1), float(count))
-            is_shown = other_effect - bias_bound > SECOND_SITE_RATIO * effect
-            if is_shown and z_score * (1 - bias_bound / other_effect) > min_z_score:
-                return None
-    return (site, effect) if has_power and is_contradicted else None
+            if effect > bias_bound and z_score * (1 - bias_bound / effect) > min_z_score:
+                effects[row] = effect - bias_bound
+    return effects
+
+
+def discount_minority(
+    groups: Sequence[Group], sites: Indices, component: int, overall: Statistic
+) -> tuple[int, Statistic]:
+    """Return the statistic of the sites that show a credible effect, if they are at most half of the sites.
+
+    The other sites must contradict it, and together show under SECOND_SITE_RATIO of it. Equipment or referral
+    could then explain it as well as an edge, so its bias bound is the whole effect.
+    """
+    strongest = groups[component // 2]
+    is_shown = np.isin(sites, sites[measure_shown_effects(strongest) > SECOND_SITE_RATIO * overall.effect])
+    if (
+        overall.effect * (1 - CREDIBLE_Z / overall.z_score) <= overall.bias_bound
+        or 2 * len(set(sites[is_shown])) > len(set(sites))
+        or not is_contradicted(strongest.select_strata(is_shown), strongest.select_strata(~is_shown))
+    ):
+        return component, overall
+    (index, shown), (_, others) = (
+        select_statistic([group.select_strata(part) for group in groups]) for part in (is_shown, ~is_shown)
+    )
+    if others.z_score > NOTABLE_Z and others.effect - others.bias_bound > SECOND_SITE_RATIO * shown.effect:
+        return component, overall
+    return index, shown._replace(bias_bound=min(shown.effect, 1))
 
 
 def measure_heterogeneity(group: Group) -> float:
@@ -400,6 +436,8 @@ def combine_strata(estimates: Sequence[StratumEstimate | None], stratum_sites: S
             index, others = select_statistic([group.select_strata(sites != outlier[0]) for group in groups])
             if others.effect - others.bias_bound < OUTLIER_RATIO * outlier[1]:
                 component, shared = index, others
+        if shared is overall:
+            component, shared = discount_minority(groups, sites, component, overall)
     record["effect"], record["z_score"] = min(shared.effect, 1), shared.z_score
     record["standard_error"], record["misfit"] = shared.standard_error, shared.bias_bound
     record["all_sites_effect"] = max(min(overall.effect, 1) - overall.bias_bound, 0)

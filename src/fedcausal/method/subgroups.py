@@ -31,25 +31,33 @@ def measure_subgroup_shares(
             selector = marginals[positions[subgroup.selector]]
             if count := int(selector.level_counts[np.isin(selector.variable.levels, subgroup.levels)].sum()):
                 inside, total = count, int(selector.level_counts.sum())
-        shares[positions[subgroup.name]] = inside / total if inside else 1.0
+        # An export can also hold values outside the subgroup, such as 0 cigarettes for a non-smoker.
+        observed_share = own.observed_count / max(own.observed_count + own.missing_count, 1)
+        shares[positions[subgroup.name]] = max(inside / total, observed_share) if inside else 1.0
     return shares
 
 
-def extend_subgroups(covariances: Covariances, shares: Floats) -> Covariances:
-    """Count the records outside a subgroup as observed, and scale the features to variance 1 over all."""
-    is_partial, counts, owners = shares < 1, covariances.pair_counts, covariances.owners
-    if not is_partial.any():
-        return covariances
-    # The share of the records in both subgroups follows from how often both variables are observed.
+def measure_pair_shares(covariances: Covariances, shares: Floats) -> Floats:
+    """Return the share of the records in both variables' subgroups, from how often both are observed."""
+    is_partial, counts = shares < 1, covariances.pair_counts
     own_counts = np.maximum(counts.diagonal(), 1)
     overlaps = np.maximum(counts, 1) * max(covariances.record_count, 1) / np.outer(own_counts, own_counts)
     pair_shares = np.outer(shares, shares) * np.where(np.outer(is_partial, is_partial), overlaps, 1)
     pair_shares = np.minimum(pair_shares, np.minimum.outer(shares, shares))
     np.fill_diagonal(pair_shares, shares)
+    return pair_shares
+
+
+def extend_subgroups(covariances: Covariances, shares: Floats) -> Covariances:
+    """Count the records outside a subgroup as observed, and scale the features to variance 1 over all."""
+    if not (shares < 1).any():
+        return covariances
+    counts, owners = covariances.pair_counts, covariances.owners
+    pair_shares = measure_pair_shares(covariances, shares)
     factors = (pair_shares / np.sqrt(np.outer(shares, shares))).astype(np.float32)
     return covariances._replace(
         matrix=covariances.matrix * factors[np.ix_(owners, owners)],
         noise_gains=covariances.noise_gains / shares[owners],
         pair_counts=np.minimum(counts / pair_shares, np.maximum(counts, covariances.record_count)),
-        mean_shifts=covariances.mean_shifts * np.sqrt(shares[owners]),
+        mean_shifts=covariances.mean_shifts * np.sqrt(np.outer(shares, shares[owners])),
     )

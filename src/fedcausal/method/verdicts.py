@@ -54,9 +54,10 @@ class VerdictRule:
         records = self.get_records(batch)
         outcomes = self._judge_records(batch, records)
         is_heterogeneous = (records["heterogeneity"] > 0.5) | (records["has_opposite_signs"] > 0)
+        is_discounted = (records["misfit"] == records["effect"]) & (records["effect"] > 0)
         flags = {
             "borderline": self._find_borderline(records),
-            "heterogeneous": (outcomes.verdict == Verdict.DEPENDENT) & is_heterogeneous,
+            "heterogeneous": (outcomes.verdict == Verdict.DEPENDENT) & is_heterogeneous | is_discounted,
             "site_specific": outcomes.site_specific,
         }
         log_p = list(map(_compute_log_p, compute_net_z_scores(records, self._thresholds.min_effect).tolist()))
@@ -180,6 +181,9 @@ def _fill_outcomes(
         )
         if record.site_count == 0:
             verdict, upper = Verdict.UNTESTABLE, 1.0
+        elif record.misfit == record.effect > 0:
+            # At most half of the sites show the effect. See `statistic.discount_minority`.
+            verdict = Verdict.INCONCLUSIVE
         elif lower > min_effect:
             verdict = Verdict.DEPENDENT
         elif (

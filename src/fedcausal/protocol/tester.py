@@ -116,6 +116,14 @@ class Tester(Protocol):
     def table_precisions(self) -> NDArray[np.float64]:
         """For each site: the inverse of the variance that the noise of a table's cell adds to an effect."""
 
+    @property
+    def is_irregular(self) -> NDArray[np.bool_]:
+        """Shape (variable_count, variable_count): a test cannot remove the effect of [a, b]'s a on b."""
+
+    @property
+    def deviations(self) -> NDArray[np.float64]:
+        """The standard deviation of each binary variable, and 1 for any other."""
+
     def pool_correlations(self, replicate: int) -> Correlations:
         """May be called from several threads at once."""
 

@@ -40,6 +40,14 @@ class GaussianTester:
     def table_precisions(self):
         return np.ones(len(self.site_variables))
 
+    @property
+    def is_irregular(self):
+        return np.zeros((self.site_variables.shape[1],) * 2, bool)
+
+    @property
+    def deviations(self):
+        return np.ones(self.site_variables.shape[1])
+
     def pool_correlations(self, replicate):
         count = self.site_variables.shape[1]
         covariance = self.covariance[:count, :count]

@@ -134,6 +134,8 @@ def test_imprecise_separation_does_not_exclude_a_set_without_a_verdict():
     edited = SimpleNamespace(
         site_variables=tester.site_variables,
         table_precisions=tester.table_precisions,
+        is_irregular=tester.is_irregular,
+        deviations=tester.deviations,
         pool_correlations=tester.pool_correlations,
         run_tests=run_tests,
     )
@@ -219,7 +221,10 @@ class OverconfidentTester(EditedTester):
     def run_tests(self, batch, replicates):
         outcomes = self.inner.run_tests(batch, replicates)
         is_kept = outcomes.verdict != Verdict.INDEPENDENT
-        return outcomes._replace(effect=outcomes.effect * is_kept, error=outcomes.error / 100)
+        upper = np.where(is_kept, outcomes.effect_upper, outcomes.error / 25)
+        return outcomes._replace(
+            effect=outcomes.effect * is_kept, effect_upper=upper, error=outcomes.error / 100
+        )
 
 
 @pytest.mark.parametrize("algorithm", ["fci", "pc"])

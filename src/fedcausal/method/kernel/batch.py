@@ -11,9 +11,9 @@ from numpy.typing import NDArray
 from fedcausal.method.covariances import Indices
 from fedcausal.method.kernel.cells import Cells, Chunk, estimate_cells
 from fedcausal.method.kernel.combination import Estimates, Shape, allocate_estimates, write_record
-from fedcausal.method.moments import Moments, SlotCounts
+from fedcausal.method.moments import ABSENT, Moments, SlotCounts
 from fedcausal.method.records import RECORD_DTYPE, Records
-from fedcausal.protocol.tester import TestBatch
+from fedcausal.protocol.tester import NO_VARIABLE, TestBatch
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.runtime.kernels import compile_cached
 
@@ -32,6 +32,8 @@ class BatchRunner:
     sites: Indices
     slot_counts: SlotCounts
     pool: Executor
+    # A variable that joins every conditioning set, in the strata that hold it.
+    selector: int = NO_VARIABLE
 
     def compute_records(self, batch: TestBatch) -> Records:
         sets = np.ascontiguousarray(batch.z).view(f"S{batch.z[:1].nbytes}") if batch.z.size else batch.x * 0
@@ -60,8 +62,10 @@ class BatchRunner:
         chunk = Chunk(x, y, z, restriction, np.append(0, np.cumsum(cell_counts)))
         effects, precisions = np.zeros((2, len(self.strata), chunk.cell_starts[-1]), np.float32)
         cells = Cells(effects, precisions, np.zeros((len(self.strata), len(batch), 4), np.float32))
+        extended = chunk if self.selector == NO_VARIABLE else chunk._replace(z=_add_member(z, self.selector))
         for stratum, moments in enumerate(self.strata):
-            estimate_cells(moments, self.slot_counts, chunk, cells, stratum)
+            is_held = moments.positions[self.selector] != ABSENT
+            estimate_cells(moments, self.slot_counts, extended if is_held else chunk, cells, stratum)
         records = np.zeros(len(batch), RECORD_DTYPE)
         estimates = allocate_estimates(len(self.strata), cell_counts.max())
         main_counts = self.slot_counts.primary[x] * self.slot_counts.primary[y]
@@ -71,6 +75,12 @@ class BatchRunner:
     def _count_cells(self, batch: TestBatch) -> Indices:
         primary, target = self.slot_counts
         return target[batch.x] * primary[batch.y] + primary[batch.x] * (target - primary)[batch.y]
+
+
+def _add_member(z: NDArray[np.int16], variable: int) -> NDArray[np.int16]:
+    column = np.where((z == variable).any(axis=1), NO_VARIABLE, variable).astype(np.int16)
+    # As an unsigned number, NO_VARIABLE sorts last.
+    return np.sort(np.column_stack((z, column)).view(np.uint16), axis=1).view(np.int16)
 
 
 @compile_cached(error_model="numpy")

@@ -239,7 +239,8 @@ def _fill_cells(
         if not is_counted or (len(covariances) + widths[x] + widths[y] + 2) * inverse_count >= 1:
             continue
         x_primary, y_primary = slot_counts.primary[chunk.x[test]], slot_counts.primary[chunk.y[test]]
-        best_precision = noise_share = 0.0
+        best_precision, noise_share, shares = 0.0, 0.0, moments.pair_shares
+        scale = math.sqrt(np.float64(shares[x, x]) * shares[y, y]) / shares[x, y]
         for i in range(widths[x]):
             x_feature, x_column = moments.starts[x] + i, columns[x] + i
             x_slot, x_precision = moments.slots[x_feature], precisions[x_column]
@@ -278,8 +279,9 @@ def _fill_cells(
                 elif x_slot < x_primary and precision > best_precision:
                     best_precision, noise_share = precision, privacy * precision
                 cell += chunk.cell_starts[test]
+                effect *= scale / math.sqrt(1 + effect * effect * (scale * scale - 1))
                 cells.effects[stratum, cell] = min(max(effect, -1.0), 1.0)
-                cells.precisions[stratum, cell] = precision
+                cells.precisions[stratum, cell] = precision / (scale * scale)
         if not best_precision:
             continue
         figures, x_curvature, y_curvature = (
@@ -308,8 +310,7 @@ def _fill_cells(
                 bias += math.sqrt(x_omitted * y_omitted)
             curvature = min(nonlinear_curvature if group else x_curvature * y_curvature, 1.0)
             bias += INTERACTION_WEIGHT * curvature * math.sqrt(math.sqrt(interactions))
-            figures[group] = bias + SELECTION_WEIGHT * math.sqrt(selection) * (
-                1 + (NONLINEAR_RATIO - 1) * group
-            )
+            bias += SELECTION_WEIGHT * math.sqrt(selection) * (1 + (NONLINEAR_RATIO - 1) * group)
+            figures[group] = bias * scale
         if figures[0] + figures[1] < np.inf:
             figures[2], figures[3] = 1 / inverse_count, noise_share

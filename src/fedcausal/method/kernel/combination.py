@@ -42,6 +42,8 @@ class Estimates(NamedTuple):
     # Shape (row, group, 4): chi-square, degrees of freedom, mean precision, and the mean precision weighted
     # by the cells' chi-squares. Filled by `write_record`.
     sums: NDArray[np.float64]
+    # Working memory of `write_record`, for each row.
+    labels: NDArray[np.int64]
 
 
 class Shape(NamedTuple):
@@ -69,6 +71,7 @@ def allocate_estimates(row_count: int, cell_count: int) -> Estimates:
         np.empty(row_count),
         np.empty(row_count, np.int64),
         np.empty((row_count, 2, 4)),
+        np.empty(row_count, np.int64),
     )
 
 
@@ -113,6 +116,8 @@ def write_record(estimates: Estimates, shape: Shape, records: Records, index: in
     record = records[index]
     if overall.z_score > NOTABLE_Z and estimates.sites[0] != estimates.sites[shape.row_count - 1]:
         shared = _exclude_outlying_site(estimates, shape, overall)
+        if shared.z_score == overall.z_score:
+            shared = _discount_minority(estimates, shape, overall)
         record.heterogeneity = _measure_heterogeneity(estimates, shape, group)
         record.has_opposite_signs = _has_opposite_signs(estimates, shape)
     record.effect, record.z_score = min(shared.effect, 1.0), shared.z_score
@@ -289,17 +294,57 @@ def _has_second_site(estimates: Estimates, shape: Shape, group: int, site: int, 
 
     The pooled statistic of the other sites can hide that, if the most precise of them has a weak effect.
     """
+    for row in range(shape.row_count):
+        if estimates.sites[row] != site and _measure_shown_effect(estimates, shape, group, row) > min_effect:
+            return True
+    return False
+
+
+@compile_subroutine
+def _measure_shown_effect(estimates: Estimates, shape: Shape, group: int, row: int) -> float:
+    """Return the effect that a stratum shows by itself beyond its misfit, or 0 if that is not notable."""
+    chi_square, count = estimates.sums[row, group, 0], estimates.sums[row, group, 1]
+    if not chi_square > count > 0:
+        return 0.0
     # The bar rises with the number of strata that could pass it by chance.
     min_z_score = NOTABLE_Z + 0.25 * math.sqrt(max(shape.row_count - 3, 0))
+    effect = math.sqrt((chi_square - count) / estimates.sums[row, group, 2])
+    net_effect = effect - estimates.misfits[row, group]
+    z_score = convert_chi_square_to_z(chi_square - VARIANCE_TOLERANCE * (count - 1), count)
+    return net_effect if net_effect > 0 and z_score * net_effect > min_z_score * effect else 0.0
+
+
+@compile_subroutine
+def _discount_minority(estimates: Estimates, shape: Shape, overall: Statistic) -> Statistic:
+    """The fast form of `statistic.discount_minority`."""
+    if overall.effect * (1 - CREDIBLE_Z / overall.z_score) <= overall.misfit:
+        return overall
+    group, sites = overall.component // 2, estimates.sites
+    # Each row is labelled 1 if its site shows the effect, so that either part counts as one site.
+    parts = Estimates(
+        estimates.effects,
+        estimates.precisions,
+        estimates.misfits,
+        estimates.noise_shares,
+        estimates.record_counts,
+        estimates.labels,
+        estimates.sums,
+        estimates.labels,
+    )
+    start, is_shown, balance = 0, False, 0
     for row in range(shape.row_count):
-        chi_square, count = estimates.sums[row, group, 0], estimates.sums[row, group, 1]
-        if estimates.sites[row] != site and chi_square > count > 0:
-            effect = math.sqrt((chi_square - count) / estimates.sums[row, group, 2])
-            net_effect = effect - estimates.misfits[row, group]
-            z_score = convert_chi_square_to_z(chi_square - VARIANCE_TOLERANCE * (count - 1), count)
-            if net_effect > min_effect and z_score * net_effect > min_z_score * effect:
-                return True
-    return False
+        is_shown |= _measure_shown_effect(estimates, shape, group, row) > SECOND_SITE_RATIO * overall.effect
+        if row + 1 == shape.row_count or sites[row + 1] != sites[row]:
+            for index in range(start, row + 1):
+                parts.sites[index] = is_shown
+            start, is_shown, balance = row + 1, False, balance + 2 * is_shown - 1
+    if balance > 0 or not _is_contradicted(parts, shape, group, np.int64(1)):
+        return overall
+    shown, others = select_statistic(parts, shape, np.int64(0)), select_statistic(parts, shape, np.int64(1))
+    if others.z_score > NOTABLE_Z and others.effect - others.misfit > SECOND_SITE_RATIO * shown.effect:
+        return overall
+    effect, z_score, error, _, chi_square, count, component = shown
+    return Statistic(effect, z_score, error, min(effect, 1.0), chi_square, count, component)
 
 
 @compile_subroutine

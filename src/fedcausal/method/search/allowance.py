@@ -5,6 +5,7 @@ new edge. So all those searches together ask a cohort for at most one allowance,
 """
 
 from collections.abc import Collection
+from itertools import combinations
 
 import numpy as np
 from numpy.typing import NDArray
@@ -33,13 +34,22 @@ class Allowance:
         if baseline:
             state, pairs = baseline.state, (*baseline.edges, *baseline.row_level_separations)
             self._known_pairs.update(zip(pairs[::2], pairs[1::2], strict=True))
+            # The only sites that can answer a query may be absent. Its pairs may then get others.
+            lost = {
+                query
+                for query in (*state.tables, *state.regressions)
+                if not site_variables[:, list(query)].all(axis=1).any()
+            }
+            self._known_pairs.difference_update(*(combinations(sorted(query), 2) for query in lost))
             self.tables += [
-                frozenset(table) for table in state.tables if self._charge_query(table, TABLE_COST)
+                frozenset(table)
+                for table in state.tables
+                if table not in lost and self._charge_query(table, TABLE_COST)
             ]
             self.regressions += [
                 RowLevelKey(x, y, frozenset(given))
                 for x, y, *given in state.regressions
-                if self._charge_query((x, y, *given), REGRESSION_COST)
+                if (x, y, *given) not in lost and self._charge_query((x, y, *given), REGRESSION_COST)
             ]
 
     def add_table(self, x: int, y: int, variables: frozenset[int], share: float) -> bool:

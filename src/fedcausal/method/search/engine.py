@@ -16,10 +16,10 @@ from fedcausal.method.search.knowledge import IndexedKnowledge
 from fedcausal.method.search.refinement import refine_draft
 from fedcausal.method.search.report import Reporter
 from fedcausal.method.search.result import ProgressCallback, SearchResult
-from fedcausal.method.search.run import draft_graph, finish_graph
+from fedcausal.method.search.run import draft_graph, draft_rivals, finish_graph, search_orders
 from fedcausal.method.search.sets import SiteCoverage
 from fedcausal.method.search.skeleton import Problem, Steps, create_outcomes, request_tests
-from fedcausal.method.search.support import measure_support, select_marks
+from fedcausal.method.search.support import dispute_marks, measure_support, select_marks
 from fedcausal.method.search.validation import check_settings, select_variables
 from fedcausal.protocol.baseline import Baseline
 from fedcausal.protocol.dictionary import Dictionary
@@ -40,22 +40,28 @@ def search_graph(
     check_settings(settings, dictionary)
     driver = Driver(tester, pool, report_progress)
     problem = driver.run_steps(define_problem(tester, dictionary, settings))
-    draft = driver.run_steps(resume_draft(problem, baseline) if baseline else draft_graph(problem))
+    proposals = search_orders(problem)
+    draft = driver.run_steps(
+        resume_draft(problem, baseline) if baseline else draft_graph(problem, proposals[0])
+    )
     if settings.algorithm == "iod":
         draft = driver.run_steps(iod.test_all_subsets(draft))
     driver.edge_count = int(draft.skeleton.is_edge.sum()) // 2
     allowance = Allowance(draft.skeleton, tester.site_variables, baseline)
     draft = driver.run_steps(refine_draft(draft, dictionary, tester, allowance))
-    run = driver.run_steps(finish_graph(draft))
+    rivals = driver.run_steps(draft_rivals(draft, proposals))
+    run = driver.run_steps(finish_graph(draft, rivals))
     graphs = (
         driver.run_steps(iod.find_consistent_graphs(run.skeleton)) if settings.algorithm == "iod" else None
     )
     support = measure_support(driver, tester, draft)
-    deciding = add_hysteresis(support, baseline)
+    deciding = dispute_marks(add_hysteresis(support, baseline), rivals)
     driver.run_steps(audit_edges(run, select_marks(run.orientation, deciding).graph))
     result = Reporter(dictionary.names, run, support, deciding, driver).create_result()
     result = replace(result, state=describe_state(draft, allowance))
-    return result if graphs is None else iod.add_consistent_graphs(result, graphs, dictionary.names)
+    if graphs is None:
+        return result
+    return iod.add_consistent_graphs(result, graphs, dictionary.names, iod.measure_agreement(driver, graphs))
 
 
 def define_problem(tester: Tester, dictionary: Dictionary, settings: SearchSettings) -> Steps[Problem]:
@@ -78,6 +84,9 @@ def define_problem(tester: Tester, dictionary: Dictionary, settings: SearchSetti
         correlations=tester.pool_correlations(0),
         is_observed=marginals.verdict != Verdict.UNTESTABLE,
         marginals=marginals,
+        is_discrete=np.array([variable.is_discrete for variable in dictionary.variables]),
+        deviations=tester.deviations,
+        is_irregular=tester.is_irregular,
         min_effect=settings.thresholds.min_effect,
         max_depth=MAX_GIVEN_COUNT if settings.max_depth is None else min(settings.max_depth, MAX_GIVEN_COUNT),
         allows_confounding=settings.algorithm != "pc",

@@ -17,11 +17,14 @@ from fedcausal.graph.enumeration import (
     list_subsets,
 )
 from fedcausal.method.covariances import Indices
+from fedcausal.method.parameters import MIN_SUPPORT
+from fedcausal.method.search.driver import Driver
 from fedcausal.method.search.result import SearchResult
 from fedcausal.method.search.run import Draft
 from fedcausal.method.search.separators import remove_edges
 from fedcausal.method.search.sets import Sets, count_members
-from fedcausal.method.search.skeleton import Skeleton, Steps, request_tests
+from fedcausal.method.search.skeleton import Request, Skeleton, Steps, request_tests
+from fedcausal.method.search.support import REPLICATE_COUNT
 from fedcausal.protocol.graph_document import Conflict, Edge, MarkName, MarkReason
 from fedcausal.protocol.test_keys import METHOD_NAMES, list_keys
 from fedcausal.protocol.tester import Method, TestBatch, Verdict
@@ -65,6 +68,9 @@ class ConsistentGraphs(NamedTuple):
     # The independent tests that some graph does not explain.
     ignored_tests: TestBatch
     ignored_methods: NDArray[np.uint8]
+    # The moment tests that constrain the graphs, and their verdicts.
+    tests: Request
+    verdicts: NDArray[np.uint8]
 
 
 def find_consistent_graphs(skeleton: Skeleton) -> Steps[ConsistentGraphs]:
@@ -83,7 +89,8 @@ def find_consistent_graphs(skeleton: Skeleton) -> Steps[ConsistentGraphs]:
     methods = skeleton.weakest.methods[x, y] * skeleton.is_separated[x, y]
     is_tested = _find_testable(skeleton, x, y, sets) & (methods == Method.MOMENT)
     verdicts = np.where(is_separator, Verdict.INDEPENDENT, Verdict.UNTESTABLE)
-    verdicts[is_tested] = (yield request_tests(x[is_tested], y[is_tested], sets[is_tested], "iod")).verdict
+    tests = request_tests(x[is_tested], y[is_tested], sets[is_tested], "iod")
+    verdicts[is_tested] = tested_verdicts = (yield tests).verdict
     independent_rows = np.flatnonzero((verdicts == Verdict.INDEPENDENT) & ~skeleton.is_edge[x, y])
     separating_rows = np.flatnonzero(is_separator)
     separating_rows = separating_rows[
@@ -105,7 +112,20 @@ def find_consistent_graphs(skeleton: Skeleton) -> Steps[ConsistentGraphs]:
         np.ones(len(x), np.bool_) if classes is None else classes.is_separated.all(axis=0).reshape(-1)
     )
     rows = independent_rows[~is_explained[independent_rows]]
-    return ConsistentGraphs(classes, request_tests(x[rows], y[rows], sets[rows], "iod").batch, methods[rows])
+    ignored = request_tests(x[rows], y[rows], sets[rows], "iod").batch
+    return ConsistentGraphs(classes, ignored, methods[rows], tests, tested_verdicts)
+
+
+def measure_agreement(driver: Driver, graphs: ConsistentGraphs) -> float:
+    """Return the share of replicates with the same verdicts, and so the same graphs. 0 if none fits them."""
+
+    def compare_verdicts() -> Steps[bool]:
+        return np.array_equal((yield graphs.tests).verdict, graphs.verdicts)
+
+    if len(graphs.ignored_tests):
+        return 0.0
+    runs = {index: compare_verdicts() for index in range(1, REPLICATE_COUNT + 1)}
+    return sum(driver.run_replicates(runs).values()) / REPLICATE_COUNT
 
 
 def _get_mark(classes: EquivalenceClasses, selection: int | slice, other: int, node: int) -> MarkName:
@@ -122,36 +142,38 @@ def _list_edges(classes: EquivalenceClasses, index: int, names: Sequence[str]) -
     )
 
 
-def _complete_edge(edge: Edge, classes: EquivalenceClasses, names: Sequence[str]) -> Edge:
+def _complete_edge(edge: Edge, classes: EquivalenceClasses, names: Sequence[str], agreement: float) -> Edge:
+    """The graphs may always withhold a claim. They add one only if enough replicates give the same graphs."""
     a, b = names.index(edge.source), names.index(edge.target)
-    source_mark, target_mark = _get_mark(classes, slice(None), b, a), _get_mark(classes, slice(None), a, b)
     graph_count, adjacent_count = len(classes.is_adjacent), int(classes.is_adjacent[:, a, b].sum())
-    is_adjacent = adjacent_count == graph_count
-
-    def explain_mark(
-        mark: MarkName, previous_mark: MarkName, previous_reason: MarkReason | None
-    ) -> MarkReason | None:
-        if mark == previous_mark and previous_reason is not None and not previous_reason.premises:
-            return previous_reason
-        return None if mark == "circle" else MarkReason("iod", tuple(names))
-
-    return structs.replace(
-        edge,
-        source_mark=source_mark,
-        target_mark=target_mark,
-        source_reason=explain_mark(source_mark, edge.source_mark, edge.source_reason),
-        target_reason=explain_mark(target_mark, edge.target_mark, edge.target_reason),
-        grade=None if is_adjacent else edge.grade or "possible",
-        doubtful_test=None,
-        status="adjacent" if is_adjacent else "unresolved",
-        status_reason=""
-        if is_adjacent
-        else f"{adjacent_count} of {graph_count} consistent graphs have this edge",
-    )
+    is_supported = agreement >= MIN_SUPPORT
+    for end, other, node in (("source", b, a), ("target", a, b)):
+        mark, reason = _get_mark(classes, slice(None), other, node), getattr(edge, f"{end}_reason")
+        changes: dict[str, object] = {}
+        if mark != getattr(edge, f"{end}_mark"):
+            if is_supported and mark != "circle":
+                changes = {"leaning": mark, "support": agreement}
+            else:
+                mark = "circle"
+        if mark == "circle":
+            reason = None
+        elif changes or reason.premises:
+            reason = MarkReason("iod", tuple(names))
+        changes |= {"mark": mark, "reason": reason}
+        edge = structs.replace(edge, **{f"{end}_{field}": value for field, value in changes.items()})
+    if adjacent_count < graph_count:
+        status_reason = f"{adjacent_count} of {graph_count} consistent graphs have this edge"
+        return structs.replace(
+            edge, status="unresolved", status_reason=status_reason, grade=edge.grade or "possible"
+        )
+    # Without a doubtful test, FCI only lacked a site that holds a possible separator.
+    if is_supported and edge.doubtful_test is None and (edge.support or 0) >= MIN_SUPPORT:
+        return structs.replace(edge, status="adjacent", status_reason="", grade=None)
+    return edge
 
 
 def add_consistent_graphs(
-    result: SearchResult, graphs: ConsistentGraphs, names: Sequence[str]
+    result: SearchResult, graphs: ConsistentGraphs, names: Sequence[str], agreement: float
 ) -> SearchResult:
     """List `graphs` in `result`, and give its edges the marks and statuses that they have in common."""
     classes = graphs.classes
@@ -178,7 +200,7 @@ def add_consistent_graphs(
     note = f"Consistent graphs: {graph_count}. Listed, those with the fewest edges first: {len(listed)}."
     return replace(
         result,
-        edges=tuple(_complete_edge(edge, classes, result.variables) for edge in result.edges),
+        edges=tuple(_complete_edge(edge, classes, result.variables, agreement) for edge in result.edges),
         consistent_graphs=tuple(_list_edges(classes, index, result.variables) for index in listed),
         notes=(*result.notes, note),
     )

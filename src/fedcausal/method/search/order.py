@@ -34,6 +34,13 @@ def propose_order(
     correlations: Correlations, orders: Sequence[Indices], must_precede: NDArray[np.bool_], is_near_best: bool
 ) -> Proposal:
     """Improve each of `orders`, which list the variables and obey `must_precede`. Return the best."""
+    return list_proposals(correlations, orders, must_precede, is_near_best)[0]
+
+
+def list_proposals(
+    correlations: Correlations, orders: Sequence[Indices], must_precede: NDArray[np.bool_], is_near_best: bool
+) -> list[Proposal]:
+    """Like `propose_order`, with the result of every order. The best is first."""
     starts, matrix, errors = correlations
     variances = np.where(errors < np.inf, errors, 1.0) ** 2
     # A ridge keeps noisy and nearly singular correlations positive definite on small sets.
@@ -50,7 +57,7 @@ def propose_order(
     is_ordered = must_precede | must_precede.T
     owners = np.repeat(np.arange(len(starts) - 1), np.diff(starts))
     model = Model(starts, matrix + np.diag(ridges), penalties, ridges / 2)
-    least_cost, is_parent = math.inf, np.zeros_like(must_precede)
+    least_cost, proposals = math.inf, list[Proposal]()
     for trial in map(np.copy, orders):
         # A poor order needs many weak edges. Strong ones alone come close to the best at a tenth of the cost.
         for factor in () if is_near_best else (4, 2):
@@ -58,12 +65,15 @@ def propose_order(
             _search_order(coarse, trial, is_ordered, owners, create_fits(model), 1)
         trial_fits = create_fits(model)
         _search_order(model, trial, is_ordered, owners, trial_fits, 1 if is_near_best else 3)
+        is_parent = np.zeros_like(must_precede)
+        features, parents = np.nonzero(trial_fits.roles[: len(matrix)] == PARENT)
+        is_parent[owners[features], owners[parents]] = True
+        np.fill_diagonal(is_parent, False)
+        position = len(proposals)
         if (cost := math.fsum(trial_fits.costs[: len(matrix)])) < least_cost - MIN_PROPOSED_EFFECT**2 / 4:
-            least_cost, order, fits = cost, trial, trial_fits
-    features, parents = np.nonzero(fits.roles[: len(matrix)] == PARENT)
-    is_parent[owners[features], owners[parents]] = True
-    np.fill_diagonal(is_parent, False)
-    return Proposal(order, is_parent)
+            least_cost, position = cost, 0
+        proposals.insert(position, Proposal(trial, is_parent))
+    return proposals
 
 
 @compile_subroutine

@@ -25,7 +25,7 @@ from fedcausal.method.search.result import SearchResult
 from fedcausal.method.search.run import Run
 from fedcausal.method.search.separators import NO_OBSTACLE
 from fedcausal.method.search.sets import Sets, convert_to_rows
-from fedcausal.method.search.skeleton import PairTests, list_pairs
+from fedcausal.method.search.skeleton import Doubt, PairTests, list_pairs
 from fedcausal.method.search.support import Support, select_marks
 from fedcausal.protocol.graph_document import Conflict, Edge, Grade, MarkName, MarkReason, Separation, TestKey
 from fedcausal.protocol.test_keys import METHOD_NAMES
@@ -37,6 +37,16 @@ _DOUBT_TEMPLATES = {
     Verdict.INDEPENDENT: "the test given {} finds no dependence, but that set may cancel the edge by chance",
     Verdict.INCONCLUSIVE: "the test given {} is inconclusive",
     Verdict.UNTESTABLE: "the test given {} is undefined or has too few records",
+}
+_WITHDRAWAL_TEMPLATES = {
+    Doubt.ONE_SITE: "one site shows a dependence, and the others may have too few cases to show it",
+    Doubt.SUBSTITUTE: "the tests cannot tell this edge from one at {}",
+    Doubt.LOST_SITES: "the sites that hold the separating set cannot show the dependence that the others do",
+    Doubt.PARENTS: "a test separates the pair, but an effect remains given the likely causes of both",
+    Doubt.IRREGULAR: "both depend on {} in a shape that no test can adjust for",
+    Doubt.SPARSE: "too few records have {}, which could explain the dependence",
+    Doubt.RIVAL: "another causal order that fits the data gives the opposite answer",
+    Doubt.BOUND: "a test separates the pair, but its bound allows a notable effect",
 }
 
 
@@ -129,6 +139,9 @@ class Reporter:
         skeleton, support, reason = self._skeleton, float(self._support.dependent[x, y]), ""
         if skeleton.is_required[x, y]:
             doubtful_test = None
+        elif doubt := Doubt(skeleton.doubts[x, y]):
+            reason = _WITHDRAWAL_TEMPLATES[doubt].format(self._names[skeleton.doubt_variables[x, y]])
+            doubtful_test = doubtful_test or weakest_test
         elif not skeleton.is_edge[x, y]:
             reason, doubtful_test = (
                 "a test separates the pair, but too many replicates keep an edge",

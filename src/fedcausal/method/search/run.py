@@ -1,5 +1,6 @@
 """One run of the method: on the data as released, or on one replicate."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -15,12 +16,13 @@ from fedcausal.method.search.facts import (
     plan_comparisons,
 )
 from fedcausal.method.search.marks import CIRCLE, Graph
-from fedcausal.method.search.order import Proposal, propose_order
+from fedcausal.method.search.order import Proposal, list_proposals, propose_order
 from fedcausal.method.search.orientation import Orientation, complete_orientation
 from fedcausal.method.search.parents import repeat_precise_separations, repeat_separations, test_parents
 from fedcausal.method.search.row_level import repeat_row_level_tests
 from fedcausal.method.search.separators import NO_OBSTACLE, find_obstacles, remove_edges
-from fedcausal.method.search.skeleton import Problem, Skeleton, Steps
+from fedcausal.method.search.skeleton import Doubt, Problem, Skeleton, Steps
+from fedcausal.method.search.withdrawals import withdraw_claims
 from fedcausal.protocol.tester import Correlations
 
 # One start of the order search can end in a local optimum, which another draw of the noise would not reach.
@@ -45,11 +47,15 @@ class Run(NamedTuple):
     is_certain: NDArray[np.bool_]
 
 
-def draft_graph(problem: Problem) -> Steps[Draft]:
+def search_orders(problem: Problem) -> list[Proposal]:
+    """Return the result of each start of the order search. The best is first."""
     ranks = problem.ranks[problem.variables]
     keys = [ranks, -ranks, *(draw_keys(start, ranks) for start in range(2, _START_COUNT))]
     orders = [problem.knowledge.sort_variables(problem.variables[np.argsort(key)]) for key in keys]
-    proposal = propose_order(problem.correlations, orders, problem.knowledge.must_precede, is_near_best=False)
+    return list_proposals(problem.correlations, orders, problem.knowledge.must_precede, is_near_best=False)
+
+
+def draft_graph(problem: Problem, proposal: Proposal) -> Steps[Draft]:
     skeleton = Skeleton(problem, proposal)
     is_parent = yield from test_parents(skeleton, proposal)
     return Draft(skeleton, proposal.order, is_parent, *(yield from remove_edges(skeleton, is_parent)))
@@ -69,8 +75,26 @@ def replicate_draft(original: Draft, correlations: Correlations) -> Steps[Draft]
     return Draft(skeleton, order, is_parent, *(yield from remove_edges(skeleton, is_parent)))
 
 
-def finish_graph(draft: Draft) -> Steps[Run]:
-    """Orient the edges with rules that are also sound where an edge may not exist."""
+def draft_rivals(original: Draft, proposals: Sequence[Proposal]) -> Steps[list[Draft]]:
+    """Draft the graphs of the other local optima, one of which another draw of the noise might select."""
+    problem, rivals, seen = original.skeleton.problem, [], [original.skeleton.is_proposed]
+    for proposal in proposals:
+        skeleton = Skeleton(problem, proposal)
+        if not any(np.array_equal(skeleton.is_proposed, other) for other in seen):
+            seen.append(skeleton.is_proposed)
+            is_parent = yield from test_parents(skeleton, proposal)
+            yield from repeat_precise_separations(skeleton, original.skeleton)
+            yield from repeat_row_level_tests(skeleton, original.skeleton)
+            facts, graph = yield from remove_edges(skeleton, is_parent)
+            rivals.append(Draft(skeleton, proposal.order, is_parent, facts, graph))
+    return rivals
+
+
+def finish_graph(draft: Draft, rivals: Sequence[Draft] | None = None) -> Steps[Run]:
+    """Orient the edges with rules that are also sound where an edge may not exist.
+
+    A replicate has no `rivals` and withdraws no claim, because it can only confirm those of the original.
+    """
     skeleton, facts = draft.skeleton, draft.facts
     obstacles = find_obstacles(skeleton, draft.graph)
     is_doubted = skeleton.doubtful.is_set | skeleton.doubtful.is_set.T | (obstacles != NO_OBSTACLE)
@@ -90,6 +114,17 @@ def finish_graph(draft: Draft) -> Steps[Run]:
     facts = facts.select_rows(~is_changed[x, y]).extend(new_facts)
     remote_triples = list_remote_triples(skeleton, draft.graph.marks == CIRCLE)
     facts = facts.extend((yield from decide_triples(skeleton, remote_triples)))
+    if rivals is not None:
+        yield from withdraw_claims(
+            skeleton, draft.is_parent, draft.graph, [rival.skeleton for rival in rivals]
+        )
+        facts = facts.select_rows(skeleton.is_separated[facts.triples[:, 0], facts.triples[:, 2]])
+        doubts, (x, middle, y) = skeleton.doubts + skeleton.doubts.T, facts.triples.T
+        # The middle of a triple may only stand in for the variable that the end depends on.
+        facts = facts.select_rows(
+            (doubts[x, middle] != Doubt.SUBSTITUTE) & (doubts[middle, y] != Doubt.SUBSTITUTE)
+        )
+        is_certain &= doubts == Doubt.NONE
     return Run(
         skeleton, (yield from complete_orientation(skeleton, facts, is_certain)), obstacles, is_certain
     )

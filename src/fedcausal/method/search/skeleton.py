@@ -2,6 +2,7 @@
 
 from collections.abc import Generator
 from dataclasses import dataclass
+from enum import IntEnum
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -47,6 +48,10 @@ class Problem:
     # The pairs of `variables` whose unconditional test is defined, and that test.
     is_observed: NDArray[np.bool_]
     marginals: TestOutcomes
+    is_discrete: NDArray[np.bool_]
+    # See `Tester`.
+    deviations: NDArray[np.float64]
+    is_irregular: NDArray[np.bool_]
     min_effect: float
     max_depth: int
     allows_confounding: bool
@@ -125,6 +130,20 @@ def select_least_in_groups(groups: Indices, values: NDArray[np.floating]) -> Ind
     return rows[np.diff(groups[rows], prepend=-1) > 0]
 
 
+class Doubt(IntEnum):
+    """Why a claim is withdrawn. See `withdrawals.py`."""
+
+    NONE = 0
+    ONE_SITE = 1
+    SUBSTITUTE = 2
+    LOST_SITES = 3
+    PARENTS = 4
+    IRREGULAR = 5
+    BOUND = 6
+    RIVAL = 7
+    SPARSE = 8
+
+
 class Skeleton:
     def __init__(self, problem: Problem, proposal: Proposal) -> None:
         self.problem, self.is_proposed = problem, proposal.is_parent | proposal.is_parent.T
@@ -141,10 +160,20 @@ class Skeleton:
         self.doubtful = PairTests(problem)
         # For x < y: a table shows a dependence that moments miss, so no moment test can refute it.
         self.is_restored = np.zeros_like(self.is_edge)
+        # For x < y: the first reason to withdraw the pair's claim, and the variable that it names.
+        self.doubts, self.doubt_variables = np.zeros((2, *self.is_edge.shape), np.int16)
 
     @property
     def is_separated(self) -> NDArray[np.bool_]:
         return self.problem.is_observed & ~self.is_edge
+
+    def add_doubts(self, x: Indices, y: Indices, doubt: Doubt, variables: Indices | int = 0) -> None:
+        rows = (self.doubts[order_pairs(x, y)] == Doubt.NONE) & ~self.is_required[x, y]
+        pairs = order_pairs(x[rows], y[rows])
+        self.doubts[pairs], self.doubt_variables[pairs] = doubt, np.broadcast_to(variables, x.shape)[rows]
+
+    def restore_doubted_pairs(self) -> None:
+        self.is_edge |= (self.doubts + self.doubts.T) != Doubt.NONE
 
     def find_remainders(self, x: Indices, y: Indices, outcomes: TestOutcomes) -> NDArray[np.bool_]:
         """Return which tests of a proposed edge leave an effect that only their margin excuses."""

@@ -1,5 +1,6 @@
 """Repeats the search on replicates with resampled sites and simulated noise. That costs no budget."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -50,6 +51,15 @@ def measure_support(driver: Driver, tester: Tester, original: Draft) -> Support:
         wave = range(start, min(start + _WAVE_SIZE, REPLICATE_COUNT + 1))
         counts += sum(driver.run_replicates({index: run_replicate(index) for index in wave}).values())
     return Support(*counts / REPLICATE_COUNT)
+
+
+def dispute_marks(support: Support, rivals: Sequence[Draft]) -> Support:
+    """Remove the support of each mark whose opposite the graph of another order has."""
+    arrows, tails = support.arrows.copy(), support.tails.copy()
+    for rival in rivals:
+        arrows[rival.graph.marks == TAIL] = 0
+        tails[rival.graph.marks == ARROW] = 0
+    return support._replace(arrows=arrows, tails=tails)
 
 
 def select_marks(orientation: Orientation, support: Support) -> Orientation:

@@ -1,0 +1,255 @@
+"""Withdraws the claims that other tests of the same pair contradict. Such a pair becomes unresolved.
+
+A test can find a true edge independent because its set cancels the edge, leaves an end no variance, or leaves
+only sites without power. See journal/bug-separation-without-power.md.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.graph.bitsets import pack_words
+from fedcausal.method.covariances import Indices
+from fedcausal.method.parameters import (
+    CREDIBLE_Z,
+    MAX_BIAS_LOG_ODDS,
+    MAX_CHANCE_CANCELLATION,
+    MAX_EXCUSED_LOG_ODDS,
+    MAX_PROPOSED_BOUND,
+    MAX_UNDETECTED_LOG_ODDS,
+    MIN_COPY_CORRELATION,
+    MIN_SUBSTITUTE_CORRELATION,
+    NEGLIGIBLE_CORRELATION,
+    NOTABLE_Z,
+    POWER_LOSS_RATIO,
+)
+from fedcausal.method.search.marks import ARROW, Graph
+from fedcausal.method.search.sets import (
+    Sets,
+    convert_to_rows,
+    count_members,
+    create_singletons,
+    find_members,
+)
+from fedcausal.method.search.skeleton import (
+    Doubt,
+    Request,
+    Skeleton,
+    Steps,
+    create_outcomes,
+    list_pairs,
+    request_tests,
+)
+from fedcausal.protocol.tester import Method, TestOutcomes, Verdict, create_batch
+
+
+def withdraw_claims(
+    skeleton: Skeleton, is_parent: NDArray[np.bool_], graph: Graph, rivals: Sequence[Skeleton]
+) -> Steps[None]:
+    """`is_parent` and `graph` are those of the draft."""
+    x, y = list_pairs(skeleton.is_separated & (skeleton.weakest.methods == Method.MOMENT))
+    parents = pack_words(is_parent)
+    _check_left_out_sites(skeleton, x, y)
+    _check_selectors(skeleton, graph)
+    yield from _check_derived_variables(skeleton, parents)
+    yield from _check_substitutes(skeleton, np.append(x, y), np.append(y, x))
+    yield from _check_lost_sites(skeleton, x, y)
+    _check_bounds(skeleton, x, y)
+    yield from _check_parents(skeleton, parents)
+    yield from _check_sparse_causes(skeleton, graph)
+    _check_irregular_causes(skeleton)
+    for rival in rivals:
+        _check_rival(skeleton, rival)
+    skeleton.restore_doubted_pairs()
+
+
+def _run_tests(skeleton: Skeleton, x: Indices, y: Indices, sets: Sets) -> Steps[TestOutcomes]:
+    """Test each pair given the part of its set that a site holds. A set past `max_depth` is untestable."""
+    problem, outcomes = skeleton.problem, create_outcomes(len(x))
+    ends = create_singletons(x, problem.word_count) | create_singletons(y, problem.word_count)
+    sets = problem.coverage.restrict_sets(x, y, sets & ~ends)
+    rows = np.flatnonzero(count_members(sets) <= problem.max_depth)
+    outcomes.store_rows((rows,), (yield request_tests(x[rows], y[rows], sets[rows], "separators")))
+    return outcomes
+
+
+def _check_left_out_sites(skeleton: Skeleton, x: Indices, y: Indices) -> None:
+    """Correlations shrink with prevalence, so other sites can seem to contradict a shared effect."""
+    outcomes, is_discrete = skeleton.weakest.get_tests(x, y)[1], skeleton.problem.is_discrete
+    rows = outcomes.site_specific & (is_discrete[x] | is_discrete[y] | outcomes.is_significant)
+    skeleton.add_doubts(x[rows], y[rows], Doubt.ONE_SITE)
+
+
+def _check_selectors(skeleton: Skeleton, graph: Graph) -> None:
+    """A subgroup's variable has no value outside it, so its effects cannot be told from its selector's."""
+    knowledge = skeleton.problem.knowledge
+    for selector, member in np.argwhere(knowledge.is_declared).tolist():
+        if member not in knowledge.inputs:
+            is_effect = skeleton.is_edge[member] & (graph.marks[:, member] != ARROW)
+            y = np.flatnonzero(is_effect & skeleton.is_separated[selector])
+            x = np.full_like(y, selector)
+            rows = find_members(skeleton.weakest.get_tests(x, y)[0], np.full_like(y, member))
+            skeleton.add_doubts(x[rows], y[rows], Doubt.SUBSTITUTE, member)
+
+
+def _check_derived_variables(skeleton: Skeleton, parents: Sets) -> Steps[None]:
+    """Its inputs fix a derived variable, so a test given them shows nothing about its effects.
+
+    Test it without its main input instead. Where it can stand in for that input, doubt the input's edge too.
+    """
+    problem, inputs = skeleton.problem, skeleton.problem.knowledge.inputs
+    for variable in inputs:
+        chain = [variable]
+        while chain[-1] in inputs:
+            candidates = inputs[chain[-1]]
+            chain.append(int(candidates[problem.marginals.effect[chain[-1], candidates].argmax()]))
+        is_input = problem.knowledge.is_declared[:, chain[:-1]].any(axis=1)
+        y = np.flatnonzero(
+            skeleton.is_separated[variable] & problem.knowledge.may_precede[variable] & ~is_input
+        )
+        x, singletons = np.full_like(y, variable), create_singletons(np.array(chain), problem.word_count)
+        sets = skeleton.weakest.get_tests(x, y)[0]
+        sets = (sets | parents[y] | np.bitwise_or.reduce(parents[chain])) & ~np.bitwise_or.reduce(singletons)
+        outcomes = yield from _run_tests(skeleton, x, y, sets)
+        rows = np.flatnonzero(outcomes.verdict == Verdict.DEPENDENT)
+        if len(inputs[variable]) > 1 and not problem.is_discrete[variable]:
+            # An effect of the derived variable would also show without its other inputs.
+            others = np.bitwise_or.reduce(create_singletons(inputs[variable], problem.word_count))
+            reverse = yield from _run_tests(skeleton, x[rows], y[rows], sets[rows] & ~others | singletons[1])
+            is_imprecise = reverse.effect_upper > MAX_CHANCE_CANCELLATION / 2 * outcomes.effect[rows]
+            rows = rows[is_imprecise | reverse.is_significant]
+        x, y, sets = x[rows], y[rows], sets[rows] | singletons[0]
+        skeleton.add_doubts(x, y, Doubt.SUBSTITUTE, chain[1])
+        for member in chain[1:]:
+            rows = np.flatnonzero(skeleton.is_edge[member, y])
+            members = np.full_like(rows, member)
+            exchanged = yield from _run_tests(skeleton, members, y[rows], sets[rows])
+            rows = rows[exchanged.verdict != Verdict.DEPENDENT]
+            skeleton.add_doubts(members[: len(rows)], y[rows], Doubt.SUBSTITUTE, variable)
+
+
+def _check_substitutes(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None]:
+    """Examine the member of each separator that x depends on most, such as a marker of x.
+
+    If x and y are dependent without that member, the member must keep more of a dependence on y given x than
+    x keeps given the member. Otherwise either of the two may explain y.
+    """
+    problem, (sets, separations) = skeleton.problem, skeleton.weakest.get_tests(x, y)
+    associations = np.where(problem.marginals.verdict == Verdict.DEPENDENT, problem.marginals.effect, 0)
+    given = np.pad(convert_to_rows(sets), ((0, 0), (0, 1)), constant_values=-1).astype(np.int64)
+    strengths = associations[x[:, None], given] * (given >= 0)
+    is_determined = skeleton.find_determined(x, sets) | skeleton.find_determined(y, sets)
+    rows = np.flatnonzero((strengths.max(axis=1) > MIN_SUBSTITUTE_CORRELATION) & ~is_determined)
+    x, y, members = x[rows], y[rows], given[rows, strengths[rows].argmax(axis=1)]
+    sets, limits = sets[rows], (separations.effect + 2 * separations.error)[rows]
+    sets ^= create_singletons(members, problem.word_count)
+    without = yield from _run_tests(skeleton, x, y, sets)
+    rows = np.flatnonzero(without.verdict == Verdict.DEPENDENT)
+    x, y, members = x[rows], y[rows], members[rows]
+    # Beside a near copy, a separation can have a bound as large as much of that dependence.
+    is_imprecise = skeleton.weakest.get_tests(x, y)[1].effect_upper > without.effect[rows] / 4
+    is_imprecise &= associations[x, members] > MIN_COPY_CORRELATION
+    exchanged = yield from _run_tests(
+        skeleton, members, y, sets[rows] | create_singletons(x, problem.word_count)
+    )
+    rows = (exchanged.verdict != Verdict.DEPENDENT) & ((exchanged.effect < limits[rows]) | is_imprecise)
+    skeleton.add_doubts(x[rows], y[rows], Doubt.SUBSTITUTE, members[rows])
+    rows &= skeleton.is_edge[members, y]
+    skeleton.add_doubts(members[rows], y[rows], Doubt.SUBSTITUTE, x[rows])
+
+
+def _check_lost_sites(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None]:
+    """If members that only some sites hold remove a dependence, those sites must show it without them."""
+    problem, sets = skeleton.problem, skeleton.weakest.get_tests(x, y)[0]
+    shared = problem.coverage.select_shared_members(x, y, sets)
+    is_determined = skeleton.find_determined(x, sets) | skeleton.find_determined(y, sets)
+    rows = np.flatnonzero((shared != sets).any(axis=1) & ~is_determined)
+    rows = rows[
+        (yield from _run_tests(skeleton, x[rows], y[rows], shared[rows])).verdict == Verdict.DEPENDENT
+    ]
+    x, y, shared, lost = x[rows], y[rows], shared[rows], sets[rows] ^ shared[rows]
+    restricted = yield Request(
+        create_batch(x, y, convert_to_rows(shared), convert_to_rows(lost)), "separators"
+    )
+    separations = skeleton.weakest.get_tests(x, y)[1]
+    rows = (restricted.verdict != Verdict.DEPENDENT) & (
+        restricted.effect < separations.effect + 2 * separations.error
+    )
+    skeleton.add_doubts(x[rows], y[rows], Doubt.LOST_SITES)
+
+
+def _check_parents(skeleton: Skeleton, parents: Sets) -> Steps[None]:
+    """Without an edge, the causes of both ends separate them too. A set that omits one may cancel an edge."""
+    x, y = list_pairs(skeleton.is_separated)
+    (separators, separations), sets = skeleton.weakest.get_tests(x, y), parents[x] | parents[y]
+    outcomes = yield from _run_tests(skeleton, x, y, sets)
+    # A hidden cause makes a parent a collider. That is likelier than a cancellation as precise as this.
+    limits = MAX_CHANCE_CANCELLATION * outcomes.effect / np.where(separators.any(axis=1), 2, 1)
+    rows = (outcomes.verdict == Verdict.DEPENDENT) & (separations.effect_upper > limits)
+    # Moments dispute a regression only with a cause that it lacks, and a table only with a common one.
+    is_moment, neighbors = skeleton.weakest.methods[x, y] == Method.MOMENT, pack_words(skeleton.is_edge)
+    is_table = (skeleton.problem.is_discrete[x] & skeleton.problem.is_discrete[y])[:, None]
+    causes = np.where(is_table, neighbors[x] & neighbors[y], neighbors[x] | neighbors[y]) & sets
+    lacks_cause = (causes & ~separators).any(axis=1)
+    rows &= is_moment | lacks_cause & (outcomes.effect_lower > separations.effect_upper)
+    skeleton.add_doubts(x[rows], y[rows], Doubt.PARENTS)
+    rows = is_moment & _find_notable_remainders(skeleton, x, y, outcomes)
+    skeleton.add_doubts(x[rows], y[rows], Doubt.PARENTS)
+
+
+def _find_notable_remainders(
+    skeleton: Skeleton, x: Indices, y: Indices, outcomes: TestOutcomes
+) -> NDArray[np.bool_]:
+    """A small correlation of rare conditions is a large odds ratio: about it over both deviations."""
+    products = skeleton.problem.deviations[x] * skeleton.problem.deviations[y]
+    is_excused = outcomes.is_significant & (2 * outcomes.effect > outcomes.bias)
+    is_excused &= outcomes.effect > MAX_EXCUSED_LOG_ODDS * products
+    is_large = (products < 1) & (outcomes.effect > NOTABLE_Z * outcomes.error)
+    is_large &= outcomes.effect > MAX_UNDETECTED_LOG_ODDS * products
+    return (outcomes.verdict != Verdict.DEPENDENT) & (is_excused | is_large)
+
+
+def _check_bounds(skeleton: Skeleton, x: Indices, y: Indices) -> None:
+    """Additive regressions miss the products in logistic risks, which can cancel a binary pair's edge."""
+    problem, outcomes = skeleton.problem, skeleton.weakest.get_tests(x, y)[1]
+    first, second = problem.deviations[x], problem.deviations[y]
+    rows = (first < 1) & (second < 1) & (problem.marginals.verdict[x, y] == Verdict.DEPENDENT)
+    rows &= outcomes.bias > np.maximum(NEGLIGIBLE_CORRELATION, CREDIBLE_Z * outcomes.error)
+    rows &= outcomes.bias > MAX_BIAS_LOG_ODDS * first * second
+    rows |= _find_notable_remainders(skeleton, x, y, outcomes)
+    skeleton.add_doubts(x[rows], y[rows], Doubt.BOUND)
+
+
+def _check_rival(skeleton: Skeleton, rival: Skeleton) -> None:
+    """Two orders can explain the correlations with different edges, each by a cancellation of the other's."""
+    own, other = skeleton.weakest.outcomes, rival.weakest.outcomes
+    is_shown = rival.is_edge & (other.verdict == Verdict.DEPENDENT) & ~rival.doubtful.is_set
+    is_lost = skeleton.is_separated & is_shown & (own.effect_upper > MAX_CHANCE_CANCELLATION * other.effect)
+    is_gained = skeleton.is_edge & rival.is_separated & (own.effect < MAX_PROPOSED_BOUND)
+    skeleton.add_doubts(*list_pairs(is_lost | is_gained), Doubt.RIVAL)
+
+
+def _check_sparse_causes(skeleton: Skeleton, graph: Graph) -> Steps[None]:
+    """Doubt an edge that a common neighbour could explain, if too few records have that to test it."""
+    problem, (x, y) = skeleton.problem, list_pairs(skeleton.is_edge & ~skeleton.is_required)
+    sets, weakest = skeleton.weakest.get_tests(x, y)
+    may_cause = skeleton.is_edge & (graph.marks != ARROW)
+    rows, members = np.nonzero(skeleton.is_edge[x] & skeleton.is_edge[y] & (may_cause[x] | may_cause[y]))
+    first, second = ((ends[rows], members) for ends in (x, y))
+    errors, uppers = problem.marginals.error, problem.marginals.effect_upper
+    is_open = np.minimum(errors[first], errors[second]) > POWER_LOSS_RATIO * weakest.error[rows]
+    is_open &= (uppers[first] * uppers[second] > weakest.effect[rows]) & ~find_members(sets[rows], members)
+    rows, members = rows[is_open], members[is_open]
+    x, y, sets = x[rows], y[rows], sets[rows] | create_singletons(members, problem.word_count)
+    outcomes = yield from _run_tests(skeleton, x, y, sets)
+    rows = np.flatnonzero((outcomes.verdict != Verdict.DEPENDENT) & ~outcomes.is_significant)
+    skeleton.add_doubts(x[rows], y[rows], Doubt.SPARSE, members[rows])
+
+
+def _check_irregular_causes(skeleton: Skeleton) -> None:
+    """No set blocks the path through a variable whose effects the polynomials cannot represent."""
+    for variable in np.flatnonzero(skeleton.problem.is_irregular.any(axis=1)).tolist():
+        is_affected = skeleton.problem.is_irregular[variable]
+        x, y = list_pairs(skeleton.is_edge & np.outer(is_affected, is_affected))
+        skeleton.add_doubts(x, y, Doubt.IRREGULAR, variable)
