@@ -4,6 +4,6 @@
 
 **Symptom.** A key with `conditioning_set` instead of `given` returned the unconditional test, with status 200.
 
-**Cause and fix.** `TestKey` ignored unknown fields, and now refuses them. It costs nothing.
+**Cause and fix.** `TestKey` ignored unknown fields, and now refuses them. So does a dictionary, where a misspelling dropped a bound or a declaration. It costs nothing.
 
 **Test.** `test_misspelled_field_of_a_test_key_is_refused`.

@@ -161,3 +161,11 @@ def test_misspelled_field_of_a_test_key_is_refused(cluster):
     content = msgspec.json.encode({"keys": [{"x": "a", "y": "b", "conditioning_set": ["c"]}]})
     with pytest.raises(InputError, match="unknown field `conditioning_set`"):
         cluster.analyst.send_request("POST", "/v1/rosters/any/tests/decide", content=content)
+
+
+@pytest.mark.parametrize("extra_fields", [({"derivation": []}, {}), ({}, {"uper": 1.0})])
+def test_misspelled_field_of_a_dictionary_is_refused(cluster, extra_fields):
+    variable = {"name": "age", "type": "continuous", **extra_fields[1]}
+    content = msgspec.json.encode({"variables": [variable], **extra_fields[0]})
+    with pytest.raises(InputError, match="unknown field"):
+        cluster.admin.send_request("PUT", "/v1/dictionary", content=content)

@@ -15,7 +15,7 @@ MAX_VARIABLE_COUNT = 2000
 MAX_LEVEL_COUNT = 200
 
 
-class Variable(msgspec.Struct, frozen=True):
+class Variable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """One variable. A discrete value is coded as its index in `levels`; binary has ("0", "1")."""
 
     name: str
@@ -29,14 +29,14 @@ class Variable(msgspec.Struct, frozen=True):
         return self.type != "continuous"
 
 
-class Derivation(msgspec.Struct, frozen=True):
+class Derivation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`name` is computed from `inputs`, as a body mass index is from height and weight."""
 
     name: str
     inputs: tuple[str, ...]
 
 
-class Subgroup(msgspec.Struct, frozen=True):
+class Subgroup(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`name` exists only for the patients whose discrete variable `selector` has one of `levels`."""
 
     name: str
@@ -45,7 +45,7 @@ class Subgroup(msgspec.Struct, frozen=True):
 
 
 # Without `omit_defaults`, a new field would change the version of every stored roster.
-class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
+class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, forbid_unknown_fields=True):
     """Variables sorted by name, so that no result depends on the order of rows in variables.csv.
 
     A variable index anywhere in the system is an index into `variables`.
