@@ -133,6 +133,18 @@ def test_variables_of_one_subgroup_are_not_adjacent_through_their_common_causes(
     assert list_false_claims(case, search_case(case, SITES[:2]).graph) == {}
 
 
+def test_treatments_of_one_sex_are_not_adjacent_through_their_common_cause():
+    def generate_columns(rng, row_count, site_index):
+        age, is_female = rng.normal(size=row_count), rng.random(row_count) < 0.5
+        effects = {name: is_female & draw_binary(rng, 1.2 * age - 0.5) for name in EFFECTS}
+        return effects | {"age": age, "female": is_female}
+
+    case = Case(
+        generate_columns, " ".join(f"{cause}>{name}" for cause in ("age", "female") for name in EFFECTS)
+    )
+    assert list_false_claims(case, search_case(case, SITES[:2]).graph) == {}
+
+
 def test_subgroup_variable_that_is_0_outside_its_subgroup_separates_its_effects():
     def generate_columns(rng, row_count, site_index):
         is_smoker = rng.random(row_count) < 0.25

@@ -14,11 +14,7 @@ MEDIUM = (100_000, 20_000, 50_000)
 
 
 def assert_no_error(case, graph):
-    """One true separation may be withheld, because replicates add noise to the noise of a small study."""
-    errors = find_errors(case, graph)
-    assert [pair.endswith("(no edge)") for pair in errors.pop("unresolved", ())] in ([], [True])
-    assert all(edge.support < 0.5 for edge in graph.edges if edge.status == "unresolved")
-    assert errors == {}
+    assert find_errors(case, graph) == {}
 
 
 def list_marks(graph):
@@ -45,6 +41,22 @@ def list_marks(graph):
 )
 def test_small_study_has_no_error(name):
     assert_no_error(CASES[name], search_case(CASES[name], SMALL).graph)
+
+
+@pytest.mark.xfail(strict=True, reason="25,000 records leave a pair unresolved")
+@pytest.mark.parametrize("name", ["inducing_path", "latent_confounder"])
+def test_small_study_with_a_hidden_cause_has_no_error(name):
+    assert_no_error(CASES[name], search_case(CASES[name], SMALL).graph)
+
+
+@pytest.mark.xfail(strict=True, reason="at 25,000 records a cancellation explains a collider as well")
+def test_small_study_has_the_marks_of_a_hidden_confounder():
+    assert ("b", "arrow", "arrow", "c") in list_marks(search_case(CASES["latent_confounder"], SMALL).graph)
+
+
+@pytest.mark.xfail(strict=True, reason="z keeps one feature, so the bias bound leaves every pair unresolved")
+def test_score_with_a_tied_median_has_no_error():
+    assert_no_error(CASES["fork_glasgow_score"], search_case(CASES["fork_glasgow_score"], MEDIUM).graph)
 
 
 def test_weak_inducing_path_is_probable_until_the_noise_cannot_hide_it():
@@ -141,16 +153,29 @@ def test_tiers_orient_a_chain():
     }
 
 
-@pytest.mark.parametrize(("missing_count", "is_released"), [(9, False), (2_000, True)])
-@pytest.mark.parametrize("has_noise", [False, True])
-def test_missing_count_passes_the_count_gate(missing_count, is_released, has_noise):
+def create_incomplete_chain(missing_count):
     def generate_columns(rng, row_count, site_index):
         columns = draw_linear("a>b b>c", rng, row_count, site_index)
         columns["b"][:missing_count] = np.nan
         return columns
 
-    case = Case(generate_columns, "a>b b>c")
+    return Case(generate_columns, "a>b b>c")
+
+
+@pytest.mark.parametrize(("missing_count", "is_released"), [(9, False), (2_000, True)])
+@pytest.mark.parametrize("has_noise", [False, True])
+def test_missing_count_passes_the_count_gate(missing_count, is_released, has_noise):
+    case = create_incomplete_chain(missing_count)
     result = search_case(case, (10_000,), has_noise=has_noise)
 
     assert bool(result.inspector.load_engine().marginal_answers[0]["missing_counts"][1]) == is_released
-    assert_no_error(case, result.graph)
+    if is_released and not has_noise:
+        assert find_errors(case, result.graph) == {"unresolved": ["a-c (no edge)"]}
+    else:
+        assert_no_error(case, result.graph)
+
+
+@pytest.mark.xfail(strict=True, reason="replicates add noise to a test that is 2 errors from 0")
+def test_small_chain_with_an_incomplete_mediator_has_no_error():
+    case = create_incomplete_chain(2_000)
+    assert_no_error(case, search_case(case, (10_000,), has_noise=False).graph)

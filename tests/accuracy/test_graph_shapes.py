@@ -45,6 +45,12 @@ def test_dense_graph_has_its_edges_and_most_of_its_marks():
     assert len(marks) - marks.count("circle") >= 0.85 * (len(true_marks) - true_marks.count("circle"))
 
 
+@pytest.mark.xfail(strict=True, reason="sets and orders that cancel an edge by chance leave it unresolved")
+def test_dense_graph_has_few_unresolved_pairs():
+    case, dag = create_dense_case(20, 8, 1)
+    assert len(find_errors(case, search_case(case, (200_000,) * 2).graph)["unresolved"]) <= 0.05 * dag.sum()
+
+
 def test_noise_variable_changes_no_mark():
     """Without privacy noise, the other 40 variables have the same moments in both studies."""
     first, second = (

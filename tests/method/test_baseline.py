@@ -103,7 +103,7 @@ def test_search_starts_anew_after_a_site_withholds_a_variable(first, grown):
     assert select_baseline(replace(grown.roster, sites=(replace(site, cohorts=cohorts),)), *first) is None
 
 
-def test_pairs_of_a_query_that_no_site_can_answer_may_get_another(first, grown):
+def test_known_pair_may_get_another_table_and_an_unanswerable_one_is_dropped(first, grown):
     baseline = select_baseline(grown.roster, *first)
     baseline = replace(
         baseline, state=replace(baseline.state, tables=((0, 1, 5),)), row_level_separations=(0, 1)
@@ -112,5 +112,5 @@ def test_pairs_of_a_query_that_no_site_can_answer_may_get_another(first, grown):
     skeleton = SimpleNamespace(weakest=SimpleNamespace(outcomes=outcomes))
     for is_held in (True, False):
         allowance = Allowance(skeleton, np.array([[True] * 5 + [is_held]]), baseline)
-        assert allowance.add_table(0, 1, frozenset((0, 1, 2)), 1.0) != is_held
-        assert allowance.tables == [{0, 1, 5} if is_held else {0, 1, 2}]
+        assert allowance.add_table(0, 1, frozenset((0, 1, 2)), 1.0)
+        assert allowance.tables == [{0, 1, 5}] * is_held + [{0, 1, 2}]

@@ -17,15 +17,24 @@ def test_collinear_conditioners_do_not_excuse_a_direct_effect():
     assert study.summarize_test("d", "y", "a", "b", "c").verdict == "dependent"
 
 
-def test_sparse_conditioner_beside_many_levels_keeps_an_effect_visible():
+@pytest.fixture(scope="module")
+def sparse_study():
     rng = np.random.default_rng(2)
     code, noises = rng.integers(0, 100, 400_000), rng.normal(size=(3, 400_000))
     shared = rng.normal(size=100)[code]
     x, sparse = shared + noises[0], np.where(rng.random(400_000) < 0.03, noises[1], np.nan)
     columns = {"code": code, "sparse": sparse, "x": x, "y": shared + 0.3 * x + noises[2]}
-    study = Study([columns], [declare_discrete("code", 100)])
+    return Study([columns], [declare_discrete("code", 100)])
 
-    assert study.summarize_test("x", "y", "code", "sparse").verdict == "dependent"
+
+def test_sparse_conditioner_beside_many_levels_keeps_an_effect_visible(sparse_study):
+    assert sparse_study.summarize_test("x", "y", "code", "sparse").verdict == "dependent"
+
+
+@pytest.mark.xfail(strict=True, reason="the noise of a sparse conditioner's covariances widens the interval")
+def test_sparse_conditioner_costs_a_conditioner_with_many_levels_no_power(sparse_study):
+    expected = sparse_study.summarize_test("x", "y", "code").effect_lower
+    assert sparse_study.summarize_test("x", "y", "code", "sparse").effect_lower > 0.8 * expected
 
 
 @pytest.mark.parametrize("missing_share", [0.0, 0.4])

@@ -43,9 +43,9 @@ def find_irregular_effects(dictionary: Dictionary, strata: Sequence[Moments]) ->
     low = totals[:, MAX_TARGET_DEGREE - 1]
     high = totals[:, -1] - low
     high[:, [dictionary.get_index(item.name) for item in dictionary.derivations]] = 0
-    is_irregular = high > MIN_IRREGULAR_RATIO * low
-    # Weak effects count only beside a clear one, because skewed features also give small ones.
-    return is_irregular & (is_irregular & (high > MIN_PROPOSED_EFFECT**2)).any(axis=1, keepdims=True)
+    is_irregular, is_large = high > MIN_IRREGULAR_RATIO * low, high > MIN_PROPOSED_EFFECT**2
+    # Either sign counts only beside an effect that has both, because skewed features also give one.
+    return (is_irregular | is_large) & (is_irregular & is_large).any(axis=1, keepdims=True)
 
 
 def extend_target_slots(slot_counts: SlotCounts, is_irregular: NDArray[np.bool_]) -> SlotCounts:

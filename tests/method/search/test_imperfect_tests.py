@@ -98,6 +98,13 @@ def test_paths_that_barely_cancel_give_no_collider():
     assert format_edges(edges) == {"a o-o b", "a o?o c", "b o-o c"}
 
 
+@pytest.mark.xfail(strict=True, reason="without noise, every replicate shares a near cancellation")
+def test_paths_that_barely_cancel_give_no_collider_without_noise():
+    weights = create_weights("abcL", {"ab": 0.5, "bc": 0.5, "aL": 0.5, "Lc": -0.478})
+    edges = run_search(create_gaussian_tester(weights, 3), list("abc")).edges
+    assert format_edges(edges) == {"a o-o b", "b o-o c"}
+
+
 def test_edge_that_a_common_effect_cancels_is_kept():
     """Given c, a and b are independent, although a causes b."""
     effects = {"ab": 0.18, "ac": 0.5, "bc": 0.5, "dc": 0.6, "ec": 0.6, "fa": 0.5, "gb": 0.5}
@@ -117,6 +124,15 @@ def test_edge_that_only_a_cancelled_parent_separates_is_removed():
     statuses = {edge.source + edge.target: edge.status for edge in result.edges}
     assert statuses.keys() <= {"".join(sorted(pair)) for pair in CANCELLED_PARENT_EFFECTS}
     assert {statuses[pair] for pair in ("ac", "bc", "bd", "ce")} == {"adjacent"}
+
+
+@pytest.mark.xfail(
+    strict=True, reason="two graphs fit equally, and every start of the order search finds one"
+)
+def test_edge_that_only_one_of_two_equal_graphs_has_is_not_adjacent():
+    effects = {pair: weight for pair, weight in CANCELLED_PARENT_EFFECTS.items() if pair != "fc"}
+    edges = search_linear_model("abcde", effects).edges
+    assert "ae" not in {edge.source + edge.target for edge in edges if edge.status == "adjacent"}
 
 
 def test_imprecise_separation_does_not_exclude_a_set_without_a_verdict():
@@ -263,18 +279,14 @@ def test_order_of_sites_does_not_change_the_graph(seed):
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_order_of_variables_reverses_no_mark_and_changes_few(seed):
-    """Exact correlations make many tests tie, and a tie goes to the first name."""
+def test_order_of_variables_and_sites_does_not_change_the_graph(seed):
     tester = create_random_tester(seed)
     order = np.random.default_rng(seed).permutation(40)
     shuffled = GaussianTester(
-        tester.covariance[np.ix_(order, order)], tester.site_variables[:, order], tester.margin
+        tester.covariance[np.ix_(order, order)], tester.site_variables[::-1, order], tester.margin
     )
     marks = {(order[a], order[b]): mark for (a, b), mark in get_marks(run_search(shuffled).edges).items()}
-    expected = get_marks(run_search(tester).edges)
-    changes = [{marks.get(end), expected.get(end)} for end in marks | expected]
-    assert {"arrow", "tail"} not in changes
-    assert sum(len(change) > 1 for change in changes) <= 0.07 * len(expected)
+    assert marks == get_marks(run_search(tester).edges)
 
 
 @pytest.mark.parametrize("max_depth", [0, 2])

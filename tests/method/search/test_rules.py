@@ -171,6 +171,13 @@ def test_ancestry_rule():
     assert apply_rule("ancestry", "eo->a a-->b b<->c c-->d ao-od") == set()
 
 
+@pytest.mark.xfail(
+    strict=True, reason="the ancestry rule does not follow a bidirected edge between two paths"
+)
+def test_ancestry_rule_across_a_bidirected_edge():
+    assert apply_rule("ancestry", "a-->b b<->c c-->d ao-od") == {"a>d"}
+
+
 def test_descendant_rule():
     assert apply_rule("descendant", "ao->b bo-od do-oa", "bda") == {"d>b"}
     assert apply_rule("descendant", "ao->b bo-od do-oa") == set()

@@ -1,7 +1,7 @@
 """The row-level queries that a search has selected, within each site's allowance.
 
-A search that continues from a baseline keeps all the queries of earlier nights, and adds others only for a
-new edge. So all those searches together ask a cohort for at most one allowance, which its quota reserves.
+A search that continues from a baseline keeps all the queries of earlier nights, and adds others only for an
+edge. So all those searches together ask a cohort for at most one allowance, which its quota reserves.
 """
 
 from collections.abc import Collection
@@ -19,6 +19,9 @@ from fedcausal.protocol.tester import Verdict
 # A regression is a pass over a site's rows for each stage of its fit, so these set the time at large sites.
 # Later nights may add as many again.
 _MAX_REGRESSION_COUNT = 16
+# A pair that the baseline lists may need another query, after sites grew or joined. It gets one within this
+# share of the allowance, which leaves the rest to new edges.
+_KNOWN_PAIR_SHARE = 0.85
 
 
 class Allowance:
@@ -54,26 +57,34 @@ class Allowance:
 
     def add_table(self, x: int, y: int, variables: frozenset[int], share: float) -> bool:
         """Select a table for the pair, unless a site would exceed `share` of its allowance."""
-        if is_added := self._is_open(x, y) and self._charge_query(variables, TABLE_COST, share):
+        if is_added := self._charge_query(variables, TABLE_COST, self._get_share(x, y, share)):
             self.tables.append(variables)
         return is_added
 
-    def add_regression(self, key: RowLevelKey, share: float) -> None:
+    def add_regression(self, key: RowLevelKey, share: float, rank: int) -> None:
+        """`rank` counts the more urgent regressions. A known pair must be among those of a new search."""
+        share = self._get_share(key.x, key.y, share)
+        is_known = self.is_continued and share < 1
         if (
             key not in self.regressions
-            and len(self.regressions) + 1 <= _MAX_REGRESSION_COUNT * (2 if self.is_continued else share)
-            and self._is_open(key.x, key.y)
+            and len(self.regressions) + 1 <= _MAX_REGRESSION_COUNT * (1 + self.is_continued) * share
+            and not (is_known and 2 * rank >= _MAX_REGRESSION_COUNT)
             and self._charge_query((key.x, key.y, *key.given), REGRESSION_COST, share)
         ):
             self.regressions.append(key)
 
-    def _is_open(self, x: int, y: int) -> bool:
+    def _get_share(self, x: int, y: int, share: float) -> float:
+        """Return the share of the allowance up to which the pair may get a new query."""
         pair = min(x, y), max(x, y)
-        is_dependent = self._skeleton.weakest.outcomes.verdict[pair] == Verdict.DEPENDENT
-        return not self.is_continued or (is_dependent and pair not in self._known_pairs)
+        if not self.is_continued:
+            return share
+        if self._skeleton.weakest.outcomes.verdict[pair] != Verdict.DEPENDENT:
+            return 0.0
+        return _KNOWN_PAIR_SHARE if pair in self._known_pairs else 1.0
 
     def _charge_query(self, variables: Collection[int], cost: int, share: float = 1.0) -> bool:
-        costs = self._costs + cost * self._site_variables[:, list(variables)].all(axis=1)
-        if is_covered := bool((costs <= (1.0 if self.is_continued else share) * self._limits).all()):
+        is_holder = self._site_variables[:, list(variables)].all(axis=1)
+        costs = self._costs + cost * is_holder
+        if is_covered := bool(share and (costs <= share * self._limits)[is_holder].all()):
             self._costs = costs
         return is_covered

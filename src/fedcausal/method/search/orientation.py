@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.method.covariances import Indices
+from fedcausal.method.search.candidates import find_ancestry
 from fedcausal.method.search.facts import Facts, decide_triples
 from fedcausal.method.search.marks import (
     ARROW,
@@ -141,7 +142,27 @@ def complete_orientation(
             break
         facts = facts.extend((yield from decide_triples(skeleton, orientation.requests)))
         orientation = orient_edges(skeleton, facts, is_certain, len(facts.triples) - triple_count)
+    while not skeleton.problem.allows_confounding:
+        is_disputed = _find_forbidden_paths(skeleton, orientation.graph) & is_certain
+        if not is_disputed.any():
+            break
+        is_certain = is_certain & ~is_disputed
+        orientation = orient_edges(skeleton, facts, is_certain, len(facts.triples) - triple_count)
     return orientation
+
+
+def _find_forbidden_paths(skeleton: Skeleton, graph: Graph) -> NDArray[np.bool_]:
+    """Return the edges on a directed path that the knowledge or an arrowhead rules out.
+
+    PC turns an arrowhead from knowledge into a tail, which rests on no fact that a conflict could discard.
+    """
+    knowledge = skeleton.problem.knowledge
+    is_known = find_ancestry(graph, knowledge.may_precede).is_known
+    is_forbidden = knowledge.is_forbidden | ~knowledge.may_precede | (graph.marks.T == ARROW)
+    is_on_path = np.zeros_like(is_known)
+    for cause, effect in np.argwhere(is_known & is_forbidden).tolist():
+        is_on_path |= np.outer(is_known[cause], is_known[:, effect]) & (graph.marks.T == TAIL)
+    return is_on_path | is_on_path.T
 
 
 @compile_cached()

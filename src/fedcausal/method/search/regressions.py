@@ -57,8 +57,9 @@ class RegressionPlanner:
         is_useful &= ~(
             moments.is_nonlinear & (moments.effect_lower > 0) & (moments.effect > MIN_CURVED_CORRELATION)
         )
-        for row in np.flatnonzero(is_useful)[np.argsort(ratios[is_useful], kind="stable")].tolist():
-            allowance.add_regression(keys[row], share)
+        rows = np.flatnonzero(is_useful)[np.argsort(ratios[is_useful], kind="stable")]
+        for rank, row in enumerate(rows.tolist(), len(self._planned)):
+            allowance.add_regression(keys[row], share, rank)
         keys = [
             key for key in allowance.regressions if skeleton.is_edge[key[:2]] and key not in self._planned
         ]

@@ -14,7 +14,9 @@ from fedcausal.method.search.marks import (
     ARROW,
     CIRCLE,
     FACT,
+    KNOWLEDGE_FORBIDDEN,
     KNOWLEDGE_REQUIRED,
+    KNOWLEDGE_TIER,
     NO_FACT,
     PREMISE,
     RULE_NAMES,
@@ -45,6 +47,7 @@ _WITHDRAWAL_TEMPLATES = {
     Doubt.PARENTS: "a test separates the pair, but an effect remains given the likely causes of both",
     Doubt.IRREGULAR: "both depend on {} in a shape that no test can adjust for",
     Doubt.SPARSE: "too few records have {}, which could explain the dependence",
+    Doubt.SUBGROUP: "both seem to occur at only one level of {}, which applies_if could declare",
     Doubt.RIVAL: "another causal order that fits the data gives the opposite answer",
     Doubt.BOUND: "a test separates the pair, but its bound allows a notable effect",
 }
@@ -159,6 +162,9 @@ class Reporter:
         grade: Grade = (
             "probable" if support >= MIN_SUPPORT else "possible" if 1 - support < MIN_SUPPORT else "doubtful"
         )
+        if skeleton.doubts[x, y]:
+            # Replicates repeat the mistake that the pair's other tests revealed.
+            grade = "possible"
         source_mark, source_reason, source_leaning, source_support = self._describe_end(y, x)
         target_mark, target_reason, target_leaning, target_support = self._describe_end(x, y)
         return Edge(
@@ -198,6 +204,11 @@ class Reporter:
                 MARK_NAMES[mark],
                 share,
             )
+        knowledge = self._skeleton.problem.knowledge
+        # A pair that only the replicates list has no edge in the oriented graph.
+        if not mark and (knowledge.is_forbidden[b, a] or not knowledge.may_precede[b, a]):
+            rule = KNOWLEDGE_FORBIDDEN if knowledge.may_precede[b, a] else KNOWLEDGE_TIER
+            return "arrow", MarkReason(RULE_NAMES[rule], self._get_names((a, b))), "arrow", 1.0
         leaning = max(shares, key=shares.__getitem__)
         return "circle", None, MARK_NAMES[leaning] if shares[leaning] else None, shares[leaning] or None
 
@@ -259,6 +270,13 @@ class Reporter:
                 f"The knowledge lets neither {x} nor {y} cause the other, but pc allows no hidden cause."
             )
             yield Conflict(description, (x, y))
+        is_withheld = is_arrow & ~is_arrow.T & self._run.is_certain & ~self._orientation.inputs[2].is_certain
+        for x, y in zip(*map(self._get_names, np.nonzero(is_withheld)), strict=True):
+            description = (
+                f"With pc, {x} would cause {y}, on a path that the knowledge rules out. "
+                "A hidden cause or wrong knowledge could explain that."
+            )
+            yield Conflict(description, tuple(sorted((x, y))))
 
     def _list_overruled_colliders(self) -> Iterator[Conflict]:
         """Knowledge that makes a common effect a common cause also joins its independent causes."""

@@ -142,6 +142,7 @@ class Doubt(IntEnum):
     BOUND = 6
     RIVAL = 7
     SPARSE = 8
+    SUBGROUP = 9
 
 
 class Skeleton:

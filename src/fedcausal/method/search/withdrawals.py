@@ -59,6 +59,7 @@ def withdraw_claims(
     yield from _check_parents(skeleton, parents)
     yield from _check_sparse_causes(skeleton, graph)
     _check_irregular_causes(skeleton)
+    _check_undeclared_subgroups(skeleton)
     for rival in rivals:
         _check_rival(skeleton, rival)
     skeleton.restore_doubted_pairs()
@@ -253,3 +254,24 @@ def _check_irregular_causes(skeleton: Skeleton) -> None:
         is_affected = skeleton.problem.is_irregular[variable]
         x, y = list_pairs(skeleton.is_edge & np.outer(is_affected, is_affected))
         skeleton.add_doubts(x, y, Doubt.IRREGULAR, variable)
+
+
+def _check_undeclared_subgroups(skeleton: Skeleton) -> None:
+    """Two treatments of one sex share the product of sex and each other cause, which leaves a weak edge.
+
+    A condition that occurs at only one level of a common binary variable has a correlation with it that
+    their prevalences fix: the root of the product, or of the ratio, of the odds of their rarer levels.
+    """
+    problem, is_binary = skeleton.problem, skeleton.problem.deviations < 1
+    differences = np.sqrt(np.maximum(1 - 4 * problem.deviations**2, 0))
+    roots = np.sqrt((1 - differences) / (1 + differences))
+    weakest = skeleton.weakest.outcomes
+    # The bias bound has the term of such a product, but allows for only a fifth of it.
+    is_weak = skeleton.is_edge & (weakest.effect < np.maximum(MAX_PROPOSED_BOUND, 5 * weakest.bias))
+    for selector in np.flatnonzero(is_binary & (differences < 0.5)).tolist():
+        ratios = problem.marginals.effect[selector] / np.outer([roots[selector], 1 / roots[selector]], roots)
+        is_confined = is_binary & (np.abs(ratios - 1) < 0.1).any(axis=0) & skeleton.is_edge[selector]
+        is_member = is_confined | problem.knowledge.is_declared[selector]
+        is_undeclared = is_confined & ~problem.knowledge.is_declared[selector]
+        is_pair = np.outer(is_undeclared, is_member)
+        skeleton.add_doubts(*list_pairs(is_weak & (is_pair | is_pair.T)), Doubt.SUBGROUP, selector)

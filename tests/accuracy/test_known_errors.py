@@ -1,0 +1,105 @@
+"""Open bugs of the method. The README's known issues describe each."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedcausal.method.availability import Availability
+from fedcausal.method.baseline import select_baseline
+from fedcausal.simulation.reference import PooledSites, run_reference
+from fedcausal.simulation.synthetic.model import generate_model
+from fedcausal.simulation.synthetic.scenarios import get_scenario
+from tests.accuracy.cases import CASES, add_noise, hide_values
+from tests.accuracy.harness import Case, find_errors, search_case
+from tests.accuracy.test_clinical_shapes import EFFECTS, draw_binary, list_false_claims
+from tests.method.search.cases import run_search
+from tests.method.search.comparisons import compare_with_iod
+from tests.method.search.gaussian import create_gaussian_tester, create_weights
+
+MEDIUM = (100_000, 20_000, 50_000)
+
+
+def mark_open(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@mark_open("paths that nearly cancel imitate a collider in every replicate")
+def test_near_cancellation_gives_no_wrong_mark():
+    def generate_columns(rng, row_count, site_index):
+        a = rng.normal(size=row_count)
+        b = add_noise(rng, 0.6 * a)
+        return {"a": a, "b": b, "c": add_noise(rng, 0.7 * b - 0.418 * a)}
+
+    case = Case(generate_columns, "a>b b>c a>c")
+    assert list_false_claims(case, search_case(case, MEDIUM).graph) == {}
+
+
+@mark_open("a cause without a main effect looks independent")
+@pytest.mark.parametrize("name", ["exclusive_or", "collider_product"])
+def test_cause_without_a_main_effect_is_not_separated(name):
+    assert "missed" not in find_errors(CASES[name], search_case(CASES[name], MEDIUM).graph)
+
+
+@mark_open("the bias bound misses a strong interaction, and 16 regressions do not cover its effects")
+def test_interaction_that_many_effects_share_gives_no_false_edge():
+    def generate_columns(rng, row_count, site_index):
+        a, b = rng.normal(size=(2, row_count))
+        effects = {
+            name: add_noise(rng, a + (i % 2 * 1.5 - 0.5) * b + a * b) for i, name in enumerate(EFFECTS)
+        }
+        return {"a": a, "b": b} | effects
+
+    case = Case(generate_columns, " ".join(f"{cause}>{name}" for cause in "ab" for name in EFFECTS))
+    assert "false" not in find_errors(case, search_case(case, MEDIUM).graph)
+
+
+@mark_open("covariances from different records leave a dependence, and 16 regressions do not cover all pairs")
+def test_cause_that_is_missing_by_its_own_value_gives_no_false_edge():
+    def generate_columns(rng, row_count, site_index):
+        z = rng.normal(size=row_count)
+        effects = {f"y{index:02}": add_noise(rng, z) for index in range(12)}
+        return effects | {"z": hide_values(z, draw_binary(rng, 3 * np.abs(z) - 3))}
+
+    case = Case(generate_columns, " ".join(f"z>y{index:02}" for index in range(12)))
+    assert "false" not in find_errors(case, search_case(case, MEDIUM).graph)
+
+
+@mark_open("no set that the search proposes separates the pair in a graph that fits all sites")
+def test_overlap_gives_no_adjacent_edge_that_a_consistent_graph_lacks():
+    assert not compare_with_iod(400291, 6)["adjacent_not_common"]
+
+
+@mark_open("support measures the power to show an edge, not the probability that it exists")
+def test_true_edge_is_not_graded_doubtful():
+    tester = create_gaussian_tester(create_weights("ab", {"ab": 0.006}))
+    edges = run_search(dataclasses.replace(tester, standard_error=0.003), list("ab")).edges
+    assert "doubtful" not in {edge.grade for edge in edges}
+
+
+@mark_open("a continued search keeps the order and the queries of its baseline")
+def test_graph_does_not_depend_on_earlier_searches():
+    model = generate_model(
+        get_scenario("registry", site_count=1, variable_count=20, total_row_count=150_000), 1
+    )
+    (name,) = model.site_names
+    first, second = (
+        PooledSites(model.dictionary, {name: model.get_table(name, night)}, night, thread_count=1)
+        for night in range(2)
+    )
+    roster = second.build_roster()[0]
+    with_additions = replace(roster, sites=(replace(roster.sites[0], cohorts=roster.sites[0].cohorts * 2),))
+    baseline = select_baseline(with_additions, first.build_roster()[0], run_reference(first).graph)
+
+    continued = run_reference(second, availability=Availability(baseline=baseline)).graph
+
+    assert [edge.status for edge in continued.edges] == [
+        edge.status for edge in run_reference(second).graph.edges
+    ]
+
+
+@mark_open("tests that nearly fix a variable decide nothing")
+def test_nearly_deterministic_chain_is_resolved():
+    case = CASES["strong_chain_0.999"]
+    assert find_errors(case, search_case(case, MEDIUM).graph) == {}
