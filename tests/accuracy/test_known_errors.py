@@ -1,6 +1,5 @@
 """Open bugs of the method. The README's known issues describe each."""
 
-import dataclasses
 
 import numpy as np
 import pytest
@@ -14,9 +13,7 @@ from fedcausal.simulation.synthetic.scenarios import get_scenario
 from tests.accuracy.cases import CASES, add_noise, hide_values
 from tests.accuracy.harness import Case, find_errors, search_case
 from tests.accuracy.test_clinical_shapes import EFFECTS, draw_binary, list_false_claims
-from tests.method.search.cases import run_search
 from tests.method.search.comparisons import compare_with_iod
-from tests.method.search.gaussian import create_gaussian_tester, create_weights
 
 MEDIUM = (100_000, 20_000, 50_000)
 
@@ -73,9 +70,10 @@ def test_overlap_gives_no_adjacent_edge_that_a_consistent_graph_lacks():
 
 @mark_open("support measures the power to show an edge, not the probability that it exists")
 def test_true_edge_is_not_graded_doubtful():
-    tester = create_gaussian_tester(create_weights("ab", {"ab": 0.006}))
-    edges = run_search(dataclasses.replace(tester, standard_error=0.003), list("ab")).edges
-    assert "doubtful" not in {edge.grade for edge in edges}
+    case = CASES["strong_chain_0.999"]
+    true_pairs = set(map(frozenset, case.list_edges()))
+    edges = search_case(case, MEDIUM).graph.edges
+    assert "doubtful" not in {edge.grade for edge in edges if {edge.source, edge.target} in true_pairs}
 
 
 @mark_open("a continued search keeps the order and the queries of its baseline")
