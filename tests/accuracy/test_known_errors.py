@@ -1,6 +1,5 @@
 """Open bugs of the method. The README's known issues describe each."""
 
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
