@@ -1,0 +1,17 @@
+# Nightly graphs kept false edges that a new search separates
+
+Found by independent tests of a consortium's life cycle and of the core, by a model (review 5; core 3 and core 5 of the later test), and known in part (K12, K37).
+
+**Symptoms.** After a site withheld a variable, returned from an outage, or grew, a false edge stayed `adjacent` with support 1.0.
+
+**Cause.** A pair that the baseline listed could never get another row-level query, even if its table was unanswerable or too small.
+
+**Fix.** Such a pair may get a query within 85% of the allowance. Queries that no site can answer are dropped. A search starts anew when a site withholds a variable.
+
+**Cost.** Nights use the allowance sooner, and starting anew costs another.
+
+**Open (K12, K37).** A graph still depends on its baseline, and a study whose first search used the allowance gets no further table. Two designs were examined and not built.
+Without baselines, each night selects other queries, the official quota ends within a month (`nightly-stability.md`), and the skipped tests then depend on history instead.
+A baseline computed from each site's oldest cohort would be a function of the roster, but every merge or outage would change it, at the price of an allowance.
+
+**Tests.** `tests/method/test_baseline.py`. The open part is `test_graph_does_not_depend_on_earlier_searches`.

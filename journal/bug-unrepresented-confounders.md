@@ -1,0 +1,20 @@
+# A confounder that a test cannot remove left `adjacent` edges
+
+Found by an independent test of the statistics, by a model (method 11 and 13), and known in part (K8, K10).
+
+**Symptoms.** Seven effects of a season, a pandemic, a value with a detection limit, or an ordinal variable with 30 levels formed cliques. The season's own edges were `separated`.
+A confounder that only a small substudy held left a false edge.
+
+**Cause.** The bias bound infers the omitted shape from the two highest degrees, and an end had only three. A test without power raised doubt only if its estimate happened to be small.
+
+**Fix.** `shapes.py` finds irregular variables. They use all their polynomials as an end, and edges among their effects are withdrawn. Where ties leave only a quadratic,
+it stands for the higher degrees in the bound. An edge is withdrawn if a sparse common neighbour could explain it.
+
+**Cost.** True edges between two effects of a season are `unresolved`: 3.5 a registry.
+
+**Attempts that failed.** A larger tail weight for irregular variables left 12 of 21 false edges of the pandemic, whose sets lacked the variable, and all 21 of the season.
+
+**Open.** A strong interaction that many variables share (K8), and a cause that is missing by its own value (K10), still give false edges where 16 regressions do not reach.
+In the first case the regressions' sets are filled with siblings, so they refute no edge. Both have tests in `tests/accuracy/test_known_errors.py`.
+
+**Tests.** `tests/accuracy/test_clinical_shapes.py`.
