@@ -115,7 +115,18 @@ def split_names(text: str) -> list[str]:
     return [name.strip() for row in csv.reader([text], skipinitialspace=True) for name in row if name.strip()]
 
 
+def _build_json_object(members: list[tuple[str, object]]) -> dict[str, object]:
+    content: dict[str, object] = {}
+    for key, value in members:
+        if key in content:
+            raise InputError(f"the key {key!r} appears twice")
+        content[key] = value
+    return content
+
+
 def _read_knowledge(path: Path) -> object:
+    import json
+
     import msgspec
 
     from fedcausal.method.search.tetrad_knowledge import parse_tetrad_knowledge
@@ -124,11 +135,11 @@ def _read_knowledge(path: Path) -> object:
     text = _read_text(path)
     try:
         return (
-            msgspec.json.decode(text, type=Knowledge)
+            msgspec.convert(json.loads(text, object_pairs_hook=_build_json_object), Knowledge)
             if path.suffix.lower() == ".json"
             else parse_tetrad_knowledge(text)
         )
-    except (msgspec.DecodeError, InputError) as error:
+    except (ValueError, RecursionError, msgspec.DecodeError, InputError) as error:
         raise InputError(f"{path} is invalid: {error}") from error
 
 

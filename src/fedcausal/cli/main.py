@@ -11,6 +11,7 @@ import typer
 
 from fedcausal.cli import analyst_evidence, analyst_graph, analyst_search, data, local, operator, site
 from fedcausal.cli.analyst_output import print_line
+from fedcausal.cli.repeated_options import refuse_repeated_options
 from fedcausal.protocol.errors import FedcausalError, InputError
 
 _LOCAL_PANEL = "With all files on one machine"
@@ -54,6 +55,7 @@ app.add_typer(data.dictionary_app, name="dictionary", rich_help_panel=_DEPLOYMEN
 operator.cluster_app.command("up")(local.cluster_up_command)
 app.add_typer(operator.cluster_app, name="cluster", rich_help_panel=_DEPLOYMENT_PANEL)
 app.add_typer(operator.coordinator_app, name="coordinator", rich_help_panel=_DEPLOYMENT_PANEL)
+refuse_repeated_options(app)
 
 
 def main() -> None:

@@ -1,6 +1,7 @@
 """Reads and writes variables.csv, as typed by hand or saved from a spreadsheet."""
 
 import csv
+import difflib
 import io
 import math
 import re
@@ -29,6 +30,7 @@ from fedcausal.protocol.text_values import (
     find_header,
     fold_column_name,
     fold_text,
+    holds_rows,
     infer_number_format,
     parse_number,
 )
@@ -40,6 +42,7 @@ _HEADER = ("name", "type", "levels", "lower", "upper")
 _DECLARATION_COLUMNS = ("derived_from", "applies_if")
 _BINARY_SPELLINGS = {"false": "0", "no": "0", "true": "1", "yes": "1"}
 _LEVEL_SEPARATOR = "|"
+_MIN_COLUMN_SIMILARITY = 0.62
 # A spreadsheet evaluates a cell that starts with one of these; a leading apostrophe keeps it text.
 _FORMULA_START = re.compile(r"'*[=+\-@]")
 
@@ -57,11 +60,12 @@ def read_dictionary(path: Path) -> Dictionary:
             variable = _parse_variable(row, number_format)
             if variables.setdefault(fold_text(variable.name), variable) is not variable:
                 raise InputError(f"variable {variable.name!r} is declared twice (letter case is ignored)")
-    derivations, subgroups = [], []
+    derivations, subgroups, names = [], [], {variable.name for variable in variables.values()}
     for (line, row), variable in zip(rows.items(), variables.values(), strict=True):
         inputs, condition = (_unescape_cell(row.get(column, "").strip()) for column in _DECLARATION_COLUMNS)
         with _locate_error(path, line):
-            if fold_text(inputs) in variables or fold_text(inputs) not in MISSING_SPELLINGS:
+            # R writes NA in an empty cell, which is not the variable Na.
+            if inputs in names or fold_text(inputs) not in MISSING_SPELLINGS:
                 derivations.append(_parse_derivation(variable.name, inputs, variables))
             if fold_text(condition) not in MISSING_SPELLINGS:
                 subgroups.append(_parse_subgroup(variable.name, condition, variables))
@@ -91,17 +95,30 @@ def read_table_rows(
     for column in (*required_columns, *optional_columns):
         if columns.count(column) > 1:
             raise InputError(f"{path}, line {header.line}: column {column!r} appears twice")
-    lines = list(io.StringIO(text))[header.line :]
+    other_columns = sorted(set(columns) - {*required_columns, *optional_columns})
+    for column in (column for column in optional_columns if column not in columns):
+        for match in difflib.get_close_matches(column, other_columns, 1, _MIN_COLUMN_SIMILARITY):
+            raise InputError(
+                f"{path}, line {header.line}: column {match!r} would be ignored; rename it to {column!r}, "
+                f"or add an empty column {column!r}"
+            )
+    # The added line gives an empty row, unless a quote is never closed.
+    lines = [*list(io.StringIO(text))[header.line :], "\n"]
     reader = csv.reader(lines, delimiter=header.delimiter, skipinitialspace=True)
-    rows = {}
+    rows, line = {}, header.line + 1
     try:
         for cells in reader:
+            if (cells and reader.line_num == len(lines)) or any(
+                holds_rows(cell, header.delimiter, index, len(columns)) for index, cell in enumerate(cells)
+            ):
+                raise csv.Error("a quote is never closed on its line; remove the quote")
             if any(cell.strip() for cell in cells[len(columns) :]):
                 raise csv.Error(f"the row has {len(cells)} fields and the header has {len(columns)}")
             if any(cell.strip() for cell in cells):
-                rows[header.line + reader.line_num] = dict(zip(columns, cells, strict=False))
+                rows[line] = dict(zip(columns, cells, strict=False))
+            line = header.line + reader.line_num + 1
     except csv.Error as error:
-        raise InputError(f"{path}, line {header.line + reader.line_num}: {error}") from error
+        raise InputError(f"{path}, line {line}: {error}") from error
     return rows, header.delimiter
 
 

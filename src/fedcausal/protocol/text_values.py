@@ -1,11 +1,13 @@
 """How delimited text files spell headers, numbers and missing values."""
 
 import csv
+import io
 import re
 import string
 import unicodedata
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
+from itertools import islice
 from typing import Literal, get_args
 
 DecimalMark = Literal[".", ","]
@@ -19,8 +21,15 @@ MISSING_SPELLINGS = frozenset(
     + [f".{letter}" for letter in ("", "_", *string.ascii_lowercase)]
 )
 
+BINARY_SPELLINGS = {
+    **dict.fromkeys(["0", "false", "f", "no", "n", "unchecked"], 0),
+    **dict.fromkeys(["1", "true", "t", "yes", "y", "checked"], 1),
+}
+
 DELIMITERS = ",;\t|"
 _MAX_PREAMBLE_LINE_COUNT = 20
+# A quoted name may hold line breaks.
+_MAX_HEADER_LINE_COUNT = 100
 # Has a letter, and no delimiter that would show that the line was split at the wrong one.
 _COLUMN_NAME = re.compile(r"(?=.*[^\W\d])[^;\t]*")
 # R's write.table separates quoted names by spaces.
@@ -39,7 +48,7 @@ class AmbiguousNumberError(NumberError):
 
 @dataclass(frozen=True)
 class Header:
-    # Counted from 1.
+    # The last line of the header, counted from 1.
     line: int
     delimiter: str
     cells: list[str]
@@ -76,23 +85,35 @@ def find_header(text: str, expected_names: Collection[str] | None) -> Header | N
     """
     expected = None if expected_names is None else {fold_column_name(name) for name in expected_names}
     best_header, best_score = None, 0
-    lines = re.split(r"\r\n|\r|\n", text, maxsplit=_MAX_PREAMBLE_LINE_COUNT + 1)
+    lines = list(islice(io.StringIO(text, newline=None), _MAX_PREAMBLE_LINE_COUNT + _MAX_HEADER_LINE_COUNT))
     for index, line in enumerate(lines[: _MAX_PREAMBLE_LINE_COUNT + 1]):
-        for delimiter in " " if _QUOTED_NAMES.fullmatch(line) else DELIMITERS:
+        for delimiter in " " if _QUOTED_NAMES.fullmatch(line.rstrip("\n")) else DELIMITERS:
+            reader = csv.reader(lines[index:], delimiter=delimiter, skipinitialspace=True)
             try:
-                cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
+                cells = next(reader, [])
             except csv.Error:
+                continue
+            if any(holds_rows(cell, delimiter, position, len(cells)) for position, cell in enumerate(cells)):
                 continue
             if expected is None:
                 score = sum(bool(_COLUMN_NAME.fullmatch(cell)) for cell in cells)
             else:
                 score = sum(fold_column_name(cell) in expected for cell in cells)
             if score > best_score:
-                best_header, best_score = Header(index + 1, delimiter, cells), score
+                best_header, best_score = Header(index + reader.line_num, delimiter, cells), score
     return best_header
 
 
+def holds_rows(field: str, delimiter: str, column_index: int, column_count: int) -> bool:
+    """Return whether two stray quotes made `field` of the end of one row, and the start of a later one."""
+    first, *later = (line.count(delimiter) for line in re.split(r"\r\n|\r|\n", field))
+    return bool(later) and first == column_count - 1 - column_index and later[-1] >= column_index
+
+
 def _read_under_each_mark(text: str) -> dict[DecimalMark, float]:
+    # Folding would make an exponent in superscript into a further digit.
+    if any(character.isdigit() and not character.isdecimal() for character in text):
+        return {}
     folded = fold_text(text).replace("\u2212", "-")
     return {
         mark: value for mark in get_args(DecimalMark) if (value := _read_number(folded, mark)) is not None
@@ -133,6 +154,9 @@ def parse_number(text: str, number_format: NumberFormat) -> float:
         if mark not in readings:
             raise NumberError(f"does not use the declared decimal mark {mark!r}")
         return readings[mark]
+    if mark is not None and mark not in readings:
+        # Such texts as 1.234 may already have been read under the wrong mark.
+        raise AmbiguousNumberError(f"does not use the decimal mark {mark!r} that the first rows suggest")
     if len(set(readings.values())) == 1:
         return next(iter(readings.values()))
     if mark is None or mark not in text:

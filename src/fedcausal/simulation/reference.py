@@ -28,6 +28,7 @@ from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
 from fedcausal.site.data.digest import compute_content_digest
 from fedcausal.site.data.missing_codes import check_missing_codes
 from fedcausal.site.data.source import Source, open_source
+from fedcausal.site.data.totals import check_totals
 from fedcausal.site.queries.executor import TooFewRecordsError
 from fedcausal.site.table import CachedTable, CohortTable, MemoryTable
 
@@ -101,6 +102,7 @@ class PooledSites:
             table = CachedTable(table, thread_count)
         if isinstance(source, Source):
             check_missing_codes(source, table)
+            check_totals(source, table)
         keys = SiteKeys(derive_site_secret(seed or 0, name))
         digest = compute_content_digest(table, thread_count)
         cohort = keys.describe_cohort(digest, self.dictionary, table.variable_names, noise_plan)

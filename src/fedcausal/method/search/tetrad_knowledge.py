@@ -9,6 +9,8 @@ from fedcausal.protocol.settings import Knowledge
 
 _SECTIONS = ("addtemporal", "forbiddirect", "requiredirect", "forbiddengroup", "requiredgroup")
 _TIER_LABEL = re.compile(r"(\d{1,9})(\*?)(-?)")
+# A name such as #drugs starts no comment.
+_COMMENT = re.compile(r"\s*(//|#+(\s|$)|#\W)")
 _TOKEN = re.compile(r'"([^"]*)"|([^\s,]+)')
 # A group of n causes and m effects expands to n * m edges, each with both names.
 MAX_EDGE_COUNT = 250_000
@@ -36,7 +38,7 @@ def _create_error(line_number: int, cause: str) -> InputError:
 def _iterate_lines(text: str) -> Iterator[_Line]:
     for line_number, line in enumerate(text.splitlines(), start=1):
         tokens = [quoted or bare for quoted, bare in _TOKEN.findall(line)]
-        if tokens and not line.lstrip().startswith(("//", "#")):
+        if tokens and not _COMMENT.match(line):
             yield line_number, tokens
 
 

@@ -13,7 +13,9 @@ from fedcausal.site.table import BLOCK_ROW_COUNT, CohortTable, Column
 
 DEFAULT_THREAD_COUNT = 4
 # Bounds the values in the blocks that are in progress. A value takes up to about 15 bytes meanwhile.
-_MAX_PENDING_VALUE_COUNT = 90_000_000
+_MAX_PENDING_VALUE_COUNT = 60_000_000
+# A block of text has fewer rows where a full one would exceed this.
+_MAX_BLOCK_BYTE_COUNT = 64 << 20
 
 BlockReader = Callable[[], list[Column]]
 Item = TypeVar("Item")
@@ -69,6 +71,11 @@ def sample_rows(table: CohortTable, variable_names: Sequence[str]) -> list[Colum
 
     samples = map_blocks(sample_block, table, DEFAULT_THREAD_COUNT, variable_names)
     return [np.concatenate(pieces) for pieces in zip(*samples, strict=True)]
+
+
+def weigh_rows(row_count: int, byte_count: int) -> int:
+    """Return the rows of a block that these count for."""
+    return max(row_count, BLOCK_ROW_COUNT * byte_count // _MAX_BLOCK_BYTE_COUNT)
 
 
 def group_into_blocks(items: Iterable[Item], count_rows: Callable[[Item], int]) -> Iterator[list[Item]]:

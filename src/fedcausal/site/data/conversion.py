@@ -3,6 +3,7 @@
 import math
 import re
 from collections.abc import Callable, Hashable, Sequence
+from contextlib import suppress
 from decimal import Decimal
 from functools import lru_cache
 
@@ -13,6 +14,7 @@ from numpy.typing import NDArray
 
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.text_values import (
+    BINARY_SPELLINGS,
     MISSING_SPELLINGS,
     AmbiguousNumberError,
     NumberError,
@@ -39,13 +41,12 @@ _TEXT_TYPE_IDS = {
         pa.binary_view(),
     )
 }
-BINARY_SPELLINGS = {
-    **dict.fromkeys(["0", "false", "f", "no", "n", "unchecked"], 0),
-    **dict.fromkeys(["1", "true", "t", "yes", "y", "checked"], 1),
-}
 # "None" is too often a level that the dictionary forgot, such as no treatment, to be read as missing.
 DISCRETE_MISSING_SPELLINGS = MISSING_SPELLINGS - {"none"}
 _INTEGER_TEXT = re.compile(r"([+-]?[0-9]{1,30})(\.0)?")
+_SPECIAL_MISSING_VALUE = re.compile(r"\.[a-zA-Z_]?")
+_DROPPED_ZERO = re.compile(r"0.*|[0-9]*\.([0-9]*0)?")
+_LEADING_ZERO = re.compile(r"0[0-9]")
 _INFINITY_TEXT = re.compile(r"[+-]?inf(inity)?")
 
 
@@ -89,6 +90,12 @@ def list_values(array: pa.Array) -> list[object]:
     return (array.cast(pa.large_binary()) if is_text_type(array.type) else array).to_pylist()
 
 
+def list_texts(table: pa.Table | None) -> set[str]:
+    """Return the distinct values of the text columns."""
+    columns = [] if table is None else [column for column in table.columns if is_text_type(column.type)]
+    return {format_value(value) for column in columns for value in list_values(column.drop_null())}
+
+
 def _expand_indices(indices: pa.Array, values: Column, missing_value: float) -> Column:
     """Return `values[index]` for each row, and `missing_value` where the index is null."""
     if indices.null_count or indices.type not in (pa.uint8(), pa.int32()):
@@ -125,22 +132,31 @@ def _check_type(array: pa.Array, variable: Variable) -> None:
         raise InvalidValueError(None, "the wrong type", detail)
 
 
+def _check_special_missing_values(array: pa.Array, mapping: VariableMapping) -> None:
+    """SAS and Stata store .a to .z in a numeric column, and every reader returns them as one null."""
+    for code in mapping.codes if array.null_count and not is_text_type(array.type) else ():
+        if _SPECIAL_MISSING_VALUE.fullmatch(code):
+            detail = f"its type is {array.type}, whose nulls cannot be told from the code {code!r}; recode it"
+            raise InvalidValueError(None, "the wrong type", detail)
+
+
 def _parse_level_number(text: str, number_format: NumberFormat) -> float | None:
     """Return an integer exactly, since codes such as SNOMED's have more digits than a float."""
     if match := _INTEGER_TEXT.fullmatch(text):
         return int(match[1])
-    try:
-        number = parse_number(text, number_format)
-    except NumberError:
-        return None
-    return number if abs(number) < 2**53 else None
+    # The mark was inferred from the continuous variables, so a level may have the other one.
+    for level_format in (number_format, number_format if number_format.is_declared else NumberFormat(None)):
+        with suppress(NumberError):
+            number = parse_number(text, level_format)
+            return number if abs(number) < 2**53 else None
+    return None
 
 
 class LevelConverter:
     """Matches a value exactly, then ignoring letter case, then as a number, then by its longest prefix."""
 
     def __init__(self, variable: Variable, mapping: VariableMapping, number_format: NumberFormat) -> None:
-        self._variable = variable
+        self._variable, self._mapping = variable, mapping
         self._is_mapped = mapping.is_recoded
         self._number_format = number_format
         codes = {level: code for code, level in enumerate(variable.levels)}
@@ -159,15 +175,19 @@ class LevelConverter:
         self._find_code = lru_cache(_CACHED_VALUE_COUNT, typed=True)(self._match_value)
 
     def convert(self, array: pa.Array) -> Column:
+        _check_special_missing_values(array, self._mapping)
         if array.null_count == len(array):
-            return np.full(len(array), MISSING_CODE, np.uint8)
+            return np.full(len(array), self._find_code(None), np.uint8)
         _check_type(array, self._variable)
-        if is_number_type(array.type) and any(prefix.startswith("0") for prefix in self._prefixes):
-            detail = f"its type is {array.type}, which has lost the leading zeros that `prefixes` match"
+        if is_number_type(array.type) and any(map(_DROPPED_ZERO.fullmatch, self._prefixes)):
+            detail = (
+                f"its type is {array.type}, which has lost the leading zeros, or those after a point, "
+                "that `prefixes` match"
+            )
             raise InvalidValueError(None, "the wrong type", detail)
         values, indices = _index_levels(array)
         codes = np.array([self._find_code(value) for value in values], np.uint8)
-        column = _expand_indices(indices, codes, MISSING_CODE)
+        column = _expand_indices(indices, codes, self._find_code(None))
         if _INVALID_CODE in codes and _INVALID_CODE in column:
             row_index = int(np.argmax(column == _INVALID_CODE))
             kind = "one of the mapping's codes" if self._is_mapped else "a declared level"
@@ -180,20 +200,23 @@ class LevelConverter:
 
     def _match_value(self, value: object) -> int:
         if value is None or (isinstance(value, float) and math.isnan(value)):
-            return MISSING_CODE
+            # A text file has no null but the empty text.
+            return self._exact_codes.get("", MISSING_CODE)
         text = format_value(value)
         folded = fold_text(text)
         if (code := self._exact_codes.get(text, self._folded_codes.get(folded))) is not None:
             return code
         number_format = self._number_format if isinstance(value, bytes | str) else _POINT_FORMAT
+        prefixes = (folded[:length] for length in range(len(folded), -1, -1))
+        prefix = next((prefix for prefix in prefixes if prefix in self._prefixes), None)
         if (code := self._numeric_codes.get(_parse_level_number(text, number_format))) is not None:
+            if prefix is not None and _LEADING_ZERO.match(folded) and self._prefixes[prefix] != code:
+                # The diagnosis 0412 is not 412. Only a prefix of its own says which of the two it is.
+                return self._prefixes[prefix] if prefix else _INVALID_CODE
             return code
         if folded in DISCRETE_MISSING_SPELLINGS:
             return MISSING_CODE
-        prefixes = (folded[:length] for length in range(len(folded), -1, -1))
-        return next(
-            (self._prefixes[prefix] for prefix in prefixes if prefix in self._prefixes), _INVALID_CODE
-        )
+        return _INVALID_CODE if prefix is None or "\ufffd" in text else self._prefixes[prefix]
 
 
 def _index_codes(codes: dict[str, int], compute_key: Callable[[str], Hashable]) -> dict[Hashable, int]:
@@ -243,20 +266,29 @@ class NumberConverter:
         self._replacements = {
             code: replacement
             for text, replacement in self._numbers_by_text.items()
-            if (code := _parse_numeric_code(text)) is not None
+            if (code := _parse_numeric_code(text, number_format)) is not None
         }
+        self._null_value = self._numbers_by_text[""]
 
     def convert(self, array: pa.Array) -> Column:
+        _check_special_missing_values(array, self._mapping)
+        is_scaled = (self._mapping.scale, self._mapping.offset) != (1.0, 0.0)
         if array.null_count == len(array):
-            return np.full(len(array), np.nan, np.float32)
+            array = pa.nulls(len(array), pa.float64())
         _check_type(array, self._variable)
         if is_text_type(array.type):
             values = self._parse_texts(array)
         else:
-            values = array if array.type == pa.float32() else array.cast(pa.float64(), safe=False)
-            values = self._replace_codes(values.to_numpy(zero_copy_only=False))
+            if is_scaled and get_value_type(array.type) == pa.float32():
+                # Scale the number that a text file would show: 0.1, not 0.10000000149011612.
+                array = array.cast(pa.float32()).cast(pa.string()).cast(pa.float64())
+            numbers = array if array.type == pa.float32() else array.cast(pa.float64(), safe=False)
+            numbers = numbers.to_numpy(zero_copy_only=False)
+            values = self._replace_codes(numbers)
+            if not math.isnan(self._null_value):
+                values = np.where(np.isnan(numbers), np.float64(self._null_value), values)
         with np.errstate(over="ignore"):
-            if (self._mapping.scale, self._mapping.offset) != (1.0, 0.0):
+            if is_scaled:
                 values = values.astype(np.float64) * self._mapping.scale + self._mapping.offset
             return self._enforce_bounds(values.astype(np.float32, copy=False), array)
 
@@ -287,7 +319,7 @@ class NumberConverter:
                 row_index = pc.index(encoded.indices, index).as_py()
                 if row_index >= 0:
                     raise _describe_number_error(error, array, row_index) from None
-        return _expand_indices(encoded.indices, numbers, np.nan)
+        return _expand_indices(encoded.indices, numbers, self._null_value)
 
     def _parse_text(self, text: str) -> float:
         if fold_text(text) in self._numbers_by_text:
@@ -330,13 +362,14 @@ class NumberConverter:
 
 
 @lru_cache(_CACHED_VALUE_COUNT)
-def _parse_numeric_code(text: str) -> float | None:
+def _parse_numeric_code(text: str, number_format: NumberFormat) -> float | None:
+    """A code is spelled as in TOML, or else as in the export."""
     if _INFINITY_TEXT.fullmatch(text):
         return float(text)
-    try:
-        return parse_number(text, _POINT_FORMAT)
-    except NumberError:
-        return None
+    for code_format in (_POINT_FORMAT, NumberFormat(None), number_format):
+        with suppress(NumberError):
+            return parse_number(text, code_format)
+    return None
 
 
 def _describe_number_error(error: NumberError, array: pa.Array, row_index: int) -> InvalidValueError:

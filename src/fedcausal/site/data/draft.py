@@ -19,6 +19,7 @@ from fedcausal.protocol.dictionary import (
 from fedcausal.protocol.dictionary_file import BINARY_LEVELS, MAX_NAME_LENGTH, is_valid_name
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.text_values import (
+    BINARY_SPELLINGS,
     MISSING_SPELLINGS,
     AmbiguousNumberError,
     NumberError,
@@ -28,7 +29,6 @@ from fedcausal.protocol.text_values import (
     parse_number,
 )
 from fedcausal.site.data.conversion import (
-    BINARY_SPELLINGS,
     DISCRETE_MISSING_SPELLINGS,
     encode_dictionary,
     format_value,
@@ -36,10 +36,10 @@ from fedcausal.site.data.conversion import (
     is_text_type,
     list_values,
 )
-from fedcausal.site.data.files import list_part_paths, parse_partition_values
+from fedcausal.site.data.files import parse_partition_values
 from fedcausal.site.data.identifiers import PATIENT_IDENTIFIER_NAME
 from fedcausal.site.data.mapping import SiteMapping, get_mapping_path, read_mapping
-from fedcausal.site.data.source import open_part
+from fedcausal.site.data.source import list_data_paths, open_part
 from fedcausal.site.data.text_part import TextPart
 
 _NAME_COLUMN = re.compile(r"(.*_)?(name|surname)")
@@ -58,7 +58,13 @@ _MAX_REVIEWED_VALUE_COUNT = 30
 _MIN_UNIQUE_ROW_COUNT = 20
 # The dictionary is public, so it names no value of fewer rows.
 _MIN_LEVEL_ROW_COUNT = 10
-_DATE = re.compile(r"[0-9]{1,4}([-/. ])([0-9]{1,2}|[A-Za-z]{3})\1[0-9]{1,4}([ T].*)?")
+_MONTH = r"(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}\.?"
+# 2026-01-31, SAS's 31JAN2026, January 31, 2026 and 20260131, each with an optional time.
+_DATE = re.compile(
+    rf"([0-9]{{1,4}}([-/. ])([0-9]{{1,2}}|[a-z]{{3}})\2[0-9]{{1,4}}|[0-9]{{1,2}}\.? ?{_MONTH} ?[0-9]{{2,4}}"
+    rf"|{_MONTH} [0-9]{{1,2}},? [0-9]{{4}}|(19|20)[0-9]{{2}}(0[1-9]|1[0-2])[0-3][0-9])([ t:].*)?",
+    re.IGNORECASE,
+)
 
 
 @dataclass
@@ -118,7 +124,7 @@ def draft_dictionary(paths: Sequence[Path], mapping_path: Path | None = None) ->
     """
     profiles: dict[str, _ColumnProfile] = {}
     for root in paths:
-        for path in list_part_paths(root):
+        for path in list_data_paths(root):
             exports = (export for export in (path, *path.parents) if export.is_relative_to(root))
             found_path = mapping_path or next(filter(Path.exists, map(get_mapping_path, exports)), None)
             _profile_part(
@@ -168,6 +174,7 @@ def _profile_part(path: Path, root: Path, mapping: SiteMapping, profiles: dict[s
 def _check_header(part: TextPart) -> None:
     """The dictionary is public, so a patient's values must not become its names."""
     name_count = value_count = 0
+    has_own_value = False
     for name, *cells in zip(part.column_names, *part.read_first_rows(), strict=True):
         name, texts = (
             fold_text(name),
@@ -177,7 +184,13 @@ def _check_header(part: TextPart) -> None:
             value_count += 1
         elif name and 2 * sum(map(_is_number, texts)) > len(texts):
             name_count += 1
-    if value_count and value_count >= name_count:
+        has_own_value |= bool(name) and name in texts
+    # A patient with texts in numeric columns can look more like a header than the rows before.
+    has_earlier_row = any(
+        len(cells) == len(part.column_names) > 1 and all(cells) and any(map(_is_number, cells))
+        for cells in part.read_title_rows()
+    )
+    if has_own_value or has_earlier_row or (value_count and value_count >= name_count):
         raise InputError(
             f"{part.path} seems to have no header row: its first row holds values, not names. Add a header, "
             "or list the `columns` in the mapping file"
@@ -247,16 +260,20 @@ def _find_exclusion_reason(profile: _ColumnProfile) -> str:
 
 def _draft_variable(profile: _ColumnProfile) -> Variable:
     counts = profile.value_counts
-    if len(profile.ordered_levels) > 1 and set(counts) <= set(profile.ordered_levels):
-        return Variable(profile.name, "ordinal", tuple(profile.ordered_levels))
-    integers = {re.sub(r"[.,]0$", "", text) for text in counts}
+    ordered_levels = [level for level in profile.ordered_levels if counts[level] >= _MIN_LEVEL_ROW_COUNT]
+    if len(ordered_levels) > 1 and set(counts) <= set(profile.ordered_levels):
+        return Variable(profile.name, "ordinal", tuple(ordered_levels))
+    integers: Counter[str] = Counter()
+    for text, count in counts.items():
+        integers[re.sub(r"[.,]0$", "", text)] += count
     if all(fold_text(text) in BINARY_SPELLINGS for text in integers):
         return Variable(profile.name, "binary", BINARY_LEVELS)
     if _is_numeric(profile):
-        if 1 < len(integers) <= _MAX_ORDINAL_LEVEL_COUNT and all(
+        common = [text for text, count in integers.items() if count >= _MIN_LEVEL_ROW_COUNT]
+        if 1 < len(common) <= len(integers) <= _MAX_ORDINAL_LEVEL_COUNT and all(
             re.fullmatch("-?[0-9]{1,2}", t) for t in integers
         ):
-            return Variable(profile.name, "ordinal", tuple(sorted(integers, key=int)))
+            return Variable(profile.name, "ordinal", tuple(sorted(common, key=int)))
         return Variable(profile.name, "continuous")
     # Of the spellings that differ in letter case, the most frequent is the level.
     texts = profile.list_common_texts()
@@ -280,7 +297,7 @@ def _list_review_notes(variable: Variable, profile: _ColumnProfile) -> list[str]
             "categorical if they are codes"
         )
     rare_texts = sorted(profile.value_counts.keys() - profile.list_common_texts())
-    if rare_texts and variable.type == "categorical":
+    if rare_texts and variable.type in ("categorical", "ordinal"):
         notes.append(
             f"lacks values with fewer than {_MIN_LEVEL_ROW_COUNT} rows ({'|'.join(rare_texts)}), because the "
             "dictionary is public; complete its levels from the code list"

@@ -2,8 +2,11 @@
 
 import os
 import re
+import zipfile
+from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
+from typing import IO
 from urllib.parse import unquote
 
 from fedcausal.site.data.errors import DataError
@@ -12,6 +15,8 @@ PARQUET_SUFFIXES = (".parquet", ".parq", ".pq")
 TEXT_SUFFIXES = (".csv", ".tsv", ".tab", ".psv", ".txt", ".dat", ".rpt")
 SAS_STATA_SUFFIXES = (".dta", ".sas7bdat")
 COMPRESSION_SUFFIXES = (".gz", ".bz2", ".xz", ".zst", ".lz4", ".zip")
+# Hive and Hadoop give their parts no suffix.
+TEXT_PART_SUFFIXES = ("", *TEXT_SUFFIXES, *COMPRESSION_SUFFIXES)
 FORMAT_ADVICE = "export the records as Parquet (.parquet), delimited text (.csv, .tsv), .sas7bdat or .dta"
 
 _METADATA_SUFFIXES = (".crc", ".json", ".md", ".md5", ".sha256", ".toml")
@@ -36,10 +41,30 @@ def get_export_name(path: Path) -> str:
     return name
 
 
-def is_ignored(name: str) -> bool:
+def is_ignored(name: str, is_directory: bool = False) -> bool:
     """Whether a directory entry is a marker, a lock file or documentation rather than records."""
     lowered = name.lower()
-    return bool(_IGNORED_NAME.fullmatch(lowered)) or lowered.endswith(_METADATA_SUFFIXES + _PROGRAM_SUFFIXES)
+    has_ignored_suffix = not is_directory and lowered.endswith(_METADATA_SUFFIXES + _PROGRAM_SUFFIXES)
+    return has_ignored_suffix or bool(_IGNORED_NAME.fullmatch(lowered))
+
+
+def open_zip_member(path: Path) -> IO[bytes]:
+    with zipfile.ZipFile(path) as archive:
+        members = [m for m in archive.infolist() if not m.is_dir() and not is_ignored(Path(m.filename).name)]
+        if len(members) != 1 or members[0].flag_bits & 1:
+            raise DataError(f"{path} must hold exactly one unencrypted file; extract it into a directory")
+        if members[0].filename.lower().endswith(PARQUET_SUFFIXES + COMPRESSION_SUFFIXES):
+            raise DataError(f"{path} holds {members[0].filename}, which is compressed itself; extract it")
+        return archive.open(members[0])
+
+
+def find_content_suffix(path: Path) -> str:
+    """Return the suffix of `path`, or that of the SAS or Stata file in it, in lower case."""
+    if path.suffix.lower() == ".zip":
+        with open_zip_member(path) as member:
+            if (suffix := Path(member.name).suffix.lower()) in SAS_STATA_SUFFIXES:
+                return suffix
+    return path.suffix.lower()
 
 
 def list_part_paths(path: Path) -> list[Path]:
@@ -62,17 +87,31 @@ def _check_table_format(directory: Path) -> None:
                 )
 
 
+def _check_job_markers(directory: Path, names: Collection[str]) -> None:
+    """Spark moves its parts out of _temporary as it commits them. Databricks marks a job's start and end."""
+    uncommitted_names = [
+        name
+        for name in names
+        if name.startswith("_started_") and name.replace("_started_", "_committed_") not in names
+    ]
+    if "_SUCCESS" not in names and (directory / "_temporary").is_dir():
+        uncommitted_names.append("_temporary")
+    if uncommitted_names:
+        raise DataError(
+            f"{directory} holds {uncommitted_names[0]}, so the job that writes it is running or was "
+            "interrupted, and parts may be missing; repeat the export"
+        )
+
+
 def _walk_directory(path: Path) -> list[Path]:
     def raise_error(error: OSError) -> None:
         raise DataError(f"cannot list {error.filename}: {error.strerror}")
 
     paths: dict[Path, Path] = {}
     for directory, subdirectories, names in os.walk(path, onerror=raise_error, followlinks=True):
-        subdirectories[:] = [name for name in subdirectories if not is_ignored(name)]
+        _check_job_markers(Path(directory), names)
+        subdirectories[:] = [name for name in subdirectories if not is_ignored(name, is_directory=True)]
         for part in (Path(directory, name) for name in names if not is_ignored(name)):
-            # Spark writes an empty text file for a partition without rows.
-            if part.name.startswith("part-") and part.suffix in TEXT_SUFFIXES and not part.stat().st_size:
-                continue
             target = part.resolve()
             other = paths.setdefault(target.with_name(get_export_name(target)), part)
             if other != part:

@@ -11,6 +11,7 @@ import uuid
 import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from decimal import Decimal
 from pathlib import Path
 
 import numpy as np
@@ -38,6 +39,7 @@ PATIENT_IDENTIFIER_NAME = re.compile(
 # The format version and the checksum of the hashes.
 _HEADER = struct.Struct("<QQ")
 _SEARCH_BATCH_SIZE = 1 << 20
+_SCIENTIFIC_NOTATION = re.compile(r"[1-9](\.[0-9]+)?e\+[0-9]{1,2}")
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0e-\x1f]")
 
 
@@ -116,7 +118,14 @@ def _normalize_identifiers(values: pa.Array) -> pa.Array:
     # A spreadsheet or a numeric column drops leading zeros and may add ".0".
     if pc.any(pc.match_substring(texts, ".0")).as_py():
         texts = pc.replace_substring_regex(texts, r"^([0-9]+)\.0+$", r"\1")
+    # R writes 100000 as 1e+05.
+    if pc.any(pc.match_substring(texts, "e+")).as_py():
+        texts = pa.array(map(_expand_exponent, texts.to_pylist()), pa.string())
     return pc.if_else(pc.ascii_is_decimal(texts), pc.ascii_lpad(pc.ascii_ltrim(texts, "0"), 1, "0"), texts)
+
+
+def _expand_exponent(text: str) -> str:
+    return f"{Decimal(text):f}" if _SCIENTIFIC_NOTATION.fullmatch(text) else text
 
 
 def _convert_to_text(values: pa.Array) -> pa.Array:

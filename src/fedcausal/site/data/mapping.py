@@ -1,7 +1,9 @@
 """A site's mapping file: how its export spells the dictionary's columns, units and levels."""
 
 import math
+import re
 import tomllib
+from decimal import Decimal
 from pathlib import Path
 from typing import Any, Literal
 
@@ -11,7 +13,13 @@ from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.dictionary_file import read_table_rows
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import read_input
-from fedcausal.protocol.text_values import DecimalMark, fold_text
+from fedcausal.protocol.text_values import (
+    BINARY_SPELLINGS,
+    DecimalMark,
+    NumberFormat,
+    fold_text,
+    parse_number,
+)
 from fedcausal.site.data.files import get_export_name
 
 MAPPING_SUFFIX = ".mapping.toml"
@@ -56,13 +64,22 @@ class SiteMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def resolve_variable(self, variable: Variable) -> VariableMapping:
         """Apply the site-wide settings. Its missing codes do not hide the variable's own codes."""
         mapping = self.variables.get(variable.name, VariableMapping())
-        own_codes = {fold_text(code) for code in (mapping.codes if mapping.is_recoded else variable.levels)}
-        site_missing = tuple(code for code in self.missing if fold_text(str(code)) not in own_codes)
+        own_codes = [*mapping.codes, *filter(None, mapping.prefixes)]
+        if not mapping.is_recoded:
+            own_codes = list(BINARY_SPELLINGS if variable.type == "binary" else variable.levels)
+        own_keys = set(map(_compute_code_key, own_codes))
+        site_missing = tuple(code for code in self.missing if _compute_code_key(code) not in own_keys)
         return msgspec.structs.replace(
             mapping,
             missing=site_missing + mapping.missing,
             out_of_bounds=mapping.out_of_bounds or self.out_of_bounds,
         )
+
+
+def _compute_code_key(code: Code) -> str | Decimal:
+    """Codes that match the same values have equal keys."""
+    text = fold_text(str(code))
+    return Decimal(text) if re.fullmatch(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)", text) else text
 
 
 def get_mapping_path(export_path: Path) -> Path:
@@ -96,14 +113,31 @@ def _read_code_table(path: Path) -> dict[str, str]:
     return codes
 
 
+def _parse_target(code: str, text: str) -> float:
+    try:
+        return parse_number(text, NumberFormat(None))
+    except ValueError as error:
+        raise ValueError(f"code {code!r} maps to {text!r}, which {error}") from error
+
+
 def _convert_entry(variable: Variable, entry: dict[str, Any], directory: Path) -> VariableMapping:
-    tables = {
+    tables: dict[str, dict[str, Any]] = {
         key: _read_code_table(directory / entry[key])
         for key in ("codes", "prefixes")
         if isinstance(entry.get(key), str)
     }
     try:
+        if "codes" in tables and not variable.is_discrete:
+            tables["codes"] = {code: _parse_target(code, text) for code, text in tables["codes"].items()}
         mapping = msgspec.convert(entry | tables, VariableMapping)
+        levels = {fold_text(text): str(level) for text, level in mapping.prefixes.items()}
+        for text in (
+            text for text, level in mapping.prefixes.items() if levels[fold_text(text)] != str(level)
+        ):
+            raise ValueError(
+                f"prefix {text!r} has two levels, since prefixes ignore letter case; "
+                "list such codes under `codes`"
+            )
         if mapping.valid if variable.is_discrete else mapping.prefixes:
             raise ValueError("prefixes apply only to discrete variables, and valid only to continuous ones")
         if variable.is_discrete and (mapping.scale, mapping.offset) != (1.0, 0.0):

@@ -4,6 +4,7 @@ journal/missing-codes.md has the measurements behind the thresholds.
 """
 
 import re
+from collections.abc import Collection
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,20 +28,37 @@ _MAX_CODE_COUNT = 5
 _MIN_QUARTILE_RANGE_COUNT = 2
 # The rows around a spike, such as typing errors, may be this share of its own.
 _MAX_STRAY_SHARE = 0.1
+# Inside the range, a code has this many times the rows of each of the nearest values on both sides.
+_MIN_HEAP_RATIO, _NEIGHBOR_COUNT = 10, 10
+_MIN_LARGEST_COUNT, _MIN_COUNT_CODE_ROW_COUNT = 5, 50
 _MAX_REPORTED_VARIABLE_COUNT = 20
 
 
-def check_missing_codes(source: Source, records: CohortTable) -> None:
-    """Raise DataError for each spike that the mapping does not declare. `records` is a copy of `source`."""
-    variables = [source.dictionary.get_variable(name) for name in records.variable_names]
-    variables = [variable for variable in variables if not variable.is_discrete]
-    if not variables or not records.row_count:
+def check_missing_codes(
+    source: Source, records: CohortTable, earlier_records: CohortTable | None = None
+) -> None:
+    """Raise DataError for each spike that the mapping does not declare. `records` is a copy of `source`.
+
+    A small addition shows no range of its own, so its values are compared with `earlier_records`.
+    """
+    variables = map(source.dictionary.get_variable, records.variable_names)
+    mappings = {v.name: source.mapping.resolve_variable(v) for v in variables if not v.is_discrete}
+    if not mappings or not records.row_count:
         return
-    columns = sample_rows(records, [variable.name for variable in variables])
+    columns = _sample_columns(records, mappings)
+    # Clipping turns a code into a bound.
+    clipped_names = [
+        name
+        for name, column in columns.items()
+        if mappings[name].out_of_bounds == "clip" and _has_bound(source.dictionary.get_variable(name), column)
+    ]
+    if clipped_names:
+        columns |= _sample_columns(source.remove_bounds(clipped_names), clipped_names)
+    earlier_columns = _sample_columns(earlier_records, mappings) if earlier_records else {}
     findings = {
-        variable.name: finding
-        for variable, column in zip(variables, columns, strict=True)
-        if (finding := _describe_spikes(variable, source.mapping.resolve_variable(variable), column))
+        name: finding
+        for name, column in columns.items()
+        if (finding := _describe_spikes(mappings[name], column, earlier_columns.get(name, column[:0])))
     }
     if findings:
         lines = [f"  {name!r} has {finding}" for name, finding in findings.items()]
@@ -53,36 +71,78 @@ def check_missing_codes(source: Source, records: CohortTable) -> None:
         )
 
 
-def _describe_spikes(variable: Variable, mapping: VariableMapping, column: Column) -> str:
-    distinct, counts = np.unique(column[~np.isnan(column)], return_counts=True)
+def _sample_columns(table: CohortTable, names: Collection[str]) -> dict[str, Column]:
+    held_names = [name for name in table.variable_names if name in names] if table.row_count else []
+    return dict(zip(held_names, sample_rows(table, held_names), strict=True)) if held_names else {}
+
+
+def _has_bound(variable: Variable, column: Column) -> bool:
+    return any(
+        (column == np.float32(bound)).any() for bound in (variable.lower, variable.upper) if bound is not None
+    )
+
+
+def _describe_spikes(mapping: VariableMapping, column: Column, earlier_column: Column) -> str:
     declared = [
         mapping.scale * float(value) + mapping.offset for value in (*mapping.valid, *mapping.codes.values())
     ]
-    if mapping.out_of_bounds == "clip":
-        declared += [bound for bound in (variable.lower, variable.upper) if bound is not None]
-    is_kept = ~np.isin(distinct, np.array(declared, np.float32))
+    column, earlier_column = (
+        part[np.isfinite(part) & ~np.isin(part, np.array(declared, np.float32))]
+        for part in (column, earlier_column)
+    )
     # In the site's unit, as the mapping file lists them.
-    values, counts = (distinct[is_kept].astype(np.float64) - mapping.offset) / mapping.scale, counts[is_kept]
-    if mapping.scale < 0:
-        values, counts = values[::-1], counts[::-1]
-    spikes = find_spikes(values, counts)
+    values, indices = np.unique(
+        (np.r_[column, earlier_column].astype(np.float64) - mapping.offset) / mapping.scale,
+        return_inverse=True,
+    )
+    counts, earlier_counts = (
+        np.bincount(part, minlength=len(values)) for part in (indices[: len(column)], indices[len(column) :])
+    )
+    own = np.flatnonzero(counts)
+    spikes = set(own[find_spikes(values[own], counts[own])].tolist())
+    if len(earlier_column):
+        # One row of a code is enough, if it is a notable share of a small addition.
+        pooled_counts = counts + earlier_counts
+        for index in np.flatnonzero((counts >= max(1, _MIN_ROW_SHARE * len(column))) & (earlier_counts == 0)):
+            if _CONVENTIONAL_CODE.fullmatch(_format_number(values[index])):
+                pooled_counts[index] = max(counts[index], _MIN_CONVENTIONAL_ROW_COUNT)
+        spikes |= {index for index in find_spikes(values, pooled_counts) if not earlier_counts[index]}
     if not spikes:
         return ""
-    others = np.delete(values, spikes)
+    others = np.delete(values, list(spikes))
     return (
-        f"{', '.join(_format_number(values[index]) for index in spikes)} in "
-        f"{100 * counts[spikes].sum() / counts.sum():.2g}% of its values; "
-        f"the others are {others[0]:.6g} to {others[-1]:.6g}"
+        f"{', '.join(_format_number(values[index]) for index in sorted(spikes))} in "
+        f"{float(f'{100 * counts[list(spikes)].sum() / counts.sum():.2g}'):g}% of its values"
+        + (f"; the others are {others[0]:.6g} to {others[-1]:.6g}" if len(others) else "")
     )
 
 
 def find_spikes(values: NDArray[np.float64], counts: NDArray[np.intp]) -> list[int]:
     """Return the indices of the codes among the ascending, distinct `values`."""
+    heaps = _find_heaped_codes(values, counts)
     if len(values) < 3:
-        return []
+        return heaps
     upper = _find_upper_spikes(values, counts, 1)
     lower = _find_upper_spikes(-values[::-1], counts[::-1], -1)
-    return sorted([*upper, *(len(values) - 1 - index for index in lower)])
+    return sorted({*heaps, *upper, *(len(values) - 1 - index for index in lower)})
+
+
+def _find_heaped_codes(values: NDArray[np.float64], counts: NDArray[np.intp]) -> list[int]:
+    """Return the codes that no gap separates from real values, or that fill the column."""
+    heaps = []
+    # Counts with -1 below them. The tail of a real score would not end so abruptly.
+    is_count = values[:3].tolist() == [-1, 0, 1] and values[-1] >= _MIN_LARGEST_COUNT
+    if is_count and counts[0] >= max(_MIN_COUNT_CODE_ROW_COUNT, _MIN_ROW_SHARE * counts.sum()):
+        heaps.append(0)
+    for index in np.flatnonzero(
+        (counts >= max(_MIN_ROW_COUNT, _MIN_ROW_SHARE * counts.sum())) & (abs(values) > 700)
+    ).tolist():
+        start = max(index - _NEIGHBOR_COUNT, 0)
+        neighbor_counts = np.delete(counts[start : index + _NEIGHBOR_COUNT + 1], index - start)
+        is_heap = counts[index] >= _MIN_HEAP_RATIO * neighbor_counts.max(initial=0)
+        if (is_heap or len(values) < 3) and _CONVENTIONAL_CODE.fullmatch(_format_number(values[index])):
+            heaps.append(index)
+    return heaps
 
 
 def _find_upper_spikes(values: NDArray[np.float64], counts: NDArray[np.intp], sign: int) -> list[int]:

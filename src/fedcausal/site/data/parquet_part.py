@@ -9,7 +9,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fedcausal.site.data.blocks import group_into_blocks
-from fedcausal.site.data.conversion import format_value, is_text_type, list_values
+from fedcausal.site.data.conversion import is_text_type, list_texts
+from fedcausal.site.data.errors import DataError
 from fedcausal.site.data.part import RowRange, translate_read_errors
 from fedcausal.site.table import BLOCK_ROW_COUNT
 
@@ -63,8 +64,7 @@ class ParquetPart:
     def sample_texts(self, column_indices: Sequence[int]) -> set[str]:
         indices = [index for index in column_indices if self.column_names[index] in self._text_names]
         table = next(self._stream_tables(indices, _SAMPLE_ROW_COUNT), None) if indices else None
-        columns = [] if table is None else table.columns
-        return {format_value(value) for column in columns for value in list_values(column.drop_null())}
+        return list_texts(table)
 
     def describe_row(self, row_index: int) -> str:
         return f"row {row_index + 1}"
@@ -94,4 +94,7 @@ class ParquetPart:
                 yield pa.Table.from_batches([batch])
 
     def _select_columns(self, table: pa.Table, column_indices: Sequence[int]) -> list[pa.ChunkedArray]:
-        return [table.column(self.column_names[index]) for index in column_indices]
+        names = [self.column_names[index] for index in column_indices]
+        for name in (name for name in names if table.schema.get_field_index(name) < 0):
+            raise DataError(f"{self.path} has several columns named {name!r}; remove or rename all but one")
+        return list(map(table.column, names))

@@ -9,7 +9,9 @@ from typing import Protocol
 from zipfile import BadZipFile
 from zlib import error as ZlibError
 
+import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from fedcausal.site.data.errors import DataError
 
@@ -23,6 +25,9 @@ class RowRange:
     row_count: int
     # Takes column indices; may be called from any thread.
     read_columns: Callable[[Sequence[int]], list[pa.ChunkedArray]]
+    # Text files: the rows without any field, which are no records, and the memory that the range holds.
+    is_blank: NDArray[np.bool_] | None = None
+    byte_count: int = 0
 
 
 class Part(Protocol):

@@ -6,6 +6,7 @@ With independent halves, the expected number of such pairs is below 1 at any row
 (journal/repeated-patients.md).
 """
 
+import hashlib
 from collections.abc import Sequence
 
 import numpy as np
@@ -14,11 +15,12 @@ from numpy.typing import NDArray
 from fedcausal.site.data.blocks import DEFAULT_THREAD_COUNT, map_blocks, sample_rows
 from fedcausal.site.data.digest import hash_rows
 from fedcausal.site.data.errors import DataError
-from fedcausal.site.table import CohortTable, Column
+from fedcausal.site.table import CohortTable, Column, find_missing
 
 # Fewer evident copies than this count and this share of the records can be chance.
 _MIN_COPY_COUNT = 20
 _MIN_COPY_SHARE = 0.001
+_MIN_DISTINCT_RECORD_COUNT = 20
 
 # Of shape (3, row count): for the whole record, and for each half of its variables.
 _Hashes = NDArray[np.uint64]
@@ -32,7 +34,11 @@ def check_repeated_records(table: CohortTable, earlier_tables: Sequence[CohortTa
     )
     if len(names) < 2 or not table.row_count:
         return
-    probes = _hash_halves(sample_rows(table, names))
+    columns = sample_rows(table, names)
+    indices = _select_independent_columns(columns)
+    if len(indices) < 2:
+        return
+    names, probes = [names[index] for index in indices], _hash_halves([columns[index] for index in indices])
     own_counts = _count_matches(probes, [table], names)
     counts = own_counts + _count_matches(probes, earlier_tables, names)
     is_isolated = (counts == counts[0]).all(axis=0)
@@ -52,6 +58,21 @@ def check_repeated_records(table: CohortTable, earlier_tables: Sequence[CohortTa
             f"about {copy_count:,} of the export's {table.row_count:,} records repeat another record in "
             "every variable, too many for chance; export one row for each patient"
         )
+
+
+def _select_independent_columns(columns: list[Column]) -> list[int]:
+    """Leave out a column that has the order of an earlier one, or its reverse, as birth year has that of age.
+
+    With such a pair, the halves are not independent. In a few distinct records, orders agree by chance.
+    """
+    if len(np.unique(_hash_halves(columns)[0])) < _MIN_DISTINCT_RECORD_COUNT:
+        return list(range(len(columns)))
+    indices: dict[bytes, int] = {}
+    for index, column in enumerate(columns):
+        values = np.where(find_missing(column), np.nan, column)
+        ranks = (np.unique(signed, return_inverse=True)[1].astype(np.int32) for signed in (values, -values))
+        indices.setdefault(min(hashlib.sha256(part.tobytes()).digest() for part in ranks), index)
+    return list(indices.values())
 
 
 def _hash_halves(columns: list[Column]) -> _Hashes:

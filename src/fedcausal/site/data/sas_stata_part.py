@@ -1,54 +1,113 @@
 """Reads one SAS or Stata data set. A labelled value is read as its number."""
 
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Generator, Iterator, Sequence
+from contextlib import closing
 from functools import partial
+from itertools import count
 from pathlib import Path
+from typing import IO
 
 import pyarrow as pa
 
+from fedcausal.site.data.conversion import list_texts
 from fedcausal.site.data.errors import DataError
+from fedcausal.site.data.files import find_content_suffix, open_zip_member
 from fedcausal.site.data.part import RowRange, select_columns, translate_read_errors
 from fedcausal.site.table import BLOCK_ROW_COUNT
+
+_SAMPLE_ROW_COUNT = 1000
+# The readers report a damaged file through whichever error their parsing meets.
+_PARSE_ERRORS = (ValueError, LookupError, OverflowError, struct.error)
+# Decodes any bytes, and encodes back to them.
+_LOSSLESS_ENCODING = "latin-1"
+_SAS_DELETION_FLAG = 0x80
 
 
 class SasStataPart:
     delimiter: str | None = None
     is_random_access = False
 
-    def __init__(self, path: Path) -> None:
-        self.path = path
-        first_table = next(self._read_tables(1), None)
-        if first_table is None:
-            raise DataError(f"{path} has no rows")
-        self.column_names: list[str] = first_table.column_names
+    def __init__(self, path: Path, encoding: str) -> None:
+        """`encoding` applies to a SAS data set that states none that the reader knows."""
+        import pandas as pd
+
+        self.path, self._encoding = path, encoding
+        self._is_stata = find_content_suffix(path) == ".dta"
+        with translate_read_errors(path, *_PARSE_ERRORS), self._open_file() as file:
+            if self._is_stata:
+                with pd.read_stata(file, iterator=True) as reader:
+                    self.column_names: list[str] = list(reader.variable_labels())
+                return
+            if _has_deleted_observations(file):
+                raise DataError(
+                    f"{path} holds observations that are flagged as deleted, which the reader cannot skip; "
+                    "copy the data set with a DATA step, which drops them"
+                )
+            file.seek(0)
+            with pd.read_sas(file, format="sas7bdat", encoding=_LOSSLESS_ENCODING, iterator=True) as reader:
+                if not reader.inferred_encoding.startswith("unknown"):
+                    self._encoding = reader.inferred_encoding
+                self.column_names = list(map(self._decode_text, reader.column_names))
 
     def iterate_row_ranges(self, column_indices: Sequence[int]) -> Iterator[RowRange]:
         start = 0
-        for table in self._read_tables(BLOCK_ROW_COUNT):
-            table = table.rename_columns([str(index) for index in range(table.num_columns)])
+        for table in self._read_tables(column_indices, BLOCK_ROW_COUNT):
             yield RowRange(start, table.num_rows, partial(select_columns, table))
             start += table.num_rows
 
     def sample_texts(self, column_indices: Sequence[int]) -> set[str]:
-        return set()
+        with closing(self._read_tables(column_indices, _SAMPLE_ROW_COUNT)) as tables:
+            return list_texts(next(tables, None) if column_indices else None)
 
     def describe_row(self, row_index: int) -> str:
         return f"observation {row_index + 1}"
 
-    def _read_tables(self, row_count: int) -> Iterator[pa.Table]:
+    def _open_file(self) -> IO[bytes]:
+        return open_zip_member(self.path) if self.path.suffix.lower() == ".zip" else self.path.open("rb")
+
+    def _decode_text(self, text: str) -> str:
+        """SAS cuts a text at its column's width, also inside a character."""
+        return text.encode(_LOSSLESS_ENCODING).decode(self._encoding, errors="replace")
+
+    def _read_tables(self, column_indices: Sequence[int], row_count: int) -> Generator[pa.Table, None, None]:
+        """The tables' columns are named by their index in the file."""
         import pandas as pd
 
-        # The readers report a damaged file through whichever error their parsing meets.
-        with translate_read_errors(self.path, ValueError, LookupError, struct.error):
-            if self.path.suffix.lower() == ".dta":
-                reader = pd.read_stata(self.path, convert_categoricals=False, chunksize=row_count)
+        indices = sorted(set(column_indices))
+        with translate_read_errors(self.path, *_PARSE_ERRORS), self._open_file() as file:
+            if self._is_stata:
+                names = [self.column_names[index] for index in indices]
+                reader = pd.read_stata(file, convert_categoricals=False, columns=names, chunksize=row_count)
             else:
-                reader = pd.read_sas(self.path, format="sas7bdat", encoding="infer", chunksize=row_count)
+                reader = pd.read_sas(
+                    file, format="sas7bdat", encoding=_LOSSLESS_ENCODING, chunksize=row_count
+                )
             with reader:
                 read_count = 0
                 for frame in reader:
                     read_count += len(frame)
-                    yield pa.Table.from_pandas(frame, preserve_index=False, nthreads=1)
+                    if not self._is_stata:
+                        frame = frame.iloc[:, indices].copy()
+                        for name in frame.select_dtypes(exclude=["number", "datetime"]):
+                            frame[name] = frame[name].map(self._decode_text, na_action="ignore")
+                    table = pa.Table.from_pandas(frame, preserve_index=False, nthreads=1)
+                    yield table.rename_columns(list(map(str, indices)))
                 if read_count != getattr(reader, "row_count", read_count):
                     raise DataError(f"{self.path} is truncated after {read_count:,} observations")
+
+
+def _has_deleted_observations(file: IO[bytes]) -> bool:
+    """PROC SQL DELETE leaves an observation in its page, and sets a flag in the page's type."""
+    header = file.read(208)
+    byte_order = "<" if header[37] == 1 else ">"
+    # Bytes 32 and 35 are 0x33 if the file has 64-bit offsets, and if its header is padded.
+    type_offset, size_offset = 32 if header[32] == 0x33 else 16, 200 if header[35] == 0x33 else 196
+    header_size, page_size = struct.unpack_from(f"{byte_order}2I", header, size_offset)
+    for offset in count(header_size + type_offset, max(page_size, 1024)):
+        file.seek(offset)
+        if len(page_type := file.read(2)) < 2:
+            break
+        if struct.unpack(f"{byte_order}H", page_type)[0] & _SAS_DELETION_FLAG:
+            return True
+    return False

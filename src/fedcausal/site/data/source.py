@@ -4,7 +4,7 @@ import tempfile
 import threading
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import nullcontext
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache, partial
 from pathlib import Path
 
@@ -12,20 +12,20 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.dictionary import Dictionary, Variable, build_dictionary
 from fedcausal.protocol.text_values import NumberFormat, infer_number_format
 from fedcausal.runtime.cores import SHORT_CALL_LOCK
-from fedcausal.site.data.blocks import DEFAULT_THREAD_COUNT, BlockReader, group_into_blocks
+from fedcausal.site.data.blocks import DEFAULT_THREAD_COUNT, BlockReader, group_into_blocks, weigh_rows
 from fedcausal.site.data.cohort import FrozenTable, write_records
 from fedcausal.site.data.columns import ColumnMatcher
 from fedcausal.site.data.conversion import Converter, InvalidValueError, create_converter, needs_parsing
 from fedcausal.site.data.errors import DataError
 from fedcausal.site.data.files import (
-    COMPRESSION_SUFFIXES,
     FORMAT_ADVICE,
     PARQUET_SUFFIXES,
     SAS_STATA_SUFFIXES,
-    TEXT_SUFFIXES,
+    TEXT_PART_SUFFIXES,
+    find_content_suffix,
     list_part_paths,
     parse_partition_values,
 )
@@ -33,19 +33,25 @@ from fedcausal.site.data.mapping import SiteMapping, get_mapping_path, read_mapp
 from fedcausal.site.data.parquet_part import ParquetPart
 from fedcausal.site.data.part import Part, RowRange, translate_read_errors
 from fedcausal.site.data.sas_stata_part import SasStataPart
-from fedcausal.site.data.text_part import TextPart
-from fedcausal.site.table import CohortTable, Column, find_missing
+from fedcausal.site.data.text_part import TextPart, is_empty_part
+from fedcausal.site.table import MISSING_CODE, CohortTable, Column, find_missing
+
+
+def list_data_paths(path: Path) -> list[Path]:
+    """Leave out the empty parts of a directory, unless it has no others."""
+    paths = list_part_paths(path)
+    return [part_path for part_path in paths if not is_empty_part(part_path)] or paths
 
 
 def open_part(path: Path, mapping: SiteMapping, expected_names: Collection[str] | None) -> Part:
     with translate_read_errors(path), path.open("rb") as file:
         is_parquet = file.read(4) == b"PAR1"
-    if is_parquet or path.suffix.lower() in PARQUET_SUFFIXES:
+        suffix = find_content_suffix(path)
+    if is_parquet or suffix in PARQUET_SUFFIXES:
         return ParquetPart(path)
-    if path.suffix.lower() in SAS_STATA_SUFFIXES:
-        return SasStataPart(path)
-    # Hive and Hadoop give their parts no suffix.
-    if path.suffix.lower() in ("", *TEXT_SUFFIXES, *COMPRESSION_SUFFIXES):
+    if suffix in SAS_STATA_SUFFIXES:
+        return SasStataPart(path, mapping.encoding)
+    if suffix in TEXT_PART_SUFFIXES:
         return TextPart(path, mapping, expected_names)
     raise DataError(f"{path} has an unknown format; {FORMAT_ADVICE}")
 
@@ -140,6 +146,17 @@ class Source:
     def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
         return self._get_indexed_table().read_block(block_index, variable_names)
 
+    def remove_bounds(self, variable_names: Sequence[str]) -> "Source":
+        """Return these variables as the export has them, before `out_of_bounds` applies."""
+        variables = (Variable(name, "continuous") for name in variable_names)
+        parts = [
+            replace(
+                matched, variable_columns={name: matched.variable_columns[name] for name in variable_names}
+            )
+            for matched in self.parts
+        ]
+        return Source(self.path, parts, build_dictionary(variables), self.mapping)
+
     def iterate_block_readers(self) -> Iterator[BlockReader]:
         return (partial(self._read_records, block) for block in self._iterate_blocks())
 
@@ -164,7 +181,7 @@ class Source:
             for matched in self.parts
             for rows in matched.iterate_row_ranges(matched.variable_columns.values())
         )
-        return group_into_blocks(ranges, lambda item: item[1].row_count)
+        return group_into_blocks(ranges, lambda item: weigh_rows(item[1].row_count, item[1].byte_count))
 
     def _read_records(self, block: Block) -> list[Column]:
         columns = self.convert_block(block, self.variable_names)
@@ -186,6 +203,14 @@ class Source:
                     columns.append(converter.convert(array))
                 except InvalidValueError as error:
                     raise matched.describe_error(error, rows, name) from None
+        if rows.is_blank is not None and rows.is_blank.any():
+            # A partition's value, or a code for the empty text, does not make a blank line a record.
+            columns = [
+                np.where(
+                    rows.is_blank, column.dtype.type(MISSING_CODE if column.itemsize == 1 else np.nan), column
+                )
+                for column in columns
+            ]
         return columns
 
     def _get_indexed_table(self) -> CohortTable:
@@ -233,8 +258,14 @@ def open_source(
         dictionary, mapping, dictionary.names if variable_names is None else variable_names
     )
     parts = [
-        _match_part(part_path, path, dictionary, mapping, matcher) for part_path in list_part_paths(path)
+        _match_part(part_path, path, dictionary, mapping, matcher) for part_path in list_data_paths(path)
     ]
+    for inner_path in sorted(path.rglob("*mapping.toml")):
+        if not inner_path.name.startswith(".") and read_mapping(inner_path, dictionary) != mapping:
+            raise DataError(
+                f"{inner_path} would be ignored: one mapping file applies to all parts of a directory. "
+                f"Move it to {get_mapping_path(path)}"
+            )
     for matched in parts[1:]:
         for name in sorted(matched.variable_columns.keys() ^ parts[0].variable_columns.keys()):
             holder, other = (matched, parts[0]) if name in matched.variable_columns else (parts[0], matched)

@@ -14,7 +14,7 @@ def list_sites(study_directory: Path) -> dict[str, Path]:
         raise InputError(f"{study_directory} is not a study directory: it has no sites/ directory")
     sites: dict[str, Path] = {}
     for path in sorted(sites_directory.iterdir()):
-        if is_ignored(path.name):
+        if is_ignored(path.name, path.is_dir()):
             continue
         name = get_export_name(path)
         if name == path.name and not path.is_dir():

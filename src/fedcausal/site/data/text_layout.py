@@ -58,15 +58,18 @@ class TextLayout:
 
 
 class TranslatedStream:
-    def __init__(self, stream: IO[bytes], layout: TextLayout) -> None:
+    def __init__(self, stream: IO[bytes], layout: TextLayout, final_lines: bytes = b"") -> None:
+        """`final_lines` follow the content of `stream`."""
         self._stream, self._layout = stream, layout
         self._partial_line = self._translated = b""
+        self._final_lines = final_lines
 
     def read(self, size: int) -> bytes:
         while not self._translated:
             chunk = self._stream.read(size)
             content = self._partial_line + chunk
             if not content:
+                self._translated, self._final_lines = self._final_lines, b""
                 break
             end = (content.rfind(b"\n") + 1 or content.rfind(b"\r") + 1) if chunk else len(content)
             self._translated, self._partial_line = self._layout.translate_lines(content[:end]), content[end:]
@@ -120,12 +123,15 @@ def _has_row_names(layout: TextLayout, lines: Sequence[str]) -> bool:
     rows = layout.parse_rows(lines)
     # The last row of the sample may be cut off.
     rows = rows[:-1] or rows
+    unquoted_field = re.compile(rf'"{re.escape(layout.delimiter)}[^"]')
     return (
         all(line.startswith('"') for line in lines[layout.skipped_line_count - 1 :][:2])
         and all(len(row) == len(layout.column_names) + 1 for row in rows)
         and len({row[0] for row in rows}) == len(rows)
         # Rows that end with a delimiter have an extra field too.
         and any(row[-1] for row in rows)
+        # R leaves numbers unquoted. Where every field is quoted, the extra one can be any.
+        and (layout.delimiter == " " or any(map(unquoted_field.search, lines[layout.skipped_line_count :])))
     )
 
 

@@ -1,23 +1,28 @@
 """Reads one delimited text file, which may be compressed."""
 
+import codecs
 import io
-import lzma
 import re
-import zipfile
 from collections.abc import Callable, Collection, Generator, Iterator, Sequence
 from contextlib import closing
+from dataclasses import replace
 from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import IO
 
+import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.csv
+from numpy.typing import NDArray
 
-from fedcausal.site.data.blocks import group_into_blocks
+from fedcausal.protocol.text_values import holds_rows
+from fedcausal.site.data.blocks import group_into_blocks, weigh_rows
 from fedcausal.site.data.csv_batches import iterate_batches
+from fedcausal.site.data.decompression import open_decompressed
 from fedcausal.site.data.errors import DataError
-from fedcausal.site.data.files import is_ignored
+from fedcausal.site.data.files import TEXT_PART_SUFFIXES
 from fedcausal.site.data.mapping import SiteMapping
 from fedcausal.site.data.part import RowRange, select_columns, translate_read_errors
 from fedcausal.site.data.text_layout import TranslatedStream, find_layout
@@ -28,24 +33,32 @@ _SAMPLE_ROW_COUNT = 1000
 _SAMPLE_TEXT_COUNT = 2000
 # "(3000 rows affected)" in the language of the server, and the line that Management Studio adds.
 _SQL_SERVER_FOOTER = re.compile(r"\((?P<count>[0-9]+) [^\W\d][^0-9]*\)|Completion time: [0-9T:.+-]+")
-_MAX_FOOTER_LINE_COUNT = 4
+_BLANK_COLUMN = "is_blank"
 _ESCAPE_ADVICE = (
     "; if a backslash always or never escapes a quote, set `backslash_escapes` in the mapping file"
 )
-_ARROW_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+# The label of a row of totals. `check_totals` finds such a row by its values.
+_TOTAL_LABEL = re.compile(rb"\s*((grand |sub-?)?totals?( \w+)?|sum|mean|average|all)[ :]*", re.IGNORECASE)
+# Hive and Spark write an empty file for a partition without rows.
+_GENERATED_NAME = re.compile(r"part-.*|[0-9]{6}_[0-9]+.*")
 
 
-def _open_decompressed(path: Path) -> IO[bytes]:
-    suffix = path.suffix.lower()
-    if suffix == ".xz":
-        return lzma.open(path)
-    if suffix != ".zip":
-        return pa.input_stream(path, compression=_ARROW_CODECS.get(suffix))
-    with zipfile.ZipFile(path) as archive:
-        members = [m for m in archive.infolist() if not m.is_dir() and not is_ignored(Path(m.filename).name)]
-        if len(members) != 1 or members[0].flag_bits & 1:
-            raise DataError(f"{path} must hold exactly one unencrypted file; extract it into a directory")
-        return archive.open(members[0])
+def is_empty_part(path: Path) -> bool:
+    if not _GENERATED_NAME.fullmatch(path.name) or path.suffix.lower() not in TEXT_PART_SUFFIXES:
+        return False
+    with translate_read_errors(path), open_decompressed(path) as stream:
+        return not stream.read(1)
+
+
+def _find_blank_rows(batch: pa.RecordBatch) -> NDArray[np.bool_]:
+    is_blank = np.ones(batch.num_rows, np.bool_)
+    for column in batch.columns:
+        indices = np.flatnonzero(is_blank)
+        if not len(indices):
+            break
+        has_text = pc.match_substring_regex(column.take(indices), r"[^\s\x1a]").fill_null(False)
+        is_blank[indices] = ~has_text.to_numpy(zero_copy_only=False)
+    return is_blank
 
 
 class TextPart:
@@ -83,14 +96,15 @@ class TextPart:
 
     def iterate_row_ranges(self, column_indices: Sequence[int]) -> Iterator[RowRange]:
         slices = (
-            batch.select(list(column_indices)).slice(start, BLOCK_ROW_COUNT)
+            batch.select([*column_indices, batch.num_columns - 1]).slice(start, BLOCK_ROW_COUNT)
             for batch in self._parse_batches()
             for start in range(0, batch.num_rows, BLOCK_ROW_COUNT)
         )
         start = 0
-        for batches in group_into_blocks(slices, len):
+        for batches in group_into_blocks(slices, lambda batch: weigh_rows(len(batch), batch.nbytes)):
             table = pa.Table.from_batches(batches)
-            yield RowRange(start, table.num_rows, partial(select_columns, table))
+            is_blank = table.column(_BLANK_COLUMN).to_numpy()
+            yield RowRange(start, table.num_rows, partial(select_columns, table), is_blank, table.nbytes)
             start += table.num_rows
 
     def sample_texts(self, column_indices: Sequence[int]) -> set[str]:
@@ -104,6 +118,11 @@ class TextPart:
         rows = self._layout.parse_rows(self._read_first_lines())
         return [cells for cells in rows if len(cells) == len(self.column_names)]
 
+    def read_title_rows(self) -> list[list[str]]:
+        """Return the lines before the header, split like rows."""
+        lines = self._read_first_lines()[: max(self._layout.skipped_line_count - 1, 0)]
+        return replace(self._layout, skipped_line_count=0).parse_rows(lines)
+
     def describe_row(self, row_index: int) -> str:
         line = self._layout.skipped_line_count + row_index + 1
         for skipped_line in sorted(self._skipped_lines):
@@ -111,14 +130,20 @@ class TextPart:
         return f"line {line}"
 
     def _read_first_lines(self) -> list[str]:
-        with translate_read_errors(self.path), _open_decompressed(self.path) as stream:
+        with translate_read_errors(self.path), open_decompressed(self.path) as stream:
             content = stream.read(_HEAD_SIZE)
+        if content.startswith(codecs.BOM_UTF8) and not codecs.lookup(self._encoding).name.startswith("utf-8"):
+            raise DataError(
+                f"{self.path} starts with the byte order mark of UTF-8, but the mapping file's `encoding` is "
+                f"{self._encoding!r}; remove that key"
+            )
         text = content.decode(self._encoding, errors="replace").removeprefix("\ufeff")
         lines = list(islice(io.StringIO(text, newline=None), _SAMPLE_ROW_COUNT))
         # The last line of a full head may be cut off.
         return lines if len(content) < _HEAD_SIZE or len(lines) < 3 else lines[:-1]
 
     def _parse_batches(self) -> Iterator[pa.RecordBatch]:
+        """A batch has the file's columns, and last whether each row is blank."""
         if not self._has_rows:
             return
         invalid_rows: list[pyarrow.csv.InvalidRow] = []
@@ -133,19 +158,35 @@ class TextPart:
             self._skipped_lines.add(row.number)
             return "skip"
 
-        last_batch, row_count = None, 0
+        # The last batch with a row that is not blank, the index of its first row, and that of this row in it.
+        last_batch, last_start, last_index = None, 0, 0
+        row_count = blank_count = 0
+        is_last_blank = True
         with (
             translate_read_errors(self.path),
-            _open_decompressed(self.path) as stream,
+            open_decompressed(self.path) as stream,
             closing(self._open_batches(stream, handle_invalid_row)) as batches,
         ):
             try:
-                for batch in batches:
+                for batch in filter(len, batches):
                     self._check_quotes(batch, row_count)
-                    row_count += batch.num_rows
-                    last_batch = batch if batch.num_rows else last_batch
-                    yield batch
+                    is_blank = _find_blank_rows(batch)
+                    if not is_blank.all():
+                        last_batch, last_start, last_index = (
+                            batch,
+                            row_count,
+                            int(np.flatnonzero(~is_blank)[-1]),
+                        )
+                    is_last_blank = not any(column[-1].is_valid for column in batch.columns)
+                    row_count, blank_count = row_count + len(batch), blank_count + int(is_blank.sum())
+                    yield batch.append_column(_BLANK_COLUMN, pa.array(is_blank))
             except pa.ArrowInvalid as error:
+                if "straddling object" in str(error):
+                    # The row has outgrown the parser's block.
+                    raise DataError(
+                        f"{self.path}, {self.describe_row(row_count)}: a quote is never closed, or the row "
+                        "is longer than 4 MiB"
+                    ) from error
                 if not invalid_rows:
                     raise
                 row = invalid_rows[0]
@@ -155,43 +196,54 @@ class TextPart:
                     "an unclosed quote, a footer or a truncated file"
                     + (_ESCAPE_ADVICE if '\\"' in row.text else "")
                 ) from error
-        # The parser takes each blank line around the footer for a row.
-        if stated_row_counts and not 0 <= row_count - stated_row_counts[-1] <= _MAX_FOOTER_LINE_COUNT:
+        # The stream ends with an added blank line, which only an open quote takes into a field.
+        if not is_last_blank:
+            raise self._describe_stray_quote(row_count - 1, len(self.column_names) - 1, "")
+        # A row of nulls is blank too.
+        if stated_row_counts and not row_count - blank_count <= stated_row_counts[-1] < row_count:
             raise DataError(
-                f"{self.path} has about {row_count:,} rows, but its footer states {stated_row_counts[-1]:,}"
+                f"{self.path} has {row_count - blank_count:,} rows, but its footer states "
+                f"{stated_row_counts[-1]:,}"
             )
-        if last_batch is not None:
-            first_field = last_batch.column(0)[-1].as_py() or b""
-            if first_field.strip(b" :").lower() in (b"total", b"totals", b"grand total", b"sum"):
-                location = f"{self.path}, {self.describe_row(row_count - 1)}"
-                raise DataError(f"{location}: the last row holds totals, not a patient; remove it")
+        if last_batch is not None and self._has_total_label(last_batch, last_index):
+            location = f"{self.path}, {self.describe_row(last_start + last_index)}"
+            raise DataError(f"{location}: the last row holds totals, not a patient; remove it")
+
+    def _has_total_label(self, batch: pa.RecordBatch, index: int) -> bool:
+        """The label is in the first column, or after a row index. A real value is in other rows too."""
+        first_rows = [row for row in self.read_first_rows() if "".join(row).strip()][:-1]
+        has_row_index = not self.column_names[0].strip()
+        for position, column in enumerate(batch.columns[: 1 + has_row_index]):
+            field = column[index].as_py() or b""
+            if _TOTAL_LABEL.fullmatch(field) and field not in column[:index].to_pylist():
+                return all(row[position] != field.decode() for row in first_rows)
+        return False
 
     def _open_batches(
         self, stream: IO[bytes], handle_invalid_row: Callable[..., str]
     ) -> Generator[pa.RecordBatch, None, None]:
         layout = self._layout
         transcoded = pa.transcoding_input_stream(pa.input_stream(stream), self._encoding, "utf-8")
-        read = TranslatedStream(transcoded, layout).read
+        read = TranslatedStream(transcoded, layout, final_lines=b"\n\n").read
         return iterate_batches(
             read, len(layout.column_names), layout.delimiter, layout.skipped_line_count, handle_invalid_row
         )
 
     def _check_quotes(self, batch: pa.RecordBatch, start_row_index: int) -> None:
         """A stray quote makes one field of all rows up to the next quote in its column, or to the end."""
-        for name, column in zip(self.column_names, batch.columns, strict=True):
+        for column_index, column in enumerate(batch.columns):
             content = column.buffers()[2].to_pybytes()
             if b"\n" not in content and b"\r" not in content:
                 continue
             for row_index, field in enumerate(column.to_pylist(), start_row_index):
-                if field and self._holds_rows(field):
-                    raise DataError(
-                        f"{self.path}, {self.describe_row(row_index)}, column {name.strip()!r}: a quote is "
-                        "never closed on its line, and the lines after it look like rows; remove the quote"
-                        + (_ESCAPE_ADVICE if b"\\" in field or b'"' in field else "")
-                    )
+                text = (field or b"").decode(errors="replace")
+                if holds_rows(text, self._layout.delimiter, column_index, batch.num_columns):
+                    raise self._describe_stray_quote(row_index, column_index, text)
 
-    def _holds_rows(self, field: bytes) -> bool:
-        delimiter, row_delimiter_count = self._layout.delimiter.encode(), len(self.column_names) - 1
-        counts = [line.count(delimiter) for line in field.splitlines()[1:] if line]
-        is_whole_rows = field.count(delimiter) == len(counts) * row_delimiter_count
-        return bool(counts) and (is_whole_rows or min(counts) >= row_delimiter_count)
+    def _describe_stray_quote(self, row_index: int, column_index: int, field: str) -> DataError:
+        return DataError(
+            f"{self.path}, {self.describe_row(row_index)}, "
+            f"column {self.column_names[column_index].strip()!r}: "
+            "a quote is never closed on its line, and the lines after it look like rows; remove the quote"
+            + (_ESCAPE_ADVICE if "\\" in field or '"' in field else "")
+        )

@@ -1,0 +1,11 @@
+# An interrupted Spark job was frozen as complete
+
+Report: leads 11. Found by an independent test of earlier leads, by a model.
+
+**Symptom.** 3,000 of 5,000 records were read.
+
+**Cause.** `_temporary` was skipped as a marker.
+
+**Fix.** It is refused without `_SUCCESS`, and so is a `_started_` marker without its `_committed_`.
+
+**Test.** `test_export_is_refused_with_the_cause` in `tests/site/data/test_misreads.py`.

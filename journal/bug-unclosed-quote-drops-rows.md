@@ -1,0 +1,14 @@
+# A stray quote dropped rows
+
+Report: connectors 3 and 8, one input of connectors 17, and a later find with ditto marks. Found by an independent test of the file readers,
+by a model. Another found the ditto marks.
+
+**Symptom.** 1,201 of 3,000 rows, and 1 of 3 variables, were read without a warning. A valid note of two lines was refused.
+
+**Cause.** The check counted the delimiters of a field's later lines, whatever its column. A footer or a quote in the first column defeated
+it, and tables had none.
+
+**Fix.** Two stray quotes in one column leave an exact number of delimiters on the field's first line, which `holds_rows` tests. A quote
+that never closes swallows a blank line that the reader appends. `strict=True` was not used, since it refuses a space after a closing quote.
+
+**Test.** `test_export_is_refused_with_the_cause` in `tests/site/data/test_misreads.py`, and `test_dictionary_is_refused_with_the_cause`.
