@@ -7,6 +7,7 @@ import pytest
 import typer
 from msgspec.structs import replace
 
+from fedcausal.privacy.ledger import read_entries
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.site import preview, snapshots
 from fedcausal.site.data.source import open_source
@@ -218,3 +219,25 @@ def test_export_with_an_empty_mapping_does_not_end_the_need_for_one(approved_sit
     export.with_suffix(".mapping.toml").unlink()
     with pytest.raises(InputError, match="read with the mapping file"):
         run_command("snapshot", approved_site.path, export, *options)
+
+
+def test_copy_of_the_ledger_file_of_a_running_site_has_every_entry(network, coordinator, tmp_path):
+    site = network.create_site().start()
+    coordinator.request_answers(SCREENING_QUERIES)
+    shutil.copy(site.directory.ledger_path, tmp_path / "backup.sqlite")
+    assert list(read_entries(tmp_path / "backup.sqlite")) == coordinator.entries != []
+
+
+def test_repeated_addition_replaces_its_damaged_copy(approved_site, coordinator, tmp_path):
+    export = write_export(tmp_path / "night.csv", 10_000)
+    run_command("snapshot", approved_site.path, export, "--add")
+    directory = approved_site.directory
+    path = directory.get_cohort_path(directory.read_snapshot().cohorts[1]) / "records.bin"
+    content = bytearray(path.read_bytes())
+    content[1000] ^= 1
+    path.unlink()
+    path.write_bytes(content)
+    run_command("snapshot", approved_site.path, export, "--add")
+    approved_site.start()
+    _, addition = coordinator.wait_for_offer().cohorts
+    assert len(coordinator.request_answers(SCREENING_QUERIES, addition.cohort_id)) == 3

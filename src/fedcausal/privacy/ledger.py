@@ -138,8 +138,11 @@ class Ledger:
         entry = self.chain.verify_successor(signed_entry)
         row = (entry.sequence_number, encode_message(signed_entry))
         try:
-            with self._database_lock, self._database:
-                self._database.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", row)
+            with self._database_lock:
+                with self._database:
+                    self._database.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", row)
+                # A steward's backup of the file alone must have the entry.
+                self._database.execute("PRAGMA wal_checkpoint(FULL)")
         except DATABASE_ERRORS as error:
             raise LedgerError(f"cannot store ledger entry {entry.sequence_number}: {error}") from error
         self.chain.add_entry(signed_entry, entry)
