@@ -1,0 +1,13 @@
+# A lowered budget hung the site
+
+**Found by** an independent test of the site and the steward's tools, by a model (sites 7).
+
+**Symptom.** After an addition the service never polled again, so `--no-evidence` did not arrive. Reading the code showed that a still lower budget
+also dropped paid additions from the offer.
+
+**Cause.** The plan and the ledger judged a count's cost differently, and the agent retried without end.
+
+**Fix.** The plan asks the accountant about every count and every new release. If one is refused, the site offers what it has paid for, and the rest
+waits for budget.
+
+**Test.** `tests/site/test_steward_decisions.py`.

@@ -1,0 +1,15 @@
+# A search lost a healthy site at its next releases
+
+**Found by** the promise checker's nightly runs (K45).
+
+**Symptom.** The site was excluded as `snapshot_changed` after two releases of its pool, or a merge.
+
+**Cause.** It answered only for a pool's last two releases, and for nothing that a merge had replaced.
+
+**Fix.** It answers for every release of its two newest pools, whose quotas were always separate. Cohorts that a merge replaced stay in the offer
+until the next pool's second release. They repeat paid answers, and refuse others as `quota_exhausted`, so the search keeps the site and lists the
+tests as skipped.
+
+**Cost.** The coordinator keeps up to 12 earlier releases for each site. A search that outlives eight releases can still lose the site.
+
+**Test.** `tests/site/test_release_schedule.py`, `tests/site/test_budget.py`.
