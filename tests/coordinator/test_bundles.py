@@ -15,7 +15,7 @@ from fedcausal.protocol.graph_document import TestKey as Key
 from fedcausal.protocol.queries import compute_query_id
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.web import endpoints
-from tests.coordinator.harness import Cluster
+from tests.coordinator.harness import Cluster, wait_until
 from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
 
 
@@ -46,14 +46,20 @@ def test_every_replica_serves_the_same_verified_bundle_after_a_change_of_leader(
         assert verify_bundle(path, list_trusted_keys(cluster, [site])).outcome == "verified"
 
 
-def test_invalid_cohort_signature_leaves_the_bundle_unchecked(cluster, create_site, tmp_path):
+@pytest.mark.parametrize("signature", [b"", bytes(64)], ids=["earlier release", "invalid"])
+def test_bundle_is_unchecked_until_the_site_signs_its_cohorts(cluster, create_site, tmp_path, signature):
     site = create_site()
-    offer = replace(site.build_offer(), cohort_signatures=dict.fromkeys(site.answerers, bytes(64)))
+    signed_offer = site.build_offer()
+    offer = replace(signed_offer, cohort_signatures=dict.fromkeys(site.answerers, signature))
     site.build_offer = lambda: offer
     site.start()
     cluster.wait_for_graph(search_id := cluster.submit_search(max_depth=1))
     path = download_bundle(cluster.analyst, search_id, tmp_path / "evidence.zip")
     assert verify_bundle(path, list_trusted_keys(cluster, [site])).outcome == "incomplete"
+    content, offer = path.read_bytes(), signed_offer
+    site.send_offer()
+    wait_until(lambda: download_bundle(cluster.analyst, search_id, path).read_bytes() != content)
+    assert verify_bundle(path, list_trusted_keys(cluster, [site])).outcome == "verified"
 
 
 @pytest.mark.parametrize("repeated_index", [0, 1, 2])

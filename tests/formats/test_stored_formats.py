@@ -13,6 +13,7 @@ from fedcausal.evidence.bundle import BundleReader
 from fedcausal.evidence.explanation import PairExplainer
 from fedcausal.evidence.local_graph import LocalGraph
 from fedcausal.evidence.stored_answers import load_inspector
+from fedcausal.evidence.trusted_keys import read_trusted_keys
 from fedcausal.evidence.verification import verify_bundle
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.graph_document import decode_graph, encode_graph
@@ -20,6 +21,7 @@ from fedcausal.simulation.local_cluster import LocalCluster
 from fedcausal.simulation.local_search import SEARCH_ID
 from fedcausal.simulation.local_study import open_study
 from tests.client.commands import run_command
+from tests.coordinator.harness import wait_until
 from tests.evidence.test_verification import get_problems, rewrite_members
 from tests.formats.create_fixture import ADDRESSES
 from tests.system.studies import list_charges, read_graph, run_fedcausal
@@ -37,6 +39,19 @@ def extract_fixture(release, directory):
 def read_members(path):
     with zipfile.ZipFile(path) as archive:
         return {name: archive.read(name) for name in archive.namelist()}
+
+
+def check_new_graph_is_verified(client, cluster, directory):
+    """The search may use a site's stored answers before the upgraded site has signed its cohorts."""
+    commands = (("site", "ledger", node.directory, "--fingerprint") for node in cluster.sites.values())
+    (directory / "keys.txt").write_text("".join(run_command(*command).stdout for command in commands))
+
+    def verify_download():
+        client.download_evidence(directory / "new.zip")
+        report = verify_bundle(directory / "new.zip", read_trusted_keys(directory / "keys.txt"))
+        return None if "no site's signature" in report.conclusion else report
+
+    assert wait_until(verify_download).outcome == "verified"
 
 
 def test_stored_clusters_start_with_their_graphs_tests_and_ledgers(tmp_path):
@@ -61,6 +76,7 @@ def test_stored_clusters_start_with_their_graphs_tests_and_ledgers(tmp_path):
             assert client.explain_pair(graph.edges[0].source, graph.edges[0].target).tests
             status = client.wait_for_search(client.submit_search().search_id, timeout=300)
             assert status.sites == graph.sites
+            check_new_graph_is_verified(client, cluster, directory)
         for name, node in cluster.sites.items():
             assert list_charges(node.directory)[: len(charges[name])] == charges[name]
 

@@ -7,6 +7,7 @@ import time
 from itertools import chain, count, islice
 
 from fedcausal.coordinator.duties import log_failure
+from fedcausal.coordinator.searches.signatures import complete_official_signatures
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.sites.dispatch import OFFLINE_TIMEOUT
 from fedcausal.coordinator.sites.service import SiteService
@@ -112,6 +113,9 @@ class Maintenance:
         elif due.timestamp() > entry.handled_until:
             search_id = _choose_search_id(self._store.state, name, due)
             await self._writer.commit(SubmitScheduledSearch(name, search_id, due.timestamp()))
+
+    async def complete_signatures(self) -> None:
+        await complete_official_signatures(self._writer)
 
     async def compact_state(self) -> None:
         for name in list(self._store.state.sites):

@@ -10,6 +10,21 @@ from fedcausal.protocol.roster import Roster, RosterSite
 
 
 async def record_signatures(writer: Writer, roster: Roster, proposed_key: BundleKey) -> None:
+    await _record_cohort_signatures(writer, roster)
+    if writer.store.state.bundle_key is None:
+        await writer.commit(RecordBundleKey(proposed_key))
+
+
+async def complete_official_signatures(writer: Writer) -> None:
+    """During an upgrade, a graph can rest on stored answers of a site that has not signed its cohorts yet."""
+    state = writer.store.state
+    official = next(state.iterate_official_searches(), None)
+    if state.bundle_key and official and official.status.roster_version:
+        roster = await writer.store.read_roster(official.status.roster_version)
+        await _record_cohort_signatures(writer, roster)
+
+
+async def _record_cohort_signatures(writer: Writer, roster: Roster) -> None:
     """A site's offer is replaced over time, so its signatures of the roster's cohorts are copied out."""
     signatures = {
         site.name: found
@@ -18,8 +33,6 @@ async def record_signatures(writer: Writer, roster: Roster, proposed_key: Bundle
     }
     if signatures:
         await writer.commit(RecordCohortSignatures(signatures))
-    if writer.store.state.bundle_key is None:
-        await writer.commit(RecordBundleKey(proposed_key))
 
 
 async def _find_new_signatures(store: Store, site: RosterSite, dictionary: Dictionary) -> dict[str, bytes]:
