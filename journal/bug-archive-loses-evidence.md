@@ -14,3 +14,5 @@ bundle, and takes `graph.json` from it. A search that cannot be moved is named a
 **Cost.** Each archived search is recomputed on the operator's machine. The graphs of a site that withholds its evidence stay in the cluster.
 
 **Tests.** `tests/coordinator/test_archive.py`.
+
+Two later tests, by a model, delayed the command's `DELETE` until the id had a new graph. The state machine's refusal of overtaken writes covers that: both scripts pass.

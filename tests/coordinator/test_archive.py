@@ -1,6 +1,7 @@
 import os
 import shutil
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -126,3 +127,13 @@ def test_parents_of_new_directories_are_synced(cluster, search_id, tmp_path, mon
     run_archive(cluster, tmp_path / "b/archive/2027")
     directories = [path for path in tmp_path.rglob("*") if path.is_dir()]
     assert [path for path in directories if path.stat().st_ino not in synced_inodes] == []
+
+
+@pytest.mark.xfail(strict=True, reason="the replicas cannot tell whether the caller of DELETE holds a copy")
+def test_archive_of_an_earlier_release_cannot_delete_withheld_answers(cluster, site, search_id, tmp_path):
+    """These are the requests of `cluster archive` up to release 0.3.0."""
+    site.send_offer(allows_evidence_bundles=False)
+    save_bundle(cluster, search_id, tmp_path)
+    with suppress(InputError):
+        api.DELETE_SEARCH.call(cluster.admin, search_id=search_id)
+    assert list_old_ids(cluster) == [search_id]

@@ -6,7 +6,8 @@ import pytest
 from fedcausal.evidence.explanation import PairExplainer
 from fedcausal.evidence.stability import assess_edges
 from fedcausal.protocol.dictionary import Variable, build_dictionary
-from fedcausal.protocol.settings import Knowledge, SearchSettings
+from fedcausal.protocol.graph_document import TestKey as Key
+from fedcausal.protocol.settings import Knowledge, SearchSettings, Thresholds
 from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.site.table import MemoryTable
 
@@ -63,3 +64,26 @@ def test_required_edge_needs_no_site():
     result = run_search(sites, knowledge=Knowledge(required=(("x00", "y00"),)))
     assert [entry.test.x for entry in assess_edges(result.graph, result.inspector)] == ["x01"]
     assert not PairExplainer(result.graph, result.inspector).explain_pair("x00", "y00").stability_sentences
+
+
+@pytest.mark.parametrize("min_effect", [0.002, 0.1])
+def test_weakest_test_is_the_unadjusted_one_where_paths_partly_cancel(min_effect):
+    generator, sites = np.random.default_rng(7), {}
+    for site in "ab":
+        age, dose_noise, outcome_noise = generator.normal(size=(3, 50_000))
+        dose = 0.7 * age + dose_noise
+        sites[site] = {"age": age, "dose": dose, "outcome": 0.3 * dose - 0.5 * age + outcome_noise}
+    result = run_search(sites, thresholds=Thresholds(min_effect=min_effect))
+    explainer = PairExplainer(result.graph, result.inspector)
+    for edge in result.graph.edges:
+        explanation = explainer.explain_pair(edge.source, edge.target)
+        dependent = [test.summary for test in explanation.tests if test.summary.verdict == "dependent"]
+        assert all(
+            edge.weakest_test.effect <= test.effect for test in dependent if test.key.method == "moment"
+        )
+        is_any_independent = any(test.summary.verdict == "independent" for test in explanation.tests)
+        assert not (is_any_independent and "None separated it" in " ".join(explanation.paragraphs))
+    explanation = explainer.explain_pair("age", "outcome")
+    titles = {test.title: test.summary.key for test in explanation.tests}
+    assert titles["Weakest test"] == Key("age", "outcome")
+    assert titles["Weakest adjusted test"].given == explanation.effects[0].given == ("dose",)

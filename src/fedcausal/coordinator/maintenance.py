@@ -114,10 +114,9 @@ class Maintenance:
             search_id = _choose_search_id(self._store.state, name, due)
             await self._writer.commit(SubmitScheduledSearch(name, search_id, due.timestamp()))
 
-    async def complete_signatures(self) -> None:
-        await complete_official_signatures(self._writer)
-
     async def compact_state(self) -> None:
+        with log_failure("complete_official_signatures"):
+            await complete_official_signatures(self._writer)
         for name in list(self._store.state.sites):
             with log_failure("merge_segments", site=name):
                 await self._services.ledgers.merge_segments(self._writer, name)

@@ -167,7 +167,9 @@ class _Verifier:
     def check_graph_copy(self, path: Path) -> Check:
         is_same = path.read_bytes() == self._bundle.read_member(layout.GRAPH_NAME)
         return build_check(
-            "copy", f"{path} is the bundle's graph", [] if is_same else [f"{path} is not the bundle's graph"]
+            "copy",
+            f"{path} is the bundle's graph",
+            [] if is_same else [f"{path} is not the bundle's graph; extract it again"],
         )
 
     def _check_origin(self, needs_signature: bool) -> tuple[Check, str]:

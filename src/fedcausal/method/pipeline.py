@@ -22,7 +22,7 @@ from fedcausal.method.search.engine import search_graph
 from fedcausal.method.search.result import ProgressCallback, SearchResult
 from fedcausal.method.verdicts import VerdictRule
 from fedcausal.protocol.answers import AnswerSource
-from fedcausal.protocol.graph_document import Edge, GraphDocument, TestSummary
+from fedcausal.protocol.graph_document import Edge, GraphDocument, TestKey, TestSummary
 from fedcausal.protocol.roster import ExcludedSite, Roster
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.protocol.tester import Correlations, TestBatch, Tester, TestOutcomes
@@ -125,14 +125,19 @@ def build_graph(
 def _attach_weakest_tests(
     result: SearchResult, inspector: Inspector, settings: SearchSettings
 ) -> tuple[Edge, ...]:
-    keys = [key for key in result.weakest_tests if key is not None]
+    keys = [item for key in result.weakest_tests if key is not None for item in (key, TestKey(key.x, key.y))]
     tests = dict(zip(keys, inspector.decide_tests(keys, settings.thresholds), strict=True))
     return tuple(
-        edge if key is None else _attach_test(edge, tests[key].summary)
+        edge if key is None else _attach_test(edge, tests[key].summary, tests[TestKey(key.x, key.y)].summary)
         for edge, key in zip(result.edges, result.weakest_tests, strict=True)
     )
 
 
-def _attach_test(edge: Edge, summary: TestSummary) -> Edge:
+def _attach_test(edge: Edge, summary: TestSummary, unadjusted: TestSummary) -> Edge:
+    """The search weighs adjusted tests only, but paths that partly cancel make the unadjusted one weaker."""
     flags = tuple(sorted({*edge.flags, *summary.flags}))
+    is_weaker = (unadjusted.effect_lower or 0) < (summary.effect_lower or 0)
+    is_weaker &= (unadjusted.effect or 0) < (summary.effect or 0)
+    if summary.verdict == "dependent" and unadjusted.verdict != "untestable" and is_weaker:
+        return msgspec.structs.replace(edge, weakest_test=unadjusted, adjusted_test=summary.key, flags=flags)
     return msgspec.structs.replace(edge, weakest_test=summary, flags=flags)
