@@ -144,3 +144,24 @@ def test_search_that_was_unfinished_in_the_backup_never_runs_again(deployment):
     api.DELETE_SEARCH.call(cluster.admin, search_id=search_id)
     with pytest.raises(InputError, match="in use before a restore"):
         api.SUBMIT_SEARCH.call(cluster.analyst, SearchSettings(), search_id=search_id)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="without a checkpoint elsewhere, nothing shows the lost entries",
+)
+def test_old_copy_of_the_ledger_is_not_trusted_after_a_restore(deployment, tmp_path):
+    site = deployment.site
+    site.stop()
+    shutil.copytree(site.directory.state_directory, tmp_path / "old")
+    deployment.write_backup()
+    site.start()
+    spent_rho = deployment.run_search()
+    site.stop()
+    deployment.restore_backup()
+    shutil.rmtree(site.directory.state_directory)
+    shutil.copytree(tmp_path / "old", site.directory.state_directory)
+    site.start()
+    wait_until(lambda: site.error or deployment.get_site_status().state != "unconfirmed")
+    assert site.error or site.get_spending().rho == spent_rho

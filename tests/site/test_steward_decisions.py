@@ -2,7 +2,11 @@
 
 import json
 import shutil
+from hashlib import blake2b
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 import typer
 from msgspec.structs import replace
@@ -10,6 +14,7 @@ from msgspec.structs import replace
 from fedcausal.privacy.ledger import read_entries
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.site import preview, snapshots
+from fedcausal.site.data.identifiers import write_identifier_hashes
 from fedcausal.site.data.source import open_source
 from fedcausal.site.enrolment import enrol_site, withdraw_site
 from fedcausal.site.replicated_ledger import read_checkpoint
@@ -241,3 +246,32 @@ def test_repeated_addition_replaces_its_damaged_copy(approved_site, coordinator,
     approved_site.start()
     _, addition = coordinator.wait_for_offer().cohorts
     assert len(coordinator.request_answers(SCREENING_QUERIES, addition.cohort_id)) == 3
+
+
+@pytest.mark.parametrize(
+    ("identifier", "earlier_spelling"), [(b"1e+05", "1e+05"), (b"\xffA\xfe7", "\ufffda\ufffd7")]
+)
+def test_patient_is_known_by_the_hash_of_an_earlier_release(
+    approved_site, tmp_path, identifier, earlier_spelling
+):
+    convert_to_format_1(approved_site)
+    directory = approved_site.directory
+    digest = blake2b(earlier_spelling.encode(), key=directory.read_keys().identifier_key, digest_size=8)
+    path = directory.get_cohort_path(directory.read_snapshot().cohorts[0]) / "identifiers.bin"
+    write_identifier_hashes(path, np.frombuffer(digest.digest(), "<u8"))
+    pq.write_table(pa.table({"mrn": [identifier], "age": [50.5]}), tmp_path / "export.parquet")
+    with pytest.raises(InputError, match="1 of the cohort's patients"):
+        run_command("snapshot", approved_site.path, tmp_path / "export.parquet", "--add")
+
+
+def test_addition_of_one_row_is_checked_for_codes_against_the_snapshot(approved_site, tmp_path):
+    export = write_export(tmp_path / "night.csv", 10_000, row_count=1, age=[999])
+    with pytest.raises(InputError, match="'age' has 999"):
+        run_command("snapshot", approved_site.path, export, "--add")
+
+
+def test_row_of_totals_is_not_frozen(site, tmp_path):
+    ages = np.arange(6000) % 70 + 20
+    export = write_export(tmp_path / "export.csv", age=np.append(ages[1:], ages[1:].sum()))
+    with pytest.raises(InputError, match="sum"):
+        run_command("snapshot", site.path, export)

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.protocol.dictionary import Dictionary
@@ -20,12 +21,14 @@ from fedcausal.site.data.identifiers import (
     Hashes,
     check_undeclared_identifiers,
     count_shared_identifiers,
+    hash_earlier_spellings,
     hash_identifiers,
     write_identifier_hashes,
 )
 from fedcausal.site.data.missing_codes import check_missing_codes
 from fedcausal.site.data.repeats import check_repeated_records
 from fedcausal.site.data.source import Source
+from fedcausal.site.data.totals import check_totals
 from fedcausal.site.directory import Approval, CohortEntry, SiteConfig, SiteDirectory, Snapshot
 from fedcausal.site.equal_cohorts import (
     IDENTIFIERS_FILE_NAME,
@@ -77,7 +80,7 @@ def take_snapshot(
         while True:
             config, snapshot = directory.read_config(), Snapshot(dictionary, (entry,))
             if not may_shrink:
-                snapshot = _keep_additions(directory, config, snapshot)
+                snapshot = _keep_additions(directory, table, config, snapshot)
                 if len(snapshot.cohorts) == 1:
                     _check_record_count(directory.open_cohort(entry), replaced)
             if (
@@ -116,13 +119,16 @@ def add_cohort(
             raise InputError(
                 "a refresh changed the dictionary while the export was opened; repeat the command"
             )
-        entry = _freeze_entry(directory, table, mapping_path)
+        earlier_records = _open_intact_cohorts(directory, snapshot.cohorts)
+        entry = _freeze_entry(directory, table, mapping_path, next(iter(earlier_records), None))
         cohorts = _mark_lost_additions(directory, snapshot.cohorts)
         # Adding the same records again changes nothing, so a nightly job can be repeated.
         if repeated := find_repeated_cohort(directory, entry, cohorts):
             if repeated.has_identifiers and not entry.has_identifiers and not repeated.is_lost:
                 return False
-            _check_shared_identifiers(directory, entry, [item for item in cohorts if item is not repeated])
+            _check_shared_identifiers(
+                directory, table, entry, [item for item in cohorts if item is not repeated]
+            )
             renewed = replace(
                 entry,
                 frozen_at=min(entry.frozen_at, repeated.frozen_at),
@@ -135,9 +141,8 @@ def add_cohort(
                 raise InputError(
                     f"a snapshot has at most {MAX_COHORT_COUNT - 1} additions; take a new snapshot"
                 )
-            _check_disjoint(directory, entry, cohorts, is_known_disjoint)
+            _check_disjoint(directory, table, entry, cohorts, is_known_disjoint)
             if not is_trial:
-                earlier_records = _open_intact_cohorts(directory, cohorts)
                 check_one_row_per_patient(table, directory.open_cohort(entry), earlier_records)
             cohorts = (*cohorts, entry)
         with directory.hold_lock("config"):
@@ -160,7 +165,12 @@ def commit_approval(
         return directory.swap_config(expected, config.apply_approval(approval))
 
 
-def check_frozen_records(directory: SiteDirectory, table: CohortTable, records: CohortTable) -> Hashes | None:
+def check_frozen_records(
+    directory: SiteDirectory,
+    table: CohortTable,
+    records: CohortTable,
+    earlier_records: CohortTable | None = None,
+) -> Hashes | None:
     """Validate `records`, the frozen copy of `table`, and return its identifier hashes if it has any."""
     hashes = None
     if isinstance(table, Source):
@@ -168,7 +178,8 @@ def check_frozen_records(directory: SiteDirectory, table: CohortTable, records: 
             hashes = hash_identifiers(table, directory.read_keys().identifier_key)
             if len(hashes) != records.row_count:
                 raise InputError("the export changed while it was being read; repeat the command")
-        check_missing_codes(table, records)
+        check_missing_codes(table, records, earlier_records)
+        check_totals(table, records)
     return hashes
 
 
@@ -191,11 +202,16 @@ def _require_ledger(directory: SiteDirectory) -> None:
         ) from error
 
 
-def _freeze_entry(directory: SiteDirectory, table: CohortTable, mapping_path: Path | None) -> CohortEntry:
+def _freeze_entry(
+    directory: SiteDirectory,
+    table: CohortTable,
+    mapping_path: Path | None,
+    earlier_records: CohortTable | None = None,
+) -> CohortEntry:
     name = secrets.token_hex(8)
     path = directory.cohorts_directory / name
     content_digest = freeze_cohort(table, path)
-    if (hashes := check_frozen_records(directory, table, open_cohort(path))) is not None:
+    if (hashes := check_frozen_records(directory, table, open_cohort(path), earlier_records)) is not None:
         write_identifier_hashes(path / IDENTIFIERS_FILE_NAME, hashes)
     return CohortEntry(
         name,
@@ -231,7 +247,9 @@ def _mark_lost_additions(directory: SiteDirectory, cohorts: Sequence[CohortEntry
     return cohorts[0], *(replace(cohort, is_lost=is_lost(cohort)) for cohort in cohorts[1:])
 
 
-def _keep_additions(directory: SiteDirectory, config: SiteConfig, snapshot: Snapshot) -> Snapshot:
+def _keep_additions(
+    directory: SiteDirectory, table: CohortTable, config: SiteConfig, snapshot: Snapshot
+) -> Snapshot:
     """Return `snapshot` with the additions of an earlier one, if its only cohort repeats that one's first.
 
     So a new dictionary, a new column or a recovery of cohorts/ removes no record and causes no charge.
@@ -244,12 +262,12 @@ def _keep_additions(directory: SiteDirectory, config: SiteConfig, snapshot: Snap
         # The frozen codes have the meaning that the earlier dictionary gave them.
         changed = set(earlier.dictionary.variables).difference(snapshot.dictionary.variables)
         tables = _open_intact_cohorts(directory, [entry, *additions])
-        if not {name for table in tables for name in table.variable_names}.isdisjoint(
+        if not {name for records in tables for name in records.variable_names}.isdisjoint(
             variable.name for variable in changed
         ):
             continue
         if first.key_fingerprint in ("", entry.key_fingerprint):
-            _check_shared_identifiers(directory, entry, additions)
+            _check_shared_identifiers(directory, table, entry, additions)
             return replace(snapshot, cohorts=(entry, *additions))
     return snapshot
 
@@ -282,11 +300,14 @@ def _check_record_count(records: CohortTable, replaced: Sequence[CohortTable]) -
 
 
 def _check_shared_identifiers(
-    directory: SiteDirectory, entry: CohortEntry, others: Sequence[CohortEntry]
+    directory: SiteDirectory, table: CohortTable, entry: CohortEntry, others: Sequence[CohortEntry]
 ) -> None:
     comparable = [other for other in others if can_compare_identifiers(entry, other) and not other.is_lost]
     if comparable:
         hashes = read_hashes(directory, entry)
+        # Only a cohort of format 1 has identifiers and no `export_path`.
+        if isinstance(table, Source) and any(other.export_path is None for other in comparable):
+            hashes = np.union1d(hashes, hash_earlier_spellings(table, directory.read_keys().identifier_key))
         counts = (count_shared_identifiers(hashes, read_hashes(directory, other)) for other in comparable)
         if shared_count := sum(counts):
             raise InputError(
@@ -296,7 +317,11 @@ def _check_shared_identifiers(
 
 
 def _check_disjoint(
-    directory: SiteDirectory, entry: CohortEntry, others: Sequence[CohortEntry], is_known_disjoint: bool
+    directory: SiteDirectory,
+    table: CohortTable,
+    entry: CohortEntry,
+    others: Sequence[CohortEntry],
+    is_known_disjoint: bool,
 ) -> None:
     if lost := [other for other in others if other.is_lost]:
         raise InputError(
@@ -304,7 +329,7 @@ def _check_disjoint(
             f"lost, such as that of {lost[0].export_path or time.ctime(lost[0].frozen_at)}; add those again "
             "first, or take a new snapshot with --replace"
         )
-    _check_shared_identifiers(directory, entry, others)
+    _check_shared_identifiers(directory, table, entry, others)
     if is_known_disjoint:
         return
     if not all(cohort.has_identifiers for cohort in (entry, *others)):

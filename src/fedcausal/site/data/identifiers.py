@@ -9,7 +9,7 @@ import re
 import struct
 import uuid
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from decimal import Decimal
 from pathlib import Path
@@ -49,6 +49,25 @@ def hash_identifiers(source: Source, key: bytes) -> Hashes:
     return _hash_distinct_values(source, columns, key, is_declared=True)
 
 
+def hash_earlier_spellings(source: Source, key: bytes) -> Hashes:
+    """Return the sorted hashes that releases up to 0.3.0 gave these identifiers. Their cohorts hold those.
+
+    They did not expand exponents, and 0.1.0 read all bytes as text.
+    """
+    normalizers = (
+        lambda values: _fold_texts(_convert_to_text(values)),
+        lambda values: _fold_texts(pa.array(map(format_value, list_values(values)), pa.string())),
+    )
+    batches = (
+        batch
+        for part in source.parts
+        if part.identifier_column is not None
+        for normalize in normalizers
+        for _, batch in _iterate_hashes(source, part, part.identifier_column, key, False, normalize)
+    )
+    return np.unique(np.concatenate([np.empty(0, np.uint64), *batches]))
+
+
 def check_undeclared_identifiers(source: Source) -> None:
     """Raise DataError if a column is named like a patient identifier and repeats a value."""
     columns: dict[str, list[tuple[MatchedPart, int]]] = {}
@@ -66,7 +85,9 @@ def _hash_distinct_values(
 ) -> Hashes:
     def iterate_batches() -> Iterator[tuple[MatchedPart, int, NDArray[np.intp], Hashes]]:
         for matched, column in columns:
-            for row_indices, batch in _iterate_hashes(source, matched, column, key, is_declared):
+            for row_indices, batch in _iterate_hashes(
+                source, matched, column, key, is_declared, _normalize_identifiers
+            ):
                 yield matched, column, row_indices, batch
 
     hashes = np.concatenate([np.empty(0, np.uint64), *(batch for *_, batch in iterate_batches())])
@@ -89,7 +110,12 @@ def _hash_distinct_values(
 
 
 def _iterate_hashes(
-    source: Source, matched: MatchedPart, column: int, key: bytes, is_required: bool
+    source: Source,
+    matched: MatchedPart,
+    column: int,
+    key: bytes,
+    is_required: bool,
+    normalize: Callable[[pa.Array], pa.Array],
 ) -> Iterator[tuple[NDArray[np.intp], Hashes]]:
     """Yield the row indices and hashes of the records that have an identifier, for each range of rows."""
     keyed_hash = hashlib.blake2b(key=key, digest_size=8)
@@ -101,7 +127,7 @@ def _iterate_hashes(
 
     for rows in matched.iterate_row_ranges(sorted({column, *matched.variable_columns.values()})):
         row_indices = np.flatnonzero(~source.find_empty_rows([(matched, rows)]))
-        texts = _normalize_identifiers(matched.read_arrays(rows, [column])[0]).take(row_indices)
+        texts = normalize(matched.read_arrays(rows, [column])[0]).take(row_indices)
         is_missing = pc.is_in(texts, pa.array(MISSING_SPELLINGS)).to_numpy(zero_copy_only=False)
         if is_required and is_missing.any():
             location = matched.describe_cell(rows.start + int(row_indices[is_missing][0]), column)
@@ -114,13 +140,18 @@ def _iterate_hashes(
 
 def _normalize_identifiers(values: pa.Array) -> pa.Array:
     """Return the same text for an identifier however an export spells or stores it; null becomes ""."""
-    texts = pc.utf8_lower(pc.utf8_trim(pc.utf8_trim_whitespace(_convert_to_text(values)), '" \t'))
+    texts = _fold_texts(_convert_to_text(values))
+    # R writes 100000 as 1e+05.
+    if pc.any(pc.match_substring(texts, "e+")).as_py():
+        return pa.array(map(_expand_exponent, texts.to_pylist()), pa.string())
+    return texts
+
+
+def _fold_texts(texts: pa.Array) -> pa.Array:
+    texts = pc.utf8_lower(pc.utf8_trim(pc.utf8_trim_whitespace(texts), '" \t'))
     # A spreadsheet or a numeric column drops leading zeros and may add ".0".
     if pc.any(pc.match_substring(texts, ".0")).as_py():
         texts = pc.replace_substring_regex(texts, r"^([0-9]+)\.0+$", r"\1")
-    # R writes 100000 as 1e+05.
-    if pc.any(pc.match_substring(texts, "e+")).as_py():
-        texts = pa.array(map(_expand_exponent, texts.to_pylist()), pa.string())
     return pc.if_else(pc.ascii_is_decimal(texts), pc.ascii_lpad(pc.ascii_ltrim(texts, "0"), 1, "0"), texts)
 
 
