@@ -13,8 +13,11 @@ it stands for the higher degrees in the bound. An edge is withdrawn if a sparse 
 **Cost.** True edges between two effects of a season are `unresolved`: 3.5 a registry.
 
 **Attempts that failed.** A larger tail weight for irregular variables left 12 of 21 false edges of the pandemic, whose sets lacked the variable, and all 21 of the season.
+Withdrawing only the edges left wrong marks among the effects, and regressions separated the season from them. Both are now withheld too.
+For the shared interaction, regressions given the common causes first, with doubt for other edges at refuted ends, still left 8 of 11 false edges. Doubting all
+edges between their children would hit every pair that age and sex cause.
 
 **Open.** A strong interaction that many variables share (K8), and a cause that is missing by its own value (K10), still give false edges where 16 regressions do not reach.
-In the first case the regressions' sets are filled with siblings, so they refute no edge. Both have tests in `tests/accuracy/test_known_errors.py`.
+Both have tests in `tests/accuracy/test_known_errors.py`.
 
 **Tests.** `tests/accuracy/test_clinical_shapes.py`.

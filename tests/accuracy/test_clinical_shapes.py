@@ -208,6 +208,19 @@ def test_confounder_that_polynomials_cannot_represent_gives_no_false_claim(shape
     assert list_false_claims(case, search_case(case, (1_000_000,)).graph) == {}
 
 
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_ordinal_confounder_with_irregular_levels_gives_no_false_claim(seed):
+    def generate_columns(rng, row_count, site_index):
+        shares, effects = 1 / np.arange(2, 32), np.random.default_rng(30).normal(size=(8, 30))
+        z = rng.choice(30, row_count, p=shares / shares.sum())
+        return {"z": z} | {
+            name: add_noise(rng, 0.7 * (effects[7 - i] + effects[0])[z]) for i, name in enumerate(EFFECTS)
+        }
+
+    case = Case(generate_columns, " ".join(f"z>{name}" for name in EFFECTS), {"z": ("ordinal", 30)})
+    assert list_false_claims(case, search_case(case, (500_000,), seed).graph) == {}
+
+
 @pytest.mark.parametrize("seed", range(1, 5))
 def test_edge_that_a_substudy_could_separate_is_not_adjacent(seed):
     def generate_columns(rng, row_count, site_index):

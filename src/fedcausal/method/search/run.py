@@ -120,10 +120,12 @@ def finish_graph(draft: Draft, rivals: Sequence[Draft] | None = None) -> Steps[R
         )
         facts = facts.select_rows(skeleton.is_separated[facts.triples[:, 0], facts.triples[:, 2]])
         doubts, (x, middle, y) = skeleton.doubts + skeleton.doubts.T, facts.triples.T
-        # The middle of a triple may only stand in for the variable that the end depends on.
-        facts = facts.select_rows(
-            (doubts[x, middle] != Doubt.SUBSTITUTE) & (doubts[middle, y] != Doubt.SUBSTITUTE)
-        )
+        # The middle of a triple may only stand in for a variable, or a shape, that the ends depend on.
+        legs, is_irregular = np.array([doubts[x, middle], doubts[middle, y]]), skeleton.problem.is_irregular
+        is_affected = is_irregular | np.diag(is_irregular.any(axis=1))
+        is_affected = is_affected[is_affected.any(axis=1)]
+        is_proxy = (is_affected[:, x] & is_affected[:, middle] & is_affected[:, y]).any(axis=0)
+        facts = facts.select_rows(~is_proxy & (legs != Doubt.SUBSTITUTE).all(axis=0))
         is_certain &= doubts == Doubt.NONE
     return Run(
         skeleton, (yield from complete_orientation(skeleton, facts, is_certain)), obstacles, is_certain

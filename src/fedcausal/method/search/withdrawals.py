@@ -39,6 +39,7 @@ from fedcausal.method.search.skeleton import (
     Steps,
     create_outcomes,
     list_pairs,
+    order_pairs,
     request_tests,
 )
 from fedcausal.protocol.tester import Method, TestOutcomes, Verdict, create_batch
@@ -254,6 +255,16 @@ def _check_irregular_causes(skeleton: Skeleton) -> None:
         is_affected = skeleton.problem.is_irregular[variable]
         x, y = list_pairs(skeleton.is_edge & np.outer(is_affected, is_affected))
         skeleton.add_doubts(x, y, Doubt.IRREGULAR, variable)
+        # Its other effects show more of its shape than its polynomials do, so they can stand in for it.
+        y = np.flatnonzero(is_affected & skeleton.is_separated[variable])
+        x = np.full_like(y, variable)
+        sets, outcomes = skeleton.weakest.get_tests(x, y)
+        rows = (sets & pack_words(is_affected[None])).any(axis=1) & (outcomes.effect > 2 * outcomes.error)
+        # A regression has no polynomials of its ends.
+        rows |= (
+            skeleton.weakest.methods[order_pairs(x, y)] == Method.ROW_LEVEL
+        ) & ~skeleton.problem.is_discrete[x]
+        skeleton.add_doubts(x[rows], y[rows], Doubt.BOUND)
 
 
 def _check_undeclared_subgroups(skeleton: Skeleton) -> None:
