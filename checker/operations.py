@@ -14,7 +14,7 @@ from checker.plan import RunDirectory
 from fedcausal.coordinator.operations import create_joining_replica
 from fedcausal.coordinator.state.machine import decode_state
 from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection
+from fedcausal.protocol.connection import Connection, read_credential
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.site.data.source import open_source
 from fedcausal.site.snapshots import add_cohort
@@ -58,6 +58,15 @@ def restore_backup(directory: RunDirectory) -> None:
     options = ["--output", restored_directory, *_list_replica_options(directory)]
     run_command(directory, "cluster", "restore", directory.path / "backup", directory.path, *options)
     (restored_directory / "replicas").rename(directory.path / "replicas")
+
+
+def reinstate_identities(directory: RunDirectory) -> None:
+    """After a restore. The profile changes no token after its backup."""
+    credential = read_credential(directory.path / "restored" / "credentials" / "restore-admin.json")
+    with closing(Connection(credential, _REPLACEMENT_TIMEOUT)) as connection:
+        for identity in api.LIST_IDENTITIES.call(connection):
+            if identity.is_suspended:
+                api.REINSTATE_IDENTITY.call(connection, name=identity.name)
 
 
 def _list_replica_options(directory: RunDirectory) -> list[str]:

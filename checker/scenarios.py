@@ -172,6 +172,7 @@ class Scenarios:
             self._recorder.record_event(Condition("rolled_back", "", backup_time, time.time()))
             for name in supervisor.members:
                 supervisor.nodes[name].start()
+            operations.reinstate_identities(directory)
 
         workload = self._restart_workload(replace_cluster)
         self._wait_for_health()

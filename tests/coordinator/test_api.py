@@ -160,17 +160,23 @@ def test_tests_are_read_by_key_and_decided_once(cluster, published):
         call(api.FIND_TESTS, api.TestRequest((TestKey("absent", NAMES[0]),)))
 
 
-def test_leader_needs_a_quorum_only_to_report_a_test_as_undecided(cluster, published, monkeypatch):
+def test_leader_reads_no_test_without_a_quorum(cluster, published, monkeypatch):
+    """A deposed leader would otherwise accept a token that its successor has revoked."""
+
     async def fail_barrier(timeout):
         raise UnavailableError("no quorum")
 
     graph, connection = published[1], cluster.connect_to("replica-1")
     decided_key, undecided_key = graph.edges[0].weakest_test.key, TestKey(NAMES[0], NAMES[2], NAMES[3:])
-    monkeypatch.setattr(cluster.nodes["replica-1"].store.log, "read_barrier", fail_barrier)
     request = api.TestRequest((decided_key,))
     [test] = api.FIND_TESTS.call(connection, request, roster_version=graph.roster_version)
     assert test.summary == graph.edges[0].weakest_test
-    for keys, version in (((decided_key, undecided_key), graph.roster_version), ((decided_key,), "unknown")):
+    monkeypatch.setattr(cluster.nodes["replica-1"].store.log, "read_barrier", fail_barrier)
+    for keys, version in (
+        ((decided_key,), graph.roster_version),
+        ((decided_key, undecided_key), graph.roster_version),
+        ((decided_key,), "unknown"),
+    ):
         with pytest.raises(UnavailableError, match="no quorum"):
             api.FIND_TESTS.call(connection, api.TestRequest(keys), roster_version=version)
     monkeypatch.undo()

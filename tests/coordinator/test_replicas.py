@@ -139,7 +139,8 @@ def test_graph_is_readable_without_a_quorum_and_after_a_restore(cluster, site, t
     run_command(cluster, *restore_arguments)
     for replica_id in cluster.layout.replica_urls:
         cluster.start_replica(replica_id, tmp_path / "restored")
-    assert list_tests(cluster.analyst, graph.roster_version) == tests
+    credential_path = tmp_path / "restored" / "credentials" / "restore-admin.json"
+    run_command(cluster, "reinstate", "admin", "analyst", site.name, "--credential", credential_path)
     assert api.GET_SITE_LEDGER.call(cluster.analyst, name=site.name) == replace(
         ledger, may_be_incomplete=True
     )
@@ -147,6 +148,7 @@ def test_graph_is_readable_without_a_quorum_and_after_a_restore(cluster, site, t
     [excluded] = cluster.wait_for_state(search_id, "paused").excluded_sites
     assert excluded.reason == "unconfirmed"
     site.send_offer()
+    assert list_tests(cluster.analyst, graph.roster_version) == tests
     assert cluster.wait_for_graph(search_id).edges == graph.edges
     assert cluster.wait_for_graph(cluster.submit_search()) == graph
 

@@ -6,7 +6,7 @@ from contextlib import closing
 from fedcausal.coordinator import setup
 from fedcausal.coordinator.storage.backup import restore_backup, write_backup
 from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection
+from fedcausal.protocol.connection import Connection, read_credential
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.simulation.local_cluster import create_local_cluster
 from fedcausal.simulation.local_study import open_study
@@ -44,6 +44,11 @@ def test_search_after_a_restore_gives_the_same_graph_without_a_new_charge(tmp_pa
             shutil.rmtree(replica.directory)
             shutil.move(layout.replica_directories[replica.name], replica.directory)
             replica.start()
+            with closing(
+                Connection(read_credential(layout.get_credential_path("restore-admin")), TIMEOUT)
+            ) as admin:
+                for name in ("admin", *cluster.sites):
+                    api.REINSTATE_IDENTITY.call(admin, name=name)
             assert run_search(connection) == expected
         finally:
             for node in cluster.nodes:

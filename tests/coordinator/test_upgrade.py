@@ -1,5 +1,7 @@
 """Replicas and sites of two releases."""
 
+import contextlib
+
 import msgspec
 import pytest
 
@@ -11,7 +13,9 @@ from fedcausal.protocol import api
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
 from fedcausal.protocol.settings import SearchSettings
-from tests.coordinator.harness import Cluster, wait_until
+from fedcausal.replication.peers import PeerMonitor
+from fedcausal.simulation.local_cluster import reserve_port
+from tests.coordinator.harness import HOST, Cluster, wait_until
 from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
 from tests.coordinator.test_roster_life_cycle import SITE_TIMEOUT, check_graph, start_sites
 
@@ -32,26 +36,34 @@ def test_site_of_another_release_is_named_and_never_charged(cluster, sites):
 
 @pytest.mark.parametrize("earlier_version", READABLE_FORMAT_VERSIONS[:-1])
 def test_leader_writes_the_earlier_format_until_no_replica_needs_it(tmp_path, monkeypatch, earlier_version):
-    outdated_urls, entry_versions = set(), []
-    fetch_version, apply_entry = upgrade.ClusterUpgrade._fetch_version, machine.CoordinatorStateMachine.apply
+    outdated_ids, entry_versions = set(), []
+    receive_presence, apply_entry = PeerMonitor.receive_presence, machine.CoordinatorStateMachine.apply
 
     def encode_earlier_state(state):
         SubmitSearch("unfinished", SearchSettings(), "analyst").apply(state)
         return machine.encode_state(msgspec.structs.replace(state, format_version=earlier_version))
 
-    async def report_version(self, url):
-        return earlier_version if url in outdated_urls else await fetch_version(self, url)
+    def receive_earlier_presence(self, peer_id, presence):
+        """An earlier release sends no version."""
+        is_outdated = peer_id in outdated_ids
+        receive_presence(
+            self,
+            peer_id,
+            msgspec.structs.replace(presence, state_format_version=0) if is_outdated else presence,
+        )
 
     def record_entry(self, slot, payload):
-        entry_versions.append(msgspec.msgpack.decode(payload)[0])
+        # The module's shared cluster applies entries too.
+        if "unfinished" in self.state.searches:
+            entry_versions.append(msgspec.msgpack.decode(payload)[0])
         return apply_entry(self, slot, payload)
 
     monkeypatch.setattr(setup, "encode_state", encode_earlier_state)
-    monkeypatch.setattr(upgrade.ClusterUpgrade, "_fetch_version", report_version)
+    monkeypatch.setattr(PeerMonitor, "receive_presence", receive_earlier_presence)
     monkeypatch.setattr(upgrade, "OFFLINE_TIMEOUT", 0)
     monkeypatch.setattr(machine.CoordinatorStateMachine, "apply", record_entry)
     cluster = Cluster(tmp_path, DICTIONARY, replica_count=3)
-    outdated_urls.update(cluster.layout.replica_urls.values())
+    outdated_ids.update(cluster.layout.replica_urls)
     with cluster:
         site = ScriptedSite(cluster.invite("site"), create_table(0)).start()
         wait_until(lambda: "on an earlier release: replica-" in cluster.get_status("unfinished").pause_reason)
@@ -62,7 +74,7 @@ def test_leader_writes_the_earlier_format_until_no_replica_needs_it(tmp_path, mo
         assert set(entry_versions) == {earlier_version}
         assert not site.charge_counts
         site.choose_action = lambda batch: "compute"
-        outdated_urls.clear()
+        outdated_ids.clear()
         wait_until(lambda: "waiting for the sites" in cluster.get_status("unfinished").pause_reason)
         assert entry_versions[-1] == STATE_FORMAT_VERSION
         site.choose_action = lambda batch: "answer"
@@ -82,3 +94,20 @@ def test_command_has_the_same_effect_before_and_after_the_upgrade_from_format_2(
         SetSchedule("nightly", api.Schedule("02:00", other_settings), "analyst", True).apply(state)
     assert msgspec.structs.replace(states[0], format_version=3) == states[1]
     assert [item.settings for item in states[1].official_settings] == [SearchSettings(), other_settings]
+
+
+def test_upgrade_completes_when_the_replicas_reach_only_each_others_peer_port(tmp_path, monkeypatch):
+    def encode_earlier_state(state):
+        closed_urls = dict.fromkeys(state.replica_urls, f"https://{HOST}:{closed_port}")
+        earlier = msgspec.structs.replace(
+            state, format_version=STATE_FORMAT_VERSION - 1, replica_urls=closed_urls
+        )
+        return machine.encode_state(earlier)
+
+    monkeypatch.setattr(setup, "encode_state", encode_earlier_state)
+    monkeypatch.setattr(upgrade, "OFFLINE_TIMEOUT", 0)
+    with contextlib.ExitStack() as stack:
+        closed_port = reserve_port(stack)
+        with Cluster(tmp_path, DICTIONARY, replica_count=3) as cluster:
+            wait_until(lambda: not api.GET_CLUSTER.call(cluster.admin).is_degraded, timeout=60)
+            wait_until(lambda: all(node.store.state.is_upgraded for node in cluster.nodes.values()))

@@ -99,10 +99,10 @@ def test_deployment_from_operator_to_regulator(tmp_path):
             replicas[number].terminate()
             replicas[number].wait()
 
-        def start_replicas(*numbers):
+        def start_replicas(*numbers, directory="cluster"):
             for number in numbers:
                 replicas[number] = operator.start_service(
-                    f"fedcausal coordinator serve cluster/replicas/replica-{number} --threads 2"
+                    f"fedcausal coordinator serve {directory}/replicas/replica-{number} --threads 2"
                 )
 
         def start_cluster():
@@ -121,6 +121,8 @@ def test_deployment_from_operator_to_regulator(tmp_path):
             "fedcausal cluster status": use_cluster,
             "# Copy cluster/replicas/replica-4": lambda: start_replicas(4),
             "# Stop replica-2": lambda: stop_replica(2),
+            "# Stop every replica": lambda: [stop_replica(number) for number in replicas],
+            "# Deploy the restored": lambda: start_replicas(1, 2, 3, directory="restored"),
         }
         operator.run_page("docs/operators.md", actions)
     assert len(list((tmp_path / "restored" / "replicas").iterdir())) == 3

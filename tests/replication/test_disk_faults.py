@@ -191,3 +191,18 @@ async def test_data_directory_in_use_or_of_another_replica_is_refused(tmp_path):
         cluster.replace_disk("a", tmp_path / "b")
         with pytest.raises(StorageError, match="belongs to replica 'b'"):
             await cluster.start_replica("a")
+
+
+@run_async
+async def test_failed_download_is_forgotten_once_the_disk_takes_writes_again(tmp_path, monkeypatch):
+    def fail_write(path, content):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    async with run_cluster(tmp_path) as cluster:
+        leader = await cluster.wait_for_leader()
+        with monkeypatch.context() as patch:
+            patch.setattr(segments, "write_atomically", fail_write)
+            # A download from before this replica led, of a segment that no chosen entry refers to.
+            await leader._driver.transfer._store_download(compute_digest(b"content"), b"content")
+            assert "cannot store segments" in leader.get_status().detail
+        await cluster.wait_until_healthy()

@@ -118,14 +118,26 @@ async def test_leader_with_a_slow_link_is_replaced_and_named_until_it_recovers(t
     async with run_linked_cluster(tmp_path) as (cluster, links):
         leader_id, *follower_ids = await cluster.wait_until_healthy()
         for follower_id in follower_ids:
-            links[leader_id, follower_id].bytes_per_second = 100_000
-        # The slow link would take 80 s.
+            links[leader_id, follower_id].bytes_per_second = 50_000
+        # The slow link would take 160 s.
         await append_with_retry(cluster, random.Random(1).randbytes(8 << 20))
         assert cluster.find_leader_id() != leader_id
         await wait_for_report(cluster, follower_ids[0], leader_id, f"the link from {leader_id} to")
         for link in links.values():
             link.bytes_per_second = None
         await cluster.wait_until_healthy()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="replicas measure a link only when traffic fills it"
+)
+@run_async
+async def test_idle_link_of_low_throughput_is_named(tmp_path):
+    async with run_linked_cluster(tmp_path) as (cluster, links):
+        leader_id, slow_id, _ = await cluster.wait_until_healthy()
+        for pair, link in links.items():
+            link.bytes_per_second = 125_000 if slow_id in pair else None
+        await wait_until(lambda: slow_id in cluster.replicas[leader_id].get_status().slow_members, timeout=5)
 
 
 @run_async

@@ -35,21 +35,27 @@ def check_lost_quorum(app, other_replicas):
     page.reload()
     expect(page.locator("header .badge")).to_have_text("possibly not the latest")
     app.open_tab("searches")
-    expect(page.locator("tbody tr")).to_have_count(2)
+    expect(page.locator("tbody tr")).to_have_count(1)
     expect(page.locator("main")).to_contain_text("may be out of date")
     result = run_command("search", "list", "--credential", app.cluster.get_credential_path())
-    assert "strict" in result.stdout and "may be out of date" in result.stderr
-    app.open_tab("changes")
-    expect(page.locator("main")).to_contain_text("min_effect")
+    assert (
+        "first" in result.stdout and "strict" not in result.stdout and "may be out of date" in result.stderr
+    )
     app.open_tab("graph")
     show_pair(page, "age", "sex")
+    expect(page.get_by_role("alert")).to_contain_text("quorum")
+    for replica in other_replicas:
+        replica.start()
     expect(page.locator(".panel .evidence")).to_be_visible()
+    app.open_tab("changes")
+    expect(page.locator("main")).to_contain_text("min_effect")
 
 
-def check_total_outage(app, serving_replica):
+def check_total_outage(app):
     page, menu = app.page, app.page.get_by_label("Published graph")
     app.open_tab("graph")
-    serving_replica.kill()
+    for replica in app.cluster.replicas.values():
+        replica.kill()
     expect(page.locator(".banners")).to_contain_text("No replica responds")
     expect(page.locator(".banners a")).to_have_count(3)
     menu.select_option("strict")
@@ -76,4 +82,4 @@ def test_page_outlasts_its_replica_and_the_quorum(tmp_path):
         check_failover(app, serving_replica.pause, serving_replica.resume)
         check_failover(app, serving_replica.kill, serving_replica.start)
         check_lost_quorum(app, other_replicas)
-        check_total_outage(app, serving_replica)
+        check_total_outage(app)

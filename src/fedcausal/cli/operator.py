@@ -109,8 +109,6 @@ def status_command(credential: AdminCredential, as_json: JsonOption = False) -> 
         )
         for fault in report.worker_faults:
             print_line(fault)
-        for replica_id in report.silent_ids:
-            print_line(f"{replica_id} is unreachable from this machine")
         states = {
             member.replica_id: "reachable" if member.is_reachable else "unreachable"
             for member in status.members
@@ -145,7 +143,14 @@ def identities_command(credential: AdminCredential, as_json: JsonOption = False)
     if as_json:
         print_json(identities)
     else:
-        rows = [(item.name, item.role, "revoked" if item.is_revoked else "valid") for item in identities]
+        rows = [
+            (
+                item.name,
+                item.role,
+                "revoked" if item.is_revoked else "suspended" if item.is_suspended else "valid",
+            )
+            for item in identities
+        ]
         print_table(["Name", "Role", "Token"], rows)
 
 
@@ -179,6 +184,22 @@ def revoke_command(name: IdentityName, credential: AdminCredential) -> None:
 
     api.REVOKE_IDENTITY.call(_connect(credential), name=name)
     print_line(f"Revoked {name}.")
+
+
+@cluster_app.command("reinstate")
+def reinstate_command(
+    names: Annotated[
+        list[str], typer.Argument(help="Identities whose token has not changed since the backup.")
+    ],
+    credential: AdminCredential,
+) -> None:
+    """Accept tokens again that a restore suspended."""
+    from fedcausal.protocol import api
+
+    connection = _connect(credential)
+    for name in names:
+        api.REINSTATE_IDENTITY.call(connection, name=name)
+        print_line(f"Reinstated {name}.")
 
 
 @cluster_app.command("set-dictionary")
@@ -313,16 +334,19 @@ def restore_command(
     output: Annotated[Path, typer.Option("--output", "-o", help="The new cluster directory.")],
     replicas: ReplicaAddresses,
 ) -> None:
-    """Write new replica directories from a backup, after every replica was lost."""
+    """Write new replica directories from a backup. Every replica must be stopped or lost."""
     from fedcausal.coordinator.operations import parse_replica_address
     from fedcausal.coordinator.setup import read_authority
-    from fedcausal.coordinator.storage.backup import restore_backup
+    from fedcausal.coordinator.storage.backup import RESTORE_ADMIN_NAME, restore_backup
 
     addresses = [parse_replica_address(text) for text in replicas]
     layout = restore_backup(backup_directory, read_authority(directory), addresses, output)
     rows = [(path, layout.replica_urls[name]) for name, path in layout.replica_directories.items()]
     print_table(["Replica directory", "URL"], rows)
-    print_line("Start every replica. Then repeat each revocation and rotation that came after the backup.")
+    print_line(
+        f"Start every replica. Only {layout.get_credential_path(RESTORE_ADMIN_NAME)} works at first. "
+        "With it, `cluster reinstate` each identity whose token was not revoked or rotated after the backup."
+    )
     print_line("A site takes part again once it has connected. Searches that were unfinished have failed.")
 
 

@@ -35,8 +35,6 @@ class ClusterReport:
     # The leader's view, which is the most complete, or else that of any replica.
     status: api.ClusterStatus
     worker_faults: list[str]
-    # Members that their peers reach, but this machine does not.
-    silent_ids: list[str]
     # Lists the fastest replica first.
     credential: Credential
 
@@ -52,7 +50,7 @@ class _Inspection:
 
     url: str
     status: api.ClusterStatus | None = None
-    # None if the replica's release has no probe, or the probe failed.
+    # None if the replica's release has no probe, or the replica did not answer.
     probe_seconds: float | None = INSPECTION_TIMEOUT
 
     def run_requests(self, credential: Credential) -> None:
@@ -64,8 +62,11 @@ class _Inspection:
                 seconds = _time_probe(connection)
                 # One slow download can be a pause of the replica's process.
                 self.probe_seconds = _time_probe(connection) if seconds > SLOW_PROBE_SECONDS else seconds
-            except (UnavailableError, NotFoundError, AuthorizationError):
+            except (NotFoundError, AuthorizationError):
                 self.probe_seconds = None
+            except UnavailableError:
+                # A download that fails after the status has arrived counts as slow.
+                self.probe_seconds = INSPECTION_TIMEOUT if self.status else None
 
 
 def inspect_cluster(credential: Credential) -> ClusterReport:
@@ -84,9 +85,8 @@ def inspect_cluster(credential: Credential) -> ClusterReport:
     seconds = {name: item.probe_seconds for name, item in inspections.items() if item.probe_seconds}
     fastest_urls = [inspections[name].url for name in sorted(seconds, key=seconds.__getitem__)]
     return ClusterReport(
-        _add_slow_links(status, list_slow_replicas(seconds)),
+        _add_link_faults(status, list_slow_replicas(seconds), sorted(inspections.keys() - statuses.keys())),
         [f"{name}: {fault}" for name, item in sorted(statuses.items()) for fault in item.worker_faults],
-        sorted(inspections.keys() - statuses.keys()),
         replace(credential, urls=tuple(dict.fromkeys([*fastest_urls, *credential.urls]))),
     )
 
@@ -113,14 +113,18 @@ def list_slow_replicas(probe_seconds: Mapping[str, float]) -> list[str]:
     return sorted(filter(is_slow, probe_seconds))
 
 
-def _add_slow_links(status: api.ClusterStatus, replica_ids: Sequence[str]) -> api.ClusterStatus:
+def _add_link_faults(
+    status: api.ClusterStatus, slow_ids: Sequence[str], silent_ids: Sequence[str]
+) -> api.ClusterStatus:
+    """`silent_ids` are the members that their peers reach, but this machine does not."""
     limit = f"{PROBE_BYTES / 1000:g} kB take over {SLOW_PROBE_SECONDS:g} s"
-    details = [f"the link from {name} to this machine is slow ({limit})" for name in replica_ids]
+    details = [f"the link from {name} to this machine is slow ({limit})" for name in slow_ids]
+    details += [f"{name} is unreachable from this machine" for name in silent_ids]
     return replace(
         status,
-        is_degraded=status.is_degraded or bool(replica_ids),
+        is_degraded=status.is_degraded or bool(details),
         detail="; ".join(filter(None, [status.detail, *details])),
-        slow_replicas=tuple(sorted({*status.slow_replicas, *replica_ids})),
+        slow_replicas=tuple(sorted({*status.slow_replicas, *slow_ids})),
     )
 
 

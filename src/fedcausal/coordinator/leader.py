@@ -3,8 +3,6 @@
 import asyncio
 import logging
 
-import httpx
-
 from fedcausal.coordinator.duties import DUTY_INTERVAL, repeat_duty
 from fedcausal.coordinator.maintenance import Maintenance
 from fedcausal.coordinator.searches.run import SearchRun
@@ -24,11 +22,9 @@ _COMPUTE_SLOT_COUNTS = {"official": 2, "exploratory": 4}
 
 
 class Leader:
-    def __init__(
-        self, services: Services, term: int, quota: StorageQuota, peer_client: httpx.AsyncClient
-    ) -> None:
+    def __init__(self, services: Services, term: int, quota: StorageQuota) -> None:
         self.writer = Writer(services.store, term)
-        self.upgrade = ClusterUpgrade(self.writer, peer_client)
+        self.upgrade = ClusterUpgrade(self.writer)
         self.site_service = SiteService(self.writer, services.ledgers, services.answer_index, quota)
         self._services = services
         self._compute_slots = {kind: ComputeSlots(count) for kind, count in _COMPUTE_SLOT_COUNTS.items()}

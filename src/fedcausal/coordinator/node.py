@@ -41,7 +41,9 @@ class Node:
         self.log_config = self.settings.build_log_config(directory, bind_host)
         self.store = Store(lambda state_machine: Replica(self.log_config, state_machine))
         self.certificates = CertificateFiles(self.log_config)
-        peer_context = self.certificates.create_peer_context(ssl.PROTOCOL_TLS_CLIENT)
+        peer_context = self.certificates.create_peer_context(
+            ssl.PROTOCOL_TLS_CLIENT, lambda: self.store.log.get_status().removed_members
+        )
         self.services = Services(self.store, thread_count, _create_bundle_key(self.log_config))
         self.write_pacer = WritePacer()
         # Requests in progress with a large body, by site.
@@ -138,5 +140,5 @@ class Node:
         if self._leader is None and leadership.term is not None:
             logger.info("leadership started", extra={"term": leadership.term})
             self.write_pacer.record_takeover()
-            self._leader = Leader(self.services, leadership.term, self.site_quota, self.peer_client)
+            self._leader = Leader(self.services, leadership.term, self.site_quota)
         self.leadership_changes.notify()

@@ -66,13 +66,18 @@ def _issue_credential(
     """The token is on disk before the cluster accepts it, so no failure can lose a valid token."""
     if not output_path.parent.is_dir():
         raise InputError(f"the directory of {output_path} does not exist")
-    urls = tuple(member.url for member in api.GET_CLUSTER.call(connection).members if member.url)
+    # Moves the connection to a replica with a quorum, whose status lists every confirmed removal.
+    api.LIST_IDENTITIES.call(connection)
+    status = api.GET_CLUSTER.call(connection)
+    urls = tuple(member.url for member in status.members if member.url)
     credential = replace(
         connection.credential,
         name=name,
         role=role,
         token=create_token(),
         urls=urls or connection.credential.urls,
+        generation=status.generation,
+        removed_replicas=status.removed_replicas,
     )
     token_hash = hash_token(credential.token)
     pending_path = output_path.with_name(f"{output_path.name}.{token_hash[:8]}.pending")
@@ -101,8 +106,9 @@ def create_joining_replica(
         raise InputError(f"{cluster_directory} is of cluster {authority.cluster_id}, not {status.cluster_id}")
     directory = setup.get_replica_directory(cluster_directory, replica_id)
     peer_addresses = {member.replica_id: member.peer_address for member in status.members}
-    if directory.exists() or replica_id in peer_addresses:
+    if directory.exists() or replica_id in (*peer_addresses, *status.removed_replicas):
         raise InputError(f"replica id {replica_id!r} has been used; choose a new one")
     peer_addresses[replica_id] = address.peer_address
+    authority = replace(authority, generation=status.generation)
     setup.write_replica_directory(cluster_directory, authority, replica_id, address, peer_addresses)
     return directory

@@ -13,8 +13,10 @@ from typing import Any
 import uvicorn
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
+from fedcausal.coordinator.api_monitor import monitor_peer_apis
 from fedcausal.coordinator.duties import repeat_duty
 from fedcausal.coordinator.http.app import create_app
+from fedcausal.coordinator.listener import accept_connections
 from fedcausal.coordinator.node import Node
 from fedcausal.protocol.errors import InputError
 from fedcausal.replication.certificates import REFRESH_SECONDS, CertificateFiles
@@ -24,6 +26,7 @@ logger = logging.getLogger(__name__)
 # Longer than the idle timeout of clients, so that the server never closes a connection that is being reused.
 _KEEP_ALIVE_TIMEOUT = 30
 _MAX_HEADER_BYTES = 16 << 10
+_BACKLOG = 2048
 
 
 class _HttpProtocol(HttpToolsProtocol):
@@ -63,17 +66,24 @@ class _HttpProtocol(HttpToolsProtocol):
         super().connection_made(transport)
         self._close_if_stalled(object())
 
+    def is_closed(self) -> bool:
+        return self.transport.is_closing()
+
+    def close_if_idle(self) -> bool:
+        # A large response stays in the write buffer until a slow client has read it.
+        if is_idle := not self._has_request() and not self.transport.get_write_buffer_size():
+            self.transport.abort()
+        return is_idle
+
+    def _has_request(self) -> bool:
+        return self.cycle is not None and not self.cycle.response_complete
+
     def _close_if_stalled(self, previous_cycle: object) -> None:
         if self not in self.connections or self.transport.is_closing():
             return
-        is_idle = self.cycle is None or self.cycle.response_complete
-        # A large response stays in the write buffer until a slow client has read it.
-        if is_idle and self.cycle is previous_cycle and not self.transport.get_write_buffer_size():
-            self.transport.abort()
-        else:
-            self.loop.call_later(
-                self.timeout_keep_alive, self._close_if_stalled, self.cycle if is_idle else object()
-            )
+        if self.cycle is not previous_cycle or not self.close_if_idle():
+            cycle = object() if self._has_request() else self.cycle
+            self.loop.call_later(self.timeout_keep_alive, self._close_if_stalled, cycle)
 
 
 class _Server(uvicorn.Server):
@@ -115,7 +125,6 @@ async def run_node(directory: Path, thread_count: int, bind_host: str | None = N
         create_app(node),
         ssl_certfile=node.log_config.certificate_path,
         ssl_keyfile=node.log_config.key_path,
-        http=partial(_HttpProtocol, node),  # type: ignore[arg-type]
         ws="none",
         lifespan="off",
         log_config=None,
@@ -131,7 +140,12 @@ async def run_node(directory: Path, thread_count: int, bind_host: str | None = N
     await node.start()
     try:
         listener = _open_listener(bind_host or node.settings.address.host, node.settings.address.api_port)
-        serving = asyncio.create_task(server.serve([listener]))
+        serving = asyncio.create_task(server.serve([]))
+        create_protocol = partial(
+            _HttpProtocol, node, config=config, server_state=server.server_state, app_state={}
+        )
+        accepting = asyncio.create_task(accept_connections(listener, create_protocol, config.ssl))
+        monitoring = asyncio.create_task(repeat_duty(monitor_peer_apis, node))
         refreshing = asyncio.create_task(repeat_duty(_refresh_certificates, node.certificates))
         logger.info(
             "replica started",
@@ -140,7 +154,10 @@ async def run_node(directory: Path, thread_count: int, bind_host: str | None = N
         try:
             yield node
         finally:
-            refreshing.cancel()
+            for background_task in (refreshing, accepting, monitoring):
+                background_task.cancel()
+            await asyncio.wait([accepting])
+            listener.close()
             # Clients repeat their requests on another replica, so nothing is gained by draining.
             server.should_exit = server.force_exit = True
             for connection in list(server.server_state.connections):
@@ -161,7 +178,7 @@ async def _refresh_certificates(certificates: CertificateFiles) -> None:
 def _open_listener(host: str, port: int) -> socket.socket:
     try:
         listener = socket.create_server(
-            (host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET
+            (host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET, backlog=_BACKLOG
         )
     except OSError as error:
         is_privileged = isinstance(error, PermissionError) and port < 1024

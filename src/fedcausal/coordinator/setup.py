@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from fedcausal.coordinator.state.commands.administration import InviteIdentity
 from fedcausal.coordinator.state.machine import encode_state
-from fedcausal.coordinator.state.records import State
+from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, State
 from fedcausal.protocol import credentials
 from fedcausal.protocol.api import check_name
 from fedcausal.protocol.connection import Credential, read_credential, write_credential
@@ -29,6 +29,8 @@ ADMIN_NAME = "admin"
 AUTHORITY_FILE_NAME = "authority.json"
 SETTINGS_FILE_NAME = "replica.json"
 _REPLICA_COUNTS = (1, 3, 5)
+# The limit of a certificate's common name.
+_MAX_REPLICA_ID_BYTES = 64
 
 
 class ReplicaAddress(msgspec.Struct, frozen=True):
@@ -46,11 +48,13 @@ class ReplicaAddress(msgspec.Struct, frozen=True):
 
 
 class Authority(msgspec.Struct, frozen=True):
-    """Stays with the operator. It is needed only to create replicas and renew their certificates."""
+    """Stays with the operator. It creates replicas, renews their certificates and signs forced removals."""
 
     cluster_id: str
     key_pair: KeyPair
     format_version: int = CONFIGURATION_FORMAT_VERSION
+    # Of the replicas that it creates. See `ReplicaName`.
+    generation: int = 0
 
 
 class ReplicaSettings(msgspec.Struct, frozen=True):
@@ -71,6 +75,7 @@ class ReplicaSettings(msgspec.Struct, frozen=True):
             authority_path=directory / "authority.pem",
             certificate_path=directory / "certificate.pem",
             key_path=directory / "key.pem",
+            state_format_version=STATE_FORMAT_VERSION,
         )
 
 
@@ -139,12 +144,21 @@ def init_cluster(
         InviteIdentity(name, role, credentials.hash_token(tokens[name])).apply(state)
     layout = create_replicas(directory, authority, replicas, state, lambda: [dictionary_segment])
 
-    (directory / "credentials").mkdir(mode=0o700, exist_ok=True)
-    urls, authority_pem = tuple(layout.replica_urls.values()), authority.key_pair.certificate_pem
     for name, role in roles:
-        credential = Credential(name, role, tokens[name], cluster_id, urls, authority_pem)
-        write_credential(layout.get_credential_path(name), credential)
+        write_first_credential(layout, authority, name, role, tokens[name])
     return layout
+
+
+def write_first_credential(
+    layout: ClusterLayout, authority: Authority, name: str, role: Role, token: str
+) -> None:
+    """Write the credential of an identity in the initial state of `layout`."""
+    (layout.directory / "credentials").mkdir(mode=0o700, exist_ok=True)
+    urls, authority_pem = tuple(layout.replica_urls.values()), authority.key_pair.certificate_pem
+    credential = Credential(
+        name, role, token, authority.cluster_id, urls, authority_pem, generation=authority.generation
+    )
+    write_credential(layout.get_credential_path(name), credential)
 
 
 def create_replicas(
@@ -189,9 +203,13 @@ def write_replica_directory(
 ) -> ReplicaConfig:
     """Write a replica's settings and certificate, without any data."""
     directory = get_replica_directory(cluster_directory, replica_id)
+    if len(replica_id.encode()) > _MAX_REPLICA_ID_BYTES:
+        raise InputError(f"replica id {replica_id!r} is longer than {_MAX_REPLICA_ID_BYTES} bytes")
     settings = ReplicaSettings(replica_id, authority.cluster_id, address, dict(peer_addresses))
     config = settings.build_log_config(directory)
-    key_pair = credentials.issue_replica_certificate(authority.key_pair, replica_id, (address.host,))
+    key_pair = credentials.issue_replica_certificate(
+        authority.key_pair, replica_id, (address.host,), authority.generation
+    )
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     write_atomically(config.authority_path, authority.key_pair.certificate_pem.encode())
     write_atomically(config.certificate_path, key_pair.certificate_pem.encode())

@@ -134,7 +134,7 @@ class SearchListRequest(_Request, frozen=True, omit_defaults=True):
     offset: _Position = 0
     limit: Annotated[int, Meta(ge=1, le=1000)] = 100
     state: SearchState | None = None
-    # Without a quorum, use the replica's own state and set STALE_HEADER.
+    # Without a quorum, list the replica's last official search and set STALE_HEADER.
     allow_stale: bool = False
 
 
@@ -238,6 +238,10 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     worker_faults: tuple[str, ...] = ()
     # Members with a slow disk or link, or that lag behind the leader. `detail` names the cause.
     slow_replicas: tuple[str, ...] = ()
+    # All former members since the last restore. A new credential refuses their certificates.
+    removed_replicas: tuple[str, ...] = ()
+    # 0 until the first restore, and greater after each. The replicas' certificates hold it.
+    generation: int = 0
 
 
 class Health(msgspec.Struct, frozen=True):
@@ -254,6 +258,8 @@ class IdentityStatus(msgspec.Struct, frozen=True):
     name: str
     role: Role
     is_revoked: bool
+    # By a restore, until an admin reinstates the token.
+    is_suspended: bool = False
 
 
 class TokenRequest(_Request, frozen=True):
@@ -447,6 +453,9 @@ ROTATE_TOKEN: Endpoint[TokenRequest, None] = Endpoint(
 )
 REVOKE_IDENTITY: Endpoint[None, None] = Endpoint(
     "DELETE", "/v1/identities/{name}/token", "Revoke an identity's token", None, None, "admin"
+)
+REINSTATE_IDENTITY: Endpoint[None, None] = Endpoint(
+    "POST", "/v1/identities/{name}/reinstate", "Accept a token that a restore suspended", None, None, "admin"
 )
 GET_HEALTH: Endpoint[None, Health] = Endpoint(
     "GET", "/health", "Check that the replica is running", None, Health, None

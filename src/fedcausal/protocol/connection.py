@@ -53,6 +53,9 @@ class Credential(msgspec.Struct, frozen=True):
     urls: tuple[str, ...]
     authority_pem: str
     format_version: int = CREDENTIAL_FORMAT_VERSION
+    # As of the token's issue. See `create_client_context`.
+    generation: int = 0
+    removed_replicas: tuple[str, ...] = ()
 
 
 def read_credential(path: Path) -> Credential:
@@ -103,7 +106,9 @@ class Connection:
         self._condition = threading.Condition()
         self._attempt_count = 0
         self._is_closed = False
-        context = create_client_context(credential.authority_pem)
+        context = create_client_context(
+            credential.authority_pem, credential.generation, credential.removed_replicas
+        )
         try:
             self._client = httpx.Client(
                 limits=httpx.Limits(keepalive_expiry=_KEEP_ALIVE_TIMEOUT),

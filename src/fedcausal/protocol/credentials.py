@@ -4,6 +4,7 @@ import datetime
 import ipaddress
 import secrets
 import ssl
+from collections.abc import Callable, Collection
 
 import msgspec
 from cryptography import x509
@@ -28,6 +29,14 @@ _STATEMENT_PREFIX = b"fedcausal statement\0"
 class KeyPair(msgspec.Struct, frozen=True):
     certificate_pem: str
     private_key_pem: str
+
+
+class ReplicaName(msgspec.Struct, frozen=True):
+    """The subject of a replica's certificate."""
+
+    replica_id: str
+    # 0 until the first restore. Each restore issues the replica ids again, under a greater generation.
+    generation: int = 0
 
 
 def create_authority(cluster_id: str) -> KeyPair:
@@ -62,21 +71,24 @@ def _sign_authority(name: x509.Name, key: ec.EllipticCurvePrivateKey) -> KeyPair
     return _encode_key_pair(builder.sign(key, hashes.SHA256()), key)
 
 
-def issue_replica_certificate(authority: KeyPair, replica_id: str, hosts: tuple[str, ...] = ()) -> KeyPair:
+def issue_replica_certificate(
+    authority: KeyPair, replica_id: str, hosts: tuple[str, ...] = (), generation: int = 0
+) -> KeyPair:
     """Return a server and client certificate whose common name is `replica_id`."""
     key = ec.generate_private_key(ec.SECP256R1())
     names = x509.SubjectAlternativeName(_build_host_name(host) for host in (REPLICA_DNS_NAME, *hosts))
-    return _encode_key_pair(_sign_replica(authority, replica_id, names, key.public_key()), key)
+    subject = _build_name(replica_id, generation)
+    return _encode_key_pair(_sign_replica(authority, subject, names, key.public_key()), key)
 
 
 def renew_replica_certificate(authority: KeyPair, certificate_pem: str) -> str:
     """Return a certificate with the same names and key and a full lifetime. Raises `ValueError`."""
-    replica_id = verify_replica_certificate(authority.certificate_pem, certificate_pem)
+    verify_replica_certificate(authority.certificate_pem, certificate_pem)
     certificate = _load_certificate(certificate_pem)
     names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
     public_key = certificate.public_key()
     assert isinstance(public_key, ec.EllipticCurvePublicKey)
-    renewed = _sign_replica(authority, replica_id, names, public_key)
+    renewed = _sign_replica(authority, certificate.subject, names, public_key)
     return renewed.public_bytes(serialization.Encoding.PEM).decode()
 
 
@@ -89,7 +101,7 @@ def verify_replica_certificate(authority_pem: str, certificate_pem: str) -> str:
         certificate.verify_directly_issued_by(issuer)
     except (InvalidSignature, ValueError) as error:
         raise ValueError(f"the authority {issuer.subject.rfc4514_string()} did not issue it") from error
-    return str(certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)[0].value)
+    return get_replica_name(certificate_pem).replica_id
 
 
 def sign_as_authority(authority: KeyPair, content: bytes) -> bytes:
@@ -106,13 +118,20 @@ def verify_authority_signature(authority_pem: str, signature: bytes, content: by
     return True
 
 
+def get_replica_name(certificate_pem: str) -> ReplicaName:
+    subject = _load_certificate(certificate_pem).subject
+    units = subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)
+    common_name = subject.get_attributes_for_oid(NameOID.COMMON_NAME)[0]
+    return ReplicaName(str(common_name.value), int(units[0].value) if units else 0)
+
+
 def get_expiry_time(certificate_pem: str) -> float:
     return _load_certificate(certificate_pem).not_valid_after_utc.timestamp()
 
 
 def _sign_replica(
     authority: KeyPair,
-    replica_id: str,
+    subject: x509.Name,
     names: x509.SubjectAlternativeName,
     public_key: ec.EllipticCurvePublicKey,
 ) -> x509.Certificate:
@@ -120,7 +139,7 @@ def _sign_replica(
     expiry = datetime.datetime.now(datetime.UTC) + _CERTIFICATE_LIFETIME
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     builder = (
-        _start_certificate(_build_name(replica_id), issuer.subject, public_key, expiry)
+        _start_certificate(subject, issuer.subject, public_key, expiry)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(names, critical=False)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
@@ -131,15 +150,50 @@ def _sign_replica(
     return builder.sign(issuer_key, hashes.SHA256())
 
 
-def create_client_context(authority_pem: str) -> ssl.SSLContext:
+def create_client_context(
+    authority_pem: str, generation: int = 0, removed_ids: Collection[str] = ()
+) -> ssl.SSLContext:
     """Return a context that trusts the cluster's authority alone.
 
+    It refuses the replicas before `generation`, and those of `generation` in `removed_ids`.
     The authority signs only replicas and any replica may serve a client, so the host name adds
     nothing. Not checking it lets a site reach a replica through address translation or a tunnel.
     """
     context = ssl.create_default_context(cadata=authority_pem)
     context.check_hostname = False
+    restrict_replicas(
+        context,
+        lambda name: (
+            name.generation > generation
+            or (name.generation == generation and name.replica_id not in removed_ids)
+        ),
+    )
     return context
+
+
+def restrict_replicas(context: ssl.SSLContext, is_trusted: Callable[[ReplicaName], bool]) -> None:
+    """Fail the handshake with any other replica, so that no request and no token reaches it."""
+
+    def check_peer(connection: ssl.SSLSocket | ssl.SSLObject) -> None:
+        name = get_replica_name(ssl.DER_cert_to_PEM_cert(connection.getpeercert(binary_form=True) or b""))
+        if not is_trusted(name):
+            raise ssl.SSLCertVerificationError(
+                ssl.SSL_ERROR_SSL,
+                f"the certificate of {name.replica_id!r} (generation {name.generation}) is of a removed "
+                "replica, or is from the other side of a restore",
+            )
+
+    class CheckedSocket(ssl.SSLSocket):
+        def do_handshake(self, block: bool = False) -> None:
+            super().do_handshake(block)
+            check_peer(self)
+
+    class CheckedObject(ssl.SSLObject):
+        def do_handshake(self) -> None:
+            super().do_handshake()
+            check_peer(self)
+
+    context.sslsocket_class, context.sslobject_class = CheckedSocket, CheckedObject
 
 
 def create_token() -> str:
@@ -204,8 +258,9 @@ def _load_private_key(key_pair: KeyPair) -> ec.EllipticCurvePrivateKey:
     return key
 
 
-def _build_name(common_name: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+def _build_name(common_name: str, generation: int = 0) -> x509.Name:
+    units = [x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, str(generation))] if generation else []
+    return x509.Name([*units, x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
 
 
 def _build_host_name(host: str) -> x509.GeneralName:

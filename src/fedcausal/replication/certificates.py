@@ -3,6 +3,7 @@
 import logging
 import ssl
 import time
+from collections.abc import Callable, Collection
 
 from fedcausal.protocol import credentials
 from fedcausal.protocol.errors import InputError
@@ -23,27 +24,35 @@ class CertificateFiles:
         """Why the files on disk are not the ones in use."""
         self.expiry_times: dict[str, float] = {}
         """Unix times, for the "replica" and "authority" certificates in use."""
+        self.generation = 0
+        """Of the certificate in use. See `ReplicaName`."""
         self._config = config
         self._paths = (config.authority_path, config.certificate_path, config.key_path)
         self._contexts: list[ssl.SSLContext] = []
         self._refresh_time = time.monotonic()
         self._versions = self._get_versions()
 
-    def create_peer_context(self, protocol: ssl._SSLMethod) -> ssl.SSLContext:
+    def create_peer_context(
+        self, protocol: ssl._SSLMethod, list_removed: Callable[[], Collection[str]] = tuple
+    ) -> ssl.SSLContext:
         """Return a context for mutual TLS between replicas.
 
         Validity dates are not checked, so that no wall clock can disconnect a replica. A replica's
-        certificate is revoked by removing its id from the membership.
+        certificate is revoked by removing its id from the membership, or by a restore.
         """
         context = ssl.SSLContext(protocol)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.verify_mode = ssl.CERT_REQUIRED
         context.verify_flags |= _NO_CHECK_TIME_FLAG
         self.add_context(context)
+        credentials.restrict_replicas(
+            context, lambda name: name.generation == self.generation and name.replica_id not in list_removed()
+        )
         return context
 
     def add_context(self, context: ssl.SSLContext) -> None:
         self.expiry_times = self._load_files(context)
+        self.generation = credentials.get_replica_name(self._config.certificate_path.read_text()).generation
         self._contexts.append(context)
 
     def refresh_contexts(self) -> None:

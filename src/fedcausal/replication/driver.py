@@ -122,6 +122,7 @@ class Driver:
             self._run_presence(),
             self._run_applier(),
             self.disk_probe.run_probes(),
+            self.transfer.run_write_retries(),
             self.peers.run_throughput_checks(self._get_awaited_leader),
         ):
             self._tasks.start_task(coroutine)

@@ -167,6 +167,8 @@ class ReplicatedLog(Protocol):
 
     def get_status(self) -> ReplicaStatus: ...
 
+    def is_removed(self) -> bool: ...
+
     def report_unresponsive_peers(self, peer_ids: Collection[str]) -> None:
         """Name the peers that run but serve no client. One that a majority names stops leading."""
 

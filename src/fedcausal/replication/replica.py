@@ -21,7 +21,7 @@ from fedcausal.replication.interface import (
 )
 from fedcausal.replication.maintenance import Maintenance, MaintenanceSchedule
 from fedcausal.replication.segments import check_digest
-from fedcausal.replication.status import build_status
+from fedcausal.replication.status import build_status, is_removed
 from fedcausal.replication.tasks import TaskSet
 
 _RETRY_SECONDS = 0.1
@@ -165,6 +165,9 @@ class Replica:
 
     def get_status(self) -> ReplicaStatus:
         return build_status(self._driver, is_stopped=self._shutdown is not None)
+
+    def is_removed(self) -> bool:
+        return is_removed(self._driver)
 
     def report_unresponsive_peers(self, peer_ids: Collection[str]) -> None:
         self._driver.peers.unresponsive_ids = frozenset(peer_ids)

@@ -141,6 +141,13 @@ class SegmentStore:
     async def write(self, digest: str, content: bytes) -> None:
         await asyncio.shield(self.start_write(digest, content))
 
+    async def check_free_space(self, byte_count: int) -> None:
+        """Write and delete a segment of that size. Raises `OSError`."""
+        content = await asyncio.to_thread(os.urandom, max(byte_count, 16))
+        digest = await self.compute_digest(content)
+        await self.write(digest, content)
+        await asyncio.gather(*self.delete([digest]))
+
     async def wait_for_writes(self, digests: Iterable[str]) -> bool:
         """Wait for the pending writes among `digests`, and return whether they all succeeded."""
         tasks = [self.pending_writes[digest][1] for digest in digests if digest in self.pending_writes]

@@ -16,11 +16,16 @@ _SLOW_LAG_SECONDS = 3.0
 _DIAL_WINDOW_SECONDS = 5.0
 
 
-def _get_role(driver: Driver) -> Literal["recovering", "follower", "candidate", "leader", "removed"]:
+def is_removed(driver: Driver) -> bool:
     core = driver.core
     # A replica that has a leader is a member of a working majority, whatever a minority was forced to do.
     is_refused = any(reply.is_removed for reply in driver.transport.refusals.values())
-    if core.is_refused(core.replica_id) or (is_refused and core.get_leader_id() is None):
+    return core.is_refused(core.replica_id) or (is_refused and core.get_leader_id() is None)
+
+
+def _get_role(driver: Driver) -> Literal["recovering", "follower", "candidate", "leader", "removed"]:
+    core = driver.core
+    if is_removed(driver):
         return "removed"
     if not core.is_voter or driver.storage_error is not None:
         return "recovering"

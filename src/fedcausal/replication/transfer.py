@@ -36,6 +36,7 @@ _MAX_UNWRITTEN_BYTES = 512 << 20
 _MAX_DOWNLOAD_BYTES = 4 << 30
 _IDLE_TIMEOUT_SECONDS = 5.0
 _REPAIR_BATCH_SIZE = 1024
+_WRITE_RETRY_SECONDS = 3.0
 _REPAIR_CONCURRENCY = 16
 # A peer drops a reply while its own connection to the requester is not up yet.
 REPAIR_RESEND_SECONDS = 2.0
@@ -79,6 +80,7 @@ class SegmentTransfer:
             lambda: asyncio.Semaphore(_MAX_CONCURRENT_UPLOADS)
         )
         self._unwritten_bytes = 0
+        self._failed_byte_count = 0
         self._served_repair_ids: set[int] = set()
 
     async def receive_message(self, peer_id: str, message: TransferMessage) -> None:
@@ -239,9 +241,18 @@ class SegmentTransfer:
         except OSError as error:
             if self.write_error is None:
                 _logger.error("cannot store segment %s: %s", digest, error)
-            self.write_error = error
+            self.write_error, self._failed_byte_count = error, len(content)
         finally:
             self._unwritten_bytes -= len(content)
+
+    async def run_write_retries(self) -> None:
+        """Clear `write_error` once the disk takes writes again. A leader downloads nothing that would."""
+        while True:
+            await asyncio.sleep(_WRITE_RETRY_SECONDS)
+            if self.write_error is not None:
+                with contextlib.suppress(OSError):
+                    await self._store.check_free_space(self._failed_byte_count)
+                    self.write_error = None
 
     async def repair(
         self, digests: Iterable[str], fetch_segment: Callable[[str], Awaitable[bool]] | None = None

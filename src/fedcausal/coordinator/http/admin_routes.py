@@ -51,11 +51,14 @@ def describe_cluster(node: Node) -> api.ClusterStatus:
         forced_removals=status.forced_removals,
         worker_faults=node.services.describe_worker_faults(),
         slow_replicas=status.slow_members,
+        removed_replicas=status.removed_members,
+        generation=node.certificates.generation,
     )
 
 
 def _describe_identity(state: State, name: str) -> api.IdentityStatus:
-    return api.IdentityStatus(name, state.identities[name].role, state.is_revoked(name))
+    identity = state.identities[name]
+    return api.IdentityStatus(name, identity.role, state.is_revoked(name), identity.is_suspended)
 
 
 def _check_dictionary(dictionary: Dictionary) -> None:
@@ -131,6 +134,12 @@ async def rotate_token(context: Context, request: api.TokenRequest) -> None:
 async def revoke_identity(context: Context) -> None:
     await context.commit(commands.SetToken(context.path["name"], None))
     _log_action(context, "identity revoked")
+
+
+@router.serve(api.REINSTATE_IDENTITY, Consistency.LEADER)
+async def reinstate_identity(context: Context) -> None:
+    await context.commit(commands.ReinstateIdentity(context.path["name"]))
+    _log_action(context, "identity reinstated")
 
 
 @router.serve(api.SET_DICTIONARY, Consistency.LEADER, _MAX_DICTIONARY_BYTES)

@@ -1,4 +1,4 @@
-"""The endpoints for published graphs. They work without a quorum."""
+"""The endpoints for published graphs. Without a quorum, only the last official graph itself is served."""
 
 import asyncio
 import os
@@ -41,22 +41,23 @@ async def get_graph(context: Context) -> api.PublishedGraph:
 
 @router.serve(api.GET_GRAPH_ROSTER, Consistency.PREFER_QUORUM)
 async def get_graph_roster(context: Context) -> Roster:
+    _require_search_id(context)
     return await context.node.store.read_roster((await _resolve_graph(context)).roster_version)
 
 
-@router.serve(endpoints.EXPLAIN_PAIR, Consistency.PREFER_QUORUM, priority=Priority.INTERACTIVE)
+@router.serve(endpoints.EXPLAIN_PAIR, Consistency.QUORUM, priority=Priority.INTERACTIVE)
 async def explain_pair(context: Context, pair: api.PairRequest) -> bytes:
     return await context.node.services.explain_pair(await _resolve_graph(context), pair.x, pair.y)
 
 
-@router.serve(endpoints.FIND_ADJUSTMENT, Consistency.PREFER_QUORUM)
+@router.serve(endpoints.FIND_ADJUSTMENT, Consistency.QUORUM)
 async def find_adjustment(context: Context, pair: api.PairRequest) -> bytes:
     return await context.node.services.run_read_task(
         messages.FindAdjustment(await _resolve_graph(context), pair)
     )
 
 
-@router.serve(endpoints.ESTIMATE_EFFECTS, Consistency.PREFER_QUORUM)
+@router.serve(endpoints.ESTIMATE_EFFECTS, Consistency.QUORUM)
 async def estimate_effects(context: Context, request: endpoints.EffectRequest) -> bytes:
     return await context.node.services.run_read_task(
         messages.EstimateEffects(await _resolve_graph(context), request)
@@ -70,7 +71,7 @@ async def get_graph_view(context: Context) -> bytes:
     )
 
 
-@router.serve(endpoints.GET_STABILITY, Consistency.PREFER_QUORUM)
+@router.serve(endpoints.GET_STABILITY, Consistency.QUORUM)
 async def get_stability(context: Context) -> bytes:
     task = messages.PresentGraph(await _resolve_graph(context), "stability")
     return await context.node.services.present_graph(task)
@@ -92,15 +93,13 @@ async def get_report(context: Context) -> Response:
     return Response(content, headers=_build_download_headers("report.html"), media_type="text/html")
 
 
-# A stale state could miss a steward's withdrawal of consent, so this endpoint needs a quorum.
 @router.serve(endpoints.GET_DOSSIER, Consistency.QUORUM)
 async def get_dossier(context: Context, pair: api.PairRequest) -> Response:
     headers = _build_download_headers("dossier.html")
     return Response(await _render_dossier(context, pair), headers=headers, media_type="text/html")
 
 
-# Like an explanation, it follows the replica's last known consent.
-@router.serve(endpoints.GET_PANEL, Consistency.PREFER_QUORUM, priority=Priority.INTERACTIVE)
+@router.serve(endpoints.GET_PANEL, Consistency.QUORUM, priority=Priority.INTERACTIVE)
 async def get_panel(context: Context, pair: api.PairRequest) -> Response:
     headers = {"Cache-Control": "no-store"}
     return Response(await _render_dossier(context, pair), headers=headers, media_type="text/html")
@@ -115,17 +114,17 @@ async def _render_dossier(context: Context, pair: api.PairRequest) -> str:
 
 @router.serve(endpoints.EXPORT_GRAPH, Consistency.PREFER_QUORUM)
 async def export_graph(context: Context, request: endpoints.ExportRequest) -> bytes:
+    _require_search_id(context)
     task = messages.ExportGraph(await _resolve_graph(context), request)
     return await context.node.services.present_graph(task)
 
 
-@router.serve(endpoints.COMPARE_GRAPHS, Consistency.PREFER_QUORUM)
+@router.serve(endpoints.COMPARE_GRAPHS, Consistency.QUORUM)
 async def compare_graphs(context: Context, request: endpoints.DiffRequest) -> bytes:
     task = messages.CompareGraphs(await _resolve_graph(context, request.base), await _resolve_graph(context))
     return await context.node.services.present_graph(task)
 
 
-# A stale state could miss a steward's withdrawal of consent, so this endpoint needs a quorum.
 @router.serve(api.GET_EVIDENCE_BUNDLE, Consistency.QUORUM)
 async def get_evidence_bundle(context: Context) -> Response:
     graph = await _resolve_graph(context)
@@ -168,6 +167,12 @@ def _build_download_headers(file_name: str) -> dict[str, str]:
     return {"Content-Disposition": f'attachment; filename="{file_name}"', "Cache-Control": "no-store"}
 
 
+def _require_search_id(context: Context) -> None:
+    """For a response that has no place for `possibly_not_latest`."""
+    if not context.has_quorum and context.path["search_id"] == api.LATEST:
+        raise UnavailableError("this replica has no quorum, so it cannot tell which graph is the latest")
+
+
 async def _resolve_graph(context: Context, search_id: str | None = None) -> messages.GraphReference:
     return await conceal_graph(context.node.store, await _find_graph(context, search_id))
 
@@ -177,7 +182,7 @@ async def _find_graph(context: Context, search_id: str | None) -> messages.Graph
         context.node.services.build_graph_reference, possibly_not_latest=not context.has_quorum
     )
     search_id = search_id or context.path["search_id"]
-    if search_id != api.LATEST:
+    if search_id != api.LATEST and context.has_quorum:
         return build_reference(context.state.get_search(search_id))
     searches = list(context.state.iterate_official_searches())
     if not searches:
@@ -192,5 +197,9 @@ async def _find_graph(context: Context, search_id: str | None) -> messages.Graph
             await context.node.store.read_graph(graph.digest, local_only=True)
         except SegmentUnavailableError:
             continue
+        if search_id not in (api.LATEST, graph.search_id):
+            raise UnavailableError(
+                f"this replica has no quorum, so it serves only its last official graph, {graph.search_id!r}"
+            )
         return graph
     raise UnavailableError("this replica has neither a quorum nor a copy of an official graph")

@@ -24,7 +24,7 @@ from fedcausal.coordinator.state.commands.base import Command, ConflictError
 from fedcausal.coordinator.state.records import State
 from fedcausal.coordinator.state.write_order import StaleWriteError, WriteRequest
 from fedcausal.protocol import site_messages
-from fedcausal.protocol.api import REPLICAS_HEADER, Endpoint, check_name
+from fedcausal.protocol.api import REPLICAS_HEADER, STALE_HEADER, Endpoint, check_name
 from fedcausal.protocol.connection import IDEMPOTENCY_HEADER, LEADER_HEADER, RETRY_HEADER
 from fedcausal.protocol.credentials import hash_token
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
@@ -67,9 +67,8 @@ class Consistency(Enum):
     LEADER = "leader"
     # Any replica serves it, after catching up with a quorum.
     QUORUM = "quorum"
-    # Like QUORUM, but the leader leaves `confirm_quorum` to the handler, whose result may be final anyway.
-    QUORUM_ON_DEMAND = "quorum_on_demand"
-    # Like QUORUM, but without a quorum the replica's own state is used.
+    # Like QUORUM, but without a quorum the replica's own state is used. It may then accept a revoked
+    # token, so the handler must serve no more than the last official graph.
     PREFER_QUORUM = "prefer_quorum"
     # The replica's own state is used.
     LOCAL = "local"
@@ -168,11 +167,19 @@ async def _build_response(node: Node, operation: Operation, request: Request) ->
             result = await _call_handler(operation, context, request)
     except FedcausalError as error:
         return _build_error_response(node, error)
+    response = _encode_result(endpoint, result)
+    if operation.consistency is Consistency.PREFER_QUORUM and not context.has_quorum:
+        response.headers[STALE_HEADER] = "true"
+    return response
+
+
+def _encode_result(endpoint: Endpoint[Any, Any], result: object) -> Response:
     if isinstance(result, Response):
         return result
     if result is None:
         return Response(status_code=204)
     if endpoint.role == "site":
+        assert isinstance(result, msgspec.Struct)
         return _build_site_response(result)
     return build_json_response(result)
 
@@ -297,11 +304,12 @@ async def _build_context(
     if scheme.lower() != "bearer" or not token:
         raise UnauthenticatedError("the request has no bearer token")
     token_hash = hash_token(token)
+    # Its state is frozen, so it never learns of a revocation or a newer graph.
+    if node.store.log.is_removed():
+        raise UnavailableError(f"replica {node.settings.replica_id!r} was removed from the cluster")
     if consistency is Consistency.LEADER:
         await node.wait_for_takeover()
         node.get_leader()
-    if consistency is Consistency.QUORUM_ON_DEMAND and not node.is_leading:
-        consistency = Consistency.QUORUM
     is_current = consistency is Consistency.LEADER
     if consistency is Consistency.PREFER_QUORUM:
         is_current = await has_quorum(node)
@@ -324,6 +332,12 @@ def _authorize_caller(state: State, token_hash: str, required_role: Role) -> str
     caller = _find_caller(state, token_hash)
     if caller is None:
         raise UnauthenticatedError("the token is unknown, replaced or revoked")
+    if state.identities[caller].is_suspended:
+        # Not a 401: a site keeps trying, and a client moves on to any cluster that still accepts the token.
+        raise UnavailableError(
+            f"the cluster was restored from a backup, which suspended the token of {caller!r}; "
+            "the operator runs `fedcausal cluster reinstate` or `rotate`"
+        )
     role = state.identities[caller].role
     if role != required_role and (role, required_role) != ("admin", "analyst"):
         raise AuthorizationError(f"{caller!r} has role {role!r}; this request needs role {required_role!r}")

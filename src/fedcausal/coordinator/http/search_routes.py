@@ -83,14 +83,17 @@ async def list_official_settings(context: Context) -> list[api.OfficialSettings]
 @router.serve(api.LIST_SEARCHES, Consistency.PREFER_QUORUM)
 async def list_searches(context: Context, request: api.SearchListRequest) -> Response:
     if not (context.has_quorum or request.allow_stale):
-        raise UnavailableError("this replica has no quorum; pass allow_stale to list its own state")
-    searches = reversed(context.state.searches.values())
+        raise UnavailableError(
+            "this replica has no quorum; pass allow_stale to list its last official search"
+        )
+    searches = (
+        reversed(context.state.searches.values())
+        if context.has_quorum
+        else islice(context.state.iterate_official_searches(), 1)
+    )
     matches = (search for search in searches if request.state in (None, search.status.state))
     page = islice(matches, request.offset, request.offset + request.limit)
-    response = build_json_response([_describe_search(context.state, search) for search in page])
-    if not context.has_quorum:
-        response.headers[api.STALE_HEADER] = "true"
-    return response
+    return build_json_response([_describe_search(context.state, search) for search in page])
 
 
 @router.serve(api.GET_SEARCH, Consistency.QUORUM)
@@ -160,16 +163,9 @@ async def list_tests(context: Context, request: api.TestPageRequest) -> bytes:
     return await services.run_read_task(messages.ListTests(view, request), request.limit)
 
 
-@router.serve(api.FIND_TESTS, Consistency.QUORUM_ON_DEMAND, _MAX_TEST_REQUEST_BYTES, Priority.INTERACTIVE)
+@router.serve(api.FIND_TESTS, Consistency.QUORUM, _MAX_TEST_REQUEST_BYTES, Priority.INTERACTIVE)
 async def find_tests(context: Context, request: api.TestRequest) -> bytes:
-    """A decided test never changes, so only "undecided" needs a quorum."""
     services, roster_version = context.node.services, context.path["roster_version"]
-    if not context.has_quorum:
-        if roster_version in context.state.rosters:
-            tests = await services.find_tests(await services.build_reader_view(roster_version), request)
-            if _UNDECIDED not in msgspec.json.decode(tests, type=list[msgspec.Raw]):
-                return tests
-        await context.confirm_quorum()
     return await services.find_tests(await services.build_reader_view(roster_version), request)
 
 

@@ -22,6 +22,8 @@ class Identity(msgspec.Struct):
     role: Role
     # None once revoked.
     token_hash: str | None
+    # Set by a restore: the lost cluster may have revoked or replaced the token.
+    is_suspended: bool = False
 
 
 class OfferState(msgspec.Struct, frozen=True):
@@ -53,6 +55,14 @@ class CohortState(msgspec.Struct, gc=False):
     signature: bytes = b""
 
 
+class CohortSpending(msgspec.Struct, array_like=True):
+    """See the same fields of `CohortState`."""
+
+    spent_rho: float = 0.0
+    row_level_rho: float = 0.0
+    exploratory_rho: float = 0.0
+
+
 class LedgerSegment(msgspec.Struct, frozen=True, array_like=True):
     """Consecutive entries of a site's ledger."""
 
@@ -75,6 +85,8 @@ class SiteState(msgspec.Struct):
     # Both are set by a restore: the steward may have withdrawn, and the site may have spent more.
     is_offer_unconfirmed: bool = False
     is_ledger_unconfirmed: bool = False
+    # After a restore, the ledger arrives before the offer. By cohort id, until the cohort is offered.
+    unoffered_spending: dict[str, CohortSpending] = {}
     # Changes with each offer. Empty until the site has sent one with `expected_tag`.
     offer_tag: str = ""
 

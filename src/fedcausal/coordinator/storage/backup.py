@@ -5,19 +5,29 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
-from fedcausal.coordinator.setup import Authority, ClusterLayout, ReplicaAddress, create_replicas
+from fedcausal.coordinator.cluster_report import fetch_health_reports
+from fedcausal.coordinator.setup import (
+    Authority,
+    ClusterLayout,
+    ReplicaAddress,
+    create_replicas,
+    write_first_credential,
+)
 from fedcausal.coordinator.state.commands.administration import UpgradeFormat
 from fedcausal.coordinator.state.commands.searches import FailSearch
 from fedcausal.coordinator.state.machine import decode_state
-from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, State
+from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, Identity, State
 from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection
+from fedcausal.protocol.connection import Connection, Credential
+from fedcausal.protocol.credentials import create_token, hash_token
 from fedcausal.protocol.encoding import check_format_version, compute_digest
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.files import create_directory, write_atomically
 
 BACKUP_FORMAT_VERSION = 1
+RESTORE_ADMIN_NAME = "restore-admin"
 _MANIFEST_NAME = "backup.msgpack"
 _SEGMENT_DIRECTORY_NAME = "segments"
 _DOWNLOAD_TIMEOUT = 120.0
@@ -32,6 +42,7 @@ class _Manifest(msgspec.Struct):
     cluster_id: str
     state: bytes
     state_digest: str
+    generation: int = 0
 
 
 def write_backup(connection: Connection, directory: Path) -> tuple[int, int]:
@@ -52,7 +63,8 @@ def write_backup(connection: Connection, directory: Path) -> tuple[int, int]:
         if compute_digest(content) != digest:
             raise UnavailableError(f"segment {digest} arrived corrupt; run the backup again")
         write_atomically(directory / _SEGMENT_DIRECTORY_NAME / digest, content, mode=0o600)
-    manifest = _Manifest(BACKUP_FORMAT_VERSION, cluster_id, state, compute_digest(state))
+    generation = api.GET_CLUSTER.call(connection).generation
+    manifest = _Manifest(BACKUP_FORMAT_VERSION, cluster_id, state, compute_digest(state), generation)
     write_atomically(directory / _MANIFEST_NAME, msgspec.msgpack.encode(manifest), mode=0o600)
     return len(digests), len(absent)
 
@@ -60,12 +72,21 @@ def write_backup(connection: Connection, directory: Path) -> tuple[int, int]:
 def restore_backup(
     backup_directory: Path, authority: Authority, replicas: Sequence[ReplicaAddress], output_directory: Path
 ) -> ClusterLayout:
-    """Write new replicas that start from the backup. The tokens of that time are valid again."""
+    """Write new replicas that start from the backup, and the credential of `RESTORE_ADMIN_NAME`.
+
+    Every other token is suspended, and every earlier replica's certificate is refused.
+    """
     manifest = _read_manifest(backup_directory)
     if manifest.cluster_id != authority.cluster_id:
         raise InputError(f"the backup is of cluster {manifest.cluster_id}, not {authority.cluster_id}")
     state = decode_state(manifest.state)
-    mark_restored(state, time.time())
+    _check_cluster_is_stopped(authority, {*state.replica_urls.values(), *(item.url for item in replicas)})
+    now, token = time.time(), create_token()
+    mark_restored(state, now)
+    _suspend_tokens(state, hash_token(token))
+    # With the time, two restores of one backup get different generations.
+    generation = max(manifest.generation + 1, authority.generation + 1, round(now * 1000))
+    authority = replace(authority, generation=generation)
     digests = state.collect_live_segments()
 
     def read_segments() -> Iterator[bytes]:
@@ -79,7 +100,30 @@ def restore_backup(
     # A damaged backup is refused before anything is written.
     for _ in read_segments():
         pass
-    return create_replicas(output_directory, authority, replicas, state, read_segments)
+    layout = create_replicas(output_directory, authority, replicas, state, read_segments)
+    write_first_credential(layout, authority, RESTORE_ADMIN_NAME, "admin", token)
+    return layout
+
+
+def _check_cluster_is_stopped(authority: Authority, urls: set[str]) -> None:
+    """A replica that still runs has later data than the backup, and clients would trust both clusters."""
+    # The health endpoint ignores the token.
+    credential = Credential("", "admin", "none", authority.cluster_id, (), authority.key_pair.certificate_pem)
+    reports = fetch_health_reports(credential, urls)
+    if running_urls := sorted(url for url, health in reports.items() if health.role != "removed"):
+        raise InputError(
+            f"replicas of this cluster are running at {', '.join(running_urls)}; nothing was written. "
+            "To keep their data, use `replace-replica` or `remove-replica --force`. To discard it, stop them"
+        )
+
+
+def _suspend_tokens(state: State, admin_token_hash: str) -> None:
+    """The lost cluster may have revoked or replaced any token after the backup."""
+    if state.identities.setdefault(RESTORE_ADMIN_NAME, Identity("admin", None)).role != "admin":
+        raise InputError(f"the backup's identity {RESTORE_ADMIN_NAME!r} is not an admin")
+    for identity in state.identities.values():
+        identity.is_suspended = identity.token_hash is not None
+    state.identities[RESTORE_ADMIN_NAME] = Identity("admin", admin_token_hash)
 
 
 def mark_restored(state: State, now: float) -> None:

@@ -39,15 +39,32 @@ class SetToken(Command, frozen=True):
         if identity.token_hash == self.token_hash:
             return
         admins = [
-            name for name, other in state.identities.items() if other.role == "admin" and other.token_hash
+            name
+            for name, other in state.identities.items()
+            if other.role == "admin" and other.token_hash and not other.is_suspended
         ]
         if self.token_hash is not None:
             _check_token_is_unused(state, self.token_hash)
         elif admins == [self.name]:
             raise InputError(f"identity {self.name!r} is the last admin; invite another before revoking it")
-        identity.token_hash = self.token_hash
+        identity.token_hash, identity.is_suspended = self.token_hash, False
         if identity.role == "site":
             state.sites[self.name].public_key = None
+
+
+class ReinstateIdentity(Command, frozen=True):
+    name: str
+
+    needs_upgrade: ClassVar[bool] = True
+
+    def apply(self, state: State) -> None:
+        if self.name not in state.identities:
+            raise NotFoundError(
+                f"identity {self.name!r} does not exist; invite it if it is newer than the backup"
+            )
+        if state.is_revoked(self.name):
+            raise InputError(f"identity {self.name!r} is revoked; rotate its token to readmit it")
+        state.identities[self.name].is_suspended = False
 
 
 def _check_token_is_unused(state: State, token_hash: str) -> None:

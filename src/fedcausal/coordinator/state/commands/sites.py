@@ -1,9 +1,17 @@
 """Commands that record what sites send."""
 
 from msgspec import field
+from msgspec.structs import asdict
 
 from fedcausal.coordinator.state.commands.base import Command, ConflictError
-from fedcausal.coordinator.state.records import CohortState, LedgerSegment, OfferState, SiteState, State
+from fedcausal.coordinator.state.records import (
+    CohortSpending,
+    CohortState,
+    LedgerSegment,
+    OfferState,
+    SiteState,
+    State,
+)
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import AuthorizationError, InputError
 
@@ -32,8 +40,9 @@ class RecordOffer(Command, frozen=True):
         site.public_key, site.offer, site.is_offer_unconfirmed = self.public_key, self.offer, False
         for cohort_id in self.offer.cohort_ids:
             if cohort_id not in site.cohorts:
+                spending = site.unoffered_spending.pop(cohort_id, CohortSpending())
                 site.cohorts[cohort_id] = CohortState(
-                    site.next_cohort_number, self.public_key, state.retention_clock
+                    site.next_cohort_number, self.public_key, state.retention_clock, **asdict(spending)
                 )
                 site.next_cohort_number += 1
         if self.offer.status == "approved":
@@ -81,12 +90,21 @@ class AppendLedgerEntry(Command, frozen=True):
         site.ledger_segments.append(self.segment)
         site.ledger_head_digest, site.spent_rho = self.entry_digest, self.spent_rho
         for cohort_id, rho in self.cohort_charges.items():
-            if cohort_id in site.cohorts:
-                site.cohorts[cohort_id].spent_rho += rho
+            _find_spending(state, site, cohort_id).spent_rho += rho
         for cohort_id, rho in self.row_level_charges.items():
-            if cohort_id in site.cohorts and state.format_version > 1:
-                site.cohorts[cohort_id].row_level_rho += rho
-                site.cohorts[cohort_id].exploratory_rho += rho * self.is_exploratory
+            if state.format_version > 1:
+                spending = _find_spending(state, site, cohort_id)
+                spending.row_level_rho += rho
+                spending.exploratory_rho += rho * self.is_exploratory
+
+
+def _find_spending(state: State, site: SiteState, cohort_id: str) -> CohortState | CohortSpending:
+    """The result is discarded for a cohort that has expired."""
+    if cohort_id in site.cohorts:
+        return site.cohorts[cohort_id]
+    if site.is_ledger_unconfirmed and state.format_version > 3:
+        return site.unoffered_spending.setdefault(cohort_id, CohortSpending())
+    return CohortSpending()
 
 
 class MergeLedgerSegments(Command, frozen=True):

@@ -42,7 +42,8 @@ export class SearchList {
   /** A finished search can only be superseded, so reading stops after the oldest one that was active. */
   async fetchChanges() {
     const known = this.searches ?? [];
-    const lastId = (known.findLast(isActive) ?? known[0])?.search_id;
+    // A replica without a quorum lists one search only, so such a list is read again in full.
+    const lastId = known.length > 1 ? (known.findLast(isActive) ?? known[0]).search_id : undefined;
     const fetched = new Map();
     for (
       let offset = 0, limit = POLL_PAGE_SIZE;

@@ -1,0 +1,22 @@
+# A leader that served no client kept leading, while the cluster said healthy
+
+Known bug K34. Found further by independent tests of the operator's tools, of untried leads and of the core, by a model (operator 5, leads 6, core 7).
+
+**Symptom.** Writes stopped while the leader's API port was cut off, while 1,100 idle connections held its descriptors, or for 7 to 22 s while it got 2% of a processor.
+
+**Cause.** Leadership depended on the peer port alone, whose connections stayed open and whose keepalives need little time. The server limited neither
+connections nor handshakes, and logged a traceback for each failed `accept`.
+
+**Fix.**
+
+- Each replica opens a new connection to each peer's API twice a second. A peer that gives no response within 3 s, while another does, is named in the status,
+  `/health` and the metrics. A leader that a majority names hands over, by the rule for slow links. Its successor gets 20 s for a minute, in case the load follows the leader.
+- The API keeps at most half of the process's descriptors, or 4,096 connections. Past that it drops the oldest handshake or idle connection.
+- `cluster status` is degraded if the operator's machine cannot reach a member.
+
+**Cost.** Two TLS handshakes a second for each pair of replicas, in each direction. A replica whose API port alone is closed to its peers is reported, and leads only if no other can.
+
+**Still open.** The probes come from the replicas. A leader that only sites cannot reach, or reach slowly, keeps leading; so does one whose port is cut where the firewall
+closes every API port to the replicas. Letting sites depose a leader would let one site with a bad link move it for ever. A segment of over 20 MB on a link just above 4 MB/s can still take over 5 s.
+
+**Tests.** `tests/coordinator/test_unresponsive_api.py`; the open case is `test_leader_that_only_clients_cannot_reach_is_replaced`.

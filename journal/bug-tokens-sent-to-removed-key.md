@@ -1,0 +1,15 @@
+# Clients sent their tokens to a removed replica's key
+
+Found by an independent test of untried leads, by a model (leads 10).
+
+**Symptom.** After `replace-replica`, a server with the removed key at a member's address received a token that was issued after the removal.
+
+**Cause.** Clients checked only the authority's signature. A follower that forwards a write did the same.
+
+**Fix.** A new credential lists the removed replicas and the generation, and the TLS handshake fails before any request is sent. A forwarding replica
+checks the log's removed ids in the same way. A list of the current members instead would lock out every credential at each replacement.
+
+**Still open.** A credential from before the removal trusts that key until `cluster rotate` replaces it. Its token has to be rotated anyway, since the key's holder may
+already have received it. Learning removals from responses was rejected: the leaked key could then declare the real members removed.
+
+**Tests.** `test_new_credential_sends_no_token_to_a_removed_key`; the open case is `test_earlier_credential_sends_no_token_to_a_removed_key`.

@@ -1,0 +1,110 @@
+"""Finds the peers that take part in replication but serve no client, so that such a leader is replaced.
+
+A peer is named only while another peer responds. So neither a firewall that closes every API port to
+the replicas, nor a fault of this replica, names any.
+"""
+
+import asyncio
+import math
+import ssl
+import time
+from collections.abc import Collection
+from contextlib import suppress
+
+import httpx
+
+from fedcausal.coordinator.node import Node
+from fedcausal.protocol import api
+from fedcausal.replication.keepalive import (
+    MAX_STALL_SECONDS,
+    SUCCESSOR_PERIOD_SECONDS,
+    SUCCESSOR_STALL_SECONDS,
+)
+
+_PROBE_INTERVAL = 0.5
+_PROBE_TIMEOUT = 10.0
+_CHECK_INTERVAL = 0.1
+# Without a token, the response is a 401 that needs no quorum.
+_PROBE_REQUEST = f"GET {api.GET_LINK_PROBE.path} HTTP/1.1\r\nHost: replica\r\n\r\n".encode()
+
+
+class ProbeHistory:
+    """Times are by the monotonic clock."""
+
+    def __init__(self) -> None:
+        # By peer, the start of the first probe since its last timely response.
+        self._unanswered_times: dict[str, float] = {}
+        # By peer, the start of the last probe that got a timely response.
+        self._answered_times: dict[str, float] = {}
+        self._unresponsive_ids: set[str] = set()
+        self._slow_leader: tuple[str | None, float] = (None, -math.inf)
+
+    def record_request(self, peer_id: str, now: float) -> None:
+        self._unanswered_times.setdefault(peer_id, now)
+
+    def record_response(self, peer_id: str, start_time: float, now: float) -> None:
+        if now - start_time < MAX_STALL_SECONDS:
+            self.forget_peer(peer_id)
+            self._answered_times[peer_id] = start_time
+
+    def forget_peer(self, peer_id: str) -> None:
+        self._unanswered_times.pop(peer_id, None)
+        self._unresponsive_ids.discard(peer_id)
+
+    def list_unresponsive_peers(self, leader_id: str | None, now: float) -> Collection[str]:
+        for peer_id, start_time in self._unanswered_times.items():
+            slow_id, slow_time = self._slow_leader
+            # The successor of a slow leader may have to do the same work.
+            is_successor = peer_id != slow_id and now - slow_time < SUCCESSOR_PERIOD_SECONDS
+            timeout = SUCCESSOR_STALL_SECONDS if is_successor else MAX_STALL_SECONDS
+            # A probe that began well after this one has ended, so this replica's own loop has run.
+            has_reference = max(self._answered_times.values(), default=-math.inf) > start_time + timeout / 2
+            if has_reference and now - start_time >= timeout:
+                self._unresponsive_ids.add(peer_id)
+                if peer_id == leader_id:
+                    self._slow_leader = (peer_id, now)
+        return self._unresponsive_ids
+
+
+async def monitor_peer_apis(node: Node) -> None:
+    log, history = node.store.log, ProbeHistory()
+    context = node.certificates.create_peer_context(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    probes: dict[str, asyncio.Task[None]] = {}
+
+    async def probe_peer(peer_id: str, url: str) -> None:
+        history.record_request(peer_id, start_time := time.monotonic())
+        with suppress(OSError, ValueError, asyncio.IncompleteReadError, httpx.InvalidURL):
+            await _send_probe(httpx.URL(url), context)
+            history.record_response(peer_id, start_time, time.monotonic())
+        await asyncio.sleep(_PROBE_INTERVAL)
+
+    try:
+        while True:
+            await asyncio.sleep(_CHECK_INTERVAL)
+            status, urls = log.get_status(), node.store.state.replica_urls
+            peer_ids = (status.members.keys() & urls.keys()) - {
+                status.replica_id,
+                *status.unreachable_members,
+            }
+            for peer_id in probes.keys() - peer_ids:
+                probes.pop(peer_id).cancel()
+                history.forget_peer(peer_id)
+            for peer_id in peer_ids:
+                if peer_id not in probes or probes[peer_id].done():
+                    probes[peer_id] = asyncio.create_task(probe_peer(peer_id, urls[peer_id]))
+            log.report_unresponsive_peers(history.list_unresponsive_peers(status.leader_id, time.monotonic()))
+    finally:
+        for probe in probes.values():
+            probe.cancel()
+
+
+async def _send_probe(url: httpx.URL, context: ssl.SSLContext) -> None:
+    """Use a new connection, as a new client would."""
+    async with asyncio.timeout(_PROBE_TIMEOUT):
+        reader, writer = await asyncio.open_connection(url.host, url.port or 443, ssl=context)
+        try:
+            writer.write(_PROBE_REQUEST)
+            await reader.readexactly(1)
+        finally:
+            writer.transport.abort()

@@ -1,0 +1,86 @@
+"""Accepts the API's connections, and keeps idle ones from using up the process's file descriptors."""
+
+import asyncio
+import logging
+import resource
+import socket
+import ssl
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Protocol
+
+logger = logging.getLogger(__name__)
+
+_HANDSHAKE_TIMEOUT = 30.0
+_ACCEPT_RETRY_DELAY = 1.0
+# Each connection has a TLS buffer of 256 kB.
+_MAX_CONNECTION_COUNT = 4096
+
+
+class ClosableProtocol(Protocol):
+    def is_closed(self) -> bool: ...
+
+    def close_if_idle(self) -> bool:
+        """Return whether the connection was closed."""
+
+
+def compute_connection_limit() -> int:
+    """The other half of the descriptors is for the log, the peers and the workers."""
+    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    return (
+        _MAX_CONNECTION_COUNT if descriptor_limit < 0 else min(descriptor_limit // 2, _MAX_CONNECTION_COUNT)
+    )
+
+
+async def accept_connections(
+    listener: socket.socket, create_protocol: Callable[[], ClosableProtocol], context: ssl.SSLContext
+) -> None:
+    """At the limit, drop the oldest handshake or idle connection, whichever kind is more numerous."""
+    loop = asyncio.get_running_loop()
+    handshakes: dict[asyncio.Task[None], None] = {}
+    protocols: list[ClosableProtocol] = []
+
+    async def start_connection(connection: socket.socket) -> None:
+        protocol = create_protocol()
+        with suppress(OSError):
+            await loop.connect_accepted_socket(
+                lambda: protocol,  # type: ignore[type-var]
+                connection,
+                ssl=context,
+                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT,
+            )
+            protocols.append(protocol)
+
+    def release_connection() -> bool:
+        if len(handshakes) < len(protocols) and any(protocol.close_if_idle() for protocol in protocols):
+            return True
+        if not handshakes:
+            return False
+        del handshakes[oldest := next(iter(handshakes))]
+        oldest.cancel()
+        return True
+
+    listener.setblocking(False)
+    try:
+        while True:
+            try:
+                connection, _ = await loop.sock_accept(listener)
+            except ConnectionError:
+                continue
+            except OSError as error:
+                logger.warning("cannot accept a connection", extra={"error": str(error)})
+                release_connection()
+                await asyncio.sleep(_ACCEPT_RETRY_DELAY)
+                continue
+            protocols[:] = [protocol for protocol in protocols if not protocol.is_closed()]
+            if len(handshakes) + len(protocols) >= compute_connection_limit() and not release_connection():
+                connection.close()
+            else:
+                handshake = asyncio.create_task(start_connection(connection))
+                handshakes[handshake] = None
+                handshake.add_done_callback(lambda task: handshakes.pop(task, None))
+            # `sock_accept` does not suspend while connections are waiting.
+            await asyncio.sleep(0)
+    finally:
+        for handshake in handshakes:
+            handshake.cancel()

@@ -1,0 +1,133 @@
+"""A replica whose log runs, but whose API serves nobody."""
+
+import contextlib
+import socket
+
+import pytest
+
+from fedcausal.coordinator import listener, server
+from fedcausal.coordinator.api_monitor import ProbeHistory
+from fedcausal.coordinator.http import routing
+from fedcausal.protocol import api, site_messages
+from fedcausal.protocol.credentials import create_client_context
+from fedcausal.protocol.errors import UnavailableError
+from tests.coordinator.harness import HOST, Cluster, wait_until
+from tests.coordinator.scripted_site import DICTIONARY
+from tests.coordinator.test_replicas import run_command
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path, DICTIONARY, replica_count=3) as running_cluster:
+        wait_until(lambda: not api.GET_CLUSTER.call(running_cluster.admin).is_degraded)
+        yield running_cluster
+
+
+def cut_api_port(monkeypatch, node):
+    receive_data = server._HttpProtocol.data_received
+
+    def drop_data(protocol, data):
+        protocol.transport.abort() if protocol._node is node else receive_data(protocol, data)
+
+    monkeypatch.setattr(server._HttpProtocol, "data_received", drop_data)
+
+
+def test_leader_without_its_api_port_is_replaced_and_named_until_it_recovers(cluster, monkeypatch):
+    leader_id = cluster.find_leader_id()
+    with monkeypatch.context() as patch:
+        cut_api_port(patch, cluster.nodes[leader_id])
+        cluster.invite("site")
+        assert cluster.find_leader_id() != leader_id
+        assert leader_id in api.GET_HEALTH.call(cluster.admin).slow_replicas
+        assert "its API port does not respond" in api.GET_CLUSTER.call(cluster.admin).detail
+    wait_until(lambda: not api.GET_CLUSTER.call(cluster.admin).is_degraded)
+
+
+def test_status_is_degraded_if_only_the_operator_cannot_reach_a_replica(cluster, monkeypatch):
+    for node in cluster.nodes.values():
+        monkeypatch.setattr(node.store.log, "report_unresponsive_peers", lambda peer_ids: None)
+    cut_api_port(monkeypatch, cluster.nodes["replica-2"])
+    assert "replica-2 is unreachable from this machine" in run_command(
+        cluster, "status", "--json", exit_code=1
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="only replicas probe the leader's API port")
+def test_leader_that_only_clients_cannot_reach_is_replaced(cluster, monkeypatch):
+    leader, build_context = cluster.nodes[cluster.find_leader_id()], routing._build_context
+
+    async def refuse_client(node, role, consistency, request):
+        if node is leader and "Authorization" in request.headers:
+            raise UnavailableError("the client's link is cut")
+        return await build_context(node, role, consistency, request)
+
+    connection = cluster.connect(cluster.invite("site"), retry_timeout=6)
+    monkeypatch.setattr(routing, "_build_context", refuse_client)
+    connection.send_request(
+        "POST",
+        site_messages.WORK_PATH,
+        content=site_messages.encode_message(site_messages.WorkPoll((), 0)),
+        content_type=site_messages.CONTENT_TYPE,
+    )
+
+
+def test_leader_reports_the_unusable_certificate_of_a_follower(cluster, caplog):
+    leader_id = cluster.find_leader_id()
+    follower_id = next(name for name in cluster.nodes if name != leader_id)
+    cluster.nodes[follower_id].log_config.certificate_path.write_text("truncated")
+    connection = cluster.connect_to(leader_id)
+    wait_until(
+        lambda: f"{follower_id} keeps its previous certificate" in api.GET_CLUSTER.call(connection).detail
+    )
+    run_command(cluster, "status", exit_code=1)
+    cluster.stop_replica(follower_id)
+    # Each of its TLS contexts has logged the error.
+    caplog.clear()
+
+
+@pytest.mark.parametrize("has_handshake", [False, True])
+def test_idle_connections_beyond_the_limit_are_closed(tmp_path, monkeypatch, has_handshake):
+    monkeypatch.setattr(listener, "compute_connection_limit", lambda: 10)
+    with Cluster(tmp_path, DICTIONARY) as cluster, contextlib.ExitStack() as stack:
+        context, connections = create_client_context(cluster.admin.credential.authority_pem), []
+        for _ in range(30):
+            connection = socket.create_connection((HOST, cluster.addresses[0].api_port), timeout=20)
+            connections.append(
+                stack.enter_context(context.wrap_socket(connection) if has_handshake else connection)
+            )
+        assert api.GET_HEALTH.call(cluster.connect_to("replica-1")).has_quorum
+        for connection in connections[:15]:
+            with contextlib.suppress(ConnectionResetError):
+                assert connection.recv(1) == b""
+
+
+def run_probes(history, response_seconds, start_time, end_time, leader_id="a"):
+    """Probe each peer in turn for each second. Return the peers that are named at the end."""
+    for now in range(start_time, end_time):
+        for peer_id, seconds in response_seconds.items():
+            history.record_request(peer_id, now)
+            if seconds is not None:
+                history.record_response(peer_id, now, now + seconds)
+        peer_ids = set(history.list_unresponsive_peers(leader_id, now + 1))
+    return peer_ids
+
+
+@pytest.mark.parametrize(
+    ("response_seconds", "expected_ids"),
+    [
+        ({"a": None, "b": 0.1}, {"a"}),
+        ({"a": 4.0, "b": 0.1}, {"a"}),
+        ({"a": 2.0, "b": 0.1}, set()),
+        ({"a": None, "b": None}, set()),
+        ({"a": 4.0, "b": 4.0}, set()),
+    ],
+)
+def test_peer_is_unresponsive_only_if_another_responds(response_seconds, expected_ids):
+    assert run_probes(ProbeHistory(), response_seconds, 0, 4) == expected_ids
+
+
+def test_successor_of_an_unresponsive_leader_has_a_longer_timeout():
+    history = ProbeHistory()
+    assert run_probes(history, {"a": None, "b": 0.1}, 0, 4) == {"a"}
+    assert run_probes(history, {"a": 0.1, "b": None}, 4, 20, leader_id="b") == set()
+    assert run_probes(history, {"a": 0.1, "b": None}, 20, 25, leader_id="b") == {"b"}
