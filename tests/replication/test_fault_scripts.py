@@ -1,5 +1,7 @@
 """Scripted faults against the real core. The simulated cluster checks safety after every step."""
 
+import copy
+
 import pytest
 
 from fedcausal.replication import core
@@ -389,3 +391,28 @@ def test_replicas_with_a_leader_do_not_adopt_the_override_of_a_minority():
     run_for(cluster, 5)
     assert write_payload(cluster, b"next")
     assert (cluster.list_leaders(), cluster.membership.removed) == (["a"], ())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=SafetyViolation, reason="no disk and no running replica has a trace of the entry"
+)
+@pytest.mark.parametrize("fault", ["old_majority", "old_memory", "forced_removal"])
+def test_confirmed_entry_survives_the_loss_of_every_reachable_copy(fault):
+    cluster = start_cluster("abc")
+    old_disks = {replica_id: cluster.copy_disk(replica_id) for replica_id in "ab"}
+    old_node = copy.deepcopy(cluster.nodes["b"])
+    cluster.isolate_nodes("c")
+    assert write_payload(cluster, b"first")
+    cluster.crash_node("a")
+    cluster.crash_node("b")
+    cluster.links.clear()
+    cluster.blocked_links.clear()
+    if fault == "old_majority":
+        for replica_id, disk in old_disks.items():
+            cluster.replace_disk(replica_id, disk)
+            cluster.start_node(replica_id)
+    elif fault == "old_memory":
+        cluster.nodes["b"] = old_node
+    else:
+        cluster.get_core("c").abandon_members("ab")
+    write_payload(cluster, b"second")

@@ -48,6 +48,7 @@ def serve_command(
 ) -> None:
     """Run one replica until SIGTERM or Ctrl-C. Logs are JSON lines on standard error."""
     import asyncio
+    import faulthandler
     import gc
     import os
 
@@ -61,6 +62,8 @@ def serve_command(
     # Later collections skip the imported modules, which would stall the event loop for 40 ms each time.
     gc.freeze()
     configure_json_logging()
+    # A crash in a compiled library would otherwise leave no trace of its cause.
+    faulthandler.enable(file=2)
     asyncio.run(serve_replica(replica_directory, threads or count_usable_cores(), bind_host))
 
 
