@@ -5,11 +5,14 @@ from contextlib import closing
 
 from fedcausal.coordinator import setup
 from fedcausal.coordinator.storage.backup import restore_backup, write_backup
+from fedcausal.evidence.trusted_keys import TrustedKey
+from fedcausal.evidence.verification import verify_bundle
 from fedcausal.protocol import api
 from fedcausal.protocol.connection import Connection, read_credential
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.simulation.local_cluster import create_local_cluster
 from fedcausal.simulation.local_study import open_study
+from fedcausal.site.reports import get_cluster_fingerprint, get_key_fingerprint
 from tests.coordinator.harness import TIMEOUT, wait_until
 from tests.system.studies import create_study
 
@@ -50,6 +53,14 @@ def test_search_after_a_restore_gives_the_same_graph_without_a_new_charge(tmp_pa
                 for name in ("admin", *cluster.sites):
                     api.REINSTATE_IDENTITY.call(admin, name=name)
             assert run_search(connection) == expected
+            # The restored cluster has a new bundle key, under the authority that the stewards' lines name.
+            bundle_path = tmp_path / "evidence.zip"
+            bundle_path.write_bytes(api.GET_EVIDENCE_BUNDLE.call(connection, search_id="search"))
+            trusted_keys = frozenset(
+                TrustedKey(name, get_key_fingerprint(site.directory), get_cluster_fingerprint(site.directory))
+                for name, site in cluster.sites.items()
+            )
+            assert verify_bundle(bundle_path, trusted_keys).outcome == "verified"
         finally:
             for node in cluster.nodes:
                 node.kill()

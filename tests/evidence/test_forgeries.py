@@ -2,6 +2,7 @@
 
 import json
 import zipfile
+from datetime import UTC, datetime
 
 import msgspec
 import pytest
@@ -14,6 +15,7 @@ from fedcausal.evidence.verification import verify_bundle
 from fedcausal.method.availability import Availability
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.pipeline import run_analysis
+from fedcausal.protocol import credentials
 from fedcausal.protocol.credentials import create_authority
 from fedcausal.protocol.dictionary import Derivation
 from fedcausal.protocol.encoding import compute_digest
@@ -206,6 +208,14 @@ def test_changed_mark_is_found_whichever_sites_are_withheld(search, path, withhe
     assert "origin" in get_problems(path) and "origin" in get_problems(path, search.trusted_keys)
     search.write_bundle(path, graph=graph, withheld_sites=withheld_sites, signing=None)
     assert "origin" in get_problems(path, search.trusted_keys)
+
+
+def test_renewed_authority_keeps_the_cluster_fingerprint(search, path, monkeypatch):
+    monkeypatch.setattr(credentials, "_AUTHORITY_EXPIRY", datetime(2200, 1, 1, tzinfo=UTC))
+    renewed = credentials.renew_authority(search.authority)
+    assert renewed.certificate_pem != search.authority.certificate_pem
+    search.write_bundle(path, signing=create_signing(renewed))
+    assert verify_bundle(path, search.trusted_keys).outcome == "verified"
 
 
 def test_every_steward_must_vouch_for_the_cluster(search, path):
