@@ -10,4 +10,7 @@ also dropped paid additions from the offer.
 **Fix.** The plan asks the accountant about every count and every new release. If one is refused, the site offers what it has paid for, and the rest
 waits for budget.
 
+**Failed or rejected.** The first version fell back without charging the counts, although the choice had read them. It now checks the counts first,
+and charges them whichever plan follows.
+
 **Test.** `tests/site/test_steward_decisions.py`.

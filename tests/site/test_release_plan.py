@@ -55,3 +55,13 @@ def test_no_use_of_the_quotas_charges_a_patient_more_than_the_part_of_the_snapsh
 def test_sites_release_on_different_days():
     plans = [plan_night(SiteKeys(bytes([index]) * 32), [100_000, 10], Accountant()) for index in range(40)]
     assert len({plan.schedule.due_at for plan in plans}) >= 10
+
+
+def test_plan_that_falls_back_on_paid_releases_still_charges_the_counts_that_it_read():
+    keys, accountant = SiteKeys(bytes(32)), Accountant()
+    row_counts = [100_000] + [1000] * 45
+    pool = plan_night(keys, row_counts[:20], accountant).offered[1]
+    accountant.add_charges(0, "official", [Charge(pool.cohort.cohort_id, "", 0.995, 0, b"")], pool.member_ids)
+    plan = plan_night(keys, row_counts, accountant)
+    assert plan.waiting.reason == "budget" and plan.offered[1].cohort == pool.cohort
+    assert plan.depends_on_counts

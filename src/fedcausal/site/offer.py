@@ -181,7 +181,7 @@ class SnapshotLoader:
             answerers={cohort_id: create_answerer(item) for cohort_id, item in answerable.items()},
             frozen_ids=tuple(cohort.cohort_id for cohort in frozen_cohorts),
             member_ids={cohort_id: item.member_ids for cohort_id, item in answerable.items()},
-            counted_answerers=list(map(create_answerer, frozen)) if plan.schedule else (),
+            counted_answerers=list(map(create_answerer, frozen)) if plan.depends_on_counts else (),
             replaced_ids=plan.replaced_ids,
             valid_from=now - DAY,
             expires_at=plan.schedule.due_at if plan.schedule else math.inf,

@@ -46,12 +46,14 @@ class ReleasePlan:
     superseded: Sequence[PlannedCohort]
     quotas: tuple[CohortQuota, ...]
     waiting: WaitingRecords
-    # If set, the plan depends on the noisy count of each frozen cohort, so those are charged first.
+    # None if only paid releases are offered.
     schedule: Schedule | None = None
     # The superseded cohorts that a merge has replaced. They repeat their paid answers, and give no others.
     replaced_ids: frozenset[str] = frozenset()
     # Of `offered`, or 0 if it is not stated.
     noisy_record_count: int = 0
+    # If set, the plan depends on the noisy count of each frozen cohort, so those are charged first.
+    depends_on_counts: bool = False
 
 
 def plan_releases(
@@ -69,9 +71,13 @@ def plan_releases(
     planner = _Planner(frozen, snapshot, keys, approval, accountant, policy)
     if planner.is_incomplete():
         return planner.plan_paid_releases("next_release")
-    if len(frozen) > 1 and planner.is_affordable(plan := planner.plan_schedule(now)):
-        return plan
-    return planner.plan_paid_releases("budget")
+    if len(frozen) == 1 or not planner.can_pay_counts():
+        return planner.plan_paid_releases("budget")
+    plan = planner.plan_schedule(now)
+    return replace(
+        plan if planner.can_pay_summaries(plan) else planner.plan_paid_releases("budget"),
+        depends_on_counts=True,
+    )
 
 
 class _Planner:
@@ -99,26 +105,29 @@ class _Planner:
         charged_ids = self._accountant.list_frozen_ids(self._index)
         return self._lost_count > 0 or not self._positions.keys() >= set(charged_ids)
 
-    def is_affordable(self, plan: ReleasePlan) -> bool:
-        """Return whether the budget covers every count, and the summaries of the added records."""
-        if not self._budget.covers_summaries(self._approval.noise_plan.search_rho + 2 * self._count_rho):
-            return False
-        costs = [(item, self._count_rho) for item in self._frozen] + [
-            (item, SUMMARY_RHO_SHARE * item.cohort.noise_plan.search_rho / ROUNDING_FACTOR)
+    def can_pay_counts(self) -> bool:
+        search_rho = self._approval.noise_plan.search_rho
+        return self._budget.covers_summaries(search_rho + 2 * self._count_rho) and all(
+            self._can_pay(item, self._count_rho) for item in self._frozen
+        )
+
+    def can_pay_summaries(self, plan: ReleasePlan) -> bool:
+        """The first cohort is offered in any case."""
+        return all(
+            self._can_pay(item, SUMMARY_RHO_SHARE * item.cohort.noise_plan.search_rho / ROUNDING_FACTOR)
             for item in plan.offered
             if item is not self._frozen[0]
-        ]
-        for item, rho in costs:
-            cohort_id = item.cohort.cohort_id
-            unpaid_rho = max(get_charged_rho(rho) - self._accountant.get_cohort_rho(cohort_id), 0.0)
-            if self._accountant.find_exceeded_limit(
-                self._approval.budget, self._index, item.member_ids or [cohort_id], "official", [unpaid_rho]
-            ):
-                return False
-        return True
+        )
+
+    def _can_pay(self, item: PlannedCohort, total_rho: float) -> bool:
+        cohort_id = item.cohort.cohort_id
+        unpaid_rho = max(get_charged_rho(total_rho) - self._accountant.get_cohort_rho(cohort_id), 0.0)
+        return not self._accountant.find_exceeded_limit(
+            self._approval.budget, self._index, item.member_ids or [cohort_id], "official", [unpaid_rho]
+        )
 
     def plan_paid_releases(self, reason: Literal["budget", "next_release"]) -> ReleasePlan:
-        """Offer only the first cohort and what the ledger has paid for. That depends on no count."""
+        """Offer only the first cohort and what the ledger has paid for. It reads no count."""
         releases = list_paid_releases(self._history, self._policy)
         offered = list(map(self._describe_release, releases))
         quotas = tuple(map(self._limit_quota, map(self._create_quota, releases, offered), offered))

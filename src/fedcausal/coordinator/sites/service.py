@@ -130,7 +130,14 @@ class SiteService:
         summary = OfferState(digest, offer.status, offer.answerable_ids)
         if offer.answerable_ids or len(content) > _MAX_EXEMPT_OFFER_BYTES:
             is_replacement = previous.cohorts.keys() >= set(summary.cohort_ids)
-            self._reserve_bytes(site, len(content), is_replacement)
+            try:
+                self._reserve_bytes(site, len(content), is_replacement)
+            except QuotaError:
+                if previous.offer and _is_restricted(
+                    offer, await self._store.read_offer(previous.offer.digest)
+                ):
+                    await self.record_offer(site, token_hash, _remove_approval(request))
+                raise
         command = RecordOffer(site, token_hash, offer.public_key, summary, request.expected_tag)
         await self._writer.commit(command, content, digest)
         self.queues[site].record_new_offer(time.monotonic())
@@ -217,6 +224,29 @@ class SiteService:
         except QuotaError as error:
             self.queues[site].record_exceeded_quota(str(error), now)
             raise
+
+
+def _is_restricted(offer: Offer, stored: Offer) -> bool:
+    """Return whether `offer` withholds evidence or a variable that `stored` allows."""
+    names, stored_names = (
+        {name for cohort in item.cohorts for name in cohort.variable_names} for item in (offer, stored)
+    )
+    return bool(offer.cohorts) and (
+        stored.allows_evidence_bundles > offer.allows_evidence_bundles or not names >= stored_names
+    )
+
+
+def _remove_approval(request: OrderedOffer) -> OrderedOffer:
+    """The result is exempt from the storage quota."""
+    return replace(
+        request,
+        status="not_approved",
+        cohorts=(),
+        quotas=(),
+        frozen_cohorts=(),
+        cohort_signatures={},
+        noisy_record_count=0,
+    )
 
 
 def _check_offer(offer: Offer, dictionary: Dictionary | None) -> None:

@@ -1,0 +1,13 @@
+# A site over its storage quota could not restrict its approval
+
+**Found by** a model, while reading the code for the late offers.
+
+**Symptom.** The offer that carried `--exclude` or `--no-evidence` was refused, and the earlier, wider one stayed in force.
+
+**Cause.** Only an offer without cohorts was exempt from the quota.
+
+**Fix.** If the refused offer is narrower than the stored one, the coordinator stores it without its cohorts.
+
+**Cost.** The site is `not_approved` until its quota admits the whole offer.
+
+**Test.** `tests/coordinator/test_refused_offers.py`.
