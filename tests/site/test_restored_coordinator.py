@@ -55,6 +55,9 @@ class Deployment:
         authority, output = setup.read_authority(self.cluster.directory), self.directory / "restored"
         restore_backup(self.directory / "backup", authority, self.cluster.addresses, output)
         self.cluster.start_replica(REPLICA_ID, output)
+        admin = self.cluster.connect(read_credential(setup.get_credential_path(output, "restore-admin")))
+        for name in ("admin", "analyst", "north"):
+            api.REINSTATE_IDENTITY.call(admin, name=name)
 
     def close(self):
         for site in self.sites:
