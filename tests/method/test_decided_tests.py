@@ -68,6 +68,9 @@ def test_key_that_two_segments_hold_is_counted_and_listed_once():
     assert len(decided) == 3
     assert [batch.y.tolist() for batch in decided.list_batches(0, 4)] == [[1, 2], [3]]
     assert decided.find_records(build_batch(keys))[1].tobytes() == first.tobytes() + second[1:].tobytes()
+    decided.add_segment(encode_segment(build_batch(keys[:2]), second), keeps_repeats=True)
+    assert len(decided) == 5
+    assert decided.find_records(build_batch(keys[:2]))[1].tobytes() == first.tobytes()
 
 
 def test_method_and_restriction_are_part_of_the_key():

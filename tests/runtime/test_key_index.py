@@ -19,7 +19,12 @@ def test_index_agrees_with_a_dictionary(is_crowded):
     index, expected, count = KeyIndex(), {}, 0
     for step in range(90):
         keys = generator.integers(len(hashes), size=generator.integers(step + 2)).tolist()
-        if step % 10 == 0:
+        if step % 3 == 0:
+            index.append_hashes(hashes[keys])
+            for position, key in enumerate(keys, count):
+                expected.setdefault(key, position)
+            count += len(keys)
+        elif step % 10 == 0:
             count = max(count - 15, 0)
             index.truncate_positions(count)
             expected = {key: position for key, position in expected.items() if position < count}

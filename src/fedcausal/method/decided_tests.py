@@ -46,13 +46,17 @@ class DecidedTests:
     def __len__(self) -> int:
         return self._decided_count
 
-    def add_segment(self, segment: bytes | memoryview) -> None:
-        """Index the next segment of the log. Its buffer is kept, and copied only if it repeats a key."""
+    def add_segment(self, segment: bytes | memoryview, keeps_repeats: bool = False) -> None:
+        """Index the next segment of the log. Its buffer is kept, and copied only if it repeats a key.
+
+        With `keeps_repeats`, a repeated key takes a position too.
+        """
         batch, records = decode_segment(segment)
         hashes = hash_keys(batch)
         with self._writer_lock, self._lock:
-            _, new_rows = self._index.add_hashes(hashes)
-            if len(new_rows) < len(batch):
+            if keeps_repeats:
+                self._index.append_hashes(hashes)
+            elif len(new_rows := self._index.add_hashes(hashes)[1]) < len(batch):
                 batch, records = batch.select_rows(new_rows), records[new_rows]
             self._append_segment(batch, records)
 

@@ -49,21 +49,27 @@ class KeyIndex:
     def add_hashes(self, hashes: NDArray[np.uint64]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
         """Give each new hash the next position. Return each row's position, and the rows that took one."""
         start = self._count
-        positions, new_rows = self._insert_hashes(hashes)
+        positions, new_rows = self._insert_hashes(hashes, counts_repeats=False)
         return positions, new_rows[: self._count - start]
+
+    def append_hashes(self, hashes: NDArray[np.uint64]) -> None:
+        """Give each row the next position. A repeated hash is still found at its first position."""
+        self._insert_hashes(hashes, counts_repeats=True)
 
     def truncate_positions(self, count: int) -> None:
         """Remove the hashes whose position is `count` or more."""
         self._count = min(self._count, count)
         self._rebuild_slots(len(self._slots))
 
-    def _insert_hashes(self, hashes: NDArray[np.uint64]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    def _insert_hashes(
+        self, hashes: NDArray[np.uint64], counts_repeats: bool
+    ) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
         min_slot_count = int((self._count + len(hashes)) / _MAX_LOAD_FACTOR) + 1
         if min_slot_count > len(self._slots):
             min_slot_count = max(min_slot_count, min(8 * len(self._slots), _FAST_GROWTH_SLOT_COUNT))
             self._rebuild_slots(1 << (min_slot_count - 1).bit_length())
         positions, new_rows = np.empty(len(hashes), np.intp), np.empty(len(hashes), np.intp)
-        self._count = _insert_hashes(self._slots, self._count, hashes, positions, new_rows)
+        self._count = _insert_hashes(self._slots, self._count, hashes, counts_repeats, positions, new_rows)
         return positions, new_rows
 
     def _rebuild_slots(self, slot_count: int) -> None:
@@ -142,6 +148,7 @@ def _insert_hashes(
     slots: NDArray[np.uint64],
     count: int,
     hashes: NDArray[np.uint64],
+    counts_repeats: bool,
     positions: NDArray[np.intp],
     new_rows: NDArray[np.intp],
 ) -> int:
@@ -151,7 +158,9 @@ def _insert_hashes(
         later_row = min(row + _PREFETCH_DISTANCE, len(hashes) - 1)
         _prefetch_row(slots, _get_home_slot(hashes[later_row, 0], len(slots)))
         slot = _find_slot(slots, hashes[row, 0], hashes[row, 1])
-        if not slots[slot, 1]:
+        if slots[slot, 1]:
+            count += counts_repeats
+        else:
             count += 1
             slots[slot, 0] = hashes[row, 0]
             slots[slot, 1] = hashes[row, 1] & ~_POSITION_MASK | np.uint64(count)

@@ -207,7 +207,9 @@ class TaskRunner:
         digests = view.test_segments[len(cached.test_segments) :]
         for digest, content in zip(digests, self._channel.read_segments(digests), strict=True):
             for segment in unpack_segments([content]):
-                cached.inspector.decided_tests.add_segment(segment)
+                # Earlier releases listed repeats, and an upgrade must not shift the pages of their rosters.
+                keeps_repeats = cached.inspector.roster.test_code_version < 4
+                cached.inspector.decided_tests.add_segment(segment, keeps_repeats)
             cached.test_segments.append(digest)
         return cached.inspector
 
