@@ -14,6 +14,9 @@ connections nor handshakes, and logged a traceback for each failed `accept`.
 - The API keeps at most half of the process's descriptors, or 4,096 connections. Past that it drops the oldest handshake or idle connection.
 - `cluster status` is degraded if the operator's machine cannot reach a member.
 
+The first accept loop used `loop.sock_accept`, which logged an error when a connection arrived during the shutdown. Two tests failed by it on a loaded machine, so the loop
+now waits for the socket itself.
+
 **Cost.** Two TLS handshakes a second for each pair of replicas, in each direction. A replica whose API port alone is closed to its peers is reported, and leads only if no other can.
 
 **Still open.** The probes come from the replicas. A leader that only sites cannot reach, or reach slowly, keeps leading; so does one whose port is cut where the firewall

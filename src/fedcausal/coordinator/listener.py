@@ -32,6 +32,16 @@ def compute_connection_limit() -> int:
     )
 
 
+async def _wait_until_readable(listener: socket.socket) -> None:
+    """`loop.sock_accept` logs an error and leaks a connection that arrives while it is cancelled."""
+    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(listener, is_readable.set)
+    try:
+        await is_readable.wait()
+    finally:
+        loop.remove_reader(listener)
+
+
 async def accept_connections(
     listener: socket.socket, create_protocol: Callable[[], ClosableProtocol], context: ssl.SSLContext
 ) -> None:
@@ -64,7 +74,10 @@ async def accept_connections(
     try:
         while True:
             try:
-                connection, _ = await loop.sock_accept(listener)
+                connection, _ = listener.accept()
+            except BlockingIOError:
+                await _wait_until_readable(listener)
+                continue
             except ConnectionError:
                 continue
             except OSError as error:
@@ -79,7 +92,7 @@ async def accept_connections(
                 handshake = asyncio.create_task(start_connection(connection))
                 handshakes[handshake] = None
                 handshake.add_done_callback(lambda task: handshakes.pop(task, None))
-            # `sock_accept` does not suspend while connections are waiting.
+            # Other tasks must run while connections keep arriving.
             await asyncio.sleep(0)
     finally:
         for handshake in handshakes:
