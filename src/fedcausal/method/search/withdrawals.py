@@ -150,13 +150,19 @@ def _check_substitutes(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None
     rows = np.flatnonzero(without.verdict == Verdict.DEPENDENT)
     x, y, members = x[rows], y[rows], members[rows]
     # Beside a near copy, a separation can have a bound as large as much of that dependence.
-    is_imprecise = skeleton.weakest.get_tests(x, y)[1].effect_upper > without.effect[rows] / 4
+    uppers = skeleton.weakest.get_tests(x, y)[1].effect_upper
+    is_imprecise = uppers > without.effect[rows] / 4
     is_imprecise &= associations[x, members] > MIN_COPY_CORRELATION
+    # A variable that is derived from x leaves it little variance, which may cancel a cause of x.
+    is_derived = problem.knowledge.is_declared[x, members] & np.isin(members, list(problem.knowledge.inputs))
+    is_derived &= ~problem.is_discrete[members] & (associations[x, members] > MIN_COPY_CORRELATION)
+    is_derived &= uppers > MAX_CHANCE_CANCELLATION / 2 * without.effect[rows]
     exchanged = yield from _run_tests(
         skeleton, members, y, sets[rows] | create_singletons(x, problem.word_count)
     )
     rows = (exchanged.verdict != Verdict.DEPENDENT) & ((exchanged.effect < limits[rows]) | is_imprecise)
-    skeleton.add_doubts(x[rows], y[rows], Doubt.SUBSTITUTE, members[rows])
+    is_withdrawn = rows | is_derived
+    skeleton.add_doubts(x[is_withdrawn], y[is_withdrawn], Doubt.SUBSTITUTE, members[is_withdrawn])
     rows &= skeleton.is_edge[members, y]
     skeleton.add_doubts(members[rows], y[rows], Doubt.SUBSTITUTE, x[rows])
 
