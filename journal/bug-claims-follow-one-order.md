@@ -12,7 +12,7 @@ A withdrawn pair has the grade `possible`, whatever its support.
 **Cost.** Up to three more drafts, and about a tenth of the marks on registries.
 
 **Attempts that failed.** Eight starts lost more marks and removed no error. Giving rivals the original's separations brought back 3 reversals. No threshold on a rival's cost
-separates the useful ones. Letting rivals withdraw strong edges left 10 of a dense graph's 83 edges unresolved.
+separates the useful ones. New rivals every night changed up to 24% of the marks overnight, so a baseline now keeps their orders. Letting rivals withdraw strong edges left 10 of a dense graph's 83 edges unresolved.
 
 **Open.** Each has an expected failure in `tests/accuracy/test_known_errors.py` or `tests/method/search/test_imperfect_tests.py`.
 - K7: a near cancellation on three variables has the distribution of a collider, so no method can tell them apart.

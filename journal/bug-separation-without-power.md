@@ -10,7 +10,7 @@ derived variable's inputs), or leave only sites with few exposed patients. A lef
 **Fix.** `search/withdrawals.py` compares each separation with the pair's other tests. A withdrawn pair is `unresolved`, and its facts are dropped.
 The checks run once, after the row-level tests, and not in the replicates. Limits for binary ends are log odds ratios.
 
-**Cost.** On the six tuning registries, false `unresolved` pairs rose from 23 to 160 a study, and right marks fell from 151 to 112. False separations fell from 37 to 3.8.
+**Cost.** On the six tuning registries, false `unresolved` pairs rose from 23 to 160 a study, and right marks fell from 151 to 112. False separations fell from 37 to under 4.
 
 **Attempts that failed.**
 - Withdrawing every separation that is dependent given both ends' parents lost the true PAG with exact tests: a hidden cause makes a parent a collider. Precise separations are exempt.

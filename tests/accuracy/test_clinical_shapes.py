@@ -54,6 +54,17 @@ def test_derived_variable_is_not_separated_from_its_effect_by_its_inputs(is_decl
     assert get_status(graph, "creatinine", "death") != "adjacent"
 
 
+def test_cause_of_an_input_is_not_separated_by_the_derived_variable():
+    def generate_columns(rng, row_count, site_index):
+        height, education = rng.normal(size=(2, row_count))
+        weight = add_noise(rng, 0.55 * height - 0.12 * education)
+        return {"height": height, "education": education, "weight": weight, "bmi": weight - 0.55 * height}
+
+    edges = "height>weight education>weight height>bmi weight>bmi"
+    case = Case(generate_columns, edges, derivations=(Derivation("bmi", ("height", "weight")),))
+    assert list_false_claims(case, search_case(case, (100_000,) * 2).graph) == {}
+
+
 def test_threshold_flag_is_not_separated_from_its_effect():
     def generate_columns(rng, row_count, site_index):
         age = rng.normal(size=row_count)

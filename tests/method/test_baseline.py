@@ -53,6 +53,7 @@ def test_continued_graph_keeps_its_sets_and_states_all_that_a_replay_needs(first
     graph = continue_search(grown, Availability(baseline=select_baseline(grown.roster, *first)))
     assert list_marks(graph) == list_marks(first[1]) and set(list_marks(graph)) == EDGES
     assert graph.search_state.order == first[1].search_state.order
+    assert graph.search_state.rival_orders == first[1].search_state.rival_orders != ()
     assert [item.given for item in graph.separated] == [item.given for item in first[1].separated]
     assert graph.separated != first[1].separated
     assert continue_search(grown, Availability.from_graph(decode_graph(encode_graph(graph)))) == graph

@@ -5,7 +5,7 @@ import msgspec
 Variables = tuple[int, ...]
 
 
-class SearchState(msgspec.Struct, frozen=True):
+class SearchState(msgspec.Struct, frozen=True, omit_defaults=True):
     """The choices of a search that its edges and separations do not show."""
 
     order: Variables
@@ -14,6 +14,8 @@ class SearchState(msgspec.Struct, frozen=True):
     # The row-level queries of this search and of those that it continues. A regression starts with x and y.
     tables: tuple[Variables, ...]
     regressions: tuple[Variables, ...]
+    # The other orders that the search compared its claims with.
+    rival_orders: tuple[Variables, ...] = ()
 
 
 class Baseline(msgspec.Struct, frozen=True):

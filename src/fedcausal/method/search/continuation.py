@@ -4,6 +4,7 @@ A new search is chaotic: orders of equal cost give other separating sets, and th
 baseline proposes the order and the sets, and every one is tested again. See journal/nightly-stability.md.
 """
 
+from collections.abc import Sequence
 from itertools import chain
 
 import numpy as np
@@ -40,11 +41,23 @@ def resume_draft(problem: Problem, baseline: Baseline) -> Steps[Draft]:
     return Draft(skeleton, order, is_parent, *(yield from remove_edges(skeleton, is_parent)))
 
 
-def describe_state(draft: Draft, allowance: Allowance) -> SearchState:
+def resume_rivals(problem: Problem, baseline: Baseline) -> list[Proposal]:
+    """Keep the rivals' orders too. New ones would dispute other marks every night."""
+    orders = [np.array(order, np.int64) for order in baseline.state.rival_orders]
+    return [
+        propose_order(problem.correlations, [order], problem.knowledge.must_precede, True)._replace(
+            order=order
+        )
+        for order in orders
+    ]
+
+
+def describe_state(draft: Draft, rival_orders: Sequence[Indices], allowance: Allowance) -> SearchState:
     parents = tuple(tuple(np.flatnonzero(row).tolist()) for row in draft.is_parent)
     tables = tuple(tuple(sorted(table)) for table in allowance.tables)
     regressions = tuple((key.x, key.y, *sorted(key.given)) for key in allowance.regressions)
-    return SearchState(tuple(draft.order.tolist()), parents, tables, regressions)
+    rivals = tuple(tuple(order.tolist()) for order in rival_orders)
+    return SearchState(tuple(draft.order.tolist()), parents, tables, regressions, rivals)
 
 
 def add_hysteresis(support: Support, baseline: Baseline | None) -> Support:
@@ -93,7 +106,7 @@ def _check_baseline(problem: Problem, baseline: Baseline) -> None:
         *(given for given, _ in baseline.separators),
     ]
     if not (
-        sorted(state.order) == sorted(variables)
+        all(sorted(order) == sorted(variables) for order in (state.order, *state.rival_orders))
         and len(state.parents) == len(problem.is_observed)
         and set(chain.from_iterable(groups)) <= set(variables)
         and all(len(set(query)) == len(query) >= 2 for query in queries)

@@ -10,7 +10,7 @@ from fedcausal.method.covariances import Indices
 from fedcausal.method.search import iod
 from fedcausal.method.search.allowance import Allowance
 from fedcausal.method.search.audit import audit_edges
-from fedcausal.method.search.continuation import add_hysteresis, describe_state, resume_draft
+from fedcausal.method.search.continuation import add_hysteresis, describe_state, resume_draft, resume_rivals
 from fedcausal.method.search.driver import Driver
 from fedcausal.method.search.knowledge import IndexedKnowledge
 from fedcausal.method.search.refinement import refine_draft
@@ -40,10 +40,12 @@ def search_graph(
     check_settings(settings, dictionary)
     driver = Driver(tester, pool, report_progress)
     problem = driver.run_steps(define_problem(tester, dictionary, settings))
-    proposals = search_orders(problem)
-    draft = driver.run_steps(
-        resume_draft(problem, baseline) if baseline else draft_graph(problem, proposals[0])
-    )
+    if baseline:
+        draft = driver.run_steps(resume_draft(problem, baseline))
+        proposals = resume_rivals(problem, baseline)
+    else:
+        best, *proposals = search_orders(problem)
+        draft = driver.run_steps(draft_graph(problem, best))
     if settings.algorithm == "iod":
         draft = driver.run_steps(iod.test_all_subsets(draft))
     driver.edge_count = int(draft.skeleton.is_edge.sum()) // 2
@@ -58,7 +60,7 @@ def search_graph(
     deciding = dispute_marks(add_hysteresis(support, baseline), rivals)
     driver.run_steps(audit_edges(run, select_marks(run.orientation, deciding).graph))
     result = Reporter(dictionary.names, run, support, deciding, driver).create_result()
-    result = replace(result, state=describe_state(draft, allowance))
+    result = replace(result, state=describe_state(draft, [item.order for item in proposals], allowance))
     if graphs is None:
         return result
     return iod.add_consistent_graphs(result, graphs, dictionary.names, iod.measure_agreement(driver, graphs))

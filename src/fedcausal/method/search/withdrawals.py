@@ -161,8 +161,8 @@ def _check_substitutes(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None
         skeleton, members, y, sets[rows] | create_singletons(x, problem.word_count)
     )
     rows = (exchanged.verdict != Verdict.DEPENDENT) & ((exchanged.effect < limits[rows]) | is_imprecise)
-    is_withdrawn = rows | is_derived
-    skeleton.add_doubts(x[is_withdrawn], y[is_withdrawn], Doubt.SUBSTITUTE, members[is_withdrawn])
+    rows |= is_derived
+    skeleton.add_doubts(x[rows], y[rows], Doubt.SUBSTITUTE, members[rows])
     rows &= skeleton.is_edge[members, y]
     skeleton.add_doubts(members[rows], y[rows], Doubt.SUBSTITUTE, x[rows])
 
