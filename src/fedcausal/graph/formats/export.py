@@ -36,7 +36,7 @@ def export_graph(
         caveats += _describe_renames(names, f"{export_format} cannot read it")
     if export_format in _CSV_FORMATS:
         escaped_names = {name: tables.escape_formula(name) for name in graph.variables}
-        caveats += _describe_renames(escaped_names, "a spreadsheet would evaluate it")
+        caveats += _describe_renames(escaped_names, "a spreadsheet would evaluate it or drop its apostrophe")
     return Export(_format_graph(graph, export_format, undetermined_as), tuple(caveats))
 
 
@@ -60,7 +60,9 @@ def _format_graph(graph: GraphDocument, export_format: ExportFormat, undetermine
         case "dagitty":
             return text.format_dagitty(text.assign_names(variables, "dagitty"), pairs, graph.edges)
         case "dot":
-            return text.format_dot(variables, pairs, graph.edges, graph.roster_version)
+            return text.format_dot(
+                text.assign_names(variables, "dot"), pairs, graph.edges, graph.roster_version
+            )
         case "svg":
             return markup.format_svg(graph)
         case "graphml":

@@ -59,8 +59,8 @@ def format_matrix(variables: Sequence[str], matrix: NDArray[np.int8]) -> str:
 
 
 def escape_formula(text: str) -> str:
-    """Prefix an apostrophe to text that a spreadsheet would evaluate."""
-    return f"'{text}" if text.lstrip().startswith(("=", "+", "-", "@")) else text
+    """Prefix an apostrophe to text that a spreadsheet would evaluate, and to such text's escaped forms."""
+    return f"'{text}" if text.lstrip("'").lstrip().startswith(("=", "+", "-", "@")) else text
 
 
 def _format_csv(rows: Iterable[Sequence[object]]) -> str:

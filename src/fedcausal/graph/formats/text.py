@@ -12,8 +12,14 @@ from fedcausal.graph.formats.pairs import (
 )
 from fedcausal.protocol.graph_document import Edge
 
-# These formats have no escape for these characters.
-UNREADABLE_CHARACTERS = {"tetrad": r"[\s;,()]", "dagitty": r"[\\\x00-\x1f\x7f]"}
+# These formats have no escape for these characters. In DOT, a backslash escapes a following quote or newline.
+UNREADABLE_CHARACTERS = {"tetrad": r"[\s;,()]", "dagitty": r"[\\\x00-\x1f\x7f]", "dot": r'\\+(?=["\n]|\Z)'}
+# dagitty's keywords, and the properties of every JavaScript object, which its tables of names inherit.
+_DAGITTY_RESERVED_NAMES = (
+    *("graph", "node", "constructor", "hasOwnProperty", "isPrototypeOf", "propertyIsEnumerable"),
+    *("toLocaleString", "toString", "valueOf", "__proto__"),
+    *("__defineGetter__", "__defineSetter__", "__lookupGetter__", "__lookupSetter__"),
+)
 
 _DAGITTY_EDGES = {
     "-->": "->",
@@ -30,9 +36,10 @@ _DOT_STYLES = {"adjacent": "solid", "unresolved": "dashed", "never_observed": "d
 def assign_names(variables: Sequence[str], export_format: str) -> dict[str, str]:
     """Map each variable to a distinct name that the format's reader accepts."""
     names = {variable: re.sub(UNREADABLE_CHARACTERS[export_format], "_", variable) for variable in variables}
-    used_names = {variable for variable, name in names.items() if variable == name}
+    reserved_names = set(_DAGITTY_RESERVED_NAMES if export_format == "dagitty" else ())
+    used_names = reserved_names | {variable for variable, name in names.items() if variable == name}
     for variable, name in names.items():
-        if name != variable:
+        if name != variable or name in reserved_names:
             while name in used_names:
                 name += "_"
             used_names.add(name)
@@ -66,9 +73,7 @@ def format_dagitty(names: Mapping[str, str], pairs: Sequence[Pair], edges: Seque
     for pair in pairs:
         symbol = _DAGITTY_EDGES[format_marks(pair.source_mark, pair.target_mark)]
         values = ({} if pair.status == "adjacent" else {"status": pair.status}) | support.get(pair, {})
-        items = [
-            f"{k}={_quote_text(re.sub(UNREADABLE_CHARACTERS['dagitty'], '_', v))}" for k, v in values.items()
-        ]
+        items = [_format_attribute(key, value, "dagitty") for key, value in values.items()]
         attributes = f" [{','.join(items)}]" if items else ""
         lines.append(
             f"{_quote_text(names[pair.source])} {symbol} {_quote_text(names[pair.target])}{attributes}"
@@ -77,20 +82,21 @@ def format_dagitty(names: Mapping[str, str], pairs: Sequence[Pair], edges: Seque
 
 
 def format_dot(
-    variables: Sequence[str], pairs: Sequence[Pair], edges: Sequence[Edge], roster_version: str
+    names: Mapping[str, str], pairs: Sequence[Pair], edges: Sequence[Edge], roster_version: str
 ) -> str:
     support = _map_support_attributes(edges)
     lines = [
-        f"comment={_quote_text(f'fedcausal roster {roster_version}')}",
+        _format_attribute("comment", f"fedcausal roster {roster_version}", "dot"),
         "node [shape=box, style=rounded]",
     ]
-    for variable in variables:
-        # Graphviz expands character entities in a label.
-        lines.append(f"{_quote_text(variable)} [label={_quote_text(variable.replace('&', '&amp;'))}]")
+    for variable, name in names.items():
+        # Graphviz expands character entities and backslash escapes in a label.
+        label = variable.replace("&", "&amp;").replace("\\", "\\\\")
+        lines.append(f"{_quote_text(name)} [label={_quote_text(label)}]")
     for pair in pairs:
-        attributes = "".join(f", {key}={_quote_text(value)}" for key, value in support.get(pair, {}).items())
+        attributes = "".join(f", {_format_attribute(*item, 'dot')}" for item in support.get(pair, {}).items())
         lines.append(
-            f"{_quote_text(pair.source)} -> {_quote_text(pair.target)} [dir=both, "
+            f"{_quote_text(names[pair.source])} -> {_quote_text(names[pair.target])} [dir=both, "
             f"arrowtail={_DOT_ARROWS[pair.source_mark]}, arrowhead={_DOT_ARROWS[pair.target_mark]}, "
             f"style={_DOT_STYLES[pair.status]}, status={pair.status}{attributes}]"
         )
@@ -103,5 +109,9 @@ def _map_support_attributes(edges: Sequence[Edge]) -> dict[Pair, dict[str, str]]
     }
 
 
+def _format_attribute(key: str, value: str, export_format: str) -> str:
+    return f"{key}={_quote_text(re.sub(UNREADABLE_CHARACTERS[export_format], '_', value))}"
+
+
 def _quote_text(name: str) -> str:
-    return '"' + name.replace("\\", "\\\\").replace('"', '\\"') + '"'
+    return '"' + name.replace('"', '\\"') + '"'
