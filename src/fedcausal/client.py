@@ -2,6 +2,7 @@
 
 import datetime
 import html
+import io
 import os
 import secrets
 import threading
@@ -27,7 +28,7 @@ from fedcausal.graph.formats.tables import EDGE_COLUMNS, list_edge_rows
 from fedcausal.protocol import api
 from fedcausal.protocol.connection import Connection, Credential, read_credential
 from fedcausal.protocol.errors import FedcausalError, InputError, UnavailableError
-from fedcausal.protocol.files import write_output
+from fedcausal.protocol.files import remove_output, write_output
 from fedcausal.protocol.graph_document import GraphDocument, MethodName, TestKey
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import SearchSettings, Thresholds, override_settings
@@ -320,13 +321,18 @@ class Client:
         )
 
     def download_results(self, search_id: str, output_directory: Path | str) -> Graph:
-        """Write graph.json, report.html and evidence.zip, all of one search."""
+        """Write graph.json, report.html and evidence.zip, all of one search, even after an interruption."""
         graph = self.get_graph(search_id)
-        self.download_evidence(Path(output_directory, "evidence.zip"), graph.search_id)
-        self.download_report(Path(output_directory, "report.html"), graph.search_id)
+        evidence = self._call_slow(api.GET_EVIDENCE_BUNDLE, None, search_id=graph.search_id)
+        report = self._call_slow(endpoints.GET_REPORT, None, search_id=graph.search_id)
         # The bundle's copy, which conceals the same sites even if a steward's consent has just changed.
-        with zipfile.ZipFile(Path(output_directory, "evidence.zip")) as bundle:
-            write_output(Path(output_directory, "graph.json"), bundle.read("graph.json"))
+        with zipfile.ZipFile(io.BytesIO(evidence)) as bundle:
+            contents = {"graph.json": bundle.read("graph.json"), "report.html": report}
+        # An earlier bundle holds its graph, and is replaced in one step, so nothing is lost before that.
+        for name in contents:
+            remove_output(Path(output_directory, name))
+        for name, content in {"evidence.zip": evidence, **contents}.items():
+            write_output(Path(output_directory, name), content)
         return graph
 
     def _call(

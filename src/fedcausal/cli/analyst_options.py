@@ -39,7 +39,10 @@ def build_settings(
         float | None, _declare_setting("The smallest partial correlation that counts as dependence.")
     ] = None,
     max_depth: Annotated[
-        int | None, _declare_setting("The largest conditioning set.", "--max-depth", "--depth")
+        int | None,
+        _declare_setting(
+            "The largest conditioning set. The default and the limit are 200.", "--max-depth", "--depth"
+        ),
     ] = None,
     algorithm: Annotated[
         Literal["fci", "pc", "iod"] | None,
@@ -56,7 +59,7 @@ def build_settings(
         bool, _declare_setting("Do not replace the official graph.", "--exploratory")
     ] = False,
     stored_only: Annotated[
-        bool, _declare_setting("Explore the last graph's stored answers, at no cost.", "--stored-only")
+        bool, _declare_setting("Explore the official graph's stored answers, at no cost.", "--stored-only")
     ] = False,
 ) -> "SearchSettings":
     import msgspec
@@ -112,7 +115,12 @@ def split_names(text: str) -> list[str]:
     """Split a comma-separated list. A name that holds a comma goes in double quotes."""
     import csv
 
-    return [name.strip() for row in csv.reader([text], skipinitialspace=True) for name in row if name.strip()]
+    try:
+        names = next(csv.reader([text], skipinitialspace=True))
+    except csv.Error as error:
+        cause = "it has a line break" if "new-line" in str(error) else error
+        raise InputError(f"cannot read the list of names {text[:200]!r}: {cause}") from error
+    return [name.strip() for name in names if name.strip()]
 
 
 def _build_json_object(members: list[tuple[str, object]]) -> dict[str, object]:

@@ -13,11 +13,14 @@ from fedcausal.evidence.local_graph import LocalGraph
 from fedcausal.evidence.stability import EdgeStability, assess_edges
 from fedcausal.evidence.wording import join_names
 from fedcausal.protocol.api import LATEST
-from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError
 from fedcausal.protocol.files import write_output
 from fedcausal.protocol.graph_document import TestKey, TestSummary
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import Thresholds
+
+# Seconds. A graph on disk must stay readable while the cluster is unavailable.
+_SEARCH_LOOKUP_TIMEOUT = 3.0
 
 
 class ClusterSource:
@@ -106,6 +109,8 @@ class FileSource:
 def open_source(name: str, credential: Path | None) -> ClusterSource | FileSource:
     """`name` is a path, a search id or "latest"."""
     path = Path(name)
+    if name != LATEST and credential and path.name == name and path.is_dir():
+        return _open_ambiguous_source(name, credential)
     if name != LATEST and (path.exists() or path.name != name or path.suffix in (".json", ".zip")):
         return FileSource(path)
     if name != LATEST and credential is None:
@@ -114,3 +119,24 @@ def open_source(name: str, credential: Path | None) -> ClusterSource | FileSourc
             f"to read it as a search id, pass --credential or set {CREDENTIAL_VARIABLE}"
         )
     return ClusterSource(Client(credential), name)
+
+
+def _open_ambiguous_source(name: str, credential: Path) -> ClusterSource | FileSource:
+    """`name` is a directory, and may also be a search id."""
+    if not any(Path(name, file_name).exists() for file_name in ("graph.json", "evidence.zip")):
+        return ClusterSource(Client(credential), name)
+    source = FileSource(Path(name))
+    try:
+        with Client(credential, retry_timeout=_SEARCH_LOOKUP_TIMEOUT) as client:
+            document = client.get_graph(name).document
+    except NotFoundError:
+        return source
+    except FedcausalError as error:
+        print_warning(f"reading the directory ./{name}, without checking for a search {name}: {error}")
+        return source
+    if document != source.document:
+        raise InputError(
+            f"{name} is both a directory and a search id, and their graphs differ; "
+            f"pass ./{name} for the directory, or run the command in another directory for the search"
+        )
+    return source

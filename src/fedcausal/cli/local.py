@@ -127,12 +127,12 @@ def reference_command(
     # Files of an earlier search would not belong to this graph.
     for name in ("report.html", "evidence.zip"):
         (output_directory / name).unlink(missing_ok=True)
+    write_output(output_directory / "graph.json", encode_graph(graph))
     if report:
         from fedcausal.web.report import render_report
 
         page = render_report(graph, result.inspector.roster, result.inspector)
         write_output(output_directory / "report.html", page.encode())
-    write_output(output_directory / "graph.json", encode_graph(graph))
     _print_summary(graph, study_directory, output_directory)
     _warn_about_seed(seed)
 

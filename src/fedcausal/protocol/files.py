@@ -50,6 +50,13 @@ def read_input(path: Path, max_bytes: int = 16 << 20) -> bytes:
     return path.read_bytes()
 
 
+def remove_output(path: Path) -> None:
+    try:
+        path.unlink(missing_ok=True)
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error}") from error
+
+
 def write_output(path: Path, content: bytes) -> None:
     try:
         create_directory(path.parent)
