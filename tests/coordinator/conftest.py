@@ -31,7 +31,7 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture
 def create_site(cluster):
-    """Invite a site for this test alone. It is revoked afterwards, so later searches ignore it."""
+    """Invite a site for this test alone. It is revoked afterwards, so later searches exclude it."""
     sites = []
 
     def create_scripted_site(*tables):

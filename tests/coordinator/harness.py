@@ -119,6 +119,10 @@ class Cluster:
 
         return wait_until(get_matching_status)
 
+    def list_revoked_sites(self):
+        """Return the exclusion that every later graph has for each revoked site, by name."""
+        return {site.name: "revoked" for site in api.LIST_SITES.call(self.analyst) if site.state == "revoked"}
+
     def wait_for_graph(self, search_id):
         self.wait_for_state(search_id, "published")
         return api.GET_GRAPH.call(self.analyst, search_id=search_id).graph

@@ -36,7 +36,8 @@ def wait_for_row_level_work(site):
 
 def check_graph(cluster, search_id, sites, expected_exclusions):
     graph = cluster.wait_for_graph(search_id)
-    assert {site.name: site.reason for site in graph.excluded_sites} == expected_exclusions
+    exclusions = {site.name: site.reason for site in graph.excluded_sites}
+    assert exclusions == cluster.list_revoked_sites() | expected_exclusions
     assert set(graph.sites) == {site.name for site in sites} - set(expected_exclusions)
     assert graph == compute_reference(sites, graph)
     status = cluster.get_status(search_id)

@@ -66,7 +66,9 @@ def test_searches_that_wait_for_a_site_do_not_block_another(cluster, sites, monk
 
     wait_until(lambda: all(map(is_waiting, waiting_ids)))
     graph = cluster.wait_for_graph(cluster.submit_search(site_timeout=SITE_TIMEOUT))
-    assert [site.name for site in graph.excluded_sites] == [sites[0].name]
+    assert [site.name for site in graph.excluded_sites] == sorted(
+        {*cluster.list_revoked_sites(), sites[0].name}
+    )
     script_row_level_work(sites[0], "answer")
     for search_id in waiting_ids:
         check_graph(cluster, search_id, sites, {})

@@ -96,7 +96,8 @@ def test_site_over_its_quota_is_excluded_and_can_still_withdraw(cluster, sites, 
                 assert sites[0].append_entry(sites[0].build_entry(charges * charge_count, created_at)) == 409
     sites[0]._head = head
     graph = cluster.wait_for_graph(cluster.submit_search())
-    assert [(site.name, site.reason) for site in graph.excluded_sites] == [(sites[0].name, "over_quota")]
+    expected = [*cluster.list_revoked_sites().items(), (sites[0].name, "over_quota")]
+    assert [(site.name, site.reason) for site in graph.excluded_sites] == sorted(expected)
     sites[0].send_offer("withdrawn")
 
 

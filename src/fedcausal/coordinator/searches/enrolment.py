@@ -66,9 +66,7 @@ class Enrolment:
 
     async def assess_sites(self, dictionary_digest: str) -> Assessment:
         """Request what is missing, and sort every invited site into one of three groups."""
-        state = self._store.state
-        baseline = state.get_search(self._search_id).baseline
-        names = sorted(name for name in state.sites if name in baseline or not state.is_revoked(name))
+        names = sorted(self._store.state.sites)
         outcomes = await asyncio.gather(*(self._assess_site(name, dictionary_digest) for name in names))
         return Assessment(
             ready=[outcome for outcome in outcomes if isinstance(outcome, RosterSite)],
@@ -78,12 +76,16 @@ class Enrolment:
             excluded=[outcome for outcome in outcomes if isinstance(outcome, ExcludedSite)],
         )
 
+    def list_unavailable_sites(self, assessment: Assessment) -> list[ExcludedSite]:
+        """A site that was revoked before the submission is no cause of a pause. Only the graph names it."""
+        baseline = self._store.state.get_search(self._search_id).baseline
+        return [site for site in assessment.excluded if site.reason != "revoked" or site.name in baseline]
+
     async def assess_stored_sites(self) -> Assessment:
         """Return the sites of the newest published roster that still consent. No site is asked."""
         state, stored = self._store.state, await self._read_newest_roster()
         sites = {site.name: site for site in stored.sites}
-        names = sorted(name for name in state.sites if name in sites or not state.is_revoked(name))
-        outcomes = [await self._assess_stored_site(name, sites.get(name)) for name in names]
+        outcomes = [await self._assess_stored_site(name, sites.get(name)) for name in sorted(state.sites)]
         ready = [outcome for outcome in outcomes if isinstance(outcome, RosterSite)]
         if not ready:
             raise InputError("no site of the last graph still consents, so no stored answer can be used")

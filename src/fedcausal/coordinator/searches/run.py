@@ -127,7 +127,7 @@ class SearchRun:
             if not assessment.pending:
                 if failure := await self._enrolment.find_quorum_failure(assessment.ready, dictionary):
                     resume_at = None
-                    await self.pause_search(failure, assessment.excluded)
+                    await self.pause_search(failure, self._enrolment.list_unavailable_sites(assessment))
                     await asyncio.sleep(_RETRY_INTERVAL)
                     continue
                 resume_at = resume_at or time.monotonic() + min(
