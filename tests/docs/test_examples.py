@@ -9,6 +9,7 @@ import pytest
 
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.test_keys import MAX_GIVEN_COUNT
 from fedcausal.simulation.local_cluster import reserve_port
 from fedcausal.site.data.mapping import read_mapping
 from tests.docs.manual import PAGES, Terminal, list_blocks, list_commands, read_page, wait_until
@@ -79,7 +80,8 @@ def test_documented_defaults():
         "site-timeout": defaults.site_timeout,
     }.items():
         assert f"| `--{option}` | {value:g} |" in read_page("docs/analysts.md")
-    assert defaults.max_depth is None and "| `--max-depth` | No limit |" in read_page("docs/analysts.md")
+    assert defaults.max_depth is None
+    assert f"| `--max-depth` | {MAX_GIVEN_COUNT} |" in read_page("docs/analysts.md")
 
 
 @pytest.mark.skipif(not (shutil.which("curl") and shutil.which("jq")), reason="docs/api.md uses curl and jq")

@@ -126,7 +126,7 @@ def build_supported_document():
 
 def test_support_leanings_and_grades(browser, tmp_path):
     with open_page(browser, write_report(tmp_path, build_supported_document())) as page:
-        expect(page.locator(".panel")).to_contain_text("conditioning sets of any size")
+        expect(page.locator(".panel")).to_contain_text("conditioning sets of up to 200 variables")
         expect(page.locator(".legend")).to_contain_text("A causes B, or selection")
         pick_variables(page, "a", "b")
         expect(page.locator(".panel .edge-support")).to_have_text("Support 100%")

@@ -179,4 +179,5 @@ def print_ledger(report: "LedgerReport") -> None:
     )
     print_line(
         f"Exploratory searches: rho {report.exploratory_spent_rho:.4g} of {report.exploratory_quota_rho:g}"
+        " for the lifetime"
     )

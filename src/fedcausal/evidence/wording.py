@@ -77,6 +77,11 @@ _FLAG_SENTENCES = {
 }
 
 
+def round_upper_bound(bound: float) -> float:
+    """Round up to three decimals, so that the result is still an upper bound."""
+    return math.ceil(round(1000 * bound, 6)) / 1000
+
+
 def join_names(names: Sequence[str]) -> str:
     names = list(map(isolate_name, names))
     return " and ".join(names) if len(names) <= 2 else f"{', '.join(names[:-1])} and {names[-1]}"
@@ -166,7 +171,7 @@ def describe_separation(separation: Separation) -> list[str]:
     condition = (
         f"After adjusting for {join_some_names(separation.given)}" if separation.given else "Unadjusted"
     )
-    bound = f"at most {separation.effect_upper:.3f} on the scale of a partial correlation"
+    bound = f"at most {round_upper_bound(separation.effect_upper):.3f} on the scale of a partial correlation"
     if separation.effect_upper >= 1:
         bound = "not credibly above the minimum effect"
     finding = (

@@ -46,7 +46,7 @@ class SearchSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     algorithm: Literal["fci", "pc", "iod"] = "fci"
     # None selects every variable of the dictionary.
     variables: tuple[str, ...] | None = None
-    # The largest conditioning set, in every phase. None sets no limit.
+    # The largest conditioning set, in every phase. None, or a larger value, means MAX_GIVEN_COUNT.
     max_depth: Annotated[int, Meta(ge=0)] | None = None
     thresholds: Thresholds = Thresholds()
     knowledge: Knowledge = Knowledge()

@@ -6,9 +6,11 @@ from html import escape
 from typing import TypeAlias
 
 _RTL_LETTER = r"[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc]"
-# Consecutive words that each hold a right-to-left letter. Punctuation ends a run.
 _RTL_WORD = rf"\w*{_RTL_LETTER}(?:{_RTL_LETTER}|[\w\u200c\u200d])*"
-_RTL_RUN = re.compile(rf"{_RTL_WORD}(?: {_RTL_WORD})*", re.ASCII)
+_WORD_SEPARATOR = r"(?: ?[-/] ?|[ .:+*])"
+# A name from `isolate_name`, or consecutive words that each hold a right-to-left letter. A run must not end
+# within a name, whose parts would then be displayed in reverse order. A comma or an arrow ends it.
+_RTL_RUN = re.compile(rf"\u2068[^\u2069]*\u2069|{_RTL_WORD}(?:{_WORD_SEPARATOR}{_RTL_WORD})*", re.ASCII)
 
 
 class Html(str):

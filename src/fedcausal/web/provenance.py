@@ -9,6 +9,7 @@ from fedcausal.evidence.wording import describe_waiting, format_count
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.roster import ExcludedSite, Roster
 from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.test_keys import MAX_GIVEN_COUNT
 from fedcausal.web.markup import (
     Content,
     Html,
@@ -80,10 +81,10 @@ def describe_origin(publication: Publication | None) -> str:
 
 def describe_settings(settings: SearchSettings) -> str:
     thresholds, max_depth = settings.thresholds, settings.max_depth
-    size = "of any size" if max_depth is None else f"of up to {format_count(max_depth, 'variable')}"
+    max_size = MAX_GIVEN_COUNT if max_depth is None else min(max_depth, MAX_GIVEN_COUNT)
     return (
         f"{settings.algorithm.upper()} with alpha {thresholds.alpha:g}, minimum effect "
-        f"{thresholds.min_effect:g} and conditioning sets {size}"
+        f"{thresholds.min_effect:g} and conditioning sets of up to {format_count(max_size, 'variable')}"
     )
 
 

@@ -4,12 +4,12 @@ import heapq
 from collections.abc import Collection
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.explanation import Explanation, PairExplainer
 from fedcausal.evidence.stability import EdgeStability
+from fedcausal.evidence.wording import round_upper_bound
 from fedcausal.method.inspection import Inspector
 from fedcausal.protocol.graph_document import Edge, GraphDocument, Separation
 from fedcausal.protocol.roster import Roster
@@ -112,8 +112,7 @@ def _rank_edge(edge: Edge) -> tuple[bool, float]:
 def _list_separations(graph: GraphDocument) -> list[tuple[int, int, list[int], float, bool]]:
     indices = {name: index for index, name in enumerate(graph.variables)}
     index_sets = {given: [indices[name] for name in given] for given in {s.given for s in graph.separated}}
-    bounds = np.round([s.effect_upper for s in graph.separated], 4).tolist()
     return [
-        (indices[s.x], indices[s.y], index_sets[s.given], bound, s.borderline)
-        for s, bound in zip(graph.separated, bounds, strict=True)
+        (indices[s.x], indices[s.y], index_sets[s.given], round_upper_bound(s.effect_upper), s.borderline)
+        for s in graph.separated
     ]

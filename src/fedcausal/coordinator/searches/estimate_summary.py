@@ -42,4 +42,5 @@ def _describe_quotas(sites: Sequence[SiteCost]) -> list[str]:
         return f"{field} {round(quotas[name].remaining_rho, 8):.3g} of {quotas[name].total_rho:.3g} ({name})"
 
     fields = ("official", "exploratory", "lifetime")
-    return [f"Lowest remaining rho: {'; '.join(map(describe_lowest, fields))}."] if sites else []
+    scope = "The first two are for the current snapshot."
+    return [f"Lowest remaining rho: {'; '.join(map(describe_lowest, fields))}. {scope}"] if sites else []

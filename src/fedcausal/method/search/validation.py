@@ -25,7 +25,7 @@ def select_variables(settings: SearchSettings, variable_names: Sequence[str]) ->
 def check_settings(settings: SearchSettings, dictionary: Dictionary) -> None:
     """Raise InputError if no search can run with `settings`."""
     if (settings.max_depth or 0) > _MAX_DEPTH:
-        raise InputError(f"max_depth exceeds {_MAX_DEPTH}; leave it unset for no limit")
+        raise InputError(f"max_depth exceeds {_MAX_DEPTH}; leave it unset for the default")
     variable_count = len(select_variables(settings, dictionary.names))
     if variable_count < 2:
         raise InputError(f"a search needs at least 2 different variables, not {variable_count}")

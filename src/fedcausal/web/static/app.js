@@ -1,11 +1,11 @@
 // The entry point of the page that a coordinator replica serves.
-import { getJson, hasToken, POLL_TIMEOUT_MS } from "./cluster/api.js";
+import { getJson, hasToken, POLL_TIMEOUT_MS, setToken } from "./cluster/api.js";
 import { ChangesPage } from "./cluster/changes_page.js";
 import { loadGraphSource } from "./cluster/graph_source.js";
 import { replicas } from "./cluster/replicas.js";
 import { SearchList } from "./cluster/search_list.js";
 import { SearchesPage } from "./cluster/searches_page.js";
-import { signIn, signOut } from "./cluster/sign_in.js";
+import { signIn } from "./cluster/sign_in.js";
 import { SitesPage } from "./cluster/sites_page.js";
 import { StatusBar } from "./cluster/status_bar.js";
 import { createButton, createCard, createParagraph, updateChildren } from "./common/dom.js";
@@ -22,6 +22,7 @@ const LATEST = "latest";
 class App {
   constructor() {
     this.source = null;
+    this.session = new AbortController();
     // The graph that is being loaded, and why the graph that the URL names could not be.
     this.pendingGraphId = null;
     this.loadError = null;
@@ -40,9 +41,23 @@ class App {
     this.statusBar = new StatusBar(this);
   }
 
-  async run() {
+  /** Resolve at the sign-out, without waiting for a poll. */
+  run() {
     this.followRoute();
-    for (;;) {
+    this.pollUntilSignOut();
+    return new Promise((resolve) => this.session.signal.addEventListener("abort", resolve));
+  }
+
+  /** The page is not reloaded, because the replica that served it may be down. */
+  signOut() {
+    setToken(null);
+    this.cancelGraphRequest();
+    this.shell.destroy();
+    this.session.abort();
+  }
+
+  async pollUntilSignOut() {
+    while (!this.session.signal.aborted) {
       await this.poll();
       await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
     }
@@ -54,7 +69,8 @@ class App {
       getJson("v1/cluster", {}, POLL_TIMEOUT_MS).catch(() => null),
       this.searchList.refresh(),
     ]);
-    if (this.searchList.error?.status === 401) return signOut();
+    if (this.session.signal.aborted) return;
+    if (this.searchList.error?.status === 401) return this.signOut();
     if (cluster) replicas.setMembers(cluster.members);
     const isHealthy = replicas.current.hasQuorum && !this.searchList.error;
     if (isHealthy && this.actionError?.isOutage) this.actionError = null;
@@ -68,7 +84,8 @@ class App {
 
   followRoute() {
     const isShown = this.source !== null && this.source.searchId === readRoute().graphId;
-    if (!isShown) {
+    if (isShown) this.cancelGraphRequest();
+    else {
       this.setSource(null);
       this.loadRoutedGraph();
     }
@@ -81,7 +98,11 @@ class App {
     this.shell.setSource(source);
   }
 
-  /** Return the source, or null if another graph was requested in the meantime. */
+  cancelGraphRequest() {
+    Object.assign(this, { graphRequest: null, pendingGraphId: null });
+  }
+
+  /** Return the source, or null if a navigation or another request has superseded this one. */
   async requestGraph(searchId) {
     const request = (this.graphRequest = loadGraphSource(searchId, (action) => this.runAction(action)));
     this.pendingGraphId = searchId;
@@ -155,5 +176,7 @@ class App {
   }
 }
 
-if (!hasToken()) await signIn();
-new App().run();
+for (;;) {
+  if (!hasToken()) await signIn();
+  await new App().run();
+}

@@ -1,5 +1,12 @@
 // The entry point of report.html. web/report.py inlines it with its imports and the data.
-import { createBadge, createElement, createParagraph, parseHtml, setChildren } from "./common/dom.js";
+import {
+  createBadge,
+  createElement,
+  createParagraph,
+  isolateName,
+  parseHtml,
+  setChildren,
+} from "./common/dom.js";
 import { getPairKey } from "./common/marks.js";
 import { decompressJson, readPageData } from "./common/page_data.js";
 import { createRosterCard } from "./common/roster.js";
@@ -9,14 +16,16 @@ import { Shell } from "./common/shell.js";
 function summarizePair({ view, separations }, x, y) {
   const getName = (index) => view.nodes[index].name;
   const separation = separations.find(([a, b]) => [x, y].includes(getName(a)) && [x, y].includes(getName(b)));
+  const pair = `${isolateName(x)} and ${isolateName(y)}`;
   if (!separation) {
     const paragraphs = [
       "No site holds usable data on both. The missing edge is not evidence that they are unrelated.",
     ];
-    return { status: "never_observed", headline: `${x} and ${y} are never observed together`, paragraphs };
+    return { status: "never_observed", headline: `${pair} are never observed together`, paragraphs };
   }
   const [, , given, upperBound, isBorderline] = separation;
-  const condition = given.length ? `After adjusting for ${given.map(getName).join(", ")}` : "Unadjusted";
+  const givenNames = given.map(getName).map(isolateName).join(", ");
+  const condition = given.length ? `After adjusting for ${givenNames}` : "Unadjusted";
   // A concealed bound is 1.
   const finding =
     upperBound < 1
@@ -26,7 +35,7 @@ function summarizePair({ view, separations }, x, y) {
     `${condition}, ${finding}.`,
     ...(isBorderline ? ["Without the privacy noise, the result could differ."] : []),
   ];
-  return { status: "separated", headline: `${x} and ${y} are separated`, paragraphs };
+  return { status: "separated", headline: `${pair} are separated`, paragraphs };
 }
 
 function createSummaryDossier(data, x, y) {

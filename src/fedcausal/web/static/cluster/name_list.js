@@ -28,9 +28,13 @@ export class NameList {
     this.setNames(names);
   }
 
+  /** The result includes the typed text, which stays in the input because it may be incomplete. */
   getNames() {
-    this.addTypedNames();
-    return this.names;
+    const text = this.input.value;
+    // Commas separate names, unless the whole text is one variable's name.
+    const isName = [...(this.input.list?.options ?? [])].some((option) => option.value === text);
+    const typed = isName ? [text] : text.split(",").map((name) => name.trim());
+    return [...new Set([...this.names, ...typed.filter(Boolean)])];
   }
 
   setNames(names) {
@@ -42,14 +46,10 @@ export class NameList {
     setChildren(this.chips, this.names.map(createChip));
   }
 
-  /** Commas separate names, unless the whole text is one variable's name. */
   addTypedNames() {
-    const text = this.input.value;
-    if (text === "") return;
-    const isName = [...(this.input.list?.options ?? [])].some((option) => option.value === text);
-    const typed = isName ? [text] : text.split(",").map((name) => name.trim());
+    if (this.input.value === "") return;
+    this.setNames(this.getNames());
     this.input.value = "";
-    this.setNames([...this.names, ...typed.filter(Boolean)]);
   }
 
   removeName(name) {

@@ -17,7 +17,7 @@ export class NumberField {
     this.input = createElement("input", {
       type: "number",
       step: "any",
-      placeholder: schema.default ?? "no limit",
+      placeholder: schema.default ?? "default",
     });
     this.element = createField(label, this.input);
   }
@@ -26,7 +26,7 @@ export class NumberField {
     this.input.value = value === this.defaultValue ? "" : value;
   }
 
-  /** Throw an error that states the valid range. An empty field has the default. */
+  /** Throw an error that states the valid range and holds the `input`. An empty field has the default. */
   getValue() {
     const { input, schema } = this;
     if (input.value === "" && !input.validity.badInput) return this.defaultValue;
@@ -36,7 +36,7 @@ export class NumberField {
     const hasType = isInteger ? Number.isSafeInteger(value) : Number.isFinite(value);
     if (hasType && bounds.every(([keyword, [, isWithin]]) => isWithin(value, schema[keyword]))) return value;
     const range = bounds.map(([keyword, [phrase]]) => `${phrase} ${schema[keyword]}`).join(" and ");
-    input.focus();
-    throw new Error(`${this.label} must be ${isInteger ? "an integer" : "a number"} that is ${range}.`);
+    const message = `${this.label} must be ${isInteger ? "an integer" : "a number"} that is ${range}.`;
+    throw Object.assign(new Error(message), { input });
   }
 }

@@ -25,6 +25,15 @@ class ReplicaSelector {
     this.origins = members.filter(({ url }) => url).map(({ url }) => new URL(url).origin);
   }
 
+  /** The cluster status needs a token. Before the sign-in, the content security policy lists the members. */
+  async discoverMembers() {
+    if (this.origins.length > 0) return;
+    const options = { method: "HEAD", signal: AbortSignal.timeout(HEALTH_TIMEOUT_MS) };
+    const response = await fetch("/", options).catch(() => null);
+    const urls = response?.headers.get("Content-Security-Policy")?.match(/https:[^\s;]+/g) ?? [];
+    this.setMembers(urls.map((url) => ({ url })));
+  }
+
   /** Concurrent callers share one round of probes. */
   selectReplica() {
     this.pendingSelection ??= this.probeReplicas().finally(() => (this.pendingSelection = null));

@@ -8,6 +8,7 @@ import {
   createSelect,
   setChildren,
 } from "../common/dom.js";
+import { formatTime } from "../common/format.js";
 import { sendJson } from "./api.js";
 import { KnowledgeEditor } from "./knowledge_editor.js";
 import { DICTIONARY_LIST_ID, NameList } from "./name_list.js";
@@ -42,7 +43,7 @@ function createGroup(title, hint, control) {
   return createElement("fieldset", {}, legend, control.element);
 }
 
-/** The form starts from the official graph's settings, whichever graph is shown. */
+/** The form starts from the official settings, whichever graph is shown. */
 export class SearchForm {
   /** `schemas` are the OpenAPI document's. */
   constructor(schemas, variableNames, onSubmitted) {
@@ -108,21 +109,26 @@ export class SearchForm {
     );
   }
 
-  /** `official` is the status of the official graph's search, or null. An edited form keeps its content. */
-  setBase(official) {
-    if (this.isEdited || (this.base !== undefined && this.base?.search_id === official?.search_id)) return;
-    this.base = official;
-    const settings = official?.settings ?? {};
-    this.kind.value = official ? "exploratory" : "official";
+  /**
+   * `official` is the newest entry of the official settings, and `search` the official graph's search.
+   * Either may be undefined. An edited form keeps its content.
+   */
+  setBase(official, search) {
+    // The site timeout is no part of the official settings.
+    const settings = { ...official?.settings, site_timeout: (search ?? official)?.settings.site_timeout };
+    const base = { settings, searchId: search?.search_id, changedAt: official?.changed_at };
+    if (this.isEdited || JSON.stringify(base) === JSON.stringify(this.base)) return;
+    this.base = base;
+    this.kind.value = search ? "exploratory" : "official";
     this.algorithm.value = settings.algorithm ?? this.defaultAlgorithm;
     for (const [key, field] of this.thresholdFields) field.setValue(settings.thresholds?.[key]);
     for (const [key, field] of this.settingFields) field.setValue(settings[key]);
     this.variables.setNames(settings.variables ?? []);
     this.knowledge.setKnowledge(settings.knowledge ?? {});
     const origin = official && [
-      "The form was filled from search ",
-      createName(getSearchLabel(official)),
-      ", the official graph at that time. ",
+      `The form was filled from the official settings of ${formatTime(official.changed_at)}, set by `,
+      createName(official.changed_by),
+      ". ",
     ];
     setChildren(this.baseText, origin, "An empty field has its default.");
     this.scheduleEstimate();
@@ -186,14 +192,16 @@ export class SearchForm {
   }
 
   describeSubmission(search) {
-    const submitAgain = () => {
-      this.searchId = null;
+    const submitAgain = (event) => {
+      // The second click of a double click may hit this button, or the one for the copy.
+      if (event.detail > 1) return;
+      if (this.searchId === search.search_id) Object.assign(this, { searchId: null, isSubmitted: false });
       this.element.requestSubmit();
     };
     return createParagraph([
       ["Search ", createName(getSearchLabel(search)), " is submitted. "],
       this.kind.value !== search.settings.kind &&
-        "Its settings differ from those of the official graph, so it will not replace that graph. ",
+        "Its settings differ from those in force for the official graph, so it will not replace that graph. ",
       createButton("Submit a copy", submitAgain, "link"),
     ]);
   }
@@ -215,6 +223,7 @@ export class SearchForm {
     } catch (error) {
       const text = "The cluster did not confirm this search. Submitting it again cannot create a second one.";
       setChildren(this.message, createError(error.isOutage ? new Error(text) : error));
+      error.input?.focus();
     }
   }
 }

@@ -11,7 +11,7 @@ import {
   updateChildren,
 } from "../common/dom.js";
 import { formatCount, formatQuantity, formatTime } from "../common/format.js";
-import { getJson, sendJson } from "./api.js";
+import { getJson, POLL_TIMEOUT_MS, sendJson } from "./api.js";
 import { replicas } from "./replicas.js";
 import { SearchForm } from "./search_form.js";
 import { getRole, getSearchLabel, isActive } from "./search_list.js";
@@ -51,6 +51,7 @@ export class SearchesPage {
       openGraph,
       form: null,
       isFormLoading: false,
+      officialSettings: undefined,
       rowCount: ROW_COUNT_STEP,
     });
     this.formContainer = createElement("div", {}, createParagraph("Loading…", "muted"));
@@ -79,8 +80,14 @@ export class SearchesPage {
     return this.element;
   }
 
-  update() {
+  async update() {
     if (this.element.isConnected) this.render();
+    // During an outage the form keeps the last known settings.
+    if (this.form) await this.loadOfficialSettings().catch(() => {});
+  }
+
+  async loadOfficialSettings() {
+    [this.officialSettings] = await getJson("v1/official-settings", {}, POLL_TIMEOUT_MS);
   }
 
   async refresh() {
@@ -89,18 +96,18 @@ export class SearchesPage {
   }
 
   render() {
-    if (this.form) this.form.setBase(this.searchList.findOfficial() ?? null);
+    if (this.form) this.form.setBase(this.officialSettings, this.searchList.findOfficial());
     else if (!this.isFormLoading) this.loadForm();
     this.form?.refreshEstimate();
     this.renderList();
   }
 
-  /** The form needs the list of searches too, which holds the official graph's settings. */
+  /** The form needs the list of searches too, which holds the official graph's site timeout. */
   async loadForm() {
     this.isFormLoading = true;
     try {
       const [openapi, dictionary] = await Promise.all([getJson("openapi.json"), getJson("v1/dictionary")]);
-      const error = await this.searchList.refresh();
+      const [error] = await Promise.all([this.searchList.refresh(), this.loadOfficialSettings()]);
       if (error) throw error;
       const names = dictionary.variables.map(({ name }) => name);
       this.form = new SearchForm(openapi.components.schemas, names, () => this.refresh());

@@ -1,27 +1,28 @@
 import { createElement, createError, createField, createParagraph, setChildren } from "../common/dom.js";
 import { createEdgeIcon } from "../common/marks.js";
 import { getJson, setToken } from "./api.js";
-
-export function signOut() {
-  setToken(null);
-  location.reload();
-}
+import { replicas } from "./replicas.js";
 
 async function readToken(file) {
-  const { token } = await new Response(file).json().catch(() => ({}));
+  const token = (await new Response(file).json().catch(() => null))?.token;
   if (typeof token !== "string") throw new Error(`${file.name} is not a fedcausal credential file.`);
   return token;
 }
 
 /** Resolve once the cluster has accepted a token. */
-export function signIn() {
+export async function signIn() {
+  await replicas.discoverMembers();
   return new Promise((resolve) => {
     const message = createElement("div");
     const token = createElement("input", { type: "password", autocomplete: "off", required: true });
 
     async function tryToken(pendingToken) {
       try {
-        setToken((await pendingToken).trim());
+        const text = (await pendingToken).trim();
+        // A request with any other character in a header fails like an outage.
+        if (!/^[!-~]+$/.test(text))
+          throw new Error("This is not a token: a token is printable ASCII without spaces.");
+        setToken(text);
         await getJson("v1/identity");
         resolve();
       } catch (error) {

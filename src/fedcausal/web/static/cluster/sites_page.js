@@ -21,7 +21,8 @@ function createSiteHealthCard(sites) {
   const rows = sites.map((site) => [
     createName(site.name),
     createBadge(site.state),
-    site.changed_at === null ? "" : formatTime(site.changed_at),
+    // `changed_at` is the last change of the connection, which does not date any other state.
+    site.changed_at !== null && ["online", "offline"].includes(site.state) ? formatTime(site.changed_at) : "",
     createBudgetMeter(site),
     formatCount(site.ledger_entry_count),
   ]);

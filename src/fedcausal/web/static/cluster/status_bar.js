@@ -13,7 +13,6 @@ import { createExportMenu, saveExport } from "./export_menu.js";
 import { replicas } from "./replicas.js";
 import { getRole, getSearchLabel, isActive } from "./search_list.js";
 import { describeProgress } from "./searches_page.js";
-import { signOut } from "./sign_in.js";
 
 function createBanner(tone, ...children) {
   return createElement("div", { class: "banner", "data-tone": tone }, children);
@@ -57,7 +56,7 @@ export class StatusBar {
       this.label,
       this.graphSelect,
       this.downloads,
-      createButton("Sign out", signOut, "link"),
+      createButton("Sign out", () => app.signOut(), "link"),
     );
   }
 
@@ -85,11 +84,12 @@ export class StatusBar {
     updateChildren(
       this.label,
       source && this.createLabel(),
-      isLoading && createElement("span", { class: "muted" }, " Loading…"),
+      isLoading && createElement("span", { class: "muted" }, " Loading ", createName(pendingGraphId), "…"),
     );
     updateChildren(this.graphSelect, createOptions(options));
+    // The menu names the graph that the badge and the downloads belong to, also while another is loading.
     // Assigning an equal value would move the highlight in an open menu.
-    if (this.graphSelect.value !== shownId && !isLoading) this.graphSelect.value = shownId;
+    if (this.graphSelect.value !== shownId) this.graphSelect.value = shownId;
     this.graphSelect.hidden = !source && options.length === 1;
     this.downloads.hidden = !source;
   }

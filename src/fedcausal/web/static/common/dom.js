@@ -1,9 +1,10 @@
 // Element builders. A string child always becomes a text node, so users' text is never parsed as HTML.
 
 const RTL_LETTER = String.raw`[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc]`;
-// Consecutive words that each hold a right-to-left letter. Punctuation ends a run.
 const RTL_WORD = String.raw`\w*${RTL_LETTER}(?:${RTL_LETTER}|[\w\u200c\u200d])*`;
-const RTL_RUN = new RegExp(`(${RTL_WORD}(?: ${RTL_WORD})*)`);
+const WORD_SEPARATOR = "(?: ?[-/] ?|[ .:+*])";
+// As in web/markup.py: an isolated name, or consecutive words that each hold a right-to-left letter.
+const RTL_RUN = new RegExp(`(\u2068[^\u2069]*\u2069|${RTL_WORD}(?:${WORD_SEPARATOR}${RTL_WORD})*)`);
 const TEXT_ONLY_TAGS = ["bdi", "option", "title", "text"];
 
 /** Without isolation, the bidirectional algorithm displays `A --> B` as `B <-- A` for right-to-left names. */
@@ -66,6 +67,11 @@ export function parseHtml(html) {
 /** A user's name for something, isolated from the direction of the surrounding text. */
 export function createName(name) {
   return createElement("bdi", {}, name);
+}
+
+/** `createName` for a part of a string. */
+export function isolateName(name) {
+  return RTL_RUN.test(name) ? `\u2068${name}\u2069` : name;
 }
 
 export function createNameList(names) {

@@ -23,6 +23,11 @@ export class Shell {
     addEventListener("popstate", onNavigate);
   }
 
+  destroy() {
+    removeEventListener("popstate", this.onNavigate);
+    this.setSource(null);
+  }
+
   /**
    * `source` is null, or has `view`, `getDossier(x, y)`, `getStability()` and,
    * optionally, `downloadDossier(x, y)`. Call `render` next.
