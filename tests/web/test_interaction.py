@@ -97,3 +97,13 @@ def test_form_starts_from_the_official_settings_in_force(app):
         expect(page.locator("form")).to_contain_text("are for the current snapshot")
     finally:
         app.client.delete_schedule("nightly")
+
+
+def test_slow_request_for_the_official_settings_is_not_repeated(app):
+    # The request must not time out on a loaded machine.
+    app.page.evaluate("void (AbortSignal.timeout = () => new AbortController().signal)")
+    routes = []
+    app.page.route("**/v1/official-settings", lambda route: routes.append(route))
+    for _ in range(4):
+        app.page.wait_for_event("response", lambda response: response.url.endswith("/v1/cluster"))
+    assert len(routes) == 1

@@ -52,6 +52,7 @@ export class SearchesPage {
       form: null,
       isFormLoading: false,
       officialSettings: undefined,
+      settingsRequest: null,
       rowCount: ROW_COUNT_STEP,
     });
     this.formContainer = createElement("div", {}, createParagraph("Loading…", "muted"));
@@ -80,10 +81,14 @@ export class SearchesPage {
     return this.element;
   }
 
-  async update() {
+  update() {
     if (this.element.isConnected) this.render();
     // During an outage the form keeps the last known settings.
-    if (this.form) await this.loadOfficialSettings().catch(() => {});
+    if (!this.form || !replicas.current.hasQuorum) return;
+    // Polls do not wait for this request, so slow ones would otherwise use up the browser's connections.
+    this.settingsRequest ??= this.loadOfficialSettings()
+      .catch(() => {})
+      .finally(() => (this.settingsRequest = null));
   }
 
   async loadOfficialSettings() {
