@@ -6,13 +6,14 @@ Found by an independent test of a registry, by a model (registry 1), and known i
 
 **Cause.** The four starts of the order search end within a few edges' cost of one another. The noise selects one, and all replicates start from it.
 
-**Fix.** The other starts are drafted as rivals. A mark whose opposite a rival has is withheld, and so is a status that a rival contradicts. The same studies now have no reversal.
+**Fix.** The other starts are drafted as rivals. A mark whose opposite a rival has is withheld, and so is a status that a rival contradicts. The same studies now have no reversal, and six unused ones have one.
 A withdrawn pair has the grade `possible`, whatever its support.
 
 **Cost.** Up to three more drafts, and about a tenth of the marks on registries.
 
 **Attempts that failed.** Eight starts lost more marks and removed no error. Giving rivals the original's separations brought back 3 reversals. No threshold on a rival's cost
-separates the useful ones. New rivals every night changed up to 24% of the marks overnight, so a baseline now keeps their orders. Letting rivals withdraw strong edges left 10 of a dense graph's 83 edges unresolved.
+separates the useful ones. New rivals every night changed up to 24% of the marks overnight, so a baseline now keeps their orders.
+One of 40 nights still lost 20% of its marks, which makes K37 worse. Letting rivals withdraw strong edges left 10 of a dense graph's 83 edges unresolved.
 
 **Open.** Each has an expected failure in `tests/accuracy/test_known_errors.py` or `tests/method/search/test_imperfect_tests.py`.
 - K7: a near cancellation on three variables has the distribution of a collider, so no method can tell them apart.
