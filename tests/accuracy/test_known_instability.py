@@ -1,0 +1,59 @@
+"""Open bugs that show between two graphs of one model. The README's known issues describe each."""
+
+import numpy as np
+import pytest
+
+from benchmarks.scoring import get_marks
+from fedcausal.method.availability import Availability
+from fedcausal.method.baseline import select_baseline
+from fedcausal.simulation.reference import PooledSites, run_reference
+from tests.accuracy.cases import create_random_network
+from tests.accuracy.harness import build_study
+from tests.accuracy.test_known_errors import mark_open
+from tests.method.studies import Study
+from tests.method.test_baseline import continue_search
+
+
+def get_claims(graph):
+    """Return the status of each pair (a frozenset), and the mark of each end (a tuple)."""
+    claims = {frozenset((test.x, test.y)): "separated" for test in graph.separated}
+    claims |= {frozenset((edge.source, edge.target)): edge.status for edge in graph.edges}
+    return claims | get_marks(graph.edges)
+
+
+@mark_open("replicates start from the order and the separating sets that the released noise selected")
+@pytest.mark.parametrize(
+    ("network_seed", "noise_seeds", "opposites"),
+    [(19, (0, 1), {"adjacent", "separated"}), (16, (0, 2), {"tail", "arrow"})],
+)
+def test_another_noise_draw_reverses_no_claim(network_seed, noise_seeds, opposites):
+    case = create_random_network("linear", 15, network_seed)
+    dictionary, tables = build_study(case, (30_000, 20_000, 25_000), seed=1)
+
+    first, second = (
+        get_claims(run_reference(PooledSites(dictionary, tables, seed, thread_count=1)).graph)
+        for seed in noise_seeds
+    )
+
+    assert [key for key, claim in first.items() if {claim, second.get(key)} == opposites] == []
+
+
+@mark_open("each night decides the withdrawals and the support of every mark again")
+def test_addition_from_the_same_model_changes_at_most_one_percent_of_marks():
+    case = create_random_network("linear", 15, 19)
+    cohorts = [
+        case.generate(np.random.default_rng(seed), row_count, 0)
+        for seed, row_count in enumerate((100_000, 25_000))
+    ]
+    first, grown = Study(cohorts[:1]), Study(cohorts, site_indices=[0, 0])
+    previous = first.search_graph()
+
+    graph = continue_search(
+        grown, Availability(baseline=select_baseline(grown.roster, first.roster, previous))
+    )
+
+    before, after = (
+        {item for item in get_marks(edges).items() if item[1] != "circle"}
+        for edges in (previous.edges, graph.edges)
+    )
+    assert len(before ^ after) <= 0.01 * len(before)
