@@ -144,6 +144,37 @@ def test_variables_of_one_subgroup_are_not_adjacent_through_their_common_causes(
     assert list_false_claims(case, search_case(case, SITES[:2]).graph) == {}
 
 
+@pytest.mark.parametrize("direct_effect", [0, 0.3])
+def test_variables_of_one_subgroup_are_adjusted_for_a_mediator_of_all_records(direct_effect):
+    def generate_columns(rng, row_count, site_index):
+        dose, is_treated = rng.normal(size=row_count), rng.random(row_count) < 0.3
+        pressure = add_noise(rng, 0.9 * dose * is_treated)
+        members = {"dose": dose, "response": add_noise(rng, 0.6 * pressure + direct_effect * dose)}
+        columns = {name: hide_values(values, ~is_treated) for name, values in members.items()}
+        return columns | {"pressure": pressure, "treated": is_treated}
+
+    subgroups = tuple(Subgroup(name, "treated", ("1",)) for name in ("dose", "response"))
+    graph = search_case(Case(generate_columns, "", subgroups=subgroups), SITES[:2]).graph
+
+    assert get_status(graph, "dose", "response") == ("adjacent" if direct_effect else "separated")
+
+
+@pytest.mark.parametrize("deviation", [0.4, 2.5])
+def test_common_cause_with_another_variance_in_a_subgroup_gives_no_edge(deviation):
+    """The subgroup has more pairs than a search has regressions."""
+
+    def generate_columns(rng, row_count, site_index):
+        is_member = rng.random(row_count) < 0.3
+        cause = rng.normal(size=row_count) * np.where(is_member, deviation, 1)
+        columns = {name: hide_values(add_noise(rng, 0.7 * cause / deviation), ~is_member) for name in EFFECTS}
+        return columns | {"cause": cause, "selector": is_member}
+
+    subgroups = tuple(Subgroup(name, "selector", ("1",)) for name in EFFECTS)
+    graph = search_case(Case(generate_columns, "", subgroups=subgroups), SITES[:2]).graph
+
+    assert "adjacent" not in {get_status(graph, *pair) for pair in combinations(EFFECTS, 2)}
+
+
 def test_treatments_of_one_sex_are_not_adjacent_through_their_common_cause():
     def generate_columns(rng, row_count, site_index):
         age, is_female = rng.normal(size=row_count), rng.random(row_count) < 0.5

@@ -43,18 +43,24 @@ def test_small_study_has_no_error(name):
     assert_no_error(CASES[name], search_case(CASES[name], SMALL).graph)
 
 
-@pytest.mark.xfail(strict=True, reason="25,000 records leave a pair unresolved")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="25,000 records leave a pair unresolved")
 @pytest.mark.parametrize("name", ["inducing_path", "latent_confounder"])
 def test_small_study_with_a_hidden_cause_has_no_error(name):
     assert_no_error(CASES[name], search_case(CASES[name], SMALL).graph)
 
 
-@pytest.mark.xfail(strict=True, reason="at 25,000 records a cancellation explains a collider as well")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="at 25,000 records a cancellation explains a collider as well"
+)
 def test_small_study_has_the_marks_of_a_hidden_confounder():
     assert ("b", "arrow", "arrow", "c") in list_marks(search_case(CASES["latent_confounder"], SMALL).graph)
 
 
-@pytest.mark.xfail(strict=True, reason="z keeps one feature, so the bias bound leaves every pair unresolved")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="z keeps one feature, so the bias bound leaves every pair unresolved",
+)
 def test_score_with_a_tied_median_has_no_error():
     assert_no_error(CASES["fork_glasgow_score"], search_case(CASES["fork_glasgow_score"], MEDIUM).graph)
 
@@ -171,11 +177,14 @@ def test_missing_count_passes_the_count_gate(missing_count, is_released, has_noi
     assert bool(result.inspector.load_engine().marginal_answers[0]["missing_counts"][1]) == is_released
     if is_released and not has_noise:
         assert find_errors(case, result.graph) == {"unresolved": ["a-c (no edge)"]}
+        assert all(edge.support < 0.5 for edge in result.graph.edges if edge.status == "unresolved")
     else:
         assert_no_error(case, result.graph)
 
 
-@pytest.mark.xfail(strict=True, reason="replicates add noise to a test that is 2 errors from 0")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="replicates add noise to a test that is 2 errors from 0"
+)
 def test_small_chain_with_an_incomplete_mediator_has_no_error():
     case = create_incomplete_chain(2_000)
     assert_no_error(case, search_case(case, (10_000,), has_noise=False).graph)

@@ -45,10 +45,15 @@ def test_dense_graph_has_its_edges_and_most_of_its_marks():
     assert len(marks) - marks.count("circle") >= 0.85 * (len(true_marks) - true_marks.count("circle"))
 
 
-@pytest.mark.xfail(strict=True, reason="sets and orders that cancel an edge by chance leave it unresolved")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="sets and orders that cancel an edge by chance leave it unresolved",
+)
 def test_dense_graph_has_few_unresolved_pairs():
     case, dag = create_dense_case(20, 8, 1)
-    assert len(find_errors(case, search_case(case, (200_000,) * 2).graph)["unresolved"]) <= 0.05 * dag.sum()
+    errors = find_errors(case, search_case(case, (200_000,) * 2).graph)
+    assert len(errors.get("unresolved", ())) <= 0.05 * dag.sum()
 
 
 def test_noise_variable_changes_no_mark():
@@ -131,7 +136,8 @@ def test_declared_subgroup_variable_follows_its_selector_and_adds_no_edge(has_no
     assert graph.conflicts == ()
 
 
-def test_clique_keeps_its_edges_and_takes_few_tests():
+@pytest.fixture(scope="module")
+def clique_search():
     names = [f"v{index:02}" for index in range(40)]
 
     def generate_columns(rng, row_count, site_index):
@@ -139,11 +145,19 @@ def test_clique_keeps_its_edges_and_takes_few_tests():
         return {name: add_noise(rng, 0.6 * factor) for name in names}
 
     case = Case(generate_columns, " ".join(f"L>{name}" for name in names))
+    return case, search_case(case, (300_000,)).graph
 
-    graph = search_case(case, (300_000,)).graph
 
-    assert graph.test_count < 120 * len(list(combinations(names, 2)))
+def test_clique_keeps_its_edges_and_takes_few_tests(clique_search):
+    case, graph = clique_search
+    assert graph.test_count < 105 * len(list(combinations(graph.variables, 2)))
     assert find_errors(case, graph).keys() <= {"unresolved"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the drafts of rival orders add tests")
+def test_clique_takes_under_100_tests_a_pair(clique_search):
+    _, graph = clique_search
+    assert graph.test_count < 100 * len(list(combinations(graph.variables, 2)))
 
 
 def test_variable_with_200_levels_separates_its_effects():

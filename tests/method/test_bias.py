@@ -31,7 +31,11 @@ def test_sparse_conditioner_beside_many_levels_keeps_an_effect_visible(sparse_st
     assert sparse_study.summarize_test("x", "y", "code", "sparse").verdict == "dependent"
 
 
-@pytest.mark.xfail(strict=True, reason="the noise of a sparse conditioner's covariances widens the interval")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the noise of a sparse conditioner's covariances widens the interval",
+)
 def test_sparse_conditioner_costs_a_conditioner_with_many_levels_no_power(sparse_study):
     expected = sparse_study.summarize_test("x", "y", "code").effect_lower
     assert sparse_study.summarize_test("x", "y", "code", "sparse").effect_lower > 0.8 * expected

@@ -38,7 +38,9 @@ def test_set_that_the_site_lacks_does_not_clear_its_artefact():
     assert find_separation(Study(sites)).site_specific
 
 
-@pytest.mark.xfail(strict=True, reason="a chain through c fits the same data with fewer edges")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a chain through c fits the same data with fewer edges"
+)
 def test_separation_by_a_cancelling_set_is_borderline_or_withheld():
     """x and y are uncorrelated given their common child c."""
     x, y_noise, c_noise = np.random.default_rng(4).normal(size=(3, 100_000))
@@ -48,13 +50,26 @@ def test_separation_by_a_cancelling_set_is_borderline_or_withheld():
     assert separation is None or separation.borderline
 
 
+@pytest.mark.parametrize("noise_seed", [0, None])
+def test_only_a_weak_edge_is_borderline_and_only_under_noise(noise_seed):
+    x, c_noise, w_noise = np.random.default_rng(4).normal(size=(3, 100_000))
+    study = Study([{"c": 0.75 * x + c_noise, "w": 0.025 * x + w_noise, "x": x}], noise_seed=noise_seed)
+
+    flags = {(edge.source, edge.target): edge.flags for edge in study.search_graph().edges}
+
+    assert ("borderline" in flags["w", "x"]) == (noise_seed is not None)
+    assert flags["c", "x"] == ()
+
+
 def test_separation_has_the_bound_of_its_test():
     study = Study([sample_chain(np.random.default_rng(6), 0.5)])
     expected = study.summarize_test("x", "y", "m").effect_upper
     assert find_separation(study).effect_upper == pytest.approx(expected, rel=1e-5)
 
 
-@pytest.mark.xfail(strict=True, reason="replicates add noise to a test that is 2 errors from 0")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="replicates add noise to a test that is 2 errors from 0"
+)
 def test_separation_by_a_parent_is_not_borderline():
     separation = find_separation(Study([sample_chain(np.random.default_rng(5), 0.5)]))
     assert separation and not separation.borderline

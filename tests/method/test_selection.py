@@ -113,7 +113,9 @@ def test_variable_recorded_above_an_age_keeps_its_edge_with_age(complete_columns
     assert ("age", "third") in {(edge.source, edge.target) for edge in study.search_graph().edges}
 
 
-@pytest.mark.xfail(strict=True, reason="the bias bound of an extreme selection exceeds the effect")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the bias bound of an extreme selection exceeds the effect"
+)
 def test_variable_recorded_above_an_age_keeps_its_dependence_on_age(complete_columns):
     study = Study([remove_values(complete_columns, ("third",), complete_columns["age"] > 0.8)])
 

@@ -1,6 +1,7 @@
 """The search with tests that are weak, cancelled, undefined or contradictory."""
 
 from dataclasses import dataclass, field, replace
+from itertools import product
 from types import SimpleNamespace
 
 import networkx as nx
@@ -98,7 +99,9 @@ def test_paths_that_barely_cancel_give_no_collider():
     assert format_edges(edges) == {"a o-o b", "a o?o c", "b o-o c"}
 
 
-@pytest.mark.xfail(strict=True, reason="without noise, every replicate shares a near cancellation")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="without noise, every replicate shares a near cancellation"
+)
 def test_paths_that_barely_cancel_give_no_collider_without_noise():
     weights = create_weights("abcL", {"ab": 0.5, "bc": 0.5, "aL": 0.5, "Lc": -0.478})
     edges = run_search(create_gaussian_tester(weights, 3), list("abc")).edges
@@ -127,7 +130,9 @@ def test_edge_that_only_a_cancelled_parent_separates_is_removed():
 
 
 @pytest.mark.xfail(
-    strict=True, reason="two graphs fit equally, and every start of the order search finds one"
+    strict=True,
+    raises=AssertionError,
+    reason="two graphs fit equally, and every start of the order search finds one",
 )
 def test_edge_that_only_one_of_two_equal_graphs_has_is_not_adjacent():
     effects = {pair: weight for pair, weight in CANCELLED_PARENT_EFFECTS.items() if pair != "fc"}
@@ -243,11 +248,19 @@ class OverconfidentTester(EditedTester):
         )
 
 
+class WideBoundTester(OverconfidentTester):
+    """Keeps the original `effect_upper`, so that withdrawals meet the strong facts."""
+
+    def run_tests(self, batch, replicates):
+        upper = self.inner.run_tests(batch, replicates).effect_upper
+        return super().run_tests(batch, replicates)._replace(effect_upper=upper)
+
+
 @pytest.mark.parametrize("algorithm", ["fci", "pc"])
 def test_contradictory_tests_give_a_valid_graph(algorithm):
     conflict_count = 0
-    for seed in range(8):
-        result = run_search(OverconfidentTester(create_random_tester(seed), []), algorithm=algorithm)
+    for tester_class, seed in product((OverconfidentTester, WideBoundTester), range(8)):
+        result = run_search(tester_class(create_random_tester(seed), []), algorithm=algorithm)
         marks = get_marks(result.edges)
         tails = nx.DiGraph((b, a) for (a, b), mark in marks.items() if mark == "tail")
         tails.add_nodes_from(range(40))

@@ -172,7 +172,9 @@ def test_ancestry_rule():
 
 
 @pytest.mark.xfail(
-    strict=True, reason="the ancestry rule does not follow a bidirected edge between two paths"
+    strict=True,
+    raises=AssertionError,
+    reason="the ancestry rule does not follow a bidirected edge between two paths",
 )
 def test_ancestry_rule_across_a_bidirected_edge():
     assert apply_rule("ancestry", "a-->b b<->c c-->d ao-od") == {"a>d"}

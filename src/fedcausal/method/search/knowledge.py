@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.graph.bitsets import find_reachable, list_members, pack_rows
+from fedcausal.method.subgroup_tests import list_subgroups
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import Knowledge
@@ -69,6 +70,7 @@ class IndexedKnowledge:
         for subgroup in dictionary.subgroups:
             is_declared[dictionary.get_index(subgroup.selector), dictionary.get_index(subgroup.name)] = True
         self.is_required |= is_declared
+        self.subgroups = list_subgroups(dictionary)
         self._check_required_edges(
             "knowledge.required" + " with the dictionary's declarations" * bool(is_declared.any())
         )

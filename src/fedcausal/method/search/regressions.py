@@ -57,6 +57,9 @@ class RegressionPlanner:
         is_useful &= ~(
             moments.is_nonlinear & (moments.effect_lower > 0) & (moments.effect > MIN_CURVED_CORRELATION)
         )
+        # Moments lack a conditioner's variance within a subgroup, so they can fail where a regression works.
+        for _, is_member in problem.knowledge.subgroups:
+            is_useful |= is_member[x] & is_member[y] & skeleton.is_edge[x, y] & (explained > 0)
         rows = np.flatnonzero(is_useful)[np.argsort(ratios[is_useful], kind="stable")]
         for rank, row in enumerate(rows.tolist(), len(self._planned)):
             allowance.add_regression(keys[row], share, rank)

@@ -48,6 +48,7 @@ _WITHDRAWAL_TEMPLATES = {
     Doubt.IRREGULAR: "both depend on {} in a shape that no test can adjust for",
     Doubt.SPARSE: "too few records have {}, which could explain the dependence",
     Doubt.SUBGROUP: "both seem to occur at only one level of {}, which applies_if could declare",
+    Doubt.SUBGROUP_VARIANCE: "no row-level test within the pair's subgroup adjusts for {}",
     Doubt.RIVAL: "another causal order that fits the data gives the opposite answer",
     Doubt.BOUND: "a test separates the pair, but its bound allows a notable effect",
 }

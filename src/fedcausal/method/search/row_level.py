@@ -94,6 +94,7 @@ def apply_row_level_tests(skeleton: Skeleton, keys: Sequence[RowLevelKey], outco
     is_removed |= is_tighter & ~is_edge
     # The spread of residuals can differ for other reasons than an edge.
     is_shown = (outcomes.verdict == Verdict.DEPENDENT) & ~outcomes.is_nonlinear
+    np.bitwise_or.at(skeleton.confirming_sets, order_pairs(x[is_shown], y[is_shown]), sets[is_shown])
     is_refuted = np.zeros_like(skeleton.is_edge)
     is_missing = ~is_shown | (outcomes.effect_lower <= weakest.effect_upper - weakest.bias)
     is_refuted[x[is_missing], y[is_missing]] = True

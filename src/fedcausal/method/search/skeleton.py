@@ -143,6 +143,7 @@ class Doubt(IntEnum):
     RIVAL = 7
     SPARSE = 8
     SUBGROUP = 9
+    SUBGROUP_VARIANCE = 10
 
 
 class Skeleton:
@@ -163,6 +164,8 @@ class Skeleton:
         self.is_restored = np.zeros_like(self.is_edge)
         # For x < y: the first reason to withdraw the pair's claim, and the variable that it names.
         self.doubts, self.doubt_variables = np.zeros((2, *self.is_edge.shape), np.int16)
+        # For x < y: the members of the sets given which a row-level test shows a dependence.
+        self.confirming_sets = np.zeros_like(self.weakest.sets)
 
     @property
     def is_separated(self) -> NDArray[np.bool_]:

@@ -24,7 +24,7 @@ from fedcausal.method.parameters import (
     NOTABLE_Z,
     POWER_LOSS_RATIO,
 )
-from fedcausal.method.search.marks import ARROW, Graph
+from fedcausal.method.search.marks import ARROW, TAIL, Graph
 from fedcausal.method.search.sets import (
     Sets,
     convert_to_rows,
@@ -61,6 +61,7 @@ def withdraw_claims(
     yield from _check_sparse_causes(skeleton, graph)
     _check_irregular_causes(skeleton)
     _check_undeclared_subgroups(skeleton)
+    _check_subgroup_conditioners(skeleton, graph)
     for rival in rivals:
         _check_rival(skeleton, rival)
     skeleton.restore_doubted_pairs()
@@ -292,3 +293,20 @@ def _check_undeclared_subgroups(skeleton: Skeleton) -> None:
         is_undeclared = is_confined & ~problem.knowledge.is_declared[selector]
         is_pair = np.outer(is_undeclared, is_member)
         skeleton.add_doubts(*list_pairs(is_weak & (is_pair | is_pair.T)), Doubt.SUBGROUP, selector)
+
+
+def _check_subgroup_conditioners(skeleton: Skeleton, graph: Graph) -> None:
+    """Moments give the variance of a variable over all records, which can differ from that in a subgroup.
+
+    So only a row-level test can adjust an edge within the subgroup for a cause that exists for all records.
+    """
+    problem = skeleton.problem
+    is_dependent = problem.marginals.verdict == Verdict.DEPENDENT
+    may_cause = skeleton.is_edge & (graph.marks != ARROW)
+    for selector, is_member in problem.knowledge.subgroups:
+        is_outside = ~is_member & (np.arange(len(is_member)) != selector)
+        x, y = np.nonzero(skeleton.is_edge & np.outer(is_member, is_member) & (graph.marks != TAIL))
+        rows, causes = np.nonzero(may_cause[y] & is_dependent[x] & is_dependent[y] & is_outside)
+        x, y = x[rows], y[rows]
+        rows = np.flatnonzero(~find_members(skeleton.confirming_sets[order_pairs(x, y)], causes))
+        skeleton.add_doubts(x[rows], y[rows], Doubt.SUBGROUP_VARIANCE, causes[rows])
