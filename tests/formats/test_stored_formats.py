@@ -5,6 +5,7 @@ import tarfile
 import zipfile
 from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -15,15 +16,19 @@ from fedcausal.evidence.local_graph import LocalGraph
 from fedcausal.evidence.stored_answers import load_inspector
 from fedcausal.evidence.trusted_keys import read_trusted_keys
 from fedcausal.evidence.verification import verify_bundle
+from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.graph_document import decode_graph, encode_graph
+from fedcausal.protocol.queries import MarginalQuery, MomentQuery
+from fedcausal.protocol.roster import TEST_CODE_VERSION
 from fedcausal.simulation.local_cluster import LocalCluster
 from fedcausal.simulation.local_search import SEARCH_ID
 from fedcausal.simulation.local_study import open_study
+from fedcausal.simulation.reference import PooledSites, open_tables
 from tests.client.commands import run_command
 from tests.coordinator.harness import wait_until
 from tests.evidence.test_verification import get_problems, rewrite_members
-from tests.formats.create_fixture import ADDRESSES
+from tests.formats.create_fixture import ADDRESSES, SEED
 from tests.system.studies import list_charges, read_graph, run_fedcausal
 
 EARLIER_COMMITS = {"0.1.0": "5bd2c7f", "0.2.0": "b5d498b", "0.3.0": "226c72b"}
@@ -93,6 +98,28 @@ def test_stored_results_and_backups_are_readable(tmp_path, release):
     run_fedcausal(
         "cluster", "restore", tmp_path / "backup", tmp_path / "cluster", "-o", tmp_path / "new", *replicas
     )
+
+
+def test_answers_tests_and_graph_change_only_with_a_code_version(tmp_path):
+    graph = extract_fixture(RELEASES[-1], tmp_path)
+    with BundleReader(tmp_path / "results" / "evidence.zip") as bundle:
+        assert bundle.read_roster().test_code_version == TEST_CODE_VERSION, "add a fixture for this release"
+    run_fedcausal("verify", tmp_path / "results" / "evidence.zip")
+    run_fedcausal("reference", tmp_path / "study", "-o", tmp_path / "again", "--seed", SEED, "--no-report")
+    assert read_graph(tmp_path / "again") == graph
+
+
+def test_answers_of_release_3_keep_their_bytes(tmp_path):
+    """Until ANSWER_CODE_VERSION rises, a site must recompute what it has paid for."""
+    extract_fixture("0.3.0", tmp_path)
+    study = open_study(tmp_path / "study")
+    sites = PooledSites(study.dictionary, open_tables(study), SEED)
+    with BundleReader(tmp_path / "results" / "evidence.zip") as bundle:
+        roster, source = bundle.read_roster(), load_inspector(bundle).source
+        assert sites.build_roster()[0].sites == roster.sites
+        for query in (MarginalQuery(), MomentQuery()):
+            keys = [AnswerKey(site.name, site.cohorts[0].cohort_id, query) for site in roster.sites]
+            np.testing.assert_equal(sites.get_answers(keys), source.get_answers(keys))
 
 
 @pytest.mark.parametrize(("release", "commit"), EARLIER_COMMITS.items())

@@ -115,6 +115,12 @@ def reference_command(
         tables = open_tables(study, base.sites if base else None)
         sites = PooledSites(study.dictionary, tables, seed, thread_count=threads)
         display.show_progress(SearchProgress("answers"))
+        if base and seed is not None and base.roster_version != sites.build_roster()[0].version:
+            raise InputError(
+                f"{roster_from} has another roster version, so the reference cannot equal it. Either the "
+                "records, dictionary, seed or release differ, or a site has additions, which a study "
+                "directory cannot state. `fedcausal verify` repeats such a search from its answers"
+            )
         excluded_sites, availability = (
             (base.excluded_sites, Availability.from_graph(base)) if base else ((), None)
         )
@@ -122,8 +128,6 @@ def reference_command(
     graph = result.graph
     if seed is None:
         graph = mark_noise_free(graph)
-    elif base and base.roster_version != graph.roster_version:
-        print_warning(f"{roster_from} has another roster version, so its data or its seed was different")
     # Files of an earlier search would not belong to this graph.
     for name in ("report.html", "evidence.zip"):
         (output_directory / name).unlink(missing_ok=True)
