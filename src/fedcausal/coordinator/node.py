@@ -15,8 +15,9 @@ from fedcausal.coordinator.setup import read_replica_settings
 from fedcausal.coordinator.sites.storage_quota import StorageQuota, compute_quota
 from fedcausal.coordinator.sites.write_pacing import WritePacer
 from fedcausal.coordinator.state.store import ChangeSignal, Store
-from fedcausal.protocol.bundle_signing import BundleKey, create_bundle_key
+from fedcausal.protocol.bundle_signing import create_bundle_key
 from fedcausal.protocol.credentials import KeyPair
+from fedcausal.protocol.endorsement import BundleKey
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.replication.certificates import CertificateFiles
 from fedcausal.replication.interface import Leadership, NotLeaderError, ReplicaConfig

@@ -134,6 +134,7 @@ async def run_node(directory: Path, thread_count: int, bind_host: str | None = N
         timeout_keep_alive=_KEEP_ALIVE_TIMEOUT,
     )
     config.load()
+    logging.getLogger("uvicorn.error").addFilter(_should_log_record)
     assert config.ssl is not None
     node.certificates.add_context(config.ssl)
     server = _Server(config)
@@ -167,6 +168,11 @@ async def run_node(directory: Path, thread_count: int, bind_host: str | None = N
             await serving
     finally:
         await node.stop()
+
+
+def _should_log_record(record: logging.LogRecord) -> bool:
+    """uvicorn reports a request that a stop cancels as an exception of the application."""
+    return not (record.exc_info and isinstance(record.exc_info[1], asyncio.CancelledError))
 
 
 async def _refresh_certificates(certificates: CertificateFiles) -> None:

@@ -20,8 +20,8 @@ from fedcausal.coordinator.storage.cache import AsyncCache
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.pool import CallHandler, WorkerPool
 from fedcausal.protocol.api import PairRequest, SearchStatus, TestRequest
-from fedcausal.protocol.bundle_signing import BundleKey
 from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.endorsement import BundleKey
 from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.settings import SettingsKind
 

@@ -13,8 +13,8 @@ from fedcausal.evidence.bundle_format_1 import SEARCH_INPUTS_NAME, encode_search
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.method.segments import decode_segment, encode_segment
 from fedcausal.protocol.answers import SignedAnswer
-from fedcausal.protocol.bundle_signing import BundleKey, Endorsement
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
+from fedcausal.protocol.endorsement import BundleKey, Endorsement
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument, decode_graph, encode_graph
 from fedcausal.protocol.roster import Roster
@@ -112,7 +112,9 @@ def write_bundle(file: IO[bytes], content: BundleContent) -> None:
         encoded = msgspec.json.format(msgspec.json.encode(manifest))
         _write_member(archive, MANIFEST_NAME, encoded)
         if signing:
-            _write_member(archive, SIGNATURE_NAME, signing.key.sign_manifest(encoded))
+            from fedcausal.protocol.bundle_signing import sign_manifest
+
+            _write_member(archive, SIGNATURE_NAME, sign_manifest(signing.key, encoded))
 
 
 def _generate_members(content: BundleContent) -> Iterator[tuple[str, bytes | memoryview]]:

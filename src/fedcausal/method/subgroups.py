@@ -5,6 +5,7 @@ from the subgroup alone would remove its effect from the other records too, whic
 """
 
 from collections.abc import Sequence
+from graphlib import TopologicalSorter
 
 import numpy as np
 
@@ -24,13 +25,17 @@ def measure_subgroup_shares(
     shares, positions = np.ones(len(variables)), {item.name: index for index, item in enumerate(variables)}
     held = [subgroup for subgroup in subgroups if subgroup.name in positions]
     marginals = decode_marginals(variables, marginal_answer) if held else []
-    for subgroup in held:
+    by_name = {subgroup.name: subgroup for subgroup in held}
+    order = TopologicalSorter({subgroup.name: [subgroup.selector] for subgroup in held}).static_order()
+    for subgroup in (by_name[name] for name in order if name in by_name):
         own = marginals[positions[subgroup.name]]
-        inside, total = own.observed_count, own.observed_count + own.missing_count
+        inside, total = own.observed_count, float(own.observed_count + own.missing_count)
         if subgroup.selector in positions:
             selector = marginals[positions[subgroup.selector]]
             if count := int(selector.level_counts[np.isin(selector.variable.levels, subgroup.levels)].sum()):
                 inside, total = count, int(selector.level_counts.sum())
+                # The selector's counts cover only its own subgroup.
+                total /= shares[positions[subgroup.selector]]
         # An export can also hold values outside the subgroup, such as 0 cigarettes for a non-smoker.
         observed_share = own.observed_count / max(own.observed_count + own.missing_count, 1)
         shares[positions[subgroup.name]] = max(inside / total, observed_share) if inside else 1.0

@@ -6,30 +6,17 @@ key signs each manifest. All replicas share the bundle key, so that they serve t
 
 import secrets
 
-import msgspec
-
 from fedcausal.protocol import credentials
 from fedcausal.protocol.credentials import KeyPair
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
+from fedcausal.protocol.endorsement import BundleKey, Endorsement
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import Cohort
 
 
-class Endorsement(msgspec.Struct, frozen=True):
-    authority_pem: str
-    replica_certificate_pem: str
-    # The Ed25519 bundle key, and the replica's signature of it.
-    public_key: bytes
-    signature: bytes
-
-
-class BundleKey(msgspec.Struct, frozen=True):
-    signing_key: bytes
-    endorsement: Endorsement
-
-    def sign_manifest(self, manifest: bytes) -> bytes:
-        return credentials.sign_content(self.signing_key, _encode_signed_manifest(manifest))
+def sign_manifest(key: BundleKey, manifest: bytes) -> bytes:
+    return credentials.sign_content(key.signing_key, _encode_signed_manifest(manifest))
 
 
 def create_bundle_key(authority_pem: str, replica: KeyPair) -> BundleKey:

@@ -154,3 +154,35 @@ def test_difference_that_comes_from_clipped_values_is_left_out(log_ratio, is_est
     else:
         assert [effect.measure for effect in effects] == ["correlation"]
         assert "extreme values of lipase" in effects[0].sentence
+
+
+def test_exposure_with_more_levels_than_are_reported():
+    def draw_columns(rng):
+        weights = np.r_[np.full(25, 3.0), np.full(12, 2.0)]
+        weights[:2] = 8, 5
+        ward, male = rng.choice(37, ROW_COUNT, p=weights / weights.sum()), draw_binary(rng, 0)
+        death = draw_binary(rng, -2 + 0.8 * (ward > 0) - 2.5 * (ward >= 25) + 0.5 * male)
+        return {"ward": ward, "male": male, "death": death}
+
+    effects = create_estimator(draw_columns).estimate_effects("ward", "death", ["male"])
+    assert len(effects) == 24
+    check_effect(effects[0], 0.8, max_error=0.1, max_margin=0.3)
+
+
+def test_covariate_in_a_nested_subgroup():
+    def draw_columns(rng):
+        smoker = draw_binary(rng, 0)
+        quitter = draw_binary(rng, -0.5) & smoker
+        years = quitter * rng.normal(size=ROW_COUNT)
+        weight = years + rng.normal(size=ROW_COUNT)
+        return {
+            "smoker": smoker,
+            "quitter": np.ma.array(quitter, mask=~smoker),
+            "years": np.ma.array(years, mask=~quitter),
+            "weight": weight,
+            "glucose": 0.3 * weight + years + rng.normal(size=ROW_COUNT),
+        }
+
+    subgroups = [Subgroup("quitter", "smoker", ("1",)), Subgroup("years", "quitter", ("1",))]
+    effect = create_estimator(draw_columns, subgroups).estimate_effects("weight", "glucose", ["years"])[-1]
+    check_effect(effect, 0.3, max_error=0.02, max_margin=0.1)

@@ -107,6 +107,10 @@ def test_stata_columns_that_are_no_variables_are_not_converted(tmp_path):
         ({"a/part-0.csv.gz": gzip.compress(b""), "a/000001_0": "", "a/000002_0": "age\n40\n"}, {"age": [40]}),
         ({"a.csv.xz": lzma.compress(b"age\n40\n") + bytes(8) + lzma.compress(b"50\n")}, {"age": [40, 50]}),
         ({"a/flag=1/p.csv": "age,x\r\r\n40,a\r\r\n,\r\r\n,b\r\r\n"}, {"age": [40, None], "flag": [1, 1]}),
+        (
+            {"a.csv": "group\nAML\nALL\n", "a.mapping.toml": 'variables.group.prefixes = { "" = "other" }'},
+            {"group": [2, 2]},
+        ),
         ({"a.csv": "joint,age\nTotal,40\nTotal,50\n"}, {"age": [40, 50]}),
         (
             {
@@ -153,6 +157,16 @@ def map_groups(prefixes, text="group\nG58\n", codes=""):
             "line 2, column 'note': a quote is never",
         ),
         ({"a.csv": 'age,note\n40,"a\n50,b\nend'}, "line 2: a quote is never"),
+        ({"a.csv": 'age,note\n40,"a, b\n50,c\n60,"d"\n'}, "line 2, column 'note': a quote is never"),
+        (
+            {"a.csv": 'age,note,dose\n40,"a\nb,1\n50,c,2\n60,"d",3\n'},
+            "line 2, column 'note': a quote is never",
+        ),
+        (
+            {"a.csv": "flag\nY\nNULL\n", "a.mapping.toml": 'variables.flag.codes = { Y = 1, "" = 0 }'},
+            "'NULL' is not",
+        ),
+        ({"a.csv": "dose\n1\nNA\n", "a.mapping.toml": 'variables.dose.codes = { "" = 0 }'}, "'NA' is not"),
         ({"a.tsv": 'ward\tage\nA\t30\n"\t40\n"\t50\n'}, "line 3, column 'ward': a quote is never"),
         ({"a.csv": '"id","age"\n"7","40","120"\n"8","50","130"\n"9","60","140"\n'}, "has 3 fields"),
         ({"a.csv": "id,age\n1,40\n2,50\nMean,45\n,\n\n"}, "line 4: the last row holds totals"),

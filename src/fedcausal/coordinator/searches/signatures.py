@@ -4,8 +4,9 @@ import asyncio
 
 from fedcausal.coordinator.state.commands.signatures import RecordBundleKey, RecordCohortSignatures
 from fedcausal.coordinator.state.store import Store, Writer
-from fedcausal.protocol.bundle_signing import BundleKey, verify_cohort
+from fedcausal.protocol.bundle_signing import verify_cohort
 from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.endorsement import BundleKey
 from fedcausal.protocol.roster import Roster, RosterSite
 
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import msgspec
 
 from fedcausal.protocol.api import FINAL_SEARCH_STATES, OfficialSettings, Schedule, SearchStatus
-from fedcausal.protocol.bundle_signing import BundleKey
+from fedcausal.protocol.endorsement import BundleKey
 from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.roles import Role
 from fedcausal.protocol.roster import WaitingRecords

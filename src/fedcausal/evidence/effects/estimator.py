@@ -27,6 +27,7 @@ from fedcausal.evidence.effects.results import (
     SiteInterval,
 )
 from fedcausal.evidence.effects.scales import (
+    MAX_REPORTED_LEVEL_COUNT,
     CohortVariable,
     LevelScale,
     NumericScale,
@@ -121,15 +122,16 @@ class EffectEstimator:
 
     def _add_selectors(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> list[str]:
         """Return the covariates, with the selector of each that exists only in a subgroup."""
-        covariates = list(names[2:])
+        names = list(names)
+        # A selector that is appended can have a selector itself.
         for index, name in enumerate(names):
             if subgroup := self._subgroups.get(name):
                 if subgroup.selector in names[:2] and (index > OUTCOME or len(subgroup.levels) == 1):
                     raise EffectRefusedError(wording.describe_fixed_selector(subgroup))
-                is_new = index > OUTCOME and subgroup.selector not in (*names, *covariates)
+                is_new = index > OUTCOME and subgroup.selector not in names
                 if is_new and self._get_feature_counts([subgroup.selector])[cohorts].any():
-                    covariates.append(subgroup.selector)
-        return covariates
+                    names.append(subgroup.selector)
+        return names[2:]
 
     def _find_subgroups(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> Subgroups:
         shape = len(cohorts), len(names)
@@ -202,7 +204,7 @@ class EffectEstimator:
         x_scale, y_scale = scales[:2]
         model: LogisticModel | None = None
         x_levels, y_levels = (
-            range(1, len(scale.levels) if isinstance(scale, LevelScale) else 2)
+            range(1, min(len(scale.levels), MAX_REPORTED_LEVEL_COUNT) if isinstance(scale, LevelScale) else 2)
             for scale in (x_scale, y_scale)
         )
         step = (

@@ -21,6 +21,8 @@ _MAX_NEWTON_STEP_COUNT = 25
 _CONVERSION_BIAS_SHARE, _FURTHER_LEVEL_BIAS_SHARE = 0.1, 0.12
 _CORRECTION_BIAS_SHARE = 0.2
 _MODELLED_COHORT_COUNT = 4
+# A larger error of a log odds ratio shows that the population's fit has diverged.
+_MAX_CORRECTION = 2.5
 _EXTREME_SCORE = 3.2
 
 
@@ -132,7 +134,8 @@ class LogisticModel:
         )
         values, variances, _ = estimate_log_odds_ratios(self._regression, terms, (x_scale, y_scale), levels)
         expected = self._log_odds_ratios[:, levels[0] - 1, levels[1] - 1]
-        return np.where(np.isfinite(variances), values - expected, np.nan)
+        is_known = np.isfinite(variances) & (np.abs(values - expected) < _MAX_CORRECTION)
+        return np.where(is_known, values - expected, np.nan)
 
 
 def _select_levels(scale: LevelScale, level: int, means: Array) -> tuple[Array, Array]:

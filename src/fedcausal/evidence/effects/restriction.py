@@ -34,7 +34,7 @@ def restrict_to_pair(moments: Moments, scales: list[Scale]) -> tuple[Moments, li
     first_numeric_index = next((index for index in order if isinstance(scales[index], NumericScale)), None)
     for index in order:
         block, scale = moments.blocks[index], scales[index]
-        rows = np.flatnonzero((block_shifts[index] > _MIN_SHIFT) & (scale.weights.sum(axis=1) > 0.99))
+        rows = np.flatnonzero(block_shifts[index] > _MIN_SHIFT)
         if not len(rows):
             continue
         features = scale.features[rows, :, : block.stop - block.start]

@@ -134,7 +134,7 @@ def _build_level_scale(cohorts: Sequence[CohortVariable | None], width: int) -> 
         if cohort is not None:
             counts[row] = cohort.marginal.level_counts
             features[row] = _look_up_features(cohort.feature_map, np.arange(level_count), width)
-    by_count = np.argsort(-counts.sum(axis=0), kind="stable")[:MAX_REPORTED_LEVEL_COUNT].tolist()
+    by_count = np.argsort(-counts.sum(axis=0), kind="stable").tolist()
     levels = [0, 1] if level_count == 2 else by_count
     indicators = np.eye(level_count)[None, :, levels]
     weights = counts / np.maximum(counts.sum(axis=1, keepdims=True), 1)

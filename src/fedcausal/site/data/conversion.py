@@ -215,7 +215,8 @@ class LevelConverter:
                 return self._prefixes[prefix] if prefix else _INVALID_CODE
             return code
         if folded in DISCRETE_MISSING_SPELLINGS:
-            return MISSING_CODE
+            # With a code for the empty text, NULL could mean that code or a missing value.
+            return _INVALID_CODE if "" in self._mapping.codes else MISSING_CODE
         return _INVALID_CODE if prefix is None or "\ufffd" in text else self._prefixes[prefix]
 
 
@@ -258,7 +259,7 @@ class NumberConverter:
         self._mapping = mapping
         self._number_format = number_format
         self._numbers_by_text = {
-            **dict.fromkeys(MISSING_SPELLINGS, math.nan),
+            **dict.fromkeys(() if "" in mapping.codes else MISSING_SPELLINGS, math.nan),
             **{fold_text(format_value(text)): math.nan for text in mapping.missing},
             **{fold_text(text): float(number) for text, number in mapping.codes.items()},
         }

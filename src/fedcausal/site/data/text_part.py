@@ -39,6 +39,7 @@ _ESCAPE_ADVICE = (
 )
 # The label of a row of totals. `check_totals` finds such a row by its values.
 _TOTAL_LABEL = re.compile(rb"\s*((grand |sub-?)?totals?( \w+)?|sum|mean|average|all)[ :]*", re.IGNORECASE)
+_PLAIN_TOTAL_LABEL = re.compile(rb"\s*((grand )?totals?|sum)[ :]*", re.IGNORECASE)
 # Hive and Spark write an empty file for a partition without rows.
 _GENERATED_NAME = re.compile(r"part-.*|[0-9]{6}_[0-9]+.*")
 
@@ -97,7 +98,7 @@ class TextPart:
     def iterate_row_ranges(self, column_indices: Sequence[int]) -> Iterator[RowRange]:
         slices = (
             batch.select([*column_indices, batch.num_columns - 1]).slice(start, BLOCK_ROW_COUNT)
-            for batch in self._parse_batches()
+            for batch in self._parse_batches(column_indices)
             for start in range(0, batch.num_rows, BLOCK_ROW_COUNT)
         )
         start = 0
@@ -142,7 +143,7 @@ class TextPart:
         # The last line of a full head may be cut off.
         return lines if len(content) < _HEAD_SIZE or len(lines) < 3 else lines[:-1]
 
-    def _parse_batches(self) -> Iterator[pa.RecordBatch]:
+    def _parse_batches(self, column_indices: Sequence[int]) -> Iterator[pa.RecordBatch]:
         """A batch has the file's columns, and last whether each row is blank."""
         if not self._has_rows:
             return
@@ -205,17 +206,19 @@ class TextPart:
                 f"{self.path} has {row_count - blank_count:,} rows, but its footer states "
                 f"{stated_row_counts[-1]:,}"
             )
-        if last_batch is not None and self._has_total_label(last_batch, last_index):
+        if last_batch is not None and self._has_total_label(last_batch, last_index, column_indices):
             location = f"{self.path}, {self.describe_row(last_start + last_index)}"
             raise DataError(f"{location}: the last row holds totals, not a patient; remove it")
 
-    def _has_total_label(self, batch: pa.RecordBatch, index: int) -> bool:
+    def _has_total_label(self, batch: pa.RecordBatch, index: int, column_indices: Sequence[int]) -> bool:
         """The label is in the first column, or after a row index. A real value is in other rows too."""
         first_rows = [row for row in self.read_first_rows() if "".join(row).strip()][:-1]
         has_row_index = not self.column_names[0].strip()
         for position, column in enumerate(batch.columns[: 1 + has_row_index]):
             field = column[index].as_py() or b""
-            if _TOTAL_LABEL.fullmatch(field) and field not in column[:index].to_pylist():
+            # In a variable's column, a label such as ALL or "Total knee" can be a level.
+            label = _PLAIN_TOTAL_LABEL if position in column_indices else _TOTAL_LABEL
+            if label.fullmatch(field) and field not in column[:index].to_pylist():
                 return all(row[position] != field.decode() for row in first_rows)
         return False
 

@@ -4,7 +4,7 @@ from typing import ClassVar
 
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.records import State
-from fedcausal.protocol.bundle_signing import BundleKey
+from fedcausal.protocol.endorsement import BundleKey
 
 
 class RecordBundleKey(Command, frozen=True):
