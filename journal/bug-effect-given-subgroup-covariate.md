@@ -13,3 +13,7 @@ or on the selector is refused, with the cause.
 **Cost.** Those refusals: 2% of the questions in the independent registry.
 
 **Test.** `test_covariate_that_exists_only_in_a_subgroup` and the next test in `tests/evidence/effects/test_validity.py`.
+
+**Nested subgroups,** found by an independent test of this fix, by a model. A share was that within the selector's own subgroup, also in the search: 0.222
+for 0.30. It is now multiplied along the chain. A selector that is constant among the pair's records gave 0.69 for 0.30 as a covariate, and is left out.
+Tests: the last two of that file.

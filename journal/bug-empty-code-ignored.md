@@ -10,3 +10,6 @@ Report: connectors 2. Found by an independent test of the file readers, by a mod
 Cost: a Parquet export with nulls and such a code gets another digest.
 
 **Test.** `test_code_for_the_empty_text_applies_in_every_format` in `tests/site/data/test_misreads.py`, and the next test.
+
+An independent test of this fix, by a model, found that `NULL` and `NA` in a text file stayed missing, unlike a null in Parquet. They could mean
+either, so with that code they must be declared.

@@ -31,3 +31,7 @@ fixes for subgroups, restricted ranges and clipped values. Seeds 1 to 3 were use
 Widening the interval alone would have left the wrong sign in the estimate.
 
 **Test.** `tests/evidence/effects/test_validity.py`, the first four tests. The categorical one passed before too.
+
+**A regression,** found by an independent test of this fix, by a model. With over 25 levels, the population lacked the other levels but had the whole
+cohort's covariances, so its fit diverged: an odds ratio of 10¹³ for 2. It now has every level, and a correction over 2.5 in the logarithm gives no
+estimate. Test: `test_exposure_with_more_levels_than_are_reported`.

@@ -11,3 +11,6 @@ position and language. The label check uses the last row that is not blank. A ro
 patient. Cost: one more pass over the continuous columns.
 
 **Test.** `test_totals_are_found_by_their_values` in `tests/site/data/test_misreads.py`; `test_heavy_tails_are_no_totals` is the control.
+
+**A regression,** found by an independent test of this fix, by a model. A last patient with the level `ALL` was refused. In a variable's column,
+only the four earlier labels count.

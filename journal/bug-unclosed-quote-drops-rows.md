@@ -12,3 +12,7 @@ it, and tables had none.
 that never closes swallows a blank line that the reader appends. `strict=True` was not used, since it refuses a space after a closing quote.
 
 **Test.** `test_export_is_refused_with_the_cause` in `tests/site/data/test_misreads.py`, and `test_dictionary_is_refused_with_the_cause`.
+
+**A regression,** found by an independent test of this fix, by a model. The first version required exactly that number of delimiters, so a cut note
+that holds a comma dropped 1,900 of 3,000 rows. It is now a minimum, and a whole row before the last line counts too. Cost: in an export of
+very few columns, a note of several lines with as many commas as a row is refused.

@@ -186,3 +186,23 @@ def test_covariate_in_a_nested_subgroup():
     subgroups = [Subgroup("quitter", "smoker", ("1",)), Subgroup("years", "quitter", ("1",))]
     effect = create_estimator(draw_columns, subgroups).estimate_effects("weight", "glucose", ["years"])[-1]
     check_effect(effect, 0.3, max_error=0.02, max_margin=0.1)
+
+
+def test_selector_that_the_outcome_fixes_is_no_covariate():
+    def draw_columns(rng):
+        age, *errors = rng.normal(size=(4, ROW_COUNT))
+        operated, dose = draw_binary(rng, -1.5 - age), 0.6 * age + errors[0]
+        duration = 0.3 * age + errors[1]
+        inside = {"duration": duration, "pain": 0.3 * dose + 0.4 * duration + 0.2 * age + errors[2]}
+        columns = {name: np.ma.array(values, mask=~operated) for name, values in inside.items()}
+        return {"age": age, "operated": operated, "dose": dose, **columns}
+
+    estimator = create_estimator(
+        draw_columns, [Subgroup(n, "operated", ("1",)) for n in ("duration", "pain")]
+    )
+    expected = estimator.estimate_effects("dose", "pain", ["age", "duration"])[-1]
+    check_effect(expected, 0.3, max_error=0.03, max_margin=0.15)
+    assert (
+        estimator.estimate_effects("dose", "pain", ["age", "duration", "operated"])[-1].sites
+        == expected.sites
+    )

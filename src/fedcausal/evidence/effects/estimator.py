@@ -131,7 +131,13 @@ class EffectEstimator:
                 is_new = index > OUTCOME and subgroup.selector not in names
                 if is_new and self._get_feature_counts([subgroup.selector])[cohorts].any():
                     names.append(subgroup.selector)
-        return names[2:]
+        # The subgroup of the exposure or outcome can leave its selectors constant among the pair's records.
+        constant_names = set()
+        for name in names[:2]:
+            while subgroup := self._subgroups.get(name):
+                name = subgroup.selector
+                constant_names |= {name} if len(subgroup.levels) == 1 else set()
+        return [name for name in names[2:] if name not in constant_names]
 
     def _find_subgroups(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> Subgroups:
         shape = len(cohorts), len(names)
