@@ -16,4 +16,4 @@ or on the selector is refused, with the cause.
 
 **Nested subgroups,** found by an independent test of this fix, by a model. A share was that within the selector's own subgroup, also in the search: 0.222
 for 0.30. It is now multiplied along the chain. A selector that is constant among the pair's records gave 0.69 for 0.30 as a covariate, and is left out.
-Tests: the last two of that file.
+Tests: `test_covariate_in_a_nested_subgroup` and the next.

@@ -35,3 +35,7 @@ Widening the interval alone would have left the wrong sign in the estimate.
 **A regression,** found by an independent test of this fix, by a model. With over 25 levels, the population lacked the other levels but had the whole
 cohort's covariances, so its fit diverged: an odds ratio of 10¹³ for 2. It now has every level, and a correction over 2.5 in the logarithm gives no
 estimate. Test: `test_exposure_with_more_levels_than_are_reported`.
+
+The same test found 10⁻¹³ for a rare level on BRFSS, where noise had made a cell negative. The prior now bounds a feature's whole range, not only
+its deviation, and a population with a log odds ratio beyond 7 gives no correction. In 334 random contrasts on BRFSS, no correction then exceeded 0.9;
+before, they reached 96. Test: `test_rare_cell_that_noise_empties_gives_no_extreme_odds_ratio`.

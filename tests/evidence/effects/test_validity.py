@@ -206,3 +206,16 @@ def test_selector_that_the_outcome_fixes_is_no_covariate():
         estimator.estimate_effects("dose", "pain", ["age", "duration", "operated"])[-1].sites
         == expected.sites
     )
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_rare_cell_that_noise_empties_gives_no_extreme_odds_ratio(seed):
+    def draw_columns(rng):
+        age, *errors = rng.normal(size=(30, 30_000))
+        group = rng.choice(3, len(age), p=[0.9, 0.07, 0.03])
+        cancer = rng.logistic(size=len(age)) < -2.3 + 0.5 * age - 4 * (group == 2)
+        return {"age": age, "group": group, "cancer": cancer} | {f"lab_{i}": e for i, e in enumerate(errors)}
+
+    effect = create_estimator(draw_columns, seed=seed).estimate_effects("group", "cancer", ["age"])[-1]
+    assert "group = 2" in effect.title
+    assert all(-8 < math.log(row.estimate) < 0 for row in (effect.combined, *effect.sites))

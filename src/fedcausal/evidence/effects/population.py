@@ -29,6 +29,8 @@ _MAX_ENUMERATED_LEVEL_COUNT = 3
 _MAX_NEWTON_STEP_COUNT = 30
 # The prior deviation of a standardized coefficient of a variable's first feature, and of a later one.
 _FIRST_PRIOR_DEVIATION, _LATER_PRIOR_DEVIATION = 1.0, 0.3
+# The same for the difference in log odds across a feature's whole range.
+_RANGE_PRIOR_DEVIATION = 3.0
 # Keeps a coefficient finite where a covariate rules out a level.
 _MIN_RELATIVE_RIDGE = 1e-3
 
@@ -119,6 +121,9 @@ class _Builder:
         targets = projection.T @ self._covariances[self.columns, block] @ indicators.T / deviations[:, None]
         noise_variances = (projection**2).T @ self._noise[self.columns, block] ** 2 @ (indicators**2).T
         prior_deviations = (self._prior_deviations[:, None] * (projection != 0)).max(axis=0, initial=1e-3)
+        # A rare level's standardized coefficient is small, however large its odds ratio.
+        ranges = np.ptp(design, axis=0)
+        prior_deviations = np.minimum(prior_deviations, _RANGE_PRIOR_DEVIATION / np.maximum(ranges, 1))
         information = shares[modelled] * (1 - shares[modelled])
         ridges = noise_variances / (deviations * prior_deviations)[:, None] ** 2 / information
         risks, slopes = _fit_multinomial(
