@@ -11,7 +11,7 @@ from fedcausal.privacy.ledger import read_chain
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import NoisePlan
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_permuted_table
 from fedcausal.site.directory import Approval, SiteDirectory
 from fedcausal.site.enrolment import approve_study, enrol_site
 from fedcausal.site.service import serve_site
@@ -29,10 +29,11 @@ DICTIONARY = build_dictionary(
 )
 SCREENING_QUERIES = (CountQuery(), MarginalQuery(), MomentQuery())
 ROW_LEVEL_QUERIES = tuple(
-    RowLevelQuery(x, y, given)
+    query
     for size in (0, 1, 2)
     for x, y in itertools.combinations(DICTIONARY.names, 2)
     for given in itertools.combinations([name for name in DICTIONARY.names if name not in (x, y)], size)
+    if not is_permuted_table(DICTIONARY, query := RowLevelQuery(x, y, given))
 )
 
 

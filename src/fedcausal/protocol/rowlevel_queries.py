@@ -56,6 +56,11 @@ def is_table_query(dictionary: Dictionary, query: RowLevelQuery) -> bool:
     return is_table_shape(get_level_counts(dictionary, query.variable_names))
 
 
+def is_permuted_table(dictionary: Dictionary, query: RowLevelQuery) -> bool:
+    """A table does not depend on its variables' roles, so only the form with ascending names is answered."""
+    return is_table_query(dictionary, query) and list(query.variable_names) != sorted(query.variable_names)
+
+
 def get_allowance(variable_count: int) -> int:
     """Return the total cost of the queries that one search may ask of a cohort with that many variables."""
     return ALLOWANCE_PER_VARIABLE * max(variable_count, MIN_ALLOWANCE_VARIABLE_COUNT)

@@ -17,7 +17,7 @@ from fedcausal.protocol.queries import (
     Query,
     compute_query_id,
 )
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_permuted_table
 from fedcausal.protocol.site_messages import (
     MAX_ENTRY_CHARGE_COUNT,
     Charge,
@@ -236,6 +236,9 @@ def _price_queries(answerer: CohortAnswerer, batch: WorkBatch) -> dict[Query, fl
     try:
         for query in batch.queries:
             executor.validate_query(cohort, dictionary, query)
+            # Each form would be another draw of the noise on the same cells.
+            if isinstance(query, RowLevelQuery) and is_permuted_table(dictionary, query):
+                raise InputError("a table's x, y and `given` must together be in ascending order")
     except InputError as error:
         raise RefusalError("invalid_query", str(error)) from error
     return {
