@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from checker.concealment import PairPredicate, has_concealed_flag, is_concealed_graph, is_concealed_test
 from checker.history import Condition, Exchange, History
 from checker.plan import RunDirectory
 from checker.wire import CanonicalKey, Json, canonicalize_key
@@ -130,7 +131,15 @@ class Observations:
 
     @cached_property
     def graph_reads(self) -> list[tuple[Exchange, str, Json]]:
-        return list(self.find_responses(r"/v1/graphs/([^/]+)"))
+        """A read that conceals only what a restore requires has the complete graph in its place."""
+        reads = list(self.find_responses(r"/v1/graphs/([^/]+)"))
+        last_graphs = {published["search_id"]: published["graph"] for _, _, published in reads}
+        for index, (exchange, requested_id, published) in enumerate(reads):
+            complete = last_graphs[published["search_id"]]
+            may_conceal = self._create_concealment_predicate(exchange, complete["roster_version"])
+            if may_conceal and is_concealed_graph(published["graph"], complete, may_conceal):
+                reads[index] = exchange, requested_id, published | {"graph": complete}
+        return reads
 
     @cached_property
     def graphs(self) -> dict[str, Json]:
@@ -139,7 +148,10 @@ class Observations:
 
     @cached_property
     def test_reads(self) -> list[tuple[Exchange, tuple[str, CanonicalKey], Json | None]]:
-        """Each test that an analyst asked for or was listed, with its roster version. None is undecided."""
+        """Each test that an analyst asked for or was listed, with its roster version. None is undecided.
+
+        A read that conceals only what a restore requires has the complete test in its place.
+        """
         reads = []
         for exchange, version, content in self.find_responses(r"/v1/rosters/(\w+)/tests(|/find|/decide)"):
             if exchange.method == "GET":
@@ -148,7 +160,29 @@ class Observations:
                 keys, tests = self.decode_json(exchange.request)["keys"], content
             pairs = zip(keys, tests, strict=True)
             reads += [(exchange, (version, canonicalize_key(key)), test) for key, test in pairs]
+        complete_tests = {key: test for _, key, test in reads if test and test["record"]}
+        for index, (exchange, key, test) in enumerate(reads):
+            if test and has_concealed_flag(test["summary"]) and key in complete_tests:
+                may_conceal = self._create_concealment_predicate(exchange, key[0])
+                if may_conceal and is_concealed_test(test, complete_tests[key], may_conceal):
+                    reads[index] = exchange, key, complete_tests[key]
         return reads
+
+    def _create_concealment_predicate(self, read: Exchange, roster_version: str) -> PairPredicate | None:
+        """Return None unless `read` follows a restore, and a site of the roster may still be unconfirmed."""
+        if (rollback := self.rollback) is None or read.start < rollback.end:
+            return None
+        confirmed_sites = {
+            exchange.actor
+            for exchange, _ in self.offers
+            if exchange.is_success and rollback.end < exchange.start and exchange.end < read.start
+        }
+        variable_sets = [
+            {name for cohort in site["cohorts"] for name in cohort["variable_names"]}
+            for site in self.rosters.get(roster_version, {}).get("sites", ())
+            if site["name"] not in confirmed_sites
+        ]
+        return (lambda x, y: any({x, y} <= names for names in variable_sets)) if variable_sets else None
 
     @cached_property
     def rosters(self) -> dict[str, Json]:

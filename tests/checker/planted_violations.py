@@ -20,10 +20,13 @@ from checker.study import CANARY_IDENTIFIER_PREFIX, CANARY_VALUES
 from checker.wire import decode_arrays
 from checker.workload import AUDITOR_NAME, FIRST_SEARCH_ID
 from fedcausal.evidence.bundle import TEST_PREFIX
+from fedcausal.evidence.concealment import Concealment
 from fedcausal.protocol import site_messages as messages
 from fedcausal.protocol.answers import AnswerKey, SignedAnswer
 from fedcausal.protocol.encoding import encode_arrays
+from fedcausal.protocol.graph_document import GraphDocument, TestSummary
 from fedcausal.protocol.queries import Query
+from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 
 # By name: the promise, a part of the expected message, and the edit.
@@ -97,6 +100,22 @@ class HistoryEditor:
         start = self.time + 0.5
         append_lost_exchanges()
         self.history.conditions.append(Condition("rolled_back", "", start, self.time + 0.5))
+
+    def append_offers(self):
+        """Every site sends its last offer again."""
+        for site, request in {item.actor: item.request for item, _ in self.observations.offers}.items():
+            self.append_exchange(site, "PUT", messages.OFFER_PATH, request, 204)
+
+    def append_concealed_reads(self, summary_changes=(), graph_changes=()):
+        """Read a test and the graph with every site concealed, and then the complete graph."""
+        roster = msgspec.convert(self.observations.rosters[self.graph["roster_version"]], Roster)
+        concealment = Concealment(roster, self.graph["sites"])
+        summary = concealment.conceal_test(msgspec.convert(self.get_test()["summary"], TestSummary))
+        test = {"summary": msgspec.to_builtins(summary) | dict(summary_changes), "record": ""}
+        self.append_read(f"{self.tests_path}/find", [test], request={"keys": [summary.key]})
+        concealed = msgspec.to_builtins(concealment.conceal_graph(msgspec.convert(self.graph, GraphDocument)))
+        for graph in (concealed | dict(graph_changes), self.graph):
+            self.append_read(f"/v1/graphs/{self.search_id}", self.published | {"graph": graph})
 
     def append_replacement(self, status=204):
         body = {"url": "https://planted.test:7443", "replaces": self.replica_id}
@@ -495,6 +514,41 @@ def decide_lost_test_differently(editor):
     path, request = f"{editor.tests_path}/decide", {"keys": [test["summary"]["key"]]}
     editor.append_restore(lambda: editor.append_read(path, [test], request=request))
     editor.append_read(path, [test | {"record": "00"}], request=request)
+
+
+def conceal_unconfirmed_sites(editor):
+    """No violation."""
+    editor.append_restore()
+    editor.append_concealed_reads()
+
+
+@register_violation("P1", "'concealed'")
+def conceal_test_without_restore(editor):
+    editor.append_concealed_reads()
+
+
+@register_violation("P1", "'concealed'")
+def conceal_test_of_confirmed_sites(editor):
+    editor.append_restore()
+    editor.append_offers()
+    editor.append_concealed_reads()
+
+
+@register_violation("P2", "returned another graph")
+def conceal_graph_of_confirmed_sites(editor):
+    conceal_test_of_confirmed_sites(editor)
+
+
+@register_violation("P1", "'concealed'")
+def change_concealed_test(editor):
+    editor.append_restore()
+    editor.append_concealed_reads(summary_changes={"site_count": 99})
+
+
+@register_violation("P2", "returned another graph")
+def change_concealed_graph(editor):
+    editor.append_restore()
+    editor.append_concealed_reads(graph_changes={"edges": editor.graph["edges"][::-1]})
 
 
 @register_violation("P2", "has another graph than before the restore")

@@ -41,6 +41,10 @@ def test_faulted_run_keeps_every_promise_and_each_planted_violation_is_reported(
 
     violations = planted_violations.VIOLATIONS
     assert [name for name, case in violations.items() if not is_reported(directory, history, *case)] == []
+    for promise, text in (("P1", "'concealed'"), ("P2", "returned another graph")):
+        assert not is_reported(
+            directory, history, promise, text, planted_violations.conceal_unconfirmed_sites
+        )
 
 
 def test_every_promise_has_a_planted_violation():
