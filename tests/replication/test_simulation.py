@@ -47,6 +47,11 @@ def test_model_of_a_full_restart_of_five_has_no_violation():
     )
 
 
+def test_model_of_two_campaigns_after_a_full_restart_of_five_has_no_violation():
+    bounds = Bounds(5, 2, 2, reboot_count=0, has_full_restart=True, campaign_count=2)
+    assert GateModel(bounds).explore() > 8_000
+
+
 def test_model_check_finds_that_three_of_five_are_too_few_after_a_full_restart():
     with pytest.raises(ModelViolation):
         ModelWithoutGate(Bounds(5, 2, 2, reboot_count=1, has_full_restart=True, campaign_count=1)).explore()
