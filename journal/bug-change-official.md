@@ -14,3 +14,7 @@ searches that are submitted meanwhile need them.
 **Cost.** State format 4.
 
 **Tests.** `tests/coordinator/test_search_commands.py`.
+
+**A regression,** found by an independent test of this fix, by a model. A cancelled return to the graph's settings was not undone while an earlier change
+still ran, and any later cancellation then undid it. A graph that such a search is about to replace no longer confirms its settings.
+Test: `test_cancelled_return_to_the_graphs_settings_is_undone_at_once`.

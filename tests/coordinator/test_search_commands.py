@@ -135,6 +135,16 @@ def test_change_that_a_graph_or_a_schedule_confirmed_outlasts_a_cancellation(rep
     assert get_official_depth(replica) == 1
 
 
+def test_cancelled_return_to_the_graphs_settings_is_undone_at_once(replica):
+    publish_search(replica, "first")
+    submit_search(replica, "change", 1, changes_official=True)
+    submit_search(replica, "return", changes_official=True)
+    replica.commit(searches.CancelSearch("return"))
+    assert get_official_depth(replica) == 1
+    replica.commit(searches.CancelSearch("change"))
+    assert get_official_depth(replica) is None
+
+
 def test_cancelled_first_change_leaves_no_official_settings(replica):
     submit_search(replica, "first", 1, changes_official=True)
     replica.commit(searches.CancelSearch("first"))

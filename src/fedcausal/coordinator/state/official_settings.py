@@ -92,8 +92,14 @@ def restore_fallback_settings(state: State, changed_by: str) -> None:
 
 
 def _has_official_graph(state: State, settings: SearchSettings) -> bool:
-    official = next(state.iterate_official_searches(), None)
-    return official is not None and not _list_differences(official.status.settings, settings)
+    """A graph does not count if an unfinished search with other settings is about to replace it."""
+    for search in reversed(state.searches.values()):
+        if search.replaces_official and (search.is_active or search.publication):
+            if _list_differences(search.status.settings, settings):
+                return False
+            if search.publication:
+                return True
+    return False
 
 
 def record_official_settings(state: State, settings: SearchSettings, changed_by: str) -> None:
