@@ -131,7 +131,10 @@ def print_release_plan(plan: "ReleasePlan") -> None:
     if schedule is None and not plan.waiting.addition_count:
         return print_line("The added records count from the next search.")
     if schedule is None and plan.waiting.reason != "budget":
-        return print_warning("the added records wait until --add is repeated for each addition in the ledger")
+        return print_warning(
+            "the added records wait until --add is repeated for each addition in the ledger, or until an "
+            "addition of new patients, which then costs a refresh"
+        )
     if schedule is None:
         return print_warning(
             "the added records are waiting for budget; raise --lifetime-rho with `fedcausal site approve`"

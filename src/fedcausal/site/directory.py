@@ -69,6 +69,8 @@ class CohortEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     is_salted: bool = False
     # An addition whose records are gone, until the steward adds them again.
     is_lost: bool = False
+    # Variables that the export may have, and the frozen copy lacks because of a later change of dictionary.
+    omitted_names: tuple[str, ...] = ()
 
 
 class Snapshot(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

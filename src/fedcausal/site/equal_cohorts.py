@@ -2,12 +2,14 @@
 
 import math
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 
-from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.site.data.blocks import DEFAULT_THREAD_COUNT, map_blocks
+from fedcausal.site.data.cohort import compute_projection_digest
 from fedcausal.site.data.digest import hash_rows
 from fedcausal.site.data.identifiers import Hashes, read_identifier_hashes
 from fedcausal.site.directory import CohortEntry, SiteDirectory
@@ -32,6 +34,16 @@ def can_compare_identifiers(entry: CohortEntry, other: CohortEntry) -> bool:
     )
 
 
+def list_compared_names(
+    directory: SiteDirectory, records: CohortTable, other: CohortEntry
+) -> tuple[str, ...]:
+    """Return the columns of `records` that `other` has or, if it is lost, can have had."""
+    names = set(records.variable_names).difference(other.omitted_names)
+    with suppress(FedcausalError):
+        names.intersection_update(directory.open_cohort(other).variable_names)
+    return tuple(sorted(names))
+
+
 def find_repeated_cohort(
     directory: SiteDirectory, entry: CohortEntry, cohorts: Sequence[CohortEntry]
 ) -> CohortEntry | None:
@@ -39,7 +51,10 @@ def find_repeated_cohort(
 
     Raise InputError if the records are equal and the patients may be either.
     """
-    equal = [other for other in cohorts if other.content_digest == entry.content_digest]
+    records, path = directory.open_cohort(entry), directory.get_cohort_path(entry)
+    names = {other: list_compared_names(directory, records, other) for other in cohorts}
+    digests = {item: compute_projection_digest(path, records, item) for item in set(names.values())}
+    equal = [other for other in cohorts if other.content_digest == digests[names[other]]]
     lost = [other for other in equal if other.is_lost]
     unidentified = [other for other in equal if not (other.is_lost or can_compare_identifiers(entry, other))]
     for other in equal:
@@ -52,9 +67,12 @@ def find_repeated_cohort(
         return (same_file or lost)[0]
     if not equal:
         return None
-    if not _is_equal_by_chance(directory.open_cohort(entry), directory.open_cohort(cohorts[0])):
-        if unidentified:
-            return unidentified[0]
+    population = directory.open_cohort(cohorts[0])
+    compared = {names[other] for other in equal}
+    is_chance = {item: _is_equal_by_chance(records, item, population) for item in compared}
+    if copies := [other for other in equal if not is_chance[names[other]]]:
+        if repeated := next((other for other in copies if other in unidentified), None):
+            return repeated
         raise InputError(
             "the snapshot already holds these records, under other identifiers; export only new patients, "
             "and keep each patient's identifier from one export to the next"
@@ -71,12 +89,11 @@ def _was_rewritten(cohort: CohortEntry) -> bool:
     return cohort.export_path is not None and int(Path(cohort.export_path).stat().st_mtime) > cohort.frozen_at
 
 
-def _is_equal_by_chance(records: CohortTable, population: CohortTable) -> bool:
-    """Return whether a sample from `population` can have exactly the values of `records`."""
-    names = records.variable_names
+def _is_equal_by_chance(records: CohortTable, names: Sequence[str], population: CohortTable) -> bool:
+    """Return whether a sample from `population` can have exactly the values of `records` in `names`."""
     if not 0 < records.row_count <= _MAX_CHANCE_ROW_COUNT or not set(names) <= set(population.variable_names):
         return False
-    blocks = map_blocks(lambda columns: hash_rows(columns)[0], records, 1)
+    blocks = map_blocks(lambda columns: hash_rows(columns)[0], records, 1, names)
     keys, counts = np.unique(np.concatenate(list(blocks)), return_counts=True)
 
     def count_matches(columns: list[Column]) -> Column:

@@ -4,7 +4,7 @@ import re
 import secrets
 import shutil
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
@@ -34,11 +34,12 @@ from fedcausal.site.equal_cohorts import (
     IDENTIFIERS_FILE_NAME,
     can_compare_identifiers,
     find_repeated_cohort,
+    list_compared_names,
     read_hashes,
 )
 from fedcausal.site.replicated_ledger import fetch_lost_ledger
 from fedcausal.site.reports import build_outlook
-from fedcausal.site.table import CohortTable
+from fedcausal.site.table import CohortTable, ProjectedTable
 
 _STUDY_TIMEOUT = 30.0
 # A complete cohort, or the staging directory of an interrupted freeze.
@@ -129,8 +130,12 @@ def add_cohort(
             _check_shared_identifiers(
                 directory, table, entry, [item for item in cohorts if item is not repeated]
             )
+            # Another approved column would change the cohort's id, and so cost a refresh.
+            records, approval = directory.open_cohort(entry), directory.read_config().approval
+            new_names = set(records.variable_names) - set(list_compared_names(directory, records, repeated))
+            omitted_names = new_names.intersection(approval.variable_names if approval else ())
             renewed = replace(
-                entry,
+                _omit_columns(directory, entry, omitted_names),
                 frozen_at=min(entry.frozen_at, repeated.frozen_at),
                 export_path=repeated.export_path or entry.export_path,
                 is_salted=repeated.is_salted,
@@ -225,6 +230,22 @@ def _freeze_entry(
     )
 
 
+def _omit_columns(directory: SiteDirectory, entry: CohortEntry, names: Collection[str]) -> CohortEntry:
+    """Return `entry` without the variables `names`. If it has a column of one, the rest is frozen again."""
+    entry = replace(entry, omitted_names=tuple(sorted({*entry.omitted_names, *names})))
+    if entry.is_lost:
+        return entry
+    records = directory.open_cohort(entry)
+    remaining_names = tuple(name for name in records.variable_names if name not in names)
+    if remaining_names == records.variable_names:
+        return entry
+    path = directory.cohorts_directory / secrets.token_hex(8)
+    content_digest = freeze_cohort(ProjectedTable(records, remaining_names), path)
+    if entry.has_identifiers:
+        write_identifier_hashes(path / IDENTIFIERS_FILE_NAME, read_hashes(directory, entry))
+    return replace(entry, directory_name=path.name, content_digest=content_digest)
+
+
 def _open_intact_cohorts(directory: SiteDirectory, cohorts: Sequence[CohortEntry]) -> list[FrozenTable]:
     tables = []
     for cohort in cohorts:
@@ -261,14 +282,21 @@ def _keep_additions(
             continue
         # The frozen codes have the meaning that the earlier dictionary gave them.
         changed = set(earlier.dictionary.variables).difference(snapshot.dictionary.variables)
-        tables = _open_intact_cohorts(directory, [entry, *additions])
-        if not {name for records in tables for name in records.variable_names}.isdisjoint(
-            variable.name for variable in changed
+        changed_names = {variable.name for variable in changed}
+        approved_names = config.approval.variable_names if config.approval else earlier.dictionary.names
+        columns = [set(item.variable_names) for item in _open_intact_cohorts(directory, [entry, *additions])]
+        if any(
+            names <= changed_names or names.intersection(changed_names, approved_names) for names in columns
         ):
+            continue
+        # A lost copy cannot drop a redefined column, and may still return from a backup.
+        if any(addition.is_lost for addition in additions) and changed_names & columns[0]:
             continue
         if first.key_fingerprint in ("", entry.key_fingerprint):
             _check_shared_identifiers(directory, table, entry, additions)
-            return replace(snapshot, cohorts=(entry, *additions))
+            omitted_names = changed_names | (set(snapshot.dictionary.names) - set(earlier.dictionary.names))
+            kept = (_omit_columns(directory, addition, omitted_names) for addition in additions)
+            return replace(snapshot, cohorts=(entry, *kept))
     return snapshot
 
 

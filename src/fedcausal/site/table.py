@@ -73,6 +73,18 @@ class CachedTable:
         return [self._blocks[block_index][name] for name in variable_names]
 
 
+class ProjectedTable:
+    """Some columns of another table."""
+
+    def __init__(self, table: CohortTable, variable_names: tuple[str, ...]) -> None:
+        self.variable_names = variable_names
+        self.row_count, self.block_count = table.row_count, table.block_count
+        self._table = table
+
+    def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
+        return self._table.read_block(block_index, variable_names)
+
+
 class ConcatenatedTable:
     """The blocks of several tables. A variable is missing in the records of a table that lacks it."""
 

@@ -1,0 +1,97 @@
+"""Additions that outlive a change of dictionary are recognized, recovered and charged as before."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.site.snapshots import add_cohort, take_snapshot
+from fedcausal.site.table import MemoryTable
+from tests.site import test_steward_commands
+from tests.site.harness import DICTIONARY, generate_columns, generate_table
+from tests.site.test_cohort_identity import (
+    BINARY_NAMES,
+    add_tables,
+    pay_for_offer,
+    restart_site,
+    set_addition_ages,
+)
+
+site = test_steward_commands.site
+EXTENDED_DICTIONARY = build_dictionary([*DICTIONARY.variables, Variable("urea", "continuous")])
+
+
+def generate_extended_table(seed=0, row_count=20_000):
+    urea = generate_columns(seed + 100, row_count)["age"]
+    return MemoryTable(generate_columns(seed, row_count) | {"urea": urea})
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+@pytest.mark.parametrize("is_approved", [False, True])
+def test_repeated_addition_with_a_new_column_changes_no_offer(network, coordinator, is_approved, is_lost):
+    site = network.create_site()
+    add_tables(site, generate_table(1, 3000))
+    set_addition_ages(site, [15])
+    take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY, may_shrink=False)
+    if is_approved:
+        site.approve(variable_names=EXTENDED_DICTIONARY.names)
+    expected = pay_for_offer(site, coordinator)
+    for _ in range(2):
+        if is_lost:
+            shutil.rmtree(site.directory.cohorts_directory)
+            take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY, may_shrink=False)
+        assert not add_cohort(site.path, generate_extended_table(1, 3000), is_known_disjoint=True)
+    offer = restart_site(site, coordinator)
+    assert (offer.cohorts, offer.quotas) == (expected.cohorts, expected.quotas) and len(offer.cohorts) == 2
+    _, addition = site.directory.read_snapshot().cohorts
+    assert ("urea" in site.directory.open_cohort(addition).variable_names) != is_approved
+
+
+def test_new_patient_who_is_equal_in_the_earlier_columns_is_added(site, tmp_path):
+    def run_snapshot(name, header, rows, *options):
+        export = tmp_path / name
+        export.write_text("\n".join([",".join(header), *(",".join(map(str, row)) for row in rows)]) + "\n")
+        test_steward_commands.run_command("snapshot", site.path, export, *options)
+
+    rows = np.random.default_rng(0).integers(2, size=(3000, 3))
+    run_snapshot("export.csv", BINARY_NAMES, rows, "--one-row-per-patient")
+    run_snapshot("first.csv", BINARY_NAMES, rows[:1], "--add", "--assume-disjoint")
+    run_snapshot("second.csv", (*BINARY_NAMES, "age"), [[*rows[0], 51.5]], "--add", "--assume-disjoint")
+    assert len(site.directory.read_snapshot().cohorts) == 3
+
+
+@pytest.mark.parametrize("is_redefined", [False, True], ids=["removed", "redefined"])
+def test_change_of_an_unapproved_variable_keeps_the_additions(network, coordinator, is_redefined):
+    def generate_changed_table(seed=0, row_count=20_000):
+        ones = {"urea": np.ones(row_count, np.uint8)} if is_redefined else {}
+        return MemoryTable(generate_columns(seed, row_count) | ones)
+
+    site = network.create_site()
+    take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY)
+    add_tables(site, generate_extended_table(1, 3000))
+    set_addition_ages(site, [15])
+    expected = pay_for_offer(site, coordinator)
+    redefined = [Variable("urea", "binary", DICTIONARY.get_variable("event").levels)] if is_redefined else []
+    dictionary = build_dictionary([*DICTIONARY.variables, *redefined])
+    take_snapshot(site.path, generate_changed_table(), dictionary, may_shrink=False)
+    offer = restart_site(site, coordinator)
+    assert (offer.cohorts, offer.quotas) == (expected.cohorts, expected.quotas) and len(offer.cohorts) == 2
+    _, addition = site.directory.read_snapshot().cohorts
+    assert "urea" not in site.directory.open_cohort(addition).variable_names
+    shutil.rmtree(site.directory.get_cohort_path(addition))
+    assert not add_cohort(site.path, generate_changed_table(1, 3000), is_known_disjoint=True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a subset of the paid additions counts as a recovery for ever"
+)
+def test_additions_that_remain_after_a_replacement_are_released(network, coordinator):
+    site, tables = network.create_site(), [generate_table(seed, 2300) for seed in range(1, 5)]
+    add_tables(site, *tables)
+    set_addition_ages(site, [15] * 4)
+    pay_for_offer(site, coordinator)
+    take_snapshot(site.path, generate_table(), DICTIONARY)
+    add_tables(site, *tables[:3])
+    set_addition_ages(site, [40] * 3)
+    assert restart_site(site, coordinator).waiting.addition_count == 0
