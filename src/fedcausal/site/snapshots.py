@@ -26,7 +26,7 @@ from fedcausal.site.data.identifiers import (
     write_identifier_hashes,
 )
 from fedcausal.site.data.missing_codes import check_missing_codes
-from fedcausal.site.data.repeats import check_repeated_records
+from fedcausal.site.data.repeats import check_patient_count, check_repeated_records
 from fedcausal.site.data.source import Source
 from fedcausal.site.data.totals import check_totals
 from fedcausal.site.directory import Approval, CohortEntry, SiteConfig, SiteDirectory, Snapshot
@@ -195,6 +195,8 @@ def check_one_row_per_patient(
     if isinstance(table, Source):
         check_undeclared_identifiers(table)
     check_repeated_records(records, earlier_records)
+    if isinstance(table, Source) and not table.has_identifiers:
+        check_patient_count(records)
 
 
 def _require_ledger(directory: SiteDirectory) -> None:

@@ -21,6 +21,8 @@ from fedcausal.site.table import CohortTable, Column, find_missing
 _MIN_COPY_COUNT = 20
 _MIN_COPY_SHARE = 0.001
 _MIN_DISTINCT_RECORD_COUNT = 20
+_MIN_PATIENT_COUNT = 10
+_MIN_CONSTANT_VARIABLE_COUNT = 4
 
 # Of shape (3, row count): for the whole record, and for each half of its variables.
 _Hashes = NDArray[np.uint64]
@@ -60,6 +62,42 @@ def check_repeated_records(table: CohortTable, earlier_tables: Sequence[CohortTa
         )
 
 
+def check_patient_count(table: CohortTable) -> None:
+    """Raise DataError if most variables are constant within fewer than 10 large groups of records.
+
+    The groups are the values of a continuous variable. Variables derived from it are constant too, so
+    unless all are constant, a second continuous one with another order must be. Attributes of a few
+    districts can meet this rule, so it is only for exports without identifiers.
+    """
+    if len(table.variable_names) < _MIN_CONSTANT_VARIABLE_COUNT or not table.row_count:
+        return
+    columns = sample_rows(table, table.variable_names)
+    value_counts = [len(np.unique(column)) for column in columns]
+    varying_count = sum(count > 1 for count in value_counts)
+    coarse_columns = [
+        column for column, count in zip(columns, value_counts, strict=True) if 1 < count < _MIN_PATIENT_COUNT
+    ]
+    for key in (column for column in coarse_columns if column.dtype != np.uint8):
+        _, first_rows, groups, sizes = np.unique(key, True, True, True)
+        if sizes.min() < _MIN_COPY_COUNT:
+            continue
+        reference_rows = first_rows[groups]
+        constants = [
+            column
+            for column in coarse_columns
+            if np.array_equal(column, column[reference_rows], equal_nan=True)
+        ]
+        if len(constants) < _MIN_CONSTANT_VARIABLE_COUNT or 2 * len(constants) <= varying_count:
+            continue
+        orders = {_hash_order(column[first_rows]) for column in constants if column.dtype != np.uint8}
+        if len(orders) > 1 or len(constants) == varying_count:
+            raise DataError(
+                f"the export's {table.row_count:,} records seem to belong to {len(sizes)} patients: "
+                f"{len(constants)} variables are constant within {len(sizes)} groups of records; export one "
+                "row for each patient, or declare patient_id in the mapping file if they are distinct"
+            )
+
+
 def _select_independent_columns(columns: list[Column]) -> list[int]:
     """Leave out a column that has the order of an earlier one, or its reverse, as birth year has that of age.
 
@@ -69,10 +107,15 @@ def _select_independent_columns(columns: list[Column]) -> list[int]:
         return list(range(len(columns)))
     indices: dict[bytes, int] = {}
     for index, column in enumerate(columns):
-        values = np.where(find_missing(column), np.nan, column)
-        ranks = (np.unique(signed, return_inverse=True)[1].astype(np.int32) for signed in (values, -values))
-        indices.setdefault(min(hashlib.sha256(part.tobytes()).digest() for part in ranks), index)
+        indices.setdefault(_hash_order(column), index)
     return list(indices.values())
+
+
+def _hash_order(column: Column) -> bytes:
+    """Return a digest that is equal for columns with the same or the reverse order."""
+    values = np.where(find_missing(column), np.nan, column)
+    ranks = (np.unique(signed, return_inverse=True)[1].astype(np.int32) for signed in (values, -values))
+    return min(hashlib.sha256(part.tobytes()).digest() for part in ranks)
 
 
 def _hash_halves(columns: list[Column]) -> _Hashes:

@@ -1,0 +1,83 @@
+"""An export without identifiers is refused if its rows evidently belong to fewer than 10 patients."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from fedcausal.site.data.errors import DataError
+from fedcausal.site.data.source import open_source
+from fedcausal.site.snapshots import check_one_row_per_patient
+from fedcausal.site.table import load_table
+from tests.site import test_steward_commands
+from tests.site.harness import DICTIONARY, generate_columns
+from tests.site.test_steward_commands import run_command
+
+site = test_steward_commands.site
+ROW_COUNT = 10_000
+
+
+def generate_visits(patient_count, varying_names, seed=0):
+    patients, visits = generate_columns(seed, patient_count), generate_columns(seed + 100, ROW_COUNT)
+    return {
+        name: visits[name] if name in varying_names else np.resize(column, ROW_COUNT)
+        for name, column in patients.items()
+    }
+
+
+def check_export(directory, columns, mapping_text=""):
+    if "grade" in columns:
+        columns = columns | {"grade": np.array(["low", "middle", "high"])[columns["grade"]]}
+    pq.write_table(pa.table(columns), directory / "site.parquet")
+    (directory / "site.mapping.toml").write_text(mapping_text)
+    source = open_source(directory / "site.parquet", DICTIONARY)
+    check_one_row_per_patient(source, load_table(source))
+
+
+@pytest.mark.parametrize("patient_count", [5, 9])
+@pytest.mark.parametrize("varying_names", [("crp",), ("crp", "event")])
+def test_visits_of_few_patients_are_refused(tmp_path, patient_count, varying_names):
+    with pytest.raises(DataError, match=f"10,000 records seem to belong to {patient_count} patients"):
+        check_export(tmp_path, generate_visits(patient_count, varying_names))
+
+
+def test_snapshot_command_freezes_no_visits_of_five_patients(site, tmp_path):
+    columns = generate_visits(5, ("crp",))
+    del columns["grade"]
+    pq.write_table(pa.table(columns), tmp_path / "visits.parquet")
+    with pytest.raises(DataError, match="5 patients"):
+        run_command("snapshot", site.path, tmp_path / "visits.parquet", "--one-row-per-patient")
+    assert site.directory.read_config().snapshot is None
+
+
+def test_copies_of_few_coarse_records_are_refused(tmp_path):
+    patients = {
+        "age": [34.0, 71.0, 58.0, 45.0, 80.0],
+        "diabetes": [0, 1, 1, 0, 1],
+        "event": [0, 1, 0, 0, 1],
+        "female": [1, 0, 0, 1, 0],
+    }
+    with pytest.raises(DataError, match="5 patients"):
+        check_export(tmp_path, {name: np.resize(values, ROW_COUNT) for name, values in patients.items()})
+
+
+def test_distinct_identifiers_override_the_refusal(tmp_path):
+    columns = generate_visits(5, ("crp",)) | {"mrn": np.arange(ROW_COUNT)}
+    check_export(tmp_path, columns, 'patient_id = "mrn"')
+
+
+@pytest.mark.parametrize("kind", ["bands", "derived", "districts", "rare_panel"])
+def test_coarse_records_of_distinct_patients_are_accepted(tmp_path, kind):
+    columns = generate_columns(row_count=ROW_COUNT)
+    bands = np.digitize(columns["age"], [35, 45, 55, 65])
+    is_tested = np.arange(ROW_COUNT) < 4
+    replacements = {
+        "bands": {name: (columns[name] // 30).clip(0, 2) for name in ("age", "bmi", "crp")},
+        "derived": {"age": 10.0 * bands, "bmi": 80.0 - bands, "diabetes": bands // 3, "event": bands // 4},
+        "districts": {
+            "age": np.array([3.1, 1.2, 5.6, 2.2, 4.0])[bands],
+            "bmi": np.array([2.5, 7.5, 6.1, 9.9, 1.3])[bands],
+        },
+        "rare_panel": {name: np.where(is_tested, columns[name], 0) for name in columns if name != "female"},
+    }
+    check_export(tmp_path, columns | replacements[kind])
