@@ -1,0 +1,14 @@
+# A coordinator that hides entries lets a wiped site spend again
+
+Known bug K20 (b), from a reading of the [restore's design](restore.md). It stays open. K20 (a) has [its own entry](bug-restore-refunds-charges.md).
+
+**Symptom.** A site spent its budget of 0.08 and lost its disk. The test's coordinator served only the ledger's first entry, and the site released rho 0.0815 in all.
+
+**Cause.** Signatures and the hash chain show that a ledger is a prefix of the true one, not that it is whole.
+
+**Why no fix is possible without other state.** The site has its secret, its records and a validly signed prefix. That is exactly its state after a disk loss at the time of that prefix,
+when it must resume. Refusing both would end a site's part in the study at any disk loss. A clone is in the same position. Only state that survives and that the coordinator does not control
+tells the histories apart. That is the checkpoint, and a site cannot choose another disk for it by default.
+
+**Tests.** `test_hidden_entries_do_not_let_a_wiped_site_exceed_its_budget` is expected to fail. With a checkpoint,
+`test_checkpoint_exposes_a_coordinator_that_hides_entries_from_a_wiped_site` passes.
