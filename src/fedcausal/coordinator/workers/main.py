@@ -21,8 +21,11 @@ def exit_with_parent() -> None:
 
 def serve_tasks(descriptor: int, thread_count: int) -> None:
     # These take most of a second, so they come after the process is tied to its parent.
+    import msgspec
+
     from fedcausal.coordinator.workers.channel import Channel, TaskAbortedError
     from fedcausal.coordinator.workers.messages import (
+        OTHER_RELEASE_DESCRIPTION,
         Failure,
         InvalidAnswerError,
         Success,
@@ -43,7 +46,10 @@ def serve_tasks(descriptor: int, thread_count: int) -> None:
     channel = Channel(socket.socket(fileno=descriptor))
     runner = TaskRunner(channel, thread_count)
     while True:
-        task = channel.receive_message()
+        try:
+            task = channel.receive_message()
+        except msgspec.ValidationError:
+            return channel.send_message(Failure(WorkerStarvedError.__name__, OTHER_RELEASE_DESCRIPTION))
         try:
             result = runner.run_task(task)
         except InvalidAnswerError as error:

@@ -29,6 +29,8 @@ class WorkerStarvedError(WorkerCrashedError):
     """The worker ran out of memory, stalled or was killed. That is the machine's fault, not the task's."""
 
 
+OTHER_RELEASE_DESCRIPTION = "is of another release than its replica; restart the replica"
+
 # The errors that keep their type when they cross the process boundary.
 ERROR_TYPES = {
     error.__name__: error

@@ -111,7 +111,9 @@ class TaskRunner:
         self._rosters.clear()
         self._get_explainer.cache_clear()
         roster = self._read_roster(task.roster)
-        check_test_code_version(roster)
+        # A replica runs only rosters of its own version, and starts workers from the installed files.
+        if roster.test_code_version != TEST_CODE_VERSION:
+            raise messages.WorkerStarvedError(messages.OTHER_RELEASE_DESCRIPTION)
         baseline = None
         if previous := task.previous:
             previous_roster = self._read_roster(messages.RosterView(previous.roster_digest, ()))

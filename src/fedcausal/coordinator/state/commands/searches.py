@@ -85,6 +85,9 @@ class SubmitSearch(Command, frozen=True):
             for name, site in state.sites.items()
             if not state.has_left(name)
         }
+        if state.format_version >= 4:
+            # After a restore, the site's first confirmed offer counts as the submitted one.
+            baseline |= {name: None for name in baseline if state.sites[name].is_offer_unconfirmed}
         search = SearchRecord(status, baseline)
         if self.changes_official:
             if state.format_version >= 4:
