@@ -46,6 +46,10 @@ _SIGNAL_CHECK_INTERVAL = 0.5
 _logger = logging.getLogger(__name__)
 
 
+class _RejectedCountError(InputError):
+    """The charge for a count that the offer depends on was refused, as over the storage quota."""
+
+
 class _StoppedError(Exception):
     """Unwinds a thread once the agent is stopping."""
 
@@ -158,7 +162,13 @@ class SiteAgent:
         if offer != previous_offer or time.monotonic() >= self._next_offer_time:
             # After a failure, the coordinator may hold either offer.
             self._sent_offer = None
-            self._sent_offer = offer = self._send_ledger_and_offer(offer, previous_offer)
+            try:
+                self._sent_offer = offer = self._send_ledger_and_offer(offer, previous_offer)
+            except _RejectedCountError:
+                # The stored offer may be wider than the steward's approval.
+                build_offer = self._loader.build_empty_offer
+                self._sent_offer = self._link.put_offer(build_offer, repeated_offer=previous_offer)
+                raise
             self._next_offer_time = time.monotonic() + _OFFER_INTERVAL
         if offer != previous_offer:
             _logger.info(
@@ -180,6 +190,8 @@ class SiteAgent:
                 # A clone has spent the budget since the plan was made.
                 self._loader.discard_snapshot()
                 raise UnavailableError(f"the additions cannot be counted: {refusal.detail}") from None
+            except InputError as error:
+                raise _RejectedCountError(str(error)) from error
         raise _StoppedError
 
     def _send_ledger_and_offer(self, offer: Offer, repeated_offer: Offer | None) -> Offer:

@@ -1,0 +1,15 @@
+"""A restriction reaches a coordinator that refuses the charges for the counts of the new offer."""
+
+from tests.site.harness import generate_table
+from tests.site.test_cohort_identity import BINARY_NAMES, add_tables, restart_site
+
+
+def test_rejected_count_ends_the_earlier_approval(network, coordinator, monkeypatch):
+    site = network.create_site()
+    add_tables(site, generate_table(1, 3000))
+    assert len(restart_site(site, coordinator).cohorts) == 2
+    with monkeypatch.context() as patch:
+        patch.setattr(coordinator, "_append_entry", lambda entry: (400, b'{"detail": "over quota"}'))
+        site.approve(variable_names=BINARY_NAMES)
+        assert not coordinator.wait_for_offer(lambda offer: offer.status == "not_approved").cohorts
+    assert {cohort.variable_names for cohort in restart_site(site, coordinator).cohorts} == {BINARY_NAMES}
