@@ -54,6 +54,19 @@ def test_derived_variable_is_not_separated_from_its_effect_by_its_inputs(is_decl
     assert get_status(graph, "creatinine", "death") != "adjacent"
 
 
+@pytest.mark.parametrize("seed", [1, 5])
+def test_declared_copy_in_another_unit_is_not_adjacent_to_the_effects_of_its_input(seed):
+    def generate_columns(rng, row_count, site_index):
+        scores = rng.normal(size=row_count)
+        effects = {name: add_noise(rng, 0.6 * scores) for name in "xy"}
+        return {"a": 70 + 8 * scores, "b": 2.2 * (70 + 8 * scores)} | effects
+
+    case = Case(generate_columns, "", derivations=(Derivation("b", ("a",)),))
+    graph = search_case(case, (100_000,) * 3, seed).graph
+
+    assert {get_status(graph, cause, effect) for cause in "ab" for effect in "xy"} == {"unresolved"}
+
+
 def test_cause_of_an_input_is_not_separated_by_the_derived_variable():
     def generate_columns(rng, row_count, site_index):
         height, education = rng.normal(size=(2, row_count))

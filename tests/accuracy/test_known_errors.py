@@ -51,6 +51,16 @@ def test_interaction_that_many_effects_share_gives_no_false_edge():
     assert "false" not in find_errors(case, search_case(case, MEDIUM).graph)
 
 
+@mark_open("polynomials show too little of a moderate season over many years to mark the time as irregular")
+def test_moderate_season_gives_no_false_claim():
+    def generate_columns(rng, row_count, site_index):
+        time = rng.uniform(2012, 2024, row_count)
+        return {"time": time} | {name: add_noise(rng, 0.4 * np.cos(2 * np.pi * time)) for name in "xy"}
+
+    case = Case(generate_columns, "time>x time>y")
+    assert list_false_claims(case, search_case(case, (100_000,) * 3).graph) == {}
+
+
 @mark_open("covariances from different records leave a dependence, and 16 regressions do not cover all pairs")
 def test_cause_that_is_missing_by_its_own_value_gives_no_false_edge():
     def generate_columns(rng, row_count, site_index):

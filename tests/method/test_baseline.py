@@ -11,8 +11,9 @@ from fedcausal.method.baseline import select_baseline
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.pipeline import run_analysis
 from fedcausal.method.search.allowance import Allowance
-from fedcausal.method.search.continuation import add_hysteresis
-from fedcausal.method.search.support import Support
+from fedcausal.method.search.continuation import add_hysteresis, read_claims
+from fedcausal.method.search.marks import ARROW, CIRCLE, TAIL
+from fedcausal.method.search.support import Support, dispute_marks
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import decode_graph, encode_graph
 from fedcausal.protocol.settings import SearchSettings
@@ -89,6 +90,24 @@ def test_only_a_claim_that_the_baseline_lacks_needs_more_support(first, grown):
     assert np.argwhere(shift_share(0.9).arrows >= 0.8).tolist() == [[0, 1]]
     assert np.argwhere(shift_share(0.5).listed > 0.5).tolist() == [[0, 1], [1, 0]]
     assert (shift_share(0.55).listed > 0.5).all() and (shift_share(0.2).dependent >= 0.2).all()
+
+
+@pytest.mark.parametrize(("objection_count", "expected"), [(0, [1, 1]), (1, [1, 0]), (2, [0, 0])])
+def test_mark_of_the_baseline_yields_only_to_most_rivals(first, grown, objection_count, expected):
+    baseline = replace(select_baseline(grown.roster, *first), arrows=(0, 1), tails=())
+    marks = [TAIL] * objection_count + [CIRCLE] * (3 - objection_count)
+    rivals = [SimpleNamespace(graph=SimpleNamespace(marks=np.full((6, 6), mark))) for mark in marks]
+
+    support = dispute_marks(Support(*np.ones((5, 6, 6))), rivals, read_claims(baseline, 6)[1])
+
+    assert support.arrows[0, 1:3].tolist() == expected and support.tails.all()
+
+
+def test_claims_of_a_baseline_are_those_that_its_graph_published(first, grown):
+    is_separated, marks = read_claims(select_baseline(grown.roster, *first), 6)
+    pairs = {("abcdef"[x], "abcdef"[y]) for x, y in np.argwhere(np.triu(is_separated))}
+    assert pairs == {(item.x, item.y) for item in first[1].separated}
+    assert marks[2, 3] == ARROW and marks[3, 2] == TAIL and not marks[2, 0]
 
 
 @pytest.mark.parametrize("fields", [{"edges": (0, 6)}, {"tails": (1,)}, {"separators": (((0,), (0, 1)),)}])

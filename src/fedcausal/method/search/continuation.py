@@ -8,9 +8,11 @@ from collections.abc import Sequence
 from itertools import chain
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.method.covariances import Floats, Indices
 from fedcausal.method.search.allowance import Allowance
+from fedcausal.method.search.marks import ARROW, TAIL
 from fedcausal.method.search.order import Proposal, propose_order
 from fedcausal.method.search.parents import test_parents
 from fedcausal.method.search.row_level import mark_members, pack_sets
@@ -58,6 +60,17 @@ def describe_state(draft: Draft, rival_orders: Sequence[Indices], allowance: All
     regressions = tuple((key.x, key.y, *sorted(key.given)) for key in allowance.regressions)
     rivals = tuple(tuple(order.tolist()) for order in rival_orders)
     return SearchState(tuple(draft.order.tolist()), parents, tables, regressions, rivals)
+
+
+def read_claims(baseline: Baseline | None, size: int) -> tuple[NDArray[np.bool_], NDArray[np.int8]]:
+    """Return the pairs that `baseline` separates, and its mark at b for [a, b]."""
+    is_separated, marks = np.zeros((size, size), np.bool_), np.zeros((size, size), np.int8)
+    if baseline:
+        for pairs in (baseline.row_level_separations, *(pairs for _, pairs in baseline.separators)):
+            is_separated[_split_pairs(pairs)] = True
+        is_separated[_split_pairs((*baseline.edges, *baseline.edges[::-1]))] = False
+        marks[_split_pairs(baseline.arrows)], marks[_split_pairs(baseline.tails)] = ARROW, TAIL
+    return is_separated | is_separated.T, marks
 
 
 def add_hysteresis(support: Support, baseline: Baseline | None) -> Support:

@@ -10,7 +10,13 @@ from fedcausal.method.covariances import Indices
 from fedcausal.method.search import iod
 from fedcausal.method.search.allowance import Allowance
 from fedcausal.method.search.audit import audit_edges
-from fedcausal.method.search.continuation import add_hysteresis, describe_state, resume_draft, resume_rivals
+from fedcausal.method.search.continuation import (
+    add_hysteresis,
+    describe_state,
+    read_claims,
+    resume_draft,
+    resume_rivals,
+)
 from fedcausal.method.search.driver import Driver
 from fedcausal.method.search.knowledge import IndexedKnowledge
 from fedcausal.method.search.refinement import refine_draft
@@ -52,12 +58,13 @@ def search_graph(
     allowance = Allowance(draft.skeleton, tester.site_variables, baseline)
     draft = driver.run_steps(refine_draft(draft, dictionary, tester, allowance))
     rivals = driver.run_steps(draft_rivals(draft, proposals))
-    run = driver.run_steps(finish_graph(draft, rivals))
+    was_separated, previous_marks = read_claims(baseline, len(dictionary.names))
+    run = driver.run_steps(finish_graph(draft, rivals, was_separated))
     graphs = (
         driver.run_steps(iod.find_consistent_graphs(run.skeleton)) if settings.algorithm == "iod" else None
     )
     support = measure_support(driver, tester, draft)
-    deciding = dispute_marks(add_hysteresis(support, baseline), rivals)
+    deciding = dispute_marks(add_hysteresis(support, baseline), rivals, previous_marks)
     driver.run_steps(audit_edges(run, select_marks(run.orientation, deciding).graph))
     result = Reporter(dictionary.names, run, support, deciding, driver).create_result()
     result = replace(result, state=describe_state(draft, [item.order for item in proposals], allowance))

@@ -13,6 +13,7 @@ from fedcausal.method.search.marks import ARROW, KNOWLEDGE_REQUIRED, TAIL
 from fedcausal.method.search.orientation import Orientation, restrict_orientation
 from fedcausal.method.search.run import Draft, finish_graph, replicate_draft
 from fedcausal.method.search.skeleton import Steps
+from fedcausal.method.search.withdrawals import find_disputed
 from fedcausal.protocol.tester import Tester, Verdict
 
 REPLICATE_COUNT = 20
@@ -53,13 +54,16 @@ def measure_support(driver: Driver, tester: Tester, original: Draft) -> Support:
     return Support(*counts / REPLICATE_COUNT)
 
 
-def dispute_marks(support: Support, rivals: Sequence[Draft]) -> Support:
-    """Remove the support of each mark whose opposite the graph of another order has."""
-    arrows, tails = support.arrows.copy(), support.tails.copy()
-    for rival in rivals:
-        arrows[rival.graph.marks == TAIL] = 0
-        tails[rival.graph.marks == ARROW] = 0
-    return support._replace(arrows=arrows, tails=tails)
+def dispute_marks(support: Support, rivals: Sequence[Draft], previous_marks: NDArray[np.int8]) -> Support:
+    """Remove the support of each mark whose opposite the graphs of other orders have."""
+
+    def remove_disputed(shares: Floats, mark: int, opposite: int) -> Floats:
+        objections = [rival.graph.marks == opposite for rival in rivals]
+        return np.where(find_disputed(objections, previous_marks == mark), 0, shares)
+
+    return support._replace(
+        arrows=remove_disputed(support.arrows, ARROW, TAIL), tails=remove_disputed(support.tails, TAIL, ARROW)
+    )
 
 
 def select_marks(orientation: Orientation, support: Support) -> Orientation:

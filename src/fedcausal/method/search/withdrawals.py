@@ -46,9 +46,13 @@ from fedcausal.protocol.tester import Method, TestOutcomes, Verdict, create_batc
 
 
 def withdraw_claims(
-    skeleton: Skeleton, is_parent: NDArray[np.bool_], graph: Graph, rivals: Sequence[Skeleton]
+    skeleton: Skeleton,
+    is_parent: NDArray[np.bool_],
+    graph: Graph,
+    rivals: Sequence[Skeleton],
+    was_separated: NDArray[np.bool_] | bool,
 ) -> Steps[None]:
-    """`is_parent` and `graph` are those of the draft."""
+    """`is_parent` and `graph` are those of the draft. `was_separated` is that of the baseline."""
     x, y = list_pairs(skeleton.is_separated & (skeleton.weakest.methods == Method.MOMENT))
     parents = pack_words(is_parent)
     _check_left_out_sites(skeleton, x, y)
@@ -62,8 +66,7 @@ def withdraw_claims(
     _check_irregular_causes(skeleton)
     _check_undeclared_subgroups(skeleton)
     _check_subgroup_conditioners(skeleton, graph)
-    for rival in rivals:
-        _check_rival(skeleton, rival)
+    _check_rivals(skeleton, rivals, was_separated)
     skeleton.restore_doubted_pairs()
 
 
@@ -130,6 +133,18 @@ def _check_derived_variables(skeleton: Skeleton, parents: Sets) -> Steps[None]:
             exchanged = yield from _run_tests(skeleton, members, y[rows], sets[rows])
             rows = rows[exchanged.verdict != Verdict.DEPENDENT]
             skeleton.add_doubts(members[: len(rows)], y[rows], Doubt.SUBSTITUTE, variable)
+        yield from _check_derived_copy(skeleton, variable, chain[1])
+
+
+def _check_derived_copy(skeleton: Skeleton, variable: int, main_input: int) -> Steps[None]:
+    """A derived variable that fixes its input, such as a copy in another unit, shares all of its edges."""
+    y = np.flatnonzero(skeleton.is_edge[variable] & skeleton.is_edge[main_input])
+    x, variables = np.full_like(y, main_input), np.full_like(y, variable)
+    outcomes = yield from _run_tests(
+        skeleton, x, y, create_singletons(variables, skeleton.problem.word_count)
+    )
+    rows = outcomes.verdict >= Verdict.INCONCLUSIVE
+    skeleton.add_doubts(variables[rows], y[rows], Doubt.SUBSTITUTE, main_input)
 
 
 def _check_substitutes(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None]:
@@ -230,12 +245,28 @@ def _check_bounds(skeleton: Skeleton, x: Indices, y: Indices) -> None:
     skeleton.add_doubts(x[rows], y[rows], Doubt.BOUND)
 
 
-def _check_rival(skeleton: Skeleton, rival: Skeleton) -> None:
+def find_disputed(
+    objections: Sequence[NDArray[np.bool_]], was_published: NDArray[np.bool_] | bool
+) -> NDArray[np.bool_]:
+    """`objections` has each rival's. One disputes a new claim, and most dispute a claim of the baseline.
+
+    That claim has passed the same rivals. One test near a threshold can change many marks of a single rival.
+    """
+    return np.asarray(np.sum(objections, axis=0) > np.where(was_published, len(objections) // 2, 0))
+
+
+def _check_rivals(
+    skeleton: Skeleton, rivals: Sequence[Skeleton], was_separated: NDArray[np.bool_] | bool
+) -> None:
     """Two orders can explain the correlations with different edges, each by a cancellation of the other's."""
-    own, other = skeleton.weakest.outcomes, rival.weakest.outcomes
-    is_shown = rival.is_edge & (other.verdict == Verdict.DEPENDENT) & ~rival.doubtful.is_set
-    is_lost = skeleton.is_separated & is_shown & (own.effect_upper > MAX_CHANCE_CANCELLATION * other.effect)
-    is_gained = skeleton.is_edge & rival.is_separated & (own.effect < MAX_PROPOSED_BOUND)
+    own, objections = skeleton.weakest.outcomes, []
+    is_gained = np.zeros_like(skeleton.is_edge)
+    for rival in rivals:
+        other = rival.weakest.outcomes
+        is_shown = rival.is_edge & (other.verdict == Verdict.DEPENDENT) & ~rival.doubtful.is_set
+        objections.append(is_shown & (own.effect_upper > MAX_CHANCE_CANCELLATION * other.effect))
+        is_gained |= skeleton.is_edge & rival.is_separated & (own.effect < MAX_PROPOSED_BOUND)
+    is_lost = skeleton.is_separated & find_disputed(objections, was_separated)
     skeleton.add_doubts(*list_pairs(is_lost | is_gained), Doubt.RIVAL)
 
 
