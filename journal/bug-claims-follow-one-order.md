@@ -13,9 +13,10 @@ A withdrawn pair has the grade `possible`, whatever its support.
 
 **Attempts that failed.** Eight starts lost more marks and removed no error. Giving rivals the original's separations brought back 3 reversals. No threshold on a rival's cost
 separates the useful ones. New rivals every night changed up to 24% of the marks overnight, so a baseline now keeps their orders.
-One of 40 nights still lost 20% of its marks, which makes K37 worse. Letting rivals withdraw strong edges left 10 of a dense graph's 83 edges unresolved.
+`bug-rival-removes-nightly-marks.md` has the rest of that cost. Letting rivals withdraw strong edges left 10 of a dense graph's 83 edges unresolved.
 
 **Open.** Each has an expected failure in `tests/accuracy/test_known_errors.py` or `tests/method/search/test_imperfect_tests.py`.
+- K6: `test_another_noise_draw_reverses_no_claim` in `tests/accuracy/test_known_instability.py` shows it. Among five draws, 5 of about 60 random networks of 15 variables and 75,000 rows had a reversal.
 - K7: a near cancellation on three variables has the distribution of a collider, so no method can tell them apart.
 - K42: two graphs fit equally, and no rival disputes the published one.
 - K15: not attempted. K17: support is still not a probability.
