@@ -143,6 +143,20 @@ def test_sites_with_few_exposed_patients_do_not_separate_an_edge(prevalences, ho
     assert list_false_claims(case, search_case(case, SITES).graph) == {}
 
 
+def create_season_case(amplitude):
+    def generate_columns(rng, row_count, site_index):
+        time = rng.uniform(2012, 2024, row_count)
+        return {"time": time} | {name: add_noise(rng, amplitude * np.cos(2 * np.pi * time)) for name in "xy"}
+
+    return Case(generate_columns, "time>x time>y")
+
+
+@pytest.mark.parametrize("amplitude", [0.3, 0.5])
+def test_moderate_season_gives_no_false_claim(amplitude):
+    case = create_season_case(amplitude)
+    assert list_false_claims(case, search_case(case, SITES).graph) == {}
+
+
 def test_variables_of_one_subgroup_are_not_adjacent_through_their_common_causes():
     def generate_columns(rng, row_count, site_index):
         (age, bmi), is_pregnant = rng.normal(size=(2, row_count)), rng.random(row_count) < 0.18

@@ -11,7 +11,7 @@ from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from tests.accuracy.cases import CASES, add_noise, hide_values
 from tests.accuracy.harness import Case, find_errors, search_case
-from tests.accuracy.test_clinical_shapes import EFFECTS, draw_binary, list_false_claims
+from tests.accuracy.test_clinical_shapes import EFFECTS, create_season_case, draw_binary, list_false_claims
 from tests.method.search.comparisons import compare_with_iod
 
 MEDIUM = (100_000, 20_000, 50_000)
@@ -51,13 +51,9 @@ def test_interaction_that_many_effects_share_gives_no_false_edge():
     assert "false" not in find_errors(case, search_case(case, MEDIUM).graph)
 
 
-@mark_open("polynomials show too little of a moderate season over many years to mark the time as irregular")
-def test_moderate_season_gives_no_false_claim():
-    def generate_columns(rng, row_count, site_index):
-        time = rng.uniform(2012, 2024, row_count)
-        return {"time": time} | {name: add_noise(rng, 0.4 * np.cos(2 * np.pi * time)) for name in "xy"}
-
-    case = Case(generate_columns, "time>x time>y")
+@mark_open("small sites keep too few polynomials of the time to show a season over many years")
+def test_moderate_season_at_small_sites_gives_no_false_claim():
+    case = create_season_case(0.4)
     assert list_false_claims(case, search_case(case, (100_000,) * 3).graph) == {}
 
 

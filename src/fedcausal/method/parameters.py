@@ -33,6 +33,8 @@ NONLINEAR_RATIO = 3.0
 TAIL_WEIGHT = 0.005
 # A variable is irregular if its degrees above 3 explain this many times as much of another as the lower ones.
 MIN_IRREGULAR_RATIO = 0.5
+# Above this ratio, half of MIN_PROPOSED_EFFECT is a large enough correlation of those degrees.
+MIN_DOMINANT_RATIO = 4.0
 
 # Missing values
 

@@ -7,7 +7,12 @@ from numpy.typing import NDArray
 
 from fedcausal.answers.features import MAX_BASIS_SIZE
 from fedcausal.method.moments import ABSENT, MAX_TARGET_DEGREE, Moments, SlotCounts
-from fedcausal.method.parameters import CREDIBLE_Z, MIN_IRREGULAR_RATIO, MIN_PROPOSED_EFFECT
+from fedcausal.method.parameters import (
+    CREDIBLE_Z,
+    MIN_DOMINANT_RATIO,
+    MIN_IRREGULAR_RATIO,
+    MIN_PROPOSED_EFFECT,
+)
 from fedcausal.protocol.dictionary import Dictionary
 
 
@@ -45,7 +50,10 @@ def find_irregular_effects(dictionary: Dictionary, strata: Sequence[Moments]) ->
     high[:, [dictionary.get_index(item.name) for item in dictionary.derivations]] = 0
     is_irregular, is_large = high > MIN_IRREGULAR_RATIO * low, high > MIN_PROPOSED_EFFECT**2
     # Either sign counts only beside an effect that has both, because skewed features also give one.
-    return (is_irregular | is_large) & (is_irregular & is_large).any(axis=1, keepdims=True)
+    is_evident = is_irregular & is_large
+    # The noise decides how many degrees a site keeps, and the first few show little of a season.
+    is_evident |= (high > MIN_DOMINANT_RATIO * low) & (high > (MIN_PROPOSED_EFFECT / 2) ** 2)
+    return (is_irregular | is_large) & is_evident.any(axis=1, keepdims=True)
 
 
 def extend_target_slots(slot_counts: SlotCounts, is_irregular: NDArray[np.bool_]) -> SlotCounts:
