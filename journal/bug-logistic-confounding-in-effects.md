@@ -39,3 +39,6 @@ estimate. Test: `test_exposure_with_more_levels_than_are_reported`.
 The same test found 10⁻¹³ for a rare level on BRFSS, where noise had made a cell negative. The prior now bounds a feature's whole range, not only
 its deviation, and a population with a log odds ratio beyond 7 gives no correction. In 334 random contrasts on BRFSS, no correction then exceeded 0.9;
 before, they reached 96. Test: `test_rare_cell_that_noise_empties_gives_no_extreme_odds_ratio`.
+
+A further test, by a model, found that the limit of 2.5 applied per unit, so an exposure such as a specific gravity lost its odds ratio. It now applies per
+deviation. Test: `test_odds_ratio_does_not_depend_on_the_exposures_unit`.

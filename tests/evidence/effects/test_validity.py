@@ -219,3 +219,24 @@ def test_rare_cell_that_noise_empties_gives_no_extreme_odds_ratio(seed):
     effect = create_estimator(draw_columns, seed=seed).estimate_effects("group", "cancer", ["age"])[-1]
     assert "group = 2" in effect.title
     assert all(-8 < math.log(row.estimate) < 0 for row in (effect.combined, *effect.sites))
+
+
+def test_selector_stays_a_covariate_if_the_export_has_values_outside_the_subgroup():
+    def draw_columns(rng):
+        drinker = draw_binary(rng, -0.5)
+        drinks = drinker * rng.uniform(1, 9, ROW_COUNT)
+        return {"drinker": drinker, "drinks": drinks, "enzyme": drinker + rng.normal(size=ROW_COUNT)}
+
+    estimator = create_estimator(draw_columns, [Subgroup("drinks", "drinker", ("1",))])
+    check_effect(estimator.estimate_effects("drinks", "enzyme", ["drinker"])[-1], 0, 0.01, max_margin=0.05)
+
+
+def test_odds_ratio_does_not_depend_on_the_exposures_unit():
+    def draw_columns(rng):
+        age, error = rng.normal(size=(2, ROW_COUNT))
+        score = age + 0.5 * error
+        return {"age": age, "ratio": 1 + 0.002 * score, "death": draw_binary(rng, -3 + 0.4 * score + 2 * age)}
+
+    effect = create_estimator(draw_columns).estimate_effects("ratio", "death", ["age"])[-1]
+    assert effect.title == "Odds ratio of death per 0.001 units of ratio"
+    check_effect(effect, 0.2, max_error=0.04, max_margin=0.25)

@@ -39,7 +39,7 @@ from fedcausal.evidence.effects.scales import (
 from fedcausal.method.strata import select_strata
 from fedcausal.method.subgroups import measure_subgroup_shares
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
-from fedcausal.protocol.dictionary import Variable
+from fedcausal.protocol.dictionary import Subgroup, Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import MarginalQuery, MomentQuery, Query
@@ -52,6 +52,8 @@ _MAX_FEATURE_COUNT = 2000
 _MAX_LOG_ODDS_RATIO = 30.0
 # Where this share of a covariance comes from clipped values, their unknown size decides the effect.
 _MAX_CLIPPED_SHARE = 0.5
+# Noise can make a variable seem observed outside its subgroup, for this share of the smaller side.
+_MAX_OUTSIDE_SHARE = 0.2
 
 
 class _Contrast(NamedTuple):
@@ -134,10 +136,23 @@ class EffectEstimator:
         # The subgroup of the exposure or outcome can leave its selectors constant among the pair's records.
         constant_names = set()
         for name in names[:2]:
-            while subgroup := self._subgroups.get(name):
+            while (subgroup := self._subgroups.get(name)) and self._is_missing_outside(subgroup, cohorts):
                 name = subgroup.selector
                 constant_names |= {name} if len(subgroup.levels) == 1 else set()
         return [name for name in names[2:] if name not in constant_names]
+
+    def _is_missing_outside(self, subgroup: Subgroup, cohorts: NDArray[np.intp]) -> bool:
+        """An export can hold values outside the subgroup, such as 0 cigarettes for a non-smoker."""
+        for row in cohorts.tolist():
+            marginals = {marginal.variable.name: marginal for marginal in self._marginals[row][0]}
+            own, selector = marginals.get(subgroup.name), marginals.get(subgroup.selector)
+            if own and selector and own.observed_count and selector.observed_count:
+                inside = selector.level_counts[np.isin(selector.variable.levels, subgroup.levels)].sum()
+                share = inside / selector.observed_count
+                observed_share = own.observed_count / (own.observed_count + own.missing_count)
+                if observed_share > share + _MAX_OUTSIDE_SHARE * min(share, 1 - share):
+                    return False
+        return True
 
     def _find_subgroups(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> Subgroups:
         shape = len(cohorts), len(names)

@@ -21,7 +21,7 @@ _MAX_NEWTON_STEP_COUNT = 25
 _CONVERSION_BIAS_SHARE, _FURTHER_LEVEL_BIAS_SHARE = 0.1, 0.12
 _CORRECTION_BIAS_SHARE = 0.2
 _MODELLED_COHORT_COUNT = 4
-# A larger error of a log odds ratio shows that the population's fit has diverged.
+# A larger error of a log odds ratio, per level or deviation, shows that the population's fit has diverged.
 _MAX_CORRECTION = 2.5
 # So does a larger log odds ratio, where noise has emptied a rare cell.
 _MAX_POPULATION_LOG_ODDS_RATIO = 7.0
@@ -136,7 +136,8 @@ class LogisticModel:
         )
         values, variances, _ = estimate_log_odds_ratios(self._regression, terms, (x_scale, y_scale), levels)
         expected = self._log_odds_ratios[:, levels[0] - 1, levels[1] - 1]
-        is_known = np.isfinite(variances) & (np.abs(values - expected) < _MAX_CORRECTION)
+        unit = x_scale.deviation if isinstance(x_scale, NumericScale) else 1.0
+        is_known = np.isfinite(variances) & (unit * np.abs(values - expected) < _MAX_CORRECTION)
         if isinstance(x_scale, LevelScale):
             is_known &= np.abs(expected) < _MAX_POPULATION_LOG_ODDS_RATIO
         return np.where(is_known, values - expected, np.nan)
