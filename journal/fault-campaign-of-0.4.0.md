@@ -19,6 +19,8 @@ These 28 runs had 1,113 faults and 338 graphs. **P1 to P4 and P6 to P10 held in 
 `cluster status` names a slow part.** None of 9,202 listed pairs was a false `adjacent` edge. Running replicas served 31,813 reads of the latest graph, and failed none.
 In 10 trials with one slow part, writes stopped for at most 1.2 s. Too few runs to say that P9 fails less often than before (2 of 200).
 
+Two more runs at 67ea98a, `restore` 40032 and `combined` 40034, had no violation. The figures above leave them out.
+
 ## Findings
 
 | Finding | Outcome |
