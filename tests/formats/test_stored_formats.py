@@ -59,10 +59,13 @@ def check_new_graph_is_verified(client, cluster, directory):
     assert wait_until(verify_download).outcome == "verified"
 
 
-def test_stored_clusters_start_with_their_graphs_tests_and_ledgers(tmp_path):
-    # One test for all releases, because their replicas listen on the same ports.
+def test_stored_clusters_restore_and_start_with_their_graphs_tests_and_ledgers(tmp_path):
+    # One test for all releases, because their replicas listen on the same ports, which a restore probes.
+    replicas = [f"--replica=127.0.0.1:{address.api_port}" for address in ADDRESSES]
     for release in RELEASES:
-        directory = tmp_path / release
+        directory, copy = tmp_path / release, tmp_path / f"{release}-restored"
+        extract_fixture(release, copy)
+        run_fedcausal("cluster", "restore", copy / "backup", copy / "cluster", "-o", copy / "new", *replicas)
         graph = extract_fixture(release, directory)
         cluster = LocalCluster(directory / "cluster", open_study(directory / "study"))
         charges = {name: list_charges(node.directory) for name, node in cluster.sites.items()}
@@ -87,17 +90,13 @@ def test_stored_clusters_start_with_their_graphs_tests_and_ledgers(tmp_path):
 
 
 @pytest.mark.parametrize("release", RELEASES)
-def test_stored_results_and_backups_are_readable(tmp_path, release):
+def test_stored_results_are_readable(tmp_path, release):
     edge = extract_fixture(release, tmp_path).edges[0]
     explanation = run_fedcausal("explain", edge.source, edge.target, "--graph", tmp_path / "results")
     assert edge.target in explanation.stdout
     report = verify_bundle(tmp_path / "results")
     passed = {check.name for check in report.checks if check.outcome == "passed"}
     assert passed >= {"files", "roster and settings", "signatures", "copy"}
-    replicas = [f"--replica=127.0.0.1:{address.api_port}" for address in ADDRESSES]
-    run_fedcausal(
-        "cluster", "restore", tmp_path / "backup", tmp_path / "cluster", "-o", tmp_path / "new", *replicas
-    )
 
 
 def test_answers_tests_and_graph_change_only_with_a_code_version(tmp_path):
