@@ -16,3 +16,6 @@ that never closes swallows a blank line that the reader appends. `strict=True` w
 **A regression,** found by an independent test of this fix, by a model. The first version required exactly that number of delimiters, so a cut note
 that holds a comma dropped 1,900 of 3,000 rows. It is now a minimum, and a whole row before the last line counts too. Cost: in an export of
 very few columns, a note of several lines with as many commas as a row is refused.
+
+A further test, by a model, hid that whole row behind blank lines, so any line of the field now counts. **Open:** a cut note of several lines, whose quote the very next
+row closes, still loses that row. The parser accepts text after a closing quote, which would show it. An expected failure in the same file shows it.

@@ -95,3 +95,14 @@ def test_additions_that_remain_after_a_replacement_are_released(network, coordin
     add_tables(site, *tables[:3])
     set_addition_ages(site, [40] * 3)
     assert restart_site(site, coordinator).waiting.addition_count == 0
+
+
+def test_lost_addition_is_recovered_after_the_export_has_gained_a_declared_column(network):
+    site = network.create_site()
+    take_snapshot(site.path, generate_table(), EXTENDED_DICTIONARY)
+    add_tables(site, generate_table(1, 3000))
+    take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY, may_shrink=False)
+    shutil.rmtree(site.directory.cohorts_directory)
+    take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY, may_shrink=False)
+    assert not add_cohort(site.path, generate_extended_table(1, 3000), is_known_disjoint=True)
+    assert [cohort.is_lost for cohort in site.directory.read_snapshot().cohorts] == [False, False]

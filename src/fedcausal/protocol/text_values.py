@@ -108,7 +108,7 @@ def holds_rows(field: str, delimiter: str, column_index: int, column_count: int)
     """Return whether two stray quotes made `field` of the end of one row, and the start of a later one."""
     first, *later = (line.count(delimiter) for line in re.split(r"\r\n|\r|\n", field))
     # The text before the stray quote's row ends may hold delimiters and line breaks of its own.
-    ends_row = first >= column_count - 1 - column_index or (len(later) > 1 and later[-2] >= column_count - 1)
+    ends_row = first >= column_count - 1 - column_index or any(n >= column_count - 1 for n in later[:-1])
     return bool(later) and ends_row and later[-1] >= column_index
 
 

@@ -297,7 +297,17 @@ def _keep_additions(
         if first.key_fingerprint in ("", entry.key_fingerprint):
             _check_shared_identifiers(directory, table, entry, additions)
             omitted_names = changed_names | (set(snapshot.dictionary.names) - set(earlier.dictionary.names))
-            kept = (_omit_columns(directory, addition, omitted_names) for addition in additions)
+            # A new mapping file, too, can give the export a column that an intact addition lacks.
+            absent_names = (
+                set()
+                if addition.is_lost
+                else columns[0] - set(directory.open_cohort(addition).variable_names)
+                for addition in additions
+            )
+            kept = (
+                _omit_columns(directory, addition, omitted_names | names)
+                for addition, names in zip(additions, absent_names, strict=True)
+            )
             return replace(snapshot, cohorts=(entry, *kept))
     return snapshot
 

@@ -240,3 +240,14 @@ def test_odds_ratio_does_not_depend_on_the_exposures_unit():
     effect = create_estimator(draw_columns).estimate_effects("ratio", "death", ["age"])[-1]
     assert effect.title == "Odds ratio of death per 0.001 units of ratio"
     check_effect(effect, 0.2, max_error=0.04, max_margin=0.25)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no allowance covers the noise of 199 features")
+def test_differences_between_200_levels_are_covered():
+    def draw_columns(rng):
+        shares = 1 / np.arange(1, 201)
+        ward, age = rng.choice(200, ROW_COUNT, p=shares / shares.sum()), rng.normal(size=ROW_COUNT)
+        return {"ward": ward, "age": age, "stay": 0.5 * (ward > 0) + age + rng.normal(size=ROW_COUNT)}
+
+    effects = create_estimator(draw_columns).estimate_effects("ward", "stay", ["age"])
+    assert np.mean([effect.combined.lower < 0.5 < effect.combined.upper for effect in effects]) > 0.85

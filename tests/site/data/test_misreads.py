@@ -167,6 +167,10 @@ def map_groups(prefixes, text="group\nG58\n", codes=""):
             "'NULL' is not",
         ),
         ({"a.csv": "dose\n1\nNA\n", "a.mapping.toml": 'variables.dose.codes = { "" = 0 }'}, "'NA' is not"),
+        (
+            {"a.csv": 'age,note,dose\n40,"a\nb,1\n\n50,c,2\n\n60,"d",3\n'},
+            "line 2, column 'note': a quote is never",
+        ),
         ({"a.tsv": 'ward\tage\nA\t30\n"\t40\n"\t50\n'}, "line 3, column 'ward': a quote is never"),
         ({"a.csv": '"id","age"\n"7","40","120"\n"8","50","130"\n"9","60","140"\n'}, "has 3 fields"),
         ({"a.csv": "id,age\n1,40\n2,50\nMean,45\n,\n\n"}, "line 4: the last row holds totals"),
@@ -363,3 +367,9 @@ def test_draft_refuses_a_repeated_parquet_column(tmp_path):
     pq.write_table(pa.table([[1], [2]], names=["age", "age"]), tmp_path / "a.parquet")
     with pytest.raises(InputError, match="several columns named 'age'"):
         draft_dictionary([tmp_path / "a.parquet"])
+
+
+@mark_undetected("the parser takes the two rows for one with a note of three lines")
+def test_cut_note_that_the_next_row_closes_is_refused(tmp_path):
+    with pytest.raises(InputError, match="a quote is never"):
+        read_export(write_files(tmp_path, {"a.csv": 'age,note,dose\n40,"a\nb,1\n60,"d",3\n'}))
