@@ -18,5 +18,5 @@ or on the selector is refused, with the cause.
 for 0.30. It is now multiplied along the chain. A selector that is constant among the pair's records gave 0.69 for 0.30 as a covariate, and is left out.
 Tests: `test_covariate_in_a_nested_subgroup` and the next.
 
-A further test, by a model, found that this dropped a selector that varies, where an export has zeros outside the subgroup: 0.35 for 0. The marginals now
-decide. Test: `test_selector_stays_a_covariate_if_the_export_has_values_outside_the_subgroup`.
+A further test, by a model, found that this dropped a selector that varies, where an export has zeros outside the subgroup: 0.35 for 0. Comparing
+the marginals' counts failed, since missing values hide the zeros. The selector's mean among the variable's records now decides. Test: `test_selector_stays_a_covariate_if_the_export_has_values_outside_the_subgroup`.

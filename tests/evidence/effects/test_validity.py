@@ -221,10 +221,13 @@ def test_rare_cell_that_noise_empties_gives_no_extreme_odds_ratio(seed):
     assert all(-8 < math.log(row.estimate) < 0 for row in (effect.combined, *effect.sites))
 
 
-def test_selector_stays_a_covariate_if_the_export_has_values_outside_the_subgroup():
+@pytest.mark.parametrize("missing_share", [0, 0.7])
+def test_selector_stays_a_covariate_if_the_export_has_values_outside_the_subgroup(missing_share):
     def draw_columns(rng):
         drinker = draw_binary(rng, -0.5)
-        drinks = drinker * rng.uniform(1, 9, ROW_COUNT)
+        drinks = np.ma.array(
+            drinker * rng.uniform(1, 9, ROW_COUNT), mask=rng.random(ROW_COUNT) < missing_share
+        )
         return {"drinker": drinker, "drinks": drinks, "enzyme": drinker + rng.normal(size=ROW_COUNT)}
 
     estimator = create_estimator(draw_columns, [Subgroup("drinks", "drinker", ("1",))])

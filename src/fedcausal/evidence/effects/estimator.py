@@ -14,7 +14,7 @@ from fedcausal.answers.features import build_feature_maps
 from fedcausal.answers.marginals import Marginal, decode_marginals
 from fedcausal.evidence.effects import wording
 from fedcausal.evidence.effects.meta_analysis import Array, Estimates, combine_sites, pool_cohorts
-from fedcausal.evidence.effects.moments import MomentTable, Subgroups
+from fedcausal.evidence.effects.moments import MIN_SIGNAL_TO_NOISE, MomentTable, Subgroups
 from fedcausal.evidence.effects.odds_ratios import LogisticModel, estimate_log_odds_ratios
 from fedcausal.evidence.effects.regression import EXPOSURE, OUTCOME, Regression
 from fedcausal.evidence.effects.restriction import restrict_to_pair
@@ -52,8 +52,8 @@ _MAX_FEATURE_COUNT = 2000
 _MAX_LOG_ODDS_RATIO = 30.0
 # Where this share of a covariance comes from clipped values, their unknown size decides the effect.
 _MAX_CLIPPED_SHARE = 0.5
-# Noise can make a variable seem observed outside its subgroup, for this share of the smaller side.
-_MAX_OUTSIDE_SHARE = 0.2
+# A variable exists only in its subgroup if it leaves this little of the selector's distance from that level.
+_MAX_OUTSIDE_SHARE = 0.1
 
 
 class _Contrast(NamedTuple):
@@ -136,23 +136,36 @@ class EffectEstimator:
         # The subgroup of the exposure or outcome can leave its selectors constant among the pair's records.
         constant_names = set()
         for name in names[:2]:
-            while (subgroup := self._subgroups.get(name)) and self._is_missing_outside(subgroup, cohorts):
-                name = subgroup.selector
-                constant_names |= {name} if len(subgroup.levels) == 1 else set()
+            subgroup = self._subgroups.get(name)
+            while subgroup:
+                if subgroup.selector in names and self._is_selector_constant(name, subgroup, cohorts):
+                    constant_names.add(subgroup.selector)
+                subgroup = self._subgroups.get(subgroup.selector)
         return [name for name in names[2:] if name not in constant_names]
 
-    def _is_missing_outside(self, subgroup: Subgroup, cohorts: NDArray[np.intp]) -> bool:
-        """An export can hold values outside the subgroup, such as 0 cigarettes for a non-smoker."""
-        for row in cohorts.tolist():
-            marginals = {marginal.variable.name: marginal for marginal in self._marginals[row][0]}
-            own, selector = marginals.get(subgroup.name), marginals.get(subgroup.selector)
-            if own and selector and own.observed_count and selector.observed_count:
-                inside = selector.level_counts[np.isin(selector.variable.levels, subgroup.levels)].sum()
-                share = inside / selector.observed_count
-                observed_share = own.observed_count / (own.observed_count + own.missing_count)
-                if observed_share > share + _MAX_OUTSIDE_SHARE * min(share, 1 - share):
-                    return False
-        return True
+    def _is_selector_constant(self, name: str, subgroup: Subgroup, cohorts: NDArray[np.intp]) -> bool:
+        """Return whether it is, in the records that have `name`. An export can have 0 outside a subgroup."""
+        dictionary, names = self._roster.dictionary, [subgroup.selector, name]
+        cohorts = cohorts[self._get_feature_counts(names)[cohorts].all(axis=1)]
+        if len(subgroup.levels) > 1 or not len(cohorts):
+            return False
+        self.load_scales([subgroup.selector])
+        scale = select_cohorts(self._scales[subgroup.selector], cohorts)
+        level = dictionary.get_variable(subgroup.selector).levels.index(subgroup.levels[0])
+        features = scale.features[:, scale.levels.index(level) if isinstance(scale, LevelScale) else level]
+        moments = self._table.read_moments(
+            cohorts,
+            list(map(dictionary.get_index, names)),
+            [features.shape[1], 1],
+            Subgroups(np.ones((len(cohorts), 2)), np.zeros((len(cohorts), 2), bool)),
+        )
+        block = moments.blocks[0]
+        remaining, total = (
+            np.linalg.norm(means[:, block] - features, axis=1)
+            for means in (moments.pair_means, moments.own_means)
+        )
+        noise = MIN_SIGNAL_TO_NOISE * np.linalg.norm(moments.pair_mean_noise[:, block], axis=1)
+        return bool((remaining < _MAX_OUTSIDE_SHARE * total + noise)[moments.record_counts > 0].all())
 
     def _find_subgroups(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> Subgroups:
         shape = len(cohorts), len(names)
