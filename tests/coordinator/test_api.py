@@ -7,6 +7,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from fedcausal.coordinator.archive import archive_searches
+from fedcausal.coordinator.state.commands.searches import DeleteSearch
 from fedcausal.evidence.verification import verify_bundle
 from fedcausal.protocol import api
 from fedcausal.protocol.dictionary import Dictionary, Variable
@@ -220,7 +221,7 @@ def test_archive_moves_every_graph_but_the_latest(cluster, published, tmp_path):
     # Searches of other tests would only make this one slow.
     for search in api.LIST_SEARCHES.call(cluster.analyst):
         if search.search_id not in (old_id, latest_id):
-            api.DELETE_SEARCH.call(cluster.admin, search_id=search.search_id)
+            cluster.commit(DeleteSearch(search.search_id))
     assert archive_searches(cluster.admin, latest.finished_at + 1, tmp_path) == [old_id]
     assert decode_graph((tmp_path / old_id / "graph.json").read_bytes()) == graph
     assert verify_bundle(tmp_path / old_id / "evidence.zip").outcome == "consistent"

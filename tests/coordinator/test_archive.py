@@ -1,17 +1,23 @@
+import gzip
 import os
 import shutil
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
+import msgspec
 import pytest
 
+from fedcausal.client import build_test_key
 from fedcausal.coordinator import archive
 from fedcausal.coordinator.archive import archive_searches, build_directory_name
+from fedcausal.coordinator.evidence_copy import compute_evidence_digest
+from fedcausal.coordinator.state.commands.searches import DeleteSearch
 from fedcausal.coordinator.storage.backup import write_backup
 from fedcausal.evidence.verification import verify_bundle
 from fedcausal.protocol import api
-from fedcausal.protocol.errors import InputError
-from tests.coordinator.scripted_site import ScriptedSite, create_table
+from fedcausal.protocol.errors import InputError, NotFoundError
+from tests.coordinator.harness import Cluster
+from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
 from tests.evidence.test_verification import rewrite_members
 
 
@@ -30,7 +36,7 @@ def search_id(cluster, site):
     yield publish_search(cluster, cluster.create_name("old"))
     site.send_offer()
     for name in list_old_ids(cluster):
-        api.DELETE_SEARCH.call(cluster.admin, search_id=name)
+        cluster.commit(DeleteSearch(name))
 
 
 def publish_search(cluster, search_id, max_depth=1):
@@ -129,7 +135,6 @@ def test_parents_of_new_directories_are_synced(cluster, search_id, tmp_path, mon
     assert [path for path in directories if path.stat().st_ino not in synced_inodes] == []
 
 
-@pytest.mark.xfail(strict=True, reason="the replicas cannot tell whether the caller of DELETE holds a copy")
 def test_archive_of_an_earlier_release_cannot_delete_withheld_answers(cluster, site, search_id, tmp_path):
     """These are the requests of `cluster archive` up to release 0.3.0."""
     site.send_offer(allows_evidence_bundles=False)
@@ -137,3 +142,50 @@ def test_archive_of_an_earlier_release_cannot_delete_withheld_answers(cluster, s
     with suppress(InputError):
         api.DELETE_SEARCH.call(cluster.admin, search_id=search_id)
     assert list_old_ids(cluster) == [search_id]
+
+
+@pytest.mark.parametrize("defect", ["withheld", "other_graph"])
+def test_deletion_needs_the_digest_of_the_complete_bundle(cluster, site, search_id, tmp_path, defect):
+    other_id = publish_search(cluster, cluster.create_name("other"), max_depth=0)
+    site.send_offer(allows_evidence_bundles=defect != "withheld")
+    path = save_bundle(cluster, search_id if defect == "withheld" else other_id, tmp_path)
+    request = api.DeletionRequest(compute_evidence_digest(path))
+    with pytest.raises(InputError, match="not that of the complete bundle"):
+        api.DELETE_SEARCH.call(cluster.admin, request, search_id=search_id)
+    assert search_id in list_old_ids(cluster)
+
+
+def test_archive_keeps_the_tests_that_were_decided_after_the_publication(tmp_path, monkeypatch):
+    with Cluster(tmp_path / "cluster", DICTIONARY) as cluster, ExitStack() as stack:
+        search_ids = []
+        for index in range(2):
+            site = ScriptedSite(cluster.invite(f"site-{index}"), create_table(index)).start()
+            stack.callback(site.connection.close)
+            stack.callback(site.stop)
+            search_ids.append(cluster.submit_search(max_depth=0, variables=DICTIONARY.names[:2]))
+            cluster.wait_for_graph(search_ids[-1])
+        version = cluster.get_status(search_ids[0]).roster_version
+        x, y, z = DICTIONARY.names[:3]
+        decided_tests = []
+
+        def decide_test(*names):
+            request = api.TestRequest((build_test_key(*names),))
+            decided_tests.extend(api.DECIDE_TESTS.call(cluster.analyst, request, 300, roster_version=version))
+
+        def decide_after_copy(path):
+            decide_test(x, z, y)
+            return compute_evidence_digest(path)
+
+        decide_test(x, y, z)
+        with monkeypatch.context() as patch, pytest.raises(InputError, match="but test_counts has"):
+            patch.setattr(archive, "compute_evidence_digest", decide_after_copy)
+            run_archive(cluster, tmp_path / "archive")
+        assert run_archive(cluster, tmp_path / "archive") == search_ids[:1]
+        archived_tests = [
+            test
+            for path in tmp_path.glob(f"archive/*/tests-{version}-*.json.gz")
+            for test in msgspec.json.decode(gzip.decompress(path.read_bytes()), type=list[api.DecidedTest])
+        ]
+        assert len(decided_tests) == 2 and all(test in archived_tests for test in decided_tests)
+        with pytest.raises(NotFoundError, match="was deleted"):
+            decide_test(y, z, x)

@@ -1,17 +1,23 @@
 """`fedcausal cluster archive`. A search is deleted only once a complete, durable and checked copy exists."""
 
+import gzip
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
-from fedcausal.evidence.bundle import GRAPH_NAME, BundleReader
-from fedcausal.evidence.concealment import Concealment
+import msgspec
+
+from fedcausal.coordinator.evidence_copy import compute_evidence_digest, list_exclusive_rosters
+from fedcausal.evidence.bundle import GRAPH_NAME, TEST_PREFIX, BundleReader
+from fedcausal.evidence.concealment import CONCEALED_FLAG, Concealment
 from fedcausal.evidence.local_graph import read_graph_file
 from fedcausal.evidence.verification import verify_bundle
 from fedcausal.evidence.wording import join_names
+from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.protocol import api
 from fedcausal.protocol.connection import Connection
 from fedcausal.protocol.encoding import compute_digest
-from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.files import create_directory, write_atomically
 from fedcausal.protocol.graph_document import GraphDocument
 
@@ -28,10 +34,20 @@ def archive_searches(connection: Connection, finished_before: float, output_dire
     such search, after all the others are moved.
     """
     moved_ids, problems = [], []
-    for search_id in _list_old_search_ids(connection, finished_before):
+    searches = _list_published_searches(connection)
+    for search_id, search in list(searches.items()):
+        if search.is_official or (search.finished_at or 0) >= finished_before:
+            continue
         try:
-            _copy_search(connection, search_id, output_directory / build_directory_name(search_id))
-            api.DELETE_SEARCH.call(connection, search_id=search_id)
+            directory = output_directory / build_directory_name(search_id)
+            _copy_search(connection, search_id, directory)
+            test_counts = {
+                version: _copy_other_tests(connection, version, directory)
+                for version in list_exclusive_rosters(search, searches.values())
+            }
+            request = api.DeletionRequest(compute_evidence_digest(directory / _BUNDLE_NAME), test_counts)
+            api.DELETE_SEARCH.call(connection, request, _EXPORT_TIMEOUT, search_id=search_id)
+            del searches[search_id]
             moved_ids.append(search_id)
         except InputError as error:
             problems.append(f"\n  {search_id!r}: {error}")
@@ -51,19 +67,42 @@ def build_directory_name(search_id: str) -> str:
     return f"{encoded[:200].decode(errors='ignore')}-{compute_digest(encoded)[:32]}"
 
 
-def _list_old_search_ids(connection: Connection, finished_before: float) -> list[str]:
+def _list_published_searches(connection: Connection) -> dict[str, api.SearchStatus]:
+    """Oldest first, so that a roster's last search to be moved is the one whose bundle has the most tests."""
     searches: list[api.SearchStatus] = []
     while page := api.LIST_SEARCHES.call(connection, api.SearchListRequest(len(searches), _PAGE_SIZE)):
         searches += page
-    return list(
-        dict.fromkeys(
-            search.search_id
-            for search in searches
-            if search.state == "published"
-            and not search.is_official
-            and (search.finished_at or 0) < finished_before
-        )
-    )
+    return {search.search_id: search for search in reversed(searches) if search.state == "published"}
+
+
+def _copy_other_tests(connection: Connection, roster_version: str, directory: Path) -> int:
+    """Write the roster's decided tests that the bundle lacks. Return the number of all its tests."""
+    offset = _count_bundled_tests(directory / _BUNDLE_NAME, roster_version)
+    # Releases before 0.4.0 let a replaced roster expire.
+    with suppress(NotFoundError):
+        while True:
+            request = api.TestPageRequest(offset, api.MAX_TEST_KEY_COUNT)
+            tests = api.LIST_TESTS.call(
+                connection, request, _EXPORT_TIMEOUT, roster_version=roster_version
+            ).tests
+            if not tests:
+                break
+            if any(CONCEALED_FLAG in test.summary.flags for test in tests):
+                raise InputError(f"a site withholds the evidence of tests of its roster {roster_version}")
+            content = msgspec.json.encode(tests)
+            # With the digest in the name, a copy never overwrites different tests.
+            name = f"tests-{roster_version}-{offset:09d}-{compute_digest(content)[:16]}.json.gz"
+            write_atomically(directory / name, gzip.compress(content))
+            offset += len(tests)
+    return offset
+
+
+def _count_bundled_tests(bundle_path: Path, roster_version: str) -> int:
+    """A bundle holds a prefix of the tests of its graph's roster."""
+    with BundleReader(bundle_path) as bundle:
+        if bundle.manifest.roster_version != roster_version:
+            return 0
+        return len(DecidedTests(map(bundle.read_member, bundle.list_members(TEST_PREFIX))))
 
 
 def _copy_search(connection: Connection, search_id: str, directory: Path) -> None:

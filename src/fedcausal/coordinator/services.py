@@ -60,6 +60,8 @@ class Services:
         self.compute_pool = WorkerPool(thread_count, _COMPUTE_NICENESS)
         self._interactive_reader, self._bulk_reader = _Reader(), _Reader()
         self._pools = self.compute_pool, self._interactive_reader.pool, self._bulk_reader.pool
+        # Serializes the commits of deletions and of ad-hoc tests, which depend on each other's result.
+        self.deletion_lock = asyncio.Lock()
         self._standby: Standby | None = None
         self._export_slots = asyncio.Semaphore(_EXPORT_TASK_COUNT)
         self._presentations: AsyncCache[Hashable, bytes] = AsyncCache(capacity=128 << 20, get_size=len)

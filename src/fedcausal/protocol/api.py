@@ -129,6 +129,15 @@ class CancelOutcome(SearchStatus, frozen=True, kw_only=True):
     detail: str = ""
 
 
+class DeletionRequest(_Request, frozen=True):
+    """Shows that the caller holds a complete copy. Only a published search needs it."""
+
+    # `compute_evidence_digest` of a bundle without withheld sites.
+    evidence_digest: str = ""
+    # By roster version, the `total_count` of the copied tests. For each roster that no other graph keeps.
+    test_counts: dict[str, int] = {}
+
+
 class SearchListRequest(_Request, frozen=True, omit_defaults=True):
     # Counts the searches that match `state`.
     offset: _Position = 0
@@ -360,8 +369,8 @@ GET_SEARCH: Endpoint[StatusRequest, SearchStatus] = Endpoint(
 CANCEL_SEARCH: Endpoint[None, CancelOutcome] = Endpoint(
     "POST", "/v1/searches/{search_id}/cancel", "Cancel a search unless it has finished", None, CancelOutcome
 )
-DELETE_SEARCH: Endpoint[None, None] = Endpoint(
-    "DELETE", "/v1/searches/{search_id}", "Delete a finished search and its graph", None, None, "admin"
+DELETE_SEARCH: Endpoint[DeletionRequest, None] = Endpoint(
+    "DELETE", "/v1/searches/{search_id}", "Delete a finished search", DeletionRequest, None, "admin"
 )
 GET_GRAPH: Endpoint[None, PublishedGraph] = Endpoint(
     "GET", "/v1/graphs/{search_id}", "Get a published graph, or 'latest'", None, PublishedGraph

@@ -32,6 +32,8 @@ def decode_query(request: Request, query_type: Any) -> Any:
 def decode_body(endpoint: Endpoint[Any, Any], body: bytes) -> Any:
     if endpoint.role == "site":
         return site_messages.decode_message(body, endpoint.request_type)
+    if not body and endpoint.method == "DELETE":
+        return endpoint.request_type()
     try:
         return msgspec.json.decode(body, type=endpoint.request_type)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:

@@ -3,7 +3,8 @@
 import asyncio
 import os
 import tempfile
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager
 from functools import partial
 from typing import IO
 
@@ -127,8 +128,20 @@ async def compare_graphs(context: Context, request: endpoints.DiffRequest) -> by
 
 @router.serve(api.GET_EVIDENCE_BUNDLE, Consistency.QUORUM)
 async def get_evidence_bundle(context: Context) -> Response:
-    graph = await _resolve_graph(context)
-    keys, withheld_sites, answer_segments = [], [], []
+    async with write_temporary_bundle(context, await _resolve_graph(context)) as output:
+        # The file is unlinked now and freed when the response ends, however it ends.
+        file = os.fdopen(os.dup(output.fileno()), "rb")
+    headers = _build_download_headers("evidence.zip") | {
+        "Content-Length": str(os.fstat(file.fileno()).st_size)
+    }
+    return StreamingResponse(_read_chunks(file), headers=headers, media_type="application/zip")
+
+
+@asynccontextmanager
+async def write_temporary_bundle(
+    context: Context, graph: messages.GraphReference
+) -> AsyncIterator[IO[bytes]]:
+    keys, withheld_sites, answer_segments = [], list(graph.roster.withheld_sites), []
     roster, signing = await context.node.store.read_roster(graph.roster_version), None
     if roster.test_code_version >= FIRST_SIGNED_TEST_CODE_VERSION and context.state.bundle_key:
         signing = Signing(context.state.bundle_key, graph.search_id, graph.published_at)
@@ -139,22 +152,15 @@ async def get_evidence_bundle(context: Context) -> Response:
             CohortKey(name, item, cohorts[item].public_key, cohorts[item].signature if signing else b"")
             for item in cohort_ids
         ]
-        if await allows_evidence(context.node.store, name):
+        if name not in withheld_sites:
             answer_segments += [
                 digest for cohort_id in cohort_ids for digest in cohorts[cohort_id].answer_segments
             ]
-        else:
-            withheld_sites.append(name)
     context.node.export_directory.mkdir(exist_ok=True)
     with tempfile.NamedTemporaryFile(dir=context.node.export_directory) as output:
         task = messages.WriteBundle(graph, keys, withheld_sites, answer_segments, output.name, signing)
         await context.node.services.run_export_task(task)
-        # The file is unlinked now and freed when the response ends, however it ends.
-        file = os.fdopen(os.dup(output.fileno()), "rb")
-    headers = _build_download_headers("evidence.zip") | {
-        "Content-Length": str(os.fstat(file.fileno()).st_size)
-    }
-    return StreamingResponse(_read_chunks(file), headers=headers, media_type="application/zip")
+        yield output
 
 
 def _read_chunks(file: IO[bytes]) -> Iterator[bytes]:

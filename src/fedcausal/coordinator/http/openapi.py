@@ -70,5 +70,6 @@ def _describe_endpoint(
             for name, schema in query["properties"].items()
         ]
     elif endpoint.request_type:
-        operation["requestBody"] = {"required": True, **describe_json(endpoint.request_type)}
+        is_required = endpoint.method != "DELETE"
+        operation["requestBody"] = {"required": is_required, **describe_json(endpoint.request_type)}
     return operation

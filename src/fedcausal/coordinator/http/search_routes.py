@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 from starlette.responses import Response
 
+from fedcausal.coordinator.http.deletion import delete_copied_search
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router, build_json_response
 from fedcausal.coordinator.searches.costs import estimate_site_costs
 from fedcausal.coordinator.searches.estimate_summary import summarize_estimate
@@ -18,7 +19,7 @@ from fedcausal.coordinator.workers import messages
 from fedcausal.method.search.validation import check_settings
 from fedcausal.protocol import api
 from fedcausal.protocol.dictionary import Dictionary
-from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
+from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION, Roster
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.site_messages import LedgerPage, Offer
@@ -129,8 +130,8 @@ def _check_may_cancel(state: State, caller: str, search: SearchRecord) -> None:
 
 
 @router.serve(api.DELETE_SEARCH, Consistency.LEADER)
-async def delete_search(context: Context) -> None:
-    await context.commit(commands.DeleteSearch(context.path["search_id"]))
+async def delete_search(context: Context, request: api.DeletionRequest) -> None:
+    await delete_copied_search(context, request)
 
 
 @router.serve(api.LIST_SCHEDULES, Consistency.QUORUM)
@@ -177,8 +178,11 @@ async def decide_tests(context: Context, request: api.TestRequest) -> bytes:
         if not isinstance(call, messages.CommitTests):
             return await services.handle_read_call(call, attachment)
         # The earliest record of a key wins, so a delayed request overwrites nothing.
-        writer = context.node.get_leader().writer
-        await writer.commit(commands.DecideTests(roster_version, call.digest), attachment)
+        async with services.deletion_lock:
+            if not any(roster_version in s.status.roster_versions for s in context.state.searches.values()):
+                raise NotFoundError(f"every search of roster version {roster_version!r} was deleted")
+            writer = context.node.get_leader().writer
+            await writer.commit(commands.DecideTests(roster_version, call.digest), attachment)
         return []
 
     await context.node.store.log.read_barrier()

@@ -250,8 +250,7 @@ class DeleteSearch(Command, frozen=True):
         search = state.searches.get(self.search_id)
         if search is None:
             return
-        if search.is_active or search is next(state.iterate_official_searches(), None):
-            raise InputError(f"search {self.search_id!r} is unfinished or has the latest official graph")
+        check_deletable(state, search)
         del state.searches[self.search_id]
         state.unsealed_searches.discard(self.search_id)
 
@@ -329,6 +328,11 @@ class SubmitScheduledSearch(Command, frozen=True):
             is_own = search.status.submitted_by == submitted_by and search.scheduled_by in ("", entry.set_by)
             if is_own and search.status.state == "paused":
                 CancelSearch(search.status.search_id, submitted_by).apply(state)
+
+
+def check_deletable(state: State, search: SearchRecord) -> None:
+    if search.is_active or search is next(state.iterate_official_searches(), None):
+        raise InputError(f"search {search.status.search_id!r} is unfinished or has the latest official graph")
 
 
 def _get_active_search(state: State, search_id: str) -> SearchRecord:

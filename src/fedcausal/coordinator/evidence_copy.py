@@ -1,0 +1,27 @@
+"""Defines a complete copy of a published search, for both `cluster archive` and the replicas."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+from fedcausal.evidence.bundle import ANSWER_PREFIX, GRAPH_NAME, TEST_PREFIX, BundleReader
+from fedcausal.protocol.api import SearchStatus
+from fedcausal.protocol.encoding import compute_digest
+
+
+def compute_evidence_digest(bundle_path: Path) -> str:
+    """Hash the manifest's digests of the graph, answers and tests. keys.json can gain signatures later."""
+    with BundleReader(bundle_path) as bundle:
+        digests = bundle.manifest.digests
+    names = sorted(name for name in digests if name.startswith((ANSWER_PREFIX, GRAPH_NAME, TEST_PREFIX)))
+    return compute_digest("".join(digests[name] for name in names).encode())
+
+
+def list_exclusive_rosters(search: SearchStatus, searches: Iterable[SearchStatus]) -> list[str]:
+    """Return the roster versions of `search` that no other published search keeps from expiring."""
+    kept_versions = {
+        version
+        for other in searches
+        if other.state == "published" and other.search_id != search.search_id
+        for version in other.roster_versions
+    }
+    return [version for version in search.roster_versions if version not in kept_versions]
