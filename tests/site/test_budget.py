@@ -60,7 +60,9 @@ def test_exploratory_searches_cannot_use_the_official_reserve(network, coordinat
     refusal = exhaust_quota(coordinator, "exploratory")
     assert refusal.reason == "quota_exhausted" and "exploratory quota" in refusal.detail
     assert 0.035 < site.get_spending().exploratory_rho <= 0.05
-    assert len(coordinator.request_answers(ROW_LEVEL_QUERIES[-16:], kind="official")) == 16
+    # Many regressions of one discrete pair would exceed the noise floor.
+    queries = [query for query in ROW_LEVEL_QUERIES if query.x == "crp"][-16:]
+    assert len(coordinator.request_answers(queries, kind="official")) == 16
 
 
 def test_no_query_uses_the_budget_of_the_planned_refreshes(network, coordinator):

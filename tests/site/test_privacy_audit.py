@@ -1,6 +1,5 @@
 """What repeated, overlapping or hostile requests can gain from a site."""
 
-import itertools
 import json
 import logging
 import random
@@ -12,7 +11,6 @@ import pytest
 
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol import site_messages as messages
-from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
@@ -62,31 +60,6 @@ def test_subtracting_nested_tables_adds_noise():
             (outer_answer["counts"].sum(axis=2) - inner_answer["counts"]) / deviation
         )
     assert np.std(standardized_differences) == pytest.approx(1, abs=0.15)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the noise floor applies to each answer alone")
-def test_average_of_nested_tables_keeps_the_noise_floor():
-    """Each further variable is constant at the site, so every table holds the same 16 cells."""
-    rng, names, constant_names = np.random.default_rng(1), list("abcd"), list("stuvwxyz")
-    columns = {
-        name: (rng.random(40_000) < 0.2 * (name in names)).astype(np.uint8) for name in names + constant_names
-    }
-    dictionary = build_dictionary(Variable(name, "binary", ("0", "1")) for name in columns)
-    keys = SiteKeys(SECRET)
-    cohort = keys.describe_cohort("digest", dictionary, dictionary.names, NoisePlan())
-    # 93 tables, within one search's allowance of 100.
-    queries = [
-        RowLevelQuery("a", "b", ("c", "d", *further))
-        for size in range(4)
-        for further in itertools.combinations(constant_names, size)
-    ]
-    answerer = CohortAnswerer(MemoryTable(columns), dictionary, cohort, create_keyed_factory(keys))
-    bodies = answerer.compute_bodies(queries, {})
-    average = np.mean(
-        [decode_arrays(bodies[query])["counts"].reshape(16, -1)[:, 0] for query in queries], axis=0
-    )
-    exact = np.bincount(np.ravel_multi_index([columns[name] for name in names], (2,) * 4))
-    assert np.sqrt(np.mean((average - exact) ** 2)) > 0.7 * NoisePlan().min_record_count
 
 
 def test_equivalent_spellings_of_a_query_are_refused(network, coordinator):

@@ -11,8 +11,10 @@ from msgspec.structs import asdict
 
 from fedcausal.privacy.accounting import Accountant
 from fedcausal.privacy.database import DATABASE_ERRORS, is_corruption, open_database, set_aside_database
+from fedcausal.privacy.query_history import QueryHistory
 from fedcausal.protocol.credentials import get_public_key, sign_content
 from fedcausal.protocol.errors import FedcausalError, InputError
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.site_messages import (
     LEDGER_FORMAT_VERSION,
     Charge,
@@ -44,6 +46,7 @@ class LedgerChain:
 
     def __init__(self, site_name: str, signing_key: bytes) -> None:
         self.accountant = Accountant()
+        self.query_history = QueryHistory()
         self.site_name = site_name
         self._signing_key = signing_key
         self._public_key = get_public_key(signing_key)
@@ -72,6 +75,7 @@ class LedgerChain:
         kind: SearchKind,
         charges: Sequence[Charge],
         member_ids: tuple[str, ...] = (),
+        row_level_queries: tuple[RowLevelQuery, ...] = (),
     ) -> SignedLedgerEntry:
         """Return a signed successor of the head for charges to one cohort. The chain is not changed."""
         rhos = (charge.rho for charge in charges)
@@ -86,6 +90,7 @@ class LedgerChain:
             spent_rho=self.accountant.project_rho(snapshot_index, member_ids or [charges[0].cohort_id], rhos),
             format_version=get_entry_format_version(member_ids),
             member_ids=member_ids,
+            row_level_queries=row_level_queries,
         )
         content = encode_message(entry)
         signature = sign_content(self._signing_key, encode_signed_entry(content))
@@ -110,6 +115,7 @@ class LedgerChain:
     def add_entry(self, signed_entry: SignedLedgerEntry, entry: LedgerEntry) -> None:
         self._digests.append(signed_entry.digest)
         self.accountant.add_charges(entry.snapshot_index, entry.kind, entry.charges, entry.member_ids)
+        self.query_history.add_entry(entry)
         # An entry under another key (a lost secret, or a forgery) counts as spent but pays for nothing.
         if signed_entry.public_key == self._public_key:
             for charge in entry.charges:

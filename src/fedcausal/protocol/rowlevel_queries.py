@@ -56,6 +56,11 @@ def is_table_query(dictionary: Dictionary, query: RowLevelQuery) -> bool:
     return is_table_shape(get_level_counts(dictionary, query.variable_names))
 
 
+def is_cell_query(dictionary: Dictionary, query: RowLevelQuery) -> bool:
+    """Return whether the answer gives cell counts: a table, or a regression of two discrete variables."""
+    return all(get_level_counts(dictionary, (query.x, query.y)))
+
+
 def is_permuted_table(dictionary: Dictionary, query: RowLevelQuery) -> bool:
     """A table does not depend on its variables' roles, so only the form with ascending names is answered."""
     return is_table_query(dictionary, query) and list(query.variable_names) != sorted(query.variable_names)

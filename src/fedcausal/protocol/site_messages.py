@@ -27,6 +27,7 @@ from fedcausal.protocol.encoding import check_format_version, compute_digest, en
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import Query
 from fedcausal.protocol.roster import Cohort, WaitingRecords
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 
 LEADER_PATH = "/v1/site/leader"
 STUDY_PATH = "/v1/site/study"
@@ -195,6 +196,8 @@ class LedgerEntry(msgspec.Struct, frozen=True):
     format_version: int = LEDGER_FORMAT_VERSION
     # If the charged cohort is a pool: the frozen cohorts in it, each of whose patients pays the charges.
     member_ids: Annotated[tuple[_Identifier, ...], Meta(max_length=MAX_COHORT_COUNT)] = ()
+    # Those of `charges`, and any that an entry of release 0.4.0 or earlier charged without listing them.
+    row_level_queries: Annotated[tuple[RowLevelQuery, ...], Meta(max_length=MAX_ENTRY_CHARGE_COUNT)] = ()
 
 
 class SignedLedgerEntry(msgspec.Struct, frozen=True):
@@ -255,6 +258,8 @@ class WorkBatch(msgspec.Struct, frozen=True):
     queries: Annotated[tuple[Query, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)]
     # The leader's ANSWER_CODE_VERSION. A site of another version refuses the batch without a charge.
     answer_code_version: int = 1
+    # The queries that the site's ledger has only as ids. Its noise floor assumes the worst of any other.
+    paid_queries: Annotated[tuple[RowLevelQuery, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)] = ()
 
 
 class WorkUpdate(msgspec.Struct, frozen=True):
@@ -282,6 +287,8 @@ class Refusal(msgspec.Struct, frozen=True):
     reason: RefusalReason
     # Never depends on records.
     detail: Annotated[str, Meta(max_length=MAX_REFUSAL_DETAIL_LENGTH)] = ""
+    # With quota_exhausted: the queries that exceed the noise floor. The site would answer the others.
+    query_ids: Annotated[tuple[_Identifier, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)] = ()
 
 
 class Submission(msgspec.Struct, frozen=True):

@@ -254,7 +254,7 @@ class SiteAgent:
                     raise outcome
                 self._upload_answers(batch, outcome)
             except RefusalError as error:
-                self._upload_refusal(Refusal(batch.batch_id, error.reason, error.detail))
+                self._upload_refusal(Refusal(batch.batch_id, error.reason, error.detail, error.query_ids))
             if self._is_held(batch):
                 self._held_batches.pop(batch.batch_id, None)
             self._upload_slots.release()

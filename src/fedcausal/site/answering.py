@@ -10,7 +10,8 @@ from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays, decode_arrays, encode_arrays
 from fedcausal.protocol.queries import CountQuery, Query, compute_query_id
-from fedcausal.protocol.roster import Cohort
+from fedcausal.protocol.roster import Cohort, NoisePlan
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_cell_query
 from fedcausal.site.queries import executor
 from fedcausal.site.table import CohortTable
 
@@ -50,6 +51,25 @@ class CohortAnswerer:
     cohort: Cohort
     create_mechanism: MechanismFactory
     thread_count: int = 1
+    # The steward's plan, if `cohort` is a pool or a merge and so has only a part of its `search_rho`.
+    approved_plan: NoisePlan | None = None
+    # Release 0.4.0 or earlier charged these, so their answers use all of their rho.
+    uncapped_queries: frozenset[Query] = frozenset()
+
+    @property
+    def cell_query_rho_share(self) -> float:
+        """Relative to `min_record_count`, a cell has at least the noise of the default plan.
+
+        With less, the first few tables of a search would reach the noise floor.
+        """
+        plan, default = self.approved_plan or self.cohort.noise_plan, NoisePlan()
+        count_ratio = default.min_record_count / plan.min_record_count
+        return min(default.search_rho / plan.search_rho * count_ratio * count_ratio, 1.0)
+
+    def get_rho_share(self, query: Query) -> float:
+        """Return the share of the query's charged rho that its noise is scaled to."""
+        is_capped = isinstance(query, RowLevelQuery) and is_cell_query(self.dictionary, query)
+        return self.cell_query_rho_share if is_capped and query not in self.uncapped_queries else 1.0
 
     def compute_bodies(self, queries: Iterable[Query], known: Mapping[Query, bytes]) -> dict[Query, bytes]:
         """Return the encoded answer to each query and prerequisite that is not in `known`.
@@ -77,4 +97,4 @@ class CohortAnswerer:
 
     def _create_query_mechanism(self, query: Query) -> Mechanism:
         rho = executor.get_query_rho(self.cohort, self.dictionary, query)
-        return self.create_mechanism(self.cohort, query, rho)
+        return self.create_mechanism(self.cohort, query, rho * self.get_rho_share(query))

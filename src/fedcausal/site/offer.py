@@ -29,10 +29,11 @@ _logger = logging.getLogger(__name__)
 class RefusalError(Exception):
     """`detail` is sent to the coordinator, so it must not depend on records."""
 
-    def __init__(self, reason: RefusalReason, detail: str = "") -> None:
+    def __init__(self, reason: RefusalReason, detail: str = "", query_ids: tuple[str, ...] = ()) -> None:
         super().__init__(reason, detail)
         self.reason = reason
         self.detail = detail
+        self.query_ids = query_ids
 
 
 @dataclass(frozen=True)
@@ -168,7 +169,9 @@ class SnapshotLoader:
         def create_answerer(item: PlannedCohort) -> CohortAnswerer:
             table = ApprovedTable(item.table, item.cohort.variable_names, self._record_read)
             factory = create_keyed_factory(self._keys)
-            return CohortAnswerer(table, snapshot.dictionary, item.cohort, factory, self._thread_count)
+            return CohortAnswerer(
+                table, snapshot.dictionary, item.cohort, factory, self._thread_count, approval.noise_plan
+            )
 
         answerable = {item.cohort.cohort_id: item for item in (*plan.offered, *plan.superseded)}
         signatures = {

@@ -3,7 +3,7 @@
 import math
 import threading
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from fedcausal.privacy.accounting import get_charged_rho, get_gate_delta
 from fedcausal.privacy.keys import SiteKeys
@@ -14,12 +14,12 @@ from fedcausal.protocol.queries import (
     RHO_SHARES,
     SUMMARY_QUERIES,
     CountQuery,
+    MarginalQuery,
     Query,
     compute_query_id,
 )
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_permuted_table
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_cell_query, is_permuted_table
 from fedcausal.protocol.site_messages import (
-    MAX_ENTRY_CHARGE_COUNT,
     Charge,
     ChargedAnswer,
     SearchKind,
@@ -28,12 +28,15 @@ from fedcausal.protocol.site_messages import (
 )
 from fedcausal.site.answer_store import AnswerStore
 from fedcausal.site.answering import CohortAnswerer, add_prerequisites
+from fedcausal.site.noise_floor import select_excess_queries
 from fedcausal.site.offer import OfferedSnapshot, RefusalError
 from fedcausal.site.queries import executor
 from fedcausal.site.replicated_ledger import ReplicatedLedger
 
 # The body that is charged for CountQuery when its gate fails: the refusal, too, depends on the records.
 _GATED_BODY = b""
+# An entry lists at most this many charged queries, and as many of earlier entries. That bounds its size.
+_MAX_ENTRY_QUERY_COUNT = 512
 
 
 @dataclass(frozen=True)
@@ -92,6 +95,15 @@ class Releaser:
         rhos = _price_queries(answerer, batch)
         query_ids = {query: compute_query_id(query) for query in rhos}
         chain = self._ledger.chain
+        row_level_queries = [query for query in rhos if isinstance(query, RowLevelQuery)]
+        chain.query_history.identify_queries([*batch.paid_queries, *row_level_queries])
+        uncapped_queries = frozenset(
+            query
+            for query in row_level_queries
+            if (paid := chain.query_history.get_charge(batch.cohort_id, query_ids[query]))
+            and not paid.is_capped
+        )
+        answerer = replace(answerer, uncapped_queries=uncapped_queries)
         unpaid_queries = [
             query for query in rhos if not chain.get_commitment(batch.cohort_id, query_ids[query])
         ]
@@ -114,21 +126,49 @@ class Releaser:
                 # No compare-and-swap will show whether the replicas still hold the charges.
                 self._ledger.catch_up()
             while unpaid := self._find_unpaid_charges(computed):
-                snapshot, index = self._check_budget(
-                    batch, {query: item.rho for query, item in unpaid.items()}
-                )
-                kind = _get_charged_kind(batch, next(iter(unpaid)))
-                charges = [item for query, item in unpaid.items() if _get_charged_kind(batch, query) == kind]
-                member_ids = snapshot.member_ids[batch.cohort_id]
-                self._ledger.try_commit(index, kind, charges[:MAX_ENTRY_CHARGE_COUNT], member_ids)
+                self._try_commit_entry(computed, unpaid)
         if computed.bodies[CountQuery()] == _GATED_BODY:
             raise RefusalError("too_few_records")
         return [self._sign_answer(computed, query) for query in dict.fromkeys(batch.queries)]
+
+    def _try_commit_entry(self, computed: ComputedBatch, unpaid: Mapping[Query, Charge]) -> None:
+        """Check all of `unpaid`, and commit the first charges that can share one entry."""
+        batch, history = computed.batch, self._ledger.chain.query_history
+        snapshot, index = self._check_budget(batch, {query: item.rho for query, item in unpaid.items()})
+        answerer, member_ids = snapshot.get_answerer(batch.cohort_id), snapshot.member_ids[batch.cohort_id]
+        kind = _get_charged_kind(batch, next(iter(unpaid)))
+        queries = [query for query in unpaid if _get_charged_kind(batch, query) == kind]
+        cell_rhos = {
+            query: charge.rho
+            for query, charge in unpaid.items()
+            if isinstance(query, RowLevelQuery) and is_cell_query(answerer.dictionary, query)
+        }
+        if cell_rhos and MarginalQuery() in unpaid:
+            # A refusal for the noise floor depends on the marginal answer, so that is charged first.
+            queries = [query for query in queries if not isinstance(query, RowLevelQuery)]
+        elif cell_rhos:
+            body, frozen_ids = computed.bodies[MarginalQuery()], member_ids or [batch.cohort_id]
+            if excess := select_excess_queries(answerer, body, history, frozen_ids, batch.kind, cell_rhos):
+                raise RefusalError(
+                    "quota_exhausted",
+                    f"combined with other answers, {len(excess)} of the queries would give a count with less "
+                    "noise than min_record_count permits",
+                    tuple(unpaid[query].query_id for query in excess),
+                )
+        queries = queries[:_MAX_ENTRY_QUERY_COUNT]
+        listed = [query for query in queries if isinstance(query, RowLevelQuery)]
+        listed += history.list_unlisted_queries()[:_MAX_ENTRY_QUERY_COUNT]
+        self._ledger.try_commit(index, kind, [unpaid[query] for query in queries], member_ids, tuple(listed))
 
     def _load_or_compute_bodies(
         self, answerer: CohortAnswerer, query_ids: Mapping[Query, str]
     ) -> dict[Query, bytes]:
         cohort_id = answerer.cohort.cohort_id
+        # Release 0.4.0 may have stored an answer with less noise, without charging it.
+        query_ids = {
+            query: query_id if answerer.get_rho_share(query) == 1 else f"{query_id} capped"
+            for query, query_id in query_ids.items()
+        }
         stored = self._store.get_bodies(cohort_id, query_ids.values())
         known = {query: stored[query_id] for query, query_id in query_ids.items() if query_id in stored}
         count_body = _compute_count_body(answerer, known)

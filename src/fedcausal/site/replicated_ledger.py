@@ -12,6 +12,7 @@ from fedcausal.privacy.ledger import Ledger, LedgerChain, LedgerError, read_chai
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.protocol.files import read_input, write_atomically
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.site_messages import Charge, SearchKind, SignedLedgerEntry
 from fedcausal.site.coordinator_link import CoordinatorLink
 from fedcausal.site.directory import LockedError, SiteDirectory
@@ -133,7 +134,12 @@ class ReplicatedLedger:
             self.catch_up()
 
     def try_commit(
-        self, snapshot_index: int, kind: SearchKind, charges: Sequence[Charge], member_ids: tuple[str, ...]
+        self,
+        snapshot_index: int,
+        kind: SearchKind,
+        charges: Sequence[Charge],
+        member_ids: tuple[str, ...],
+        row_level_queries: tuple[RowLevelQuery, ...] = (),
     ) -> None:
         """Commit the charges or, if the chain head has moved, catch up. The caller then checks the chain.
 
@@ -141,9 +147,9 @@ class ReplicatedLedger:
         crash between the two commits loses nothing: no answer is released, and the next boot fetches it.
         """
         previous_digest = self.chain.head_digest
-        arguments = previous_digest, snapshot_index, kind, tuple(charges), member_ids
+        arguments = previous_digest, snapshot_index, kind, tuple(charges), member_ids, row_level_queries
         if self._built_entry is None or self._built_entry[0] != arguments:
-            self._built_entry = arguments, self.chain.build_entry(snapshot_index, kind, charges, member_ids)
+            self._built_entry = arguments, self.chain.build_entry(*arguments[1:])
         entry = self._built_entry[1]
         if self._link.append_ledger_entry(entry):
             self._ledger.append_entry(entry)

@@ -7,6 +7,7 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from enum import Enum
 
+from fedcausal.coordinator.searches.costs import format_refusal_id
 from fedcausal.coordinator.sites.dispatch import OFFLINE_TIMEOUT, START_GRACE_PERIOD, Batch, EncodedQueries
 from fedcausal.coordinator.sites.service import SiteService
 from fedcausal.coordinator.state.store import Store
@@ -50,7 +51,8 @@ class AnswerCollector:
         self._demands: dict[str, list[Demand]] = defaultdict(list)
         # Site name to the cohort whose stored answer is malformed, and the cause.
         self._invalid_answers: dict[str, tuple[str, str]] = {}
-        # Cohorts that have refused this search's row-level queries for lack of quota.
+        # Cohorts that have refused this search's row-level queries for lack of quota, and `format_refusal_id`
+        # of each query that was refused on its own.
         self.exhausted_ids: set[str] = set()
 
     async def request_answers(self, site: str, cohort_id: str, queries: EncodedQueries) -> None:
@@ -69,9 +71,9 @@ class AnswerCollector:
         self._demands.clear()
 
     def close_exhausted_cohorts(self, sites: Collection[str]) -> bool:
-        """If another cohort has refused for lack of quota, withdraw its row-level demands and return True."""
-        refused_ids = {
-            demand.cohort_id
+        """After a new refusal for lack of quota, withdraw the cohort's row-level demands and return True."""
+        refusals = {
+            format_refusal_id(demand.cohort_id, query_id) if query_id else demand.cohort_id: demand.cohort_id
             for site in sites
             for demand in self._demands[site]
             for batch in demand.batches
@@ -79,10 +81,12 @@ class AnswerCollector:
             and batch.refusal
             and batch.refusal[0] == "quota_exhausted"
             and demand.is_row_level
+            for query_id in batch.refused_query_ids or [""]
         }
-        if refused_ids <= self.exhausted_ids:
+        if refusals.keys() <= self.exhausted_ids:
             return False
-        self.exhausted_ids |= refused_ids
+        self.exhausted_ids.update(refusals)
+        refused_ids = set(refusals.values())
         for site in sites:
             demands = self._demands[site]
             for demand in [item for item in demands if item.cohort_id in refused_ids and item.is_row_level]:

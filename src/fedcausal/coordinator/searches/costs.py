@@ -19,6 +19,10 @@ from fedcausal.protocol.site_messages import CohortQuota, Offer
 _KINDS = ("official", "exploratory")
 
 
+def format_refusal_id(cohort_id: str, query_id: str) -> str:
+    return f"{cohort_id} {query_id}"
+
+
 async def select_skipped_queries(
     store: Store,
     answer_index: AnswerIndex,
@@ -30,7 +34,7 @@ async def select_skipped_queries(
     """Return the queries that some cohort cannot afford after the earlier ones that all cohorts can.
 
     A paid query is free, so a replay after a partial payment selects the same queries. A cohort in
-    `exhausted_ids` has refused, and is asked for nothing.
+    `exhausted_ids` has refused, and is asked for nothing. A `format_refusal_id` there skips one query.
     """
 
     async def load_costs(item: CohortCosts) -> tuple[dict[str, float], float]:
@@ -40,11 +44,16 @@ async def select_skipped_queries(
             paid = await ledgers.find_commitments(item.site, [(item.cohort_id, key) for key in missing])
             missing -= {query_id for _, query_id in paid}
             remaining_rho = await _find_remaining_rho(store, item.site, item.cohort_id, kind)
+            refused_ids.update(
+                key for key in missing if format_refusal_id(item.cohort_id, key) in exhausted_ids
+            )
         return {query_id: get_charged_rho(item.rhos[query_id]) for query_id in missing}, remaining_rho
 
+    refused_ids: set[str] = set()
     loaded = [await load_costs(item) for item in call.cohorts]
-    return select_unaffordable_queries(
-        call.query_ids, [rhos for rhos, _ in loaded], [rho for _, rho in loaded]
+    query_ids = [query_id for query_id in call.query_ids if query_id not in refused_ids]
+    return sorted(refused_ids) + select_unaffordable_queries(
+        query_ids, [rhos for rhos, _ in loaded], [rho for _, rho in loaded]
     )
 
 

@@ -8,6 +8,7 @@ import msgspec
 
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.site_messages import (
     MAX_BATCH_QUERY_COUNT,
     MAX_HELD_BATCH_COUNT,
@@ -40,10 +41,13 @@ class Batch:
     kind: SearchKind
     cohort_id: str
     unanswered: dict[str, msgspec.Raw]
+    paid_queries: tuple[RowLevelQuery, ...] = ()
     # The number of searches that wait for the batch.
     reference_count: int = 0
     # The reason and detail of the last refusal.
     refusal: tuple[str, str] | None = None
+    # Empty if the last refusal applies to every query.
+    refused_query_ids: frozenset[str] = frozenset()
     issue_at: float = 0.0
 
 
@@ -132,9 +136,12 @@ class SiteQueue:
             if not batch.unanswered:
                 del self._batches[batch.batch_id]
 
-    def record_refusal(self, batch_id: str, reason: str, detail: str, now: float) -> None:
+    def record_refusal(
+        self, batch_id: str, reason: str, detail: str, now: float, query_ids: Collection[str] = ()
+    ) -> None:
         if (batch := self._batches.get(batch_id)) and batch.issue_at <= now:
             batch.refusal, batch.issue_at = (reason, detail), now + REFUSAL_RETRY_INTERVAL
+            batch.refused_query_ids = frozenset(batch.unanswered.keys() & query_ids)
 
     def record_invalid_answer(self, cohort_id: str, detail: str, now: float) -> None:
         for batch in self._batches.values():
@@ -174,4 +181,11 @@ class SiteQueue:
 
 def _build_work_batch(batch: Batch) -> WorkBatch:
     queries = tuple(batch.unanswered.values())
-    return WorkBatch(batch.batch_id, batch.kind, batch.cohort_id, queries, ANSWER_CODE_VERSION)  # type: ignore[arg-type]
+    return WorkBatch(
+        batch.batch_id,
+        batch.kind,
+        batch.cohort_id,
+        queries,  # type: ignore[arg-type]
+        ANSWER_CODE_VERSION,
+        batch.paid_queries,
+    )

@@ -16,7 +16,7 @@ from fedcausal.coordinator.storage.cache import AsyncCache
 from fedcausal.protocol.credentials import verify_signature
 from fedcausal.protocol.encoding import check_format_version, compute_digest
 from fedcausal.protocol.errors import AuthorizationError
-from fedcausal.protocol.queries import SUMMARY_QUERIES
+from fedcausal.protocol.queries import SUMMARY_QUERIES, compute_query_id
 from fedcausal.protocol.site_messages import (
     TARGET_PAGE_BYTES,
     EndorsedLedgerEntry,
@@ -48,6 +48,7 @@ class Ledgers:
         self._commitments: AsyncCache[str, dict[ChargeKey, bytes]] = AsyncCache(
             500_000, get_size=lambda commitments: 1 + len(commitments)
         )
+        self._listed_ids: AsyncCache[str, set[str]] = AsyncCache(500_000, get_size=lambda ids: 1 + len(ids))
 
     async def append_entry(self, writer: Writer, site_name: str, request: EndorsedLedgerEntry) -> None:
         """Raise ConflictError unless the entry extends the chain or is already in it."""
@@ -93,6 +94,16 @@ class Ledgers:
             missing -= found.keys()
         return found
 
+    async def find_unlisted_queries(self, site_name: str) -> dict[str, set[str]]:
+        """Return the charged ids whose row-level query no entry lists, by cohort, the latest first."""
+        unlisted_ids, known_ids = defaultdict(set), set(SUMMARY_QUERIES)
+        for segment in self._store.state.sites[site_name].ledger_segments[::-1]:
+            known_ids |= await self._get_listed_ids(segment.digest)
+            for cohort_id, query_id in await self._get_commitments(segment.digest):
+                if query_id not in known_ids:
+                    unlisted_ids[cohort_id].add(query_id)
+        return unlisted_ids
+
     async def merge_segments(self, writer: Writer, site_name: str) -> None:
         """Keep the number of segments, and so the state, proportional to bytes instead of entries."""
         segments = self._store.state.sites[site_name].ledger_segments
@@ -120,6 +131,12 @@ class Ledgers:
         stored = msgspec.msgpack.decode(await self._store.log.read_segment(digest), type=_StoredEntries)
         check_format_version("ledger segment", stored.format_version, LEDGER_SEGMENT_FORMAT_VERSION)
         return stored.entries
+
+    async def _get_listed_ids(self, digest: str) -> set[str]:
+        async def load() -> set[str]:
+            return await asyncio.to_thread(_compute_listed_ids, await self._read_entries(digest))
+
+        return await self._listed_ids.get_value(digest, load)
 
     async def _get_commitments(self, digest: str) -> dict[ChargeKey, bytes]:
         async def load() -> dict[ChargeKey, bytes]:
@@ -160,6 +177,11 @@ def _prepare_entry(
         is_exploratory=entry.kind == "exploratory",
     )
     return command, content, _index_commitments([signed_entry])
+
+
+def _compute_listed_ids(entries: Iterable[SignedLedgerEntry]) -> set[str]:
+    decoded = (decode_message(entry.content, LedgerEntry) for entry in entries)
+    return set(map(compute_query_id, {query for entry in decoded for query in entry.row_level_queries}))
 
 
 def _index_commitments(entries: Iterable[SignedLedgerEntry]) -> dict[ChargeKey, bytes]:

@@ -31,9 +31,11 @@ from fedcausal.protocol.credentials import verify_signature
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import check_format_version, compute_digest, decode_arrays, encode_canonical
 from fedcausal.protocol.errors import AuthorizationError, InputError
-from fedcausal.protocol.queries import CountQuery, compute_query_id
+from fedcausal.protocol.queries import SUMMARY_QUERIES, CountQuery, compute_query_id
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.site_messages import (
+    MAX_BATCH_QUERY_COUNT,
     POLL_DURATION,
     ChargedAnswer,
     EndorsedLedgerEntry,
@@ -100,15 +102,34 @@ class SiteService:
     ) -> list[Batch]:
         """Queue the queries that have no stored answer. The caller must release each batch."""
         _, missing = await self._answer_index.find_answers(site, cohort_id, queries)
+        paid_queries: tuple[RowLevelQuery, ...] = ()
+        if missing - SUMMARY_QUERIES.keys():
+            paid_queries = await self._list_paid_queries(site)
+            # Answers may have arrived meanwhile.
+            _, missing = await self._answer_index.find_answers(site, cohort_id, queries)
         if not missing:
             return []
         self._new_work[site].notify()
         return [
             self.queues[site].add_batch(
-                Batch(batch_id, kind, cohort_id, {key: queries[key] for key in query_ids if key in missing})
+                Batch(
+                    batch_id,
+                    kind,
+                    cohort_id,
+                    {key: queries[key] for key in query_ids if key in missing},
+                    paid_queries,
+                )
             )
             for batch_id, query_ids in split_queries(kind, cohort_id, queries)
         ]
+
+    async def _list_paid_queries(self, site: str) -> tuple[RowLevelQuery, ...]:
+        """Return the stored row-level queries that the site's ledger has only as ids, the latest first."""
+        queries: dict[RowLevelQuery, None] = {}
+        for cohort_id, query_ids in (await self._ledgers.find_unlisted_queries(site)).items():
+            if cohort_id in self._store.state.sites[site].cohorts:
+                queries |= dict.fromkeys(await self._answer_index.read_queries(site, cohort_id, query_ids))
+        return tuple(queries)[:MAX_BATCH_QUERY_COUNT]
 
     async def record_offer(self, site: str, token_hash: str, request: OrderedOffer) -> None:
         """Sites repeat their offer often. A repeat costs no log entry."""
@@ -197,7 +218,9 @@ class SiteService:
             refused_cohort_id = queue.get_cohort_id(refusal.batch_id)
             if refusal.reason == "too_few_records" and refused_cohort_id:
                 await self._writer.commit(RecordTooFewRecords(site, refused_cohort_id))
-            queue.record_refusal(refusal.batch_id, refusal.reason, refusal.detail, time.monotonic())
+            queue.record_refusal(
+                refusal.batch_id, refusal.reason, refusal.detail, time.monotonic(), refusal.query_ids
+            )
 
     async def _record_answers(self, site: str, cohort_id: str, answers: Sequence[ChargedAnswer]) -> None:
         public_key = get_cohort(self._store.state.sites[site], cohort_id).public_key

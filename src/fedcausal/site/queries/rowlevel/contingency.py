@@ -13,6 +13,7 @@ from fedcausal.site.queries.rowlevel.passes import Procedure, Stage
 from fedcausal.site.queries.rowlevel.products import TILE_ROW_COUNT, Codes, Sums
 
 _LEVEL_RHO_SHARE = 0.15
+CELL_RHO_SHARE = 1 - _LEVEL_RHO_SHARE
 
 
 def answer_table_query(
@@ -36,9 +37,7 @@ def answer_table_query(
     )
     passes_gate = mechanism.apply_count_gate(margins, noisy_margins, margin_deviation)
     # A record adds 1 to one cell.
-    counts, deviation = mechanism.add_noise(
-        "cells", table, l2_sensitivity=1.0, rho_share=1 - _LEVEL_RHO_SHARE
-    )
+    counts, deviation = mechanism.add_noise("cells", table, l2_sensitivity=1.0, rho_share=CELL_RHO_SHARE)
     for axis, is_released in enumerate(np.split(passes_gate, np.cumsum(shape)[:-1])):
         np.moveaxis(counts, axis, 0)[~is_released] = 0
     return {"counts": counts, "noise_deviation": np.array([deviation])}

@@ -49,6 +49,8 @@ SCORES, INFORMATION = range(2)
 _NEWTON_RHO_WEIGHTS = 6, 8
 FINAL_SCORES, PRODUCTS, X_VARIANCES, Y_VARIANCES, FOURTH_MOMENT, VARIANCE_PRODUCT, PROBABILITIES = range(7)
 _PRODUCT_RHO_WEIGHTS = 18, 26, 3, 3, 1, 1, 2
+# Above the share of the query's rho that PRODUCTS has if both responses are discrete.
+MAX_PRODUCT_RHO_SHARE = 0.27
 
 # The gain of the part that needs the most noise. A larger one would bring sums nearer to overflow.
 _MIN_GAIN = 4

@@ -1,0 +1,208 @@
+"""Row-level answers together give no count with less noise than `min_record_count`."""
+
+import itertools
+import shutil
+from contextlib import contextmanager
+
+import numpy as np
+import pytest
+
+from fedcausal.client import Client
+from fedcausal.evidence.verification import verify_bundle
+from fedcausal.privacy.accounting import Budget
+from fedcausal.privacy.ledger import LedgerChain
+from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.encoding import decode_arrays
+from fedcausal.protocol.queries import SUMMARY_QUERIES, compute_query_id
+from fedcausal.protocol.roster import NoisePlan
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.site.answering import CohortAnswerer
+from fedcausal.site.directory import Approval
+from fedcausal.site.enrolment import approve_study, enrol_site
+from fedcausal.site.snapshots import take_snapshot
+from fedcausal.site.table import MemoryTable
+from tests.accuracy.cases import create_random_network
+from tests.accuracy.harness import build_study
+from tests.coordinator.harness import Cluster, wait_until
+from tests.site.fake_coordinator import get_refusal_reason
+from tests.site.harness import SECRET, Site
+from tests.site.test_cohort_identity import add_tables, restart_site, set_addition_ages
+
+# Variables k to r are rare, and s to z are constant.
+PREVALENCES = dict.fromkeys("abcdefgh", 0.4) | dict.fromkeys("klmnopqr", 0.02) | dict.fromkeys("stuvwxyz", 0)
+DICTIONARY = build_dictionary(
+    [*(Variable(name, "binary", ("0", "1")) for name in PREVALENCES), Variable("i", "continuous")]
+)
+
+
+def generate_table(seed=1, row_count=40_000):
+    generator = np.random.default_rng(seed)
+    columns = {
+        name: (generator.random(row_count) < rate).view(np.uint8) for name, rate in PREVALENCES.items()
+    }
+    return MemoryTable(columns | {"i": generator.random(row_count, np.float32)})
+
+
+def list_nested_queries(given, further_names):
+    subsets = (subset for size in range(4) for subset in itertools.combinations(further_names, size))
+    return [RowLevelQuery("a", "b", (*given, *subset)) for subset in subsets]
+
+
+# 93 tables, within one search's allowance of 125. Each holds the same 16 cells.
+NESTED_QUERIES = list_nested_queries("cd", "stuvwxyz")
+
+
+@pytest.fixture
+def site(tmp_path):
+    yield (site := Site(tmp_path / "north"))
+    site.stop()
+
+
+def start_site(site, invitation, table=None, dictionary=DICTIONARY, **plan):
+    enrol_site(site.path, invitation, SECRET)
+    take_snapshot(site.path, table or generate_table(), dictionary)
+    approve_study(site.path, Approval(dictionary.names, Budget(), NoisePlan(**plan)))
+    site.start()
+
+
+def request_permitted_answers(coordinator, queries, **options):
+    outcome = coordinator.request_answers(queries, **options)
+    if get_refusal_reason(outcome):
+        assert outcome.reason == "quota_exhausted" and outcome.query_ids
+        permitted = [query for query in queries if compute_query_id(query) not in outcome.query_ids]
+        outcome = coordinator.request_answers(permitted, **options) if permitted else {}
+    return list(map(decode_arrays, outcome.values()))
+
+
+def compute_average_deviation(answers):
+    return sum(answer["noise_deviation"][0] ** -2 for answer in answers) ** -0.5
+
+
+@contextmanager
+def emulate_release_without_floor():
+    build_entry = LedgerChain.build_entry
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(LedgerChain, "build_entry", lambda *arguments: build_entry(*arguments[:5]))
+        patch.setattr(CohortAnswerer, "cell_query_rho_share", 1.0)
+        patch.setattr("fedcausal.site.release.select_excess_queries", lambda *arguments: [])
+        yield
+
+
+def test_average_of_nested_tables_keeps_the_noise_floor(site, coordinator):
+    start_site(site, coordinator.invitation)
+    answers = []
+    for start, stop in ((0, 5), (5, 50), (50, 93)):
+        answers += request_permitted_answers(coordinator, NESTED_QUERIES[start:stop])
+        site.stop()
+        shutil.rmtree(site.directory.state_directory)
+        site.start()
+    average = np.mean([answer["counts"].reshape(16, -1)[:, 0] for answer in answers], axis=0)
+    exact = np.bincount(np.ravel_multi_index(generate_table().read_block(0, list("abcd")), (2,) * 4))
+    assert exact.sum() == 40_000 and np.sqrt(np.mean((average - exact) ** 2)) > 7
+    assert 10 <= compute_average_deviation(answers) < 11
+    assert len(request_permitted_answers(coordinator, NESTED_QUERIES)) == len(answers) == 14
+
+
+def test_rare_variables_and_regressions_do_not_evade_the_floor(site, coordinator):
+    start_site(site, coordinator.invitation)
+    answers = request_permitted_answers(coordinator, list_nested_queries("cd", "klmnopqr"))
+    # Omitting a rare level omits 2% of a cell, so the estimate is scaled up.
+    deviations = [item["noise_deviation"][0] / 0.98 ** (item["counts"].ndim - 4) for item in answers]
+    assert 10 <= np.sum(np.power(deviations, -2)) ** -0.5 < 11
+    queries = [RowLevelQuery("e", "f", query.given) for query in list_nested_queries("i", "stuvwxyz")[:20]]
+    answers = request_permitted_answers(coordinator, queries)
+    deviations = [
+        item["product_deviations"] * item["record_count"] * item["residual_units"].prod() for item in answers
+    ]
+    assert len(answers) >= 5 and np.sum(np.power(deviations, -2)) ** -0.5 >= 10
+
+
+def test_margins_do_not_determine_the_cells_of_their_table(site, coordinator):
+    """All 247 would give a cell of the largest with a deviation of 35 * (2 / 3) ** 4, which is 6.9."""
+    start_site(site, coordinator.invitation)
+    subsets = (names for size in range(8, 1, -1) for names in itertools.combinations("abcdefgh", size))
+    queries = [RowLevelQuery(*names[:2], names[2:]) for names in subsets]
+    assert 10 < len(request_permitted_answers(coordinator, queries)) < 200
+
+
+def test_refusal_charges_only_the_summaries_that_it_depends_on(site, coordinator):
+    start_site(site, coordinator.invitation)
+    assert coordinator.request_answers(NESTED_QUERIES).query_ids
+    assert [charge.query_id for charge in coordinator.charges] == list(SUMMARY_QUERIES)[:2]
+
+
+def test_exploratory_searches_leave_most_of_the_precision(site, coordinator):
+    start_site(site, coordinator.invitation)
+    assert len(request_permitted_answers(coordinator, NESTED_QUERIES[:40], kind="exploratory")) == 5
+    assert len(request_permitted_answers(coordinator, NESTED_QUERIES[40:])) == 9
+
+
+def test_merge_shares_the_floor_with_the_releases_that_it_replaces(site, coordinator):
+    start_site(site, coordinator.invitation)
+    first_id = coordinator.wait_for_offer().cohorts[0].cohort_id
+    answers = request_permitted_answers(coordinator, NESTED_QUERIES[:8])
+    site.stop()
+    add_tables(site, *(generate_table(seed, 2000) for seed in range(2, 22)))
+    set_addition_ages(site, range(200, 0, -10))
+    merge_id = restart_site(site, coordinator).cohorts[0].cohort_id
+    assert merge_id != first_id
+    answers += request_permitted_answers(coordinator, NESTED_QUERIES, cohort_id=merge_id)
+    assert 10 <= compute_average_deviation(answers) < 11
+
+
+@pytest.mark.parametrize("plan", [{"min_record_count": 20}, {"search_rho": 0.5}])
+def test_other_plans_answer_as_many_tables(site, coordinator, plan):
+    start_site(site, coordinator.invitation, **plan)
+    answers = request_permitted_answers(coordinator, NESTED_QUERIES)
+    assert len(answers) == 14 and compute_average_deviation(answers) >= NoisePlan(**plan).min_record_count
+
+
+def test_answers_of_an_earlier_release_keep_their_bytes_and_count_towards_the_floor(site, coordinator):
+    with emulate_release_without_floor():
+        start_site(site, coordinator.invitation, min_record_count=20)
+        bodies = coordinator.request_answers(NESTED_QUERIES[:2])
+        site.stop()
+    shutil.rmtree(site.directory.state_directory)
+    site.start()
+    # The site knows only the ids of the paid tables, and then their variables.
+    request_permitted_answers(coordinator, NESTED_QUERIES[2:])
+    assert coordinator.request_answers(NESTED_QUERIES[:2]) == bodies
+    assert 20 <= compute_average_deviation(request_permitted_answers(coordinator, NESTED_QUERIES)) < 22
+
+
+@contextmanager
+def open_discrete_study(site, directory):
+    dictionary, tables = build_study(create_random_network("tables", 20, 21), [100_000], 1)
+    with Cluster(directory / "cluster", dictionary) as cluster, Client(cluster.analyst.credential) as client:
+        start_site(site, cluster.invite("north"), tables["site00"], dictionary)
+        wait_until(lambda: client.list_sites()[0].cohorts)
+        yield client, dictionary
+
+
+def test_search_after_an_upgrade_gets_new_tables(site, tmp_path):
+    with open_discrete_study(site, tmp_path) as (client, dictionary):
+        with emulate_release_without_floor():
+            client.run_search(variables=dictionary.names[3:])
+            site.stop()
+        paid_rho = site.start().get_spending().rho
+        assert client.run_search().document.skipped_tests == ()
+        assert site.get_spending().rho > paid_rho > 0.075 + 12 * 0.0005
+
+
+def test_search_skips_only_the_tables_that_a_site_refuses(site, tmp_path, monkeypatch):
+    refused_queries = set()
+
+    def refuse_first_query(*arguments):
+        refused_queries.update(list(arguments[-1])[: not refused_queries])
+        return list(refused_queries & arguments[-1].keys())
+
+    monkeypatch.setattr("fedcausal.site.release.select_excess_queries", refuse_first_query)
+    with open_discrete_study(site, tmp_path) as (client, _):
+        graph = client.run_search()
+        skipped = {
+            frozenset((key.x, key.y, *key.given, *key.restriction)) for key in graph.document.skipped_tests
+        }
+        assert skipped == {frozenset(query.variable_names) for query in refused_queries}
+        assert site.get_spending().rho > 0.075 + 12 * 0.0005
+        client.download_evidence(tmp_path / "evidence.zip", graph.search_id)
+    assert verify_bundle(tmp_path / "evidence.zip").outcome == "consistent"
