@@ -1,4 +1,4 @@
-# Permuted and nested tables average the noise away (partly open)
+# Permuted and nested tables average the noise away
 
 Report: records 3. Found by an independent test that recorded the sites' releases, by a model.
 
@@ -10,14 +10,42 @@ constant at the site gives the same cells under another key. The floor applies t
 
 **Fixed: permutations.** A site answers a table only with its names ascending. The coordinator always asked for that form, so no answer changes, and it costs nothing.
 
-**Open: nested tables.** Three designs were considered, and none was built.
+## Nested tables
 
-| Design | Obstacle |
+Before it charges a table, a site computes what all tables of a frozen cohort, in every pool and merge, would say about one count (`privacy/count_precision.py`). It refuses
+those that take a deviation under `min_record_count`, and names them. The search skips only these.
+
+- **Best linear unbiased estimate.** A table T with |T| cells and deviation s splits into orthogonal interactions, one for each subset U of its variables. It measures each with precision 1 / (s² |T|),
+  and precisions add up to P(U). A cell of the variables V then has the variance Σ Π(k − 1) / (P(U) |V|²), over the subsets U of V and the level counts k of U's variables.
+  A level that the marginal answer gates does not count, so a constant variable has k = 1. P of one variable is bounded too, which covers a gated level obtained by subtraction.
+- **Rare variables.** Omitting a rare level biases a small cell little. So the plain average is bounded too, with a further variable counted as 1 / Σ share² levels.
+  This does not apply to a *dense* V, whose cells are all 6 deviations above `min_record_count` in a paid table.
+- **Regressions** of two discrete variables give their cell with a deviation of about 29, and add their precision.
+- **Exploratory searches** get 40% of the precision.
+
+A refusal depends only on charged answers. Ledger entries list their queries and dense sets, so the bound survives a lost `state/`, and clones share it. Earlier entries have only hashes.
+The coordinator supplies those queries from its stored answers, the site checks the hashes, and any other charge counts against every cell.
+
+A higher `--min-record-count` or `--search-rho` would reach the floor after a few tables, and one site's refusal skips a test for all. Such a site scales the noise of new tables and discrete regressions to the default's ratio to the floor.
+Paid answers keep their bytes.
+
+**Result.** With 163 canonical tables on real processes, the error was 3.4 before, and is 14 (11 tables, expected 10.6).
+
+| Design, on first searches of 54 simulated studies with 10 to 120 variables | Outcome |
 |---|---|
-| Refuse a table with a constant variable | The site would have to charge the marginals first, and a rare variable serves nearly as well |
-| Key the noise by the cells alone | Changes every table, so it needs a new answer version. A rare variable defeats it too |
-| Bound the summed precision of the tables that hold each variable | It covers the attack. But the ledger holds only hashes of queries, so it needs their variables, and the search must plan for the limit: about 10 tables a variable in a small study, and one with `--min-record-count 100` |
+| Bound the rho of the tables that hold a variable: 12 tables at up to 20 variables, 70 at 120 | Searches need up to 20 on `discrete_network` and 81 on `registry` |
+| The same for each pair | They need up to 14 on `discrete_network`, 24 on random tables, and 71 with two causes of everything |
+| The bounds above, without dense sets | 50 studies skip nothing, with a least deviation of 11.9 to 39. Four, with two common causes of 18 or 38 rare conditions, keep 163 of 334 adjacent edges |
+| **With dense sets** | Those four skip 12 of 528 tables, and keep 323 edges. The other 11 are `unresolved` |
 
-The third is the one to try. The budget alone bounds the deviation of any count from below by 1 / sqrt(2 rho), which is 2 at rho 0.125.
+**Cost.** Those skipped tables. A merge shares the floor with what it replaces, so a study whose least deviation is under 14 (11 of the 54, without dense sets) can skip tables after it.
+A stricter site's tables are noisier at the same charge. After an upgrade, a cohort gets no new table if it is already under the floor, or if the coordinator has lost many of its paid answers.
 
-**Tests.** `test_equivalent_spellings_of_a_query_are_refused`, and the expected failure before it, in `tests/site/test_privacy_audit.py`.
+**What remains.**
+
+- The count, the marginals and the moments each keep the floor alone. In 13 of the 54 studies the moments are exactly at it, so including them would refuse every table with that pair.
+  Moments and tables together can thus give a cell of two variables with 0.7 of the floor. More noise on the moments needs a new answer version.
+- A merge and a refresh release the summaries again, and a refresh has a new floor.
+- Knowledge of the other patients, or that two variables are copies, is not covered. Against all knowledge the deviation is 1 / sqrt(2 rho), and 10 would need a lifetime rho of 0.005.
+
+**Tests.** `tests/site/test_noise_floor.py`; `tests/privacy/test_count_precision.py` compares the formula with least squares; `test_equivalent_spellings_of_a_query_are_refused`.

@@ -16,6 +16,7 @@ from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.queries import SUMMARY_QUERIES, compute_query_id
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.protocol.site_messages import verify_ledger_entry
 from fedcausal.site.answering import CohortAnswerer
 from fedcausal.site.directory import Approval
 from fedcausal.site.enrolment import approve_study, enrol_site
@@ -40,6 +41,8 @@ def generate_table(seed=1, row_count=40_000):
     columns = {
         name: (generator.random(row_count) < rate).view(np.uint8) for name, rate in PREVALENCES.items()
     }
+    # The cell with a = b = c = d = 1 has 3 records.
+    columns["d"][np.flatnonzero(np.all([columns[name] for name in "abcd"], axis=0))[3:]] = 0
     return MemoryTable(columns | {"i": generator.random(row_count, np.float32)})
 
 
@@ -125,10 +128,17 @@ def test_margins_do_not_determine_the_cells_of_their_table(site, coordinator):
     assert 10 < len(request_permitted_answers(coordinator, queries)) < 200
 
 
-def test_refusal_charges_only_the_summaries_that_it_depends_on(site, coordinator):
+def test_refusal_depends_only_on_charged_answers(site, coordinator):
     start_site(site, coordinator.invitation)
-    assert coordinator.request_answers(NESTED_QUERIES).query_ids
-    assert [charge.query_id for charge in coordinator.charges] == list(SUMMARY_QUERIES)[:2]
+    refused_ids = coordinator.request_answers(NESTED_QUERIES).query_ids
+    charges = verify_ledger_entry(coordinator.entries[0]).charges
+    assert [charge.query_id for charge in charges] == list(SUMMARY_QUERIES)[:2]
+    assert len(refused_ids) == 79 and not {charge.query_id for charge in coordinator.charges} & {*refused_ids}
+
+
+def test_two_common_causes_of_many_rare_conditions_get_all_tables(site, coordinator):
+    start_site(site, coordinator.invitation)
+    assert len(request_permitted_answers(coordinator, list_nested_queries("", "klmnopqr")[:20])) == 20
 
 
 def test_exploratory_searches_leave_most_of_the_precision(site, coordinator):

@@ -4,7 +4,7 @@ See journal/bug-tables-average-noise.md for the derivation.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -25,6 +25,7 @@ class CountPrecision:
 
     `level_counts` has each variable's released counts, with 0 for a gated level. A variable without any is
     treated as constant. `unknown_precision` is the total of further tables whose variables are unknown.
+    Every cell of each of `dense_sets` is known to hold many records.
     """
 
     def __init__(
@@ -32,6 +33,7 @@ class CountPrecision:
         tables: Sequence[NoisyTable],
         level_counts: Mapping[str, NDArray[np.int64]],
         unknown_precision: float = 0.0,
+        dense_sets: Collection[tuple[str, ...]] = (),
     ) -> None:
         self._unknown_precision = unknown_precision
         # Every subset of a table's variables has an index. Bit i of a position in a row selects variable i.
@@ -46,6 +48,7 @@ class CountPrecision:
         self._subset_matrices = [np.array(group) for group in rows_by_size.values()]
         self._variable_counts = np.array([len(subset) for subset in indices])
         self._cell_counts, self._effective_cell_counts = _count_cells(indices, level_counts)
+        self._may_be_sparse = np.array([subset not in dense_sets for subset in indices])
         # One element for each subset of each table.
         self._subsets = np.array([index for row in rows for index in row], np.int64)
         self._tables = np.repeat(np.arange(len(tables)), [len(row) for row in rows])
@@ -66,6 +69,7 @@ class CountPrecision:
         interactions = sum_supersets(self._total_precisions) + self._unknown_precision / self._cell_counts
         # This estimate omits the rare levels of other variables, which biases a small cell little.
         averages = sum_supersets(self._effective_precisions) * self._effective_cell_counts
+        averages *= self._may_be_sparse
         cells = np.maximum(
             self._compute_unbiased_precisions(interactions), averages + self._unknown_precision
         )

@@ -76,6 +76,7 @@ class LedgerChain:
         charges: Sequence[Charge],
         member_ids: tuple[str, ...] = (),
         row_level_queries: tuple[RowLevelQuery, ...] = (),
+        dense_sets: tuple[tuple[str, ...], ...] = (),
     ) -> SignedLedgerEntry:
         """Return a signed successor of the head for charges to one cohort. The chain is not changed."""
         rhos = (charge.rho for charge in charges)
@@ -91,6 +92,7 @@ class LedgerChain:
             format_version=get_entry_format_version(member_ids),
             member_ids=member_ids,
             row_level_queries=row_level_queries,
+            dense_sets=dense_sets,
         )
         content = encode_message(entry)
         signature = sign_content(self._signing_key, encode_signed_entry(content))
@@ -115,9 +117,9 @@ class LedgerChain:
     def add_entry(self, signed_entry: SignedLedgerEntry, entry: LedgerEntry) -> None:
         self._digests.append(signed_entry.digest)
         self.accountant.add_charges(entry.snapshot_index, entry.kind, entry.charges, entry.member_ids)
-        self.query_history.add_entry(entry)
         # An entry under another key (a lost secret, or a forgery) counts as spent but pays for nothing.
         if signed_entry.public_key == self._public_key:
+            self.query_history.add_entry(entry)
             for charge in entry.charges:
                 self._commitments.setdefault(charge.cohort_id, {})[charge.query_id] = charge.commitment
 

@@ -30,6 +30,8 @@ class QueryHistory:
         self._queries: dict[str, RowLevelQuery | None] = {}
         # The known queries that no entry lists.
         self._unlisted_queries: dict[str, RowLevelQuery] = {}
+        # By the members of the cohort that was asked.
+        self._dense_sets: dict[frozenset[str], set[tuple[str, ...]]] = defaultdict(set)
         self._lock = threading.Lock()
 
     def add_entry(self, entry: LedgerEntry) -> None:
@@ -41,7 +43,9 @@ class QueryHistory:
                     self._charges[charge.cohort_id][query_id] = item
                     self._queries.setdefault(query_id, None)
             for cohort_id in {charge.cohort_id for charge in entry.charges} & self._charges.keys():
-                for frozen_id in entry.member_ids or (cohort_id,):
+                frozen_ids = frozenset(entry.member_ids or (cohort_id,))
+                self._dense_sets[frozen_ids].update(entry.dense_sets)
+                for frozen_id in frozen_ids:
                     self._release_ids[frozen_id].add(cohort_id)
             for query_id, query in listed.items():
                 self._queries[query_id] = query
@@ -64,6 +68,16 @@ class QueryHistory:
 
     def get_charge(self, cohort_id: str, query_id: str) -> RowLevelCharge | None:
         return self._charges.get(cohort_id, {}).get(query_id)
+
+    def list_paid_queries(self, cohort_id: str) -> list[RowLevelQuery]:
+        with self._lock:
+            return [query for key in self._charges.get(cohort_id, ()) if (query := self._queries[key])]
+
+    def collect_dense_sets(self, frozen_ids: Iterable[str]) -> set[tuple[str, ...]]:
+        """Return the sets of variables that are dense in a part of `frozen_ids`, and so in their union."""
+        members = frozenset(frozen_ids)
+        with self._lock:
+            return {names for key, sets in self._dense_sets.items() if key <= members for names in sets}
 
     def group_charges(self, frozen_ids: Iterable[str]) -> list[list[RowLevelCharge]]:
         """Return the charges of each frozen cohort, except where another one has paid all of them too."""

@@ -198,6 +198,8 @@ class LedgerEntry(msgspec.Struct, frozen=True):
     member_ids: Annotated[tuple[_Identifier, ...], Meta(max_length=MAX_COHORT_COUNT)] = ()
     # Those of `charges`, and any that an entry of release 0.4.0 or earlier charged without listing them.
     row_level_queries: Annotated[tuple[RowLevelQuery, ...], Meta(max_length=MAX_ENTRY_CHARGE_COUNT)] = ()
+    # Sets of variables whose cells are all large, according to tables that earlier entries paid for.
+    dense_sets: Annotated[tuple[tuple[str, ...], ...], Meta(max_length=MAX_ENTRY_CHARGE_COUNT)] = ()
 
 
 class SignedLedgerEntry(msgspec.Struct, frozen=True):

@@ -1,6 +1,9 @@
 """Keeps the noise on a count at `min_record_count` or more, however row-level answers are combined."""
 
-from collections.abc import Iterable, Mapping
+import math
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from itertools import combinations
 
 from fedcausal.answers.marginals import decode_marginals
 from fedcausal.privacy.count_precision import CountPrecision, NoisyTable, select_excess_tables
@@ -14,6 +17,34 @@ from fedcausal.site.queries.rowlevel.releases import MAX_PRODUCT_RHO_SHARE
 
 # Of the permitted precision. The rest stays available to official searches.
 _EXPLORATORY_SHARE = 0.4
+# Averaging fewer tables than this does not reach the floor.
+_MIN_AVERAGED_COUNT = 4
+# Each cell of a dense set exceeds `min_record_count` by this many standard deviations of its noise.
+_DENSE_MARGIN = 6
+
+
+def find_dense_sets(
+    paid_tables: Mapping[RowLevelQuery, bytes], queries: Iterable[RowLevelQuery], min_record_count: int
+) -> Iterator[tuple[str, ...]]:
+    """Yield the sets of variables that many queries share and that have no small cell, most shared first."""
+
+    def list_subsets(query: RowLevelQuery) -> list[tuple[str, ...]]:
+        names = query.variable_names
+        return [subset for size in range(2, len(names) + 1) for subset in combinations(names, size)]
+
+    answers = {query: decode_arrays(body) for query, body in paid_tables.items()}
+    descending = sorted(answers, key=lambda query: (-answers[query]["counts"].size, query.variable_names))
+    smallest_tables = {subset: query for query in descending for subset in list_subsets(query)}
+    frequencies = Counter(subset for query in (*descending, *queries) for subset in list_subsets(query))
+    for subset, frequency in frequencies.most_common():
+        if frequency >= _MIN_AVERAGED_COUNT and (table := smallest_tables.get(subset)):
+            counts, deviation = answers[table]["counts"], answers[table]["noise_deviation"][0]
+            axes = tuple(axis for axis, name in enumerate(table.variable_names) if name not in subset)
+            cells = counts.sum(axes)
+            if cells.min() >= min_record_count + _DENSE_MARGIN * deviation * math.sqrt(
+                counts.size / cells.size
+            ):
+                yield subset
 
 
 def select_excess_queries(
@@ -21,13 +52,14 @@ def select_excess_queries(
     marginal_body: bytes,
     history: QueryHistory,
     frozen_ids: Iterable[str],
+    dense_sets: Collection[tuple[str, ...]],
     kind: SearchKind,
     rhos: Mapping[RowLevelQuery, float],
 ) -> list[RowLevelQuery]:
     """Return those of the unpaid cell queries in `rhos` that would take a count's noise under the floor.
 
     `frozen_ids` are the members of the answerer's cohort. The result depends on the records only through
-    `marginal_body`, which must be charged.
+    `marginal_body` and `dense_sets`, which must come from charged answers.
     """
     dictionary, cohort = answerer.dictionary, answerer.cohort
     variables = list(map(dictionary.get_variable, cohort.variable_names))
@@ -53,7 +85,7 @@ def select_excess_queries(
                 unknown_precision += 2 * CELL_RHO_SHARE * charge.rho
         paid_count = len(tables)
         tables += [table for query in accepted for table in describe_query(query, rhos[query])]
-        precision = CountPrecision(tables, level_counts, unknown_precision)
+        precision = CountPrecision(tables, level_counts, unknown_precision, dense_sets)
         excess = set(select_excess_tables(precision, len(tables), paid_count, limit))
         return [query for index, query in enumerate(accepted, paid_count) if index not in excess]
 

@@ -4,6 +4,7 @@ import math
 import threading
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
+from itertools import islice
 
 from fedcausal.privacy.accounting import get_charged_rho, get_gate_delta
 from fedcausal.privacy.keys import SiteKeys
@@ -18,7 +19,12 @@ from fedcausal.protocol.queries import (
     Query,
     compute_query_id,
 )
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_cell_query, is_permuted_table
+from fedcausal.protocol.rowlevel_queries import (
+    RowLevelQuery,
+    is_cell_query,
+    is_permuted_table,
+    is_table_query,
+)
 from fedcausal.protocol.site_messages import (
     Charge,
     ChargedAnswer,
@@ -28,7 +34,7 @@ from fedcausal.protocol.site_messages import (
 )
 from fedcausal.site.answer_store import AnswerStore
 from fedcausal.site.answering import CohortAnswerer, add_prerequisites
-from fedcausal.site.noise_floor import select_excess_queries
+from fedcausal.site.noise_floor import find_dense_sets, select_excess_queries
 from fedcausal.site.offer import OfferedSnapshot, RefusalError
 from fedcausal.site.queries import executor
 from fedcausal.site.replicated_ledger import ReplicatedLedger
@@ -46,6 +52,7 @@ class ComputedBatch:
     batch: WorkBatch
     # For the queries and all their prerequisites, which shape the answers and so are charged too.
     charges: dict[Query, Charge]
+    # Also of the paid tables, if the noise floor needs them.
     bodies: dict[Query, bytes]
 
 
@@ -97,6 +104,9 @@ class Releaser:
         chain = self._ledger.chain
         row_level_queries = [query for query in rhos if isinstance(query, RowLevelQuery)]
         chain.query_history.identify_queries([*batch.paid_queries, *row_level_queries])
+        if any(is_cell_query(answerer.dictionary, query) for query in row_level_queries):
+            row_level_queries += (paid_tables := self._list_paid_tables(answerer))
+            query_ids.update((query, compute_query_id(query)) for query in paid_tables)
         uncapped_queries = frozenset(
             query
             for query in row_level_queries
@@ -113,6 +123,7 @@ class Releaser:
         charges = {
             query: self._build_charge(batch.cohort_id, query_ids[query], rhos[query], body)
             for query, body in bodies.items()
+            if query in rhos
         }
         return ComputedBatch(batch, charges, bodies)
 
@@ -143,22 +154,57 @@ class Releaser:
             for query, charge in unpaid.items()
             if isinstance(query, RowLevelQuery) and is_cell_query(answerer.dictionary, query)
         }
+        dense_sets: tuple[tuple[str, ...], ...] = ()
         if cell_rhos and MarginalQuery() in unpaid:
-            # A refusal for the noise floor depends on the marginal answer, so that is charged first.
+            # The noise floor depends on the marginal answer, so that is charged first.
             queries = [query for query in queries if not isinstance(query, RowLevelQuery)]
         elif cell_rhos:
-            body, frozen_ids = computed.bodies[MarginalQuery()], member_ids or [batch.cohort_id]
-            if excess := select_excess_queries(answerer, body, history, frozen_ids, batch.kind, cell_rhos):
-                raise RefusalError(
-                    "quota_exhausted",
-                    f"combined with other answers, {len(excess)} of the queries would give a count with less "
-                    "noise than min_record_count permits",
-                    tuple(unpaid[query].query_id for query in excess),
-                )
+            frozen_ids = member_ids or (batch.cohort_id,)
+            excess, dense_sets = self._check_noise_floor(computed, answerer, frozen_ids, cell_rhos)
+            queries = [query for query in queries if query not in excess]
         queries = queries[:_MAX_ENTRY_QUERY_COUNT]
         listed = [query for query in queries if isinstance(query, RowLevelQuery)]
         listed += history.list_unlisted_queries()[:_MAX_ENTRY_QUERY_COUNT]
-        self._ledger.try_commit(index, kind, [unpaid[query] for query in queries], member_ids, tuple(listed))
+        charges = [unpaid[query] for query in queries]
+        self._ledger.try_commit(index, kind, charges, member_ids, tuple(listed), dense_sets)
+
+    def _check_noise_floor(
+        self,
+        computed: ComputedBatch,
+        answerer: CohortAnswerer,
+        frozen_ids: tuple[str, ...],
+        rhos: Mapping[RowLevelQuery, float],
+    ) -> tuple[set[RowLevelQuery], tuple[tuple[str, ...], ...]]:
+        """Return the excess among the unpaid cell queries, and the dense sets that the ledger lacks.
+
+        The batch is refused only if all are in excess: once paid, the others may show more dense sets.
+        """
+        history, plan = self._ledger.chain.query_history, answerer.cohort.noise_plan
+        paid_tables = {
+            query: computed.bodies[query]
+            for query in self._list_paid_tables(answerer)
+            if query in computed.bodies
+        }
+        dense_sets = history.collect_dense_sets(frozen_ids)
+        found_sets = find_dense_sets(paid_tables, rhos, plan.min_record_count)
+        new_sets = tuple(
+            islice((names for names in found_sets if names not in dense_sets), _MAX_ENTRY_QUERY_COUNT)
+        )
+        dense_sets.update(new_sets)
+        body, kind = computed.bodies[MarginalQuery()], computed.batch.kind
+        excess = select_excess_queries(answerer, body, history, frozen_ids, dense_sets, kind, rhos)
+        if len(excess) == len(rhos):
+            raise RefusalError(
+                "quota_exhausted",
+                f"combined with paid answers, {len(excess)} of the queries would give a count with less "
+                "noise than min_record_count permits",
+                tuple(map(compute_query_id, excess)),
+            )
+        return set(excess), new_sets
+
+    def _list_paid_tables(self, answerer: CohortAnswerer) -> list[RowLevelQuery]:
+        queries = self._ledger.chain.query_history.list_paid_queries(answerer.cohort.cohort_id)
+        return [query for query in queries if is_table_query(answerer.dictionary, query)]
 
     def _load_or_compute_bodies(
         self, answerer: CohortAnswerer, query_ids: Mapping[Query, str]

@@ -140,6 +140,7 @@ class ReplicatedLedger:
         charges: Sequence[Charge],
         member_ids: tuple[str, ...],
         row_level_queries: tuple[RowLevelQuery, ...] = (),
+        dense_sets: tuple[tuple[str, ...], ...] = (),
     ) -> None:
         """Commit the charges or, if the chain head has moved, catch up. The caller then checks the chain.
 
@@ -147,7 +148,15 @@ class ReplicatedLedger:
         crash between the two commits loses nothing: no answer is released, and the next boot fetches it.
         """
         previous_digest = self.chain.head_digest
-        arguments = previous_digest, snapshot_index, kind, tuple(charges), member_ids, row_level_queries
+        arguments = (
+            previous_digest,
+            snapshot_index,
+            kind,
+            tuple(charges),
+            member_ids,
+            row_level_queries,
+            dense_sets,
+        )
         if self._built_entry is None or self._built_entry[0] != arguments:
             self._built_entry = arguments, self.chain.build_entry(*arguments[1:])
         entry = self._built_entry[1]
