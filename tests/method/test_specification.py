@@ -17,7 +17,12 @@ from tests.method.studies import Study
 from tests.method.test_statistics import DECLARED, sample_mixed
 
 SITE_INDICES = [0, 1, 1, 2, 3, 4]
-PARAMETER_DIGESTS = {2: "6f61d12b235d867d", 3: "3bea8b169cb0d1fd", 4: "f66c73239cb83841"}
+PARAMETER_DIGESTS = {
+    2: "6f61d12b235d867d",
+    3: "3bea8b169cb0d1fd",
+    4: "f66c73239cb83841",
+    5: "f66c73239cb83841",
+}
 
 
 def sample_cohort(rng, row_count, index):

@@ -4,7 +4,7 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import TEST_CODE_VERSION, Roster
 
 # The last release of each earlier test code version.
-_RELEASES = {1: "commit 5bd2c7f", 2: "commit b5d498b", 3: "commit 226c72b"}
+_RELEASES = {1: "commit 5bd2c7f", 2: "commit b5d498b", 3: "commit 226c72b", 4: "commit 13145bf"}
 
 
 def is_recomputable(roster: Roster) -> bool:

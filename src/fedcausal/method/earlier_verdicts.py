@@ -1,4 +1,4 @@
-"""The summaries of stored tests of test code versions 1 to 3, by the rules of those versions.
+"""The summaries of stored tests of test code versions 1 to 4, by the rules of those versions.
 
 A decided test reads the same in every later release. So the rules and constants here belong to the stored
 format, share nothing with `verdicts.py` or `parameters.py`, and never change.
@@ -18,7 +18,7 @@ from fedcausal.protocol.settings import Thresholds
 from fedcausal.protocol.test_keys import list_keys
 from fedcausal.protocol.tester import TestBatch
 
-LAST_EARLIER_VERSION = 3
+LAST_EARLIER_VERSION = 4
 
 
 class _Bounds(NamedTuple):
@@ -51,9 +51,10 @@ def summarize_earlier_tests(
     has_lost_power &= effect + 2 * error > pair_effect
     excused = np.maximum(0.2 * pair_effect * is_pair_dependent, 0.01)
     is_inconclusive = has_lost_power | bounds.is_too_wide | (bounds.shrunk_effect > excused + min_effect)
+    is_discounted = (records["misfit"] == records["effect"]) & (effect > 0) & (version >= 4)
     verdicts: list[VerdictName] = np.select(
-        [~is_testable, lower > min_effect, is_inconclusive],
-        ["untestable", "dependent", "inconclusive"],
+        [~is_testable, is_discounted, lower > min_effect, is_inconclusive],
+        ["untestable", "inconclusive", "dependent", "inconclusive"],
         "independent",
     ).tolist()
 
@@ -66,7 +67,7 @@ def summarize_earlier_tests(
     for row, (key, verdict) in enumerate(zip(list_keys(batch, names), verdicts, strict=True)):
         flags = {
             "borderline": bounds.is_borderline[row],
-            "heterogeneous": verdict == "dependent" and is_heterogeneous[row],
+            "heterogeneous": (verdict == "dependent" and is_heterogeneous[row]) or is_discounted[row],
             "site_specific": verdict == "independent" and is_site_specific[row],
         }
         summaries.append(
@@ -104,7 +105,7 @@ def _bound_version_1(records: Records, critical_z: float, thresholds: Thresholds
 
 
 def _bound_version_2(records: Records, critical_z: float, thresholds: Thresholds) -> _Bounds:
-    """Version 3 has the same rules."""
+    """Versions 3 and 4 have the same bounds."""
     effect, z_score, error = (records[n].astype(float) for n in ("effect", "z_score", "standard_error"))
     unit = np.where(z_score > 3, effect / np.maximum(z_score, 3), error)
     upper = effect + critical_z * error + records["misfit"]
