@@ -30,6 +30,8 @@ DictionaryOption = Annotated[
 ]
 _DATA_HELP = "A Parquet, CSV, SAS or Stata file, or a directory of parts."
 _LEDGER_TIMEOUT = 10.0
+# For a command that has taken effect, and needs the ledger only for its output.
+_OUTPUT_LEDGER_TIMEOUT = 2.0
 
 
 @site_app.command("enrol")
@@ -129,6 +131,13 @@ def freeze_data(
             help="Delete all earlier records, even for under half as many, or for the same export.",
         ),
     ] = False,
+    allows_absent_variables: Annotated[
+        bool,
+        typer.Option(
+            "--allow-absent-variables",
+            help="You vouch that no ignored column holds a variable that the snapshot has and DATA lacks.",
+        ),
+    ] = False,
 ) -> None:
     """Freeze the records that searches read. Without --add, they replace the previous snapshot.
 
@@ -159,6 +168,8 @@ def freeze_data(
             "the privacy guarantee needs one row for each patient. Name the column that identifies patients "
             'in the mapping file, as in patient_id = "mrn", or pass --one-row-per-patient if there is none'
         )
+    if not allows_absent_variables:
+        snapshots.check_renamed_columns(directory, source)
     if add:
         if not snapshots.add_cohort(
             site_directory, source, mapping_path=mapping, is_known_disjoint=assume_disjoint, is_trial=False
@@ -203,7 +214,7 @@ def approve_study(
 
     directory = SiteDirectory(site_directory)
     config = directory.read_config()
-    is_spending_known = config.approval is None or _fetch_ledger(directory)
+    is_spending_known = config.approval is None or _fetch_ledger(directory, _LEDGER_TIMEOUT)
     while True:
         current = config.approval or enrolment.get_default_approval(site_directory)
         approval = _override_fields(
@@ -284,12 +295,12 @@ def withdraw_site(site_directory: SiteArgument) -> None:
     )
 
 
-def _fetch_ledger(directory: "SiteDirectory") -> bool:
+def _fetch_ledger(directory: "SiteDirectory", timeout: float) -> bool:
     """Return whether the local ledger is complete. A steward can restrict an approval without it."""
     from fedcausal.site.replicated_ledger import fetch_lost_ledger
 
     try:
-        fetch_lost_ledger(directory, _LEDGER_TIMEOUT)
+        fetch_lost_ledger(directory, timeout)
     except FedcausalError as error:
         print_warning(f"more rho may be spent than is shown, because the ledger is incomplete: {error}")
         return False
@@ -329,6 +340,7 @@ def _print_snapshot(directory: "SiteDirectory") -> None:
 
     snapshot, config = directory.read_newest_snapshot(), directory.read_config()
     table, approval = directory.open_cohort(snapshot.get_newest_entry()), config.approval
+    is_spending_known = approval is None or _fetch_ledger(directory, _OUTPUT_LEDGER_TIMEOUT)
     if config.waiting_snapshot and approval:
         print_line(f"Frozen, but NOT IN SERVICE: {table.row_count:,} records.")
         return site_output.warn_about_waiting_refresh(build_outlook(directory.path, approval, snapshot))
@@ -349,7 +361,9 @@ def _print_snapshot(directory: "SiteDirectory") -> None:
         site_output.print_names(
             "Not approved", sorted(set(table.variable_names) - set(approval.variable_names))
         )
-        site_output.print_outlook(build_outlook(directory.path, approval))
+        outlook = build_outlook(directory.path, approval)
+        if is_spending_known or not outlook.is_affordable:
+            site_output.print_outlook(outlook)
         if changed_names := config.list_changed_variables(snapshot):
             print_warning(
                 f"the dictionary has changed the definition of {', '.join(changed_names)}. The site releases "

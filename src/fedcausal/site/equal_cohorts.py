@@ -8,17 +8,25 @@ from pathlib import Path
 import numpy as np
 
 from fedcausal.protocol.errors import FedcausalError, InputError
-from fedcausal.site.data.blocks import DEFAULT_THREAD_COUNT, map_blocks
+from fedcausal.site.data.blocks import DEFAULT_THREAD_COUNT, map_blocks, sample_rows
 from fedcausal.site.data.cohort import compute_projection_digest
-from fedcausal.site.data.digest import hash_rows
-from fedcausal.site.data.identifiers import Hashes, read_identifier_hashes
+from fedcausal.site.data.digest import compute_content_digest, hash_rows
+from fedcausal.site.data.identifiers import (
+    Hashes,
+    count_shared_identifiers,
+    hash_earlier_spellings,
+    read_identifier_hashes,
+)
+from fedcausal.site.data.source import Source
 from fedcausal.site.directory import CohortEntry, SiteDirectory
-from fedcausal.site.table import CohortTable, Column
+from fedcausal.site.table import CohortTable, Column, ProjectedTable
 
 IDENTIFIERS_FILE_NAME = "identifiers.bin"
 # An equal cohort that is larger, or less probable, is a copy.
 _MAX_CHANCE_ROW_COUNT = 100
 _MIN_CHANCE_PROBABILITY = 1e-6
+# Columns with fewer distinct values, such as rare diagnoses, can have equal counts in two samples.
+_MIN_DISTINCT_VALUE_COUNT = 10
 
 
 def read_hashes(directory: SiteDirectory, cohort: CohortEntry) -> Hashes:
@@ -34,6 +42,20 @@ def can_compare_identifiers(entry: CohortEntry, other: CohortEntry) -> bool:
     )
 
 
+def compute_comparable_hashes(
+    directory: SiteDirectory, table: CohortTable, entry: CohortEntry, others: Sequence[CohortEntry]
+) -> Hashes:
+    """Return every hash under which one of `others` can hold a patient of `entry`, frozen from `table`."""
+    hashes = read_hashes(directory, entry)
+    if not isinstance(table, Source):
+        return hashes
+    # Only a cohort of format 1 has identifiers and no `export_path`.
+    has_format_1 = any(other.export_path is None for other in others)
+    return np.union1d(
+        hashes, hash_earlier_spellings(table, directory.read_keys().identifier_key, has_format_1)
+    )
+
+
 def list_compared_names(
     directory: SiteDirectory, records: CohortTable, other: CohortEntry
 ) -> tuple[str, ...]:
@@ -45,7 +67,7 @@ def list_compared_names(
 
 
 def find_repeated_cohort(
-    directory: SiteDirectory, entry: CohortEntry, cohorts: Sequence[CohortEntry]
+    directory: SiteDirectory, table: CohortTable, entry: CohortEntry, cohorts: Sequence[CohortEntry]
 ) -> CohortEntry | None:
     """Return the one of `cohorts` that has the patients of the newly frozen `entry`, or None if they are new.
 
@@ -54,12 +76,17 @@ def find_repeated_cohort(
     records, path = directory.open_cohort(entry), directory.get_cohort_path(entry)
     names = {other: list_compared_names(directory, records, other) for other in cohorts}
     digests = {item: compute_projection_digest(path, records, item) for item in set(names.values())}
-    equal = [other for other in cohorts if other.content_digest == digests[names[other]]]
+    equal = [
+        other
+        for other in cohorts
+        if _compute_compared_digest(directory, other, names[other], records.row_count)
+        == digests[names[other]]
+    ]
     lost = [other for other in equal if other.is_lost]
     unidentified = [other for other in equal if not (other.is_lost or can_compare_identifiers(entry, other))]
     for other in equal:
-        if other not in (*lost, *unidentified) and np.array_equal(
-            read_hashes(directory, entry), read_hashes(directory, other)
+        if other not in (*lost, *unidentified) and records.row_count == count_shared_identifiers(
+            compute_comparable_hashes(directory, table, entry, [other]), read_hashes(directory, other)
         ):
             return other
     same_file = [other for other in (*lost, *unidentified) if other.export_path in (None, entry.export_path)]
@@ -83,6 +110,50 @@ def find_repeated_cohort(
             "patient_id they may be the same patients or others. If they are others, rename the file"
         )
     return same_file[-1] if same_file else None
+
+
+def check_altered_repeat(records: CohortTable, earlier_records: Sequence[CohortTable]) -> None:
+    """Raise InputError if `records` equal an earlier cohort in most variables that vary.
+
+    A corrected export, another mapping file or another release can change a column in every record.
+    """
+    candidates = [other for other in earlier_records if other.row_count == records.row_count]
+    if not candidates or records.row_count < _MIN_DISTINCT_VALUE_COUNT:
+        return
+    columns = zip(records.variable_names, sample_rows(records, records.variable_names), strict=True)
+    value_counts = {name: count for name, column in columns if (count := len(np.unique(column))) > 1}
+    hashes = _hash_columns(records)
+    for other in candidates:
+        names = value_counts.keys() & other.variable_names
+        equal = tuple(sorted(names.intersection(dict(hashes.items() & _hash_columns(other).items()))))
+        if (
+            len(equal) < len(names) < 2 * len(equal)
+            and max(value_counts[name] for name in equal) >= _MIN_DISTINCT_VALUE_COUNT
+            and len({compute_content_digest(ProjectedTable(table, equal)) for table in (records, other)}) == 1
+        ):
+            raise InputError(
+                f"the snapshot already holds these {records.row_count:,} records, which differ only in "
+                f"{', '.join(sorted(names.difference(equal)))}; export only new patients, or take a new "
+                "snapshot of all patients with --replace to correct their values"
+            )
+
+
+def _hash_columns(table: CohortTable) -> dict[str, int]:
+    """Return, for each variable, a hash of its values that ignores their order."""
+    totals = np.zeros(len(table.variable_names), np.uint64)
+    for sums in map_blocks(lambda columns: [hash_rows([item])[0].sum() for item in columns], table, 1):
+        totals += np.array(sums, np.uint64)
+    return dict(zip(table.variable_names, totals.tolist(), strict=True))
+
+
+def _compute_compared_digest(
+    directory: SiteDirectory, cohort: CohortEntry, names: Sequence[str], row_count: int
+) -> str:
+    """Return the digest of `names`, or of all columns if `cohort` is lost or has another `row_count`."""
+    with suppress(FedcausalError):
+        if (table := directory.open_cohort(cohort)).row_count == row_count:
+            return compute_projection_digest(directory.get_cohort_path(cohort), table, names)
+    return cohort.content_digest
 
 
 def _was_rewritten(cohort: CohortEntry) -> bool:

@@ -8,20 +8,20 @@ from collections.abc import Collection, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
-import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.protocol.site_messages import MAX_COHORT_COUNT
+from fedcausal.protocol.text_values import fold_column_name
 from fedcausal.site.coordinator_link import CoordinatorLink
 from fedcausal.site.data.cohort import FrozenTable, compute_projection_digest, freeze_cohort, open_cohort
 from fedcausal.site.data.errors import CorruptCohortError
 from fedcausal.site.data.identifiers import (
+    PATIENT_IDENTIFIER_NAME,
     Hashes,
     check_undeclared_identifiers,
     count_shared_identifiers,
-    hash_earlier_spellings,
     hash_identifiers,
     write_identifier_hashes,
 )
@@ -33,12 +33,15 @@ from fedcausal.site.directory import Approval, CohortEntry, SiteConfig, SiteDire
 from fedcausal.site.equal_cohorts import (
     IDENTIFIERS_FILE_NAME,
     can_compare_identifiers,
+    check_altered_repeat,
+    compute_comparable_hashes,
     find_repeated_cohort,
     list_compared_names,
     read_hashes,
 )
 from fedcausal.site.replicated_ledger import fetch_lost_ledger
 from fedcausal.site.reports import build_outlook
+from fedcausal.site.snapshot_copies import read_snapshot_copies, restore_additions, write_snapshot_copy
 from fedcausal.site.table import CohortTable, ProjectedTable
 
 _STUDY_TIMEOUT = 30.0
@@ -124,8 +127,8 @@ def add_cohort(
         entry = _freeze_entry(directory, table, mapping_path, next(iter(earlier_records), None))
         cohorts = _mark_lost_additions(directory, snapshot.cohorts)
         # Adding the same records again changes nothing, so a nightly job can be repeated.
-        if repeated := find_repeated_cohort(directory, entry, cohorts):
-            if repeated.has_identifiers and not entry.has_identifiers and not repeated.is_lost:
+        if repeated := find_repeated_cohort(directory, table, entry, cohorts):
+            if not repeated.is_lost and _lacks_columns(directory, entry, repeated):
                 return False
             _check_shared_identifiers(
                 directory, table, entry, [item for item in cohorts if item is not repeated]
@@ -133,7 +136,9 @@ def add_cohort(
             # Another approved column would change the cohort's id, and so cost a refresh.
             records, approval = directory.open_cohort(entry), directory.read_config().approval
             new_names = set(records.variable_names) - set(list_compared_names(directory, records, repeated))
-            omitted_names = new_names.intersection(approval.variable_names if approval else ())
+            # With a ledger and no approval, site.json was lost, and any of them may have been approved.
+            assumed_names = new_names if directory.ledger_path.exists() else ()
+            omitted_names = new_names.intersection(approval.variable_names if approval else assumed_names)
             renewed = replace(
                 _omit_columns(directory, entry, omitted_names),
                 frozen_at=min(entry.frozen_at, repeated.frozen_at),
@@ -149,6 +154,7 @@ def add_cohort(
             _check_disjoint(directory, table, entry, cohorts, is_known_disjoint)
             if not is_trial:
                 check_one_row_per_patient(table, directory.open_cohort(entry), earlier_records)
+                check_altered_repeat(directory.open_cohort(entry), earlier_records)
             cohorts = (*cohorts, entry)
         with directory.hold_lock("config"):
             snapshots = {field: replace(snapshot, cohorts=cohorts)}
@@ -194,9 +200,45 @@ def check_one_row_per_patient(
     """Refuse evident repeats that no declared identifier shows. `records` is the frozen copy of `table`."""
     if isinstance(table, Source):
         check_undeclared_identifiers(table)
-    check_repeated_records(records, earlier_records)
+    # Each comparison uses the columns that all its cohorts have, so one narrow cohort must not be in all.
+    names = frozenset(records.variable_names)
+    for shared_names in dict.fromkeys(
+        names.intersection(item.variable_names) for item in (*earlier_records, records)
+    ):
+        holders = [item for item in earlier_records if shared_names.issubset(item.variable_names)]
+        check_repeated_records(records, holders)
     if isinstance(table, Source) and not table.has_identifiers:
         check_patient_count(records)
+
+
+def check_renamed_columns(directory: SiteDirectory, source: Source) -> None:
+    """Raise InputError if `source` ignores a column and lacks an approved variable of the earlier exports."""
+    config = directory.read_config()
+    snapshot = config.waiting_snapshot or config.snapshot
+    if snapshot is None:
+        return
+    tables = _open_intact_cohorts(directory, [snapshot.cohorts[0], snapshot.get_newest_entry()])
+    absent_names = set(source.dictionary.names).difference(source.variable_names)
+    absent_names.intersection_update(*(table.variable_names for table in tables))
+    if config.approval:
+        absent_names.intersection_update(config.approval.variable_names)
+    ignored_columns = [
+        name
+        for name in source.ignored_columns
+        if not PATIENT_IDENTIFIER_NAME.fullmatch(fold_column_name(name))
+    ]
+    if tables and absent_names and ignored_columns:
+        raise InputError(
+            f"{source.path} has no column for {', '.join(sorted(absent_names))}, which the snapshot has, and "
+            f"these columns would be ignored: {', '.join(map(repr, ignored_columns))}. If one was renamed, "
+            "set its `column` in the mapping file; otherwise pass --allow-absent-variables"
+        )
+
+
+def _lacks_columns(directory: SiteDirectory, entry: CohortEntry, other: CohortEntry) -> bool:
+    """Return whether `other` has the identifiers or a variable that `entry` does not."""
+    names, other_names = (set(directory.open_cohort(item).variable_names) for item in (entry, other))
+    return (other.has_identifiers and not entry.has_identifiers) or not other_names <= names
 
 
 def _require_ledger(directory: SiteDirectory) -> None:
@@ -278,7 +320,8 @@ def _keep_additions(
     So a new dictionary, a new column or a recovery of cohorts/ removes no record and causes no charge.
     """
     (entry,) = snapshot.cohorts
-    for earlier in filter(None, (config.snapshot, config.waiting_snapshot)):
+    copies = () if _has_first_cohort(directory, config) else read_snapshot_copies(directory)
+    for earlier in filter(None, (*copies, config.snapshot, config.waiting_snapshot)):
         first, *additions = _mark_lost_additions(directory, earlier.cohorts)
         if not additions or not _has_same_records(directory, config.approval, entry, first):
             continue
@@ -344,10 +387,7 @@ def _check_shared_identifiers(
 ) -> None:
     comparable = [other for other in others if can_compare_identifiers(entry, other) and not other.is_lost]
     if comparable:
-        hashes = read_hashes(directory, entry)
-        # Only a cohort of format 1 has identifiers and no `export_path`.
-        if isinstance(table, Source) and any(other.export_path is None for other in comparable):
-            hashes = np.union1d(hashes, hash_earlier_spellings(table, directory.read_keys().identifier_key))
+        hashes = compute_comparable_hashes(directory, table, entry, comparable)
         counts = (count_shared_identifiers(hashes, read_hashes(directory, other)) for other in comparable)
         if shared_count := sum(counts):
             raise InputError(
@@ -391,12 +431,23 @@ def _change_cohorts(directory: SiteDirectory) -> Iterator[None]:
     with directory.hold_lock("snapshot", should_wait=False):
         directory.cohorts_directory.mkdir(mode=0o700, exist_ok=True)
         directory.delete_check_directories()
+        restore_additions(directory)
+        earlier_names = {path.name for path in directory.cohorts_directory.glob("[!.]*")}
         try:
             yield
         finally:
             config = directory.read_config()
-            snapshots = filter(None, (config.snapshot, config.waiting_snapshot))
-            listed_names = {cohort.directory_name for snapshot in snapshots for cohort in snapshot.cohorts}
+            kept_names = set[str]()
+            for snapshot in filter(None, (config.snapshot, config.waiting_snapshot)):
+                write_snapshot_copy(directory, snapshot)
+                kept_names.update(cohort.directory_name for cohort in snapshot.cohorts)
+            # The command has failed, and site.json may be new or outdated, so nothing has replaced these.
+            if not _has_first_cohort(directory, config):
+                kept_names |= earlier_names
             for path in directory.cohorts_directory.iterdir():
-                if path.name not in listed_names and _COHORT_DIRECTORY_NAME.fullmatch(path.name):
+                if path.name not in kept_names and _COHORT_DIRECTORY_NAME.fullmatch(path.name):
                     shutil.rmtree(path)
+
+
+def _has_first_cohort(directory: SiteDirectory, config: SiteConfig) -> bool:
+    return config.snapshot is not None and directory.get_cohort_path(config.snapshot.cohorts[0]).exists()

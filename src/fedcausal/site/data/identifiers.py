@@ -40,6 +40,8 @@ PATIENT_IDENTIFIER_NAME = re.compile(
 _HEADER = struct.Struct("<QQ")
 _SEARCH_BATCH_SIZE = 1 << 20
 _SCIENTIFIC_NOTATION = re.compile(r"[1-9](\.[0-9]+)?e\+[0-9]{1,2}")
+# "12,000" does not match, because its comma may separate thousands.
+_DECIMAL_COMMA = r"^([0-9]+),(00?|0{4,}|[0-9]+e\+[0-9]+)$"
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0e-\x1f]")
 
 
@@ -49,15 +51,19 @@ def hash_identifiers(source: Source, key: bytes) -> Hashes:
     return _hash_distinct_values(source, columns, key, is_declared=True)
 
 
-def hash_earlier_spellings(source: Source, key: bytes) -> Hashes:
-    """Return the sorted hashes that releases up to 0.3.0 gave these identifiers. Their cohorts hold those.
+def hash_earlier_spellings(source: Source, key: bytes, includes_format_1: bool) -> Hashes:
+    """Return the sorted hashes that earlier releases gave these identifiers. Their cohorts hold those.
 
-    They did not expand exponents, and 0.1.0 read all bytes as text.
+    Releases up to 0.4.0 kept a decimal comma, those up to 0.3.0 an exponent, and 0.1.0 read bytes as text.
     """
-    normalizers = (
+    normalizers: list[Callable[[pa.Array], pa.Array]] = [
         lambda values: _fold_texts(_convert_to_text(values)),
-        lambda values: _fold_texts(pa.array(map(format_value, list_values(values)), pa.string())),
-    )
+        lambda values: pc.replace_substring_regex(_normalize_identifiers(values), r"^([0-9]+)$", r"\1,0"),
+    ]
+    if includes_format_1:
+        normalizers.append(
+            lambda values: _fold_texts(pa.array(map(format_value, list_values(values)), pa.string()))
+        )
     batches = (
         batch
         for part in source.parts
@@ -141,6 +147,8 @@ def _iterate_hashes(
 def _normalize_identifiers(values: pa.Array) -> pa.Array:
     """Return the same text for an identifier however an export spells or stores it; null becomes ""."""
     texts = _fold_texts(_convert_to_text(values))
+    if pc.any(pc.match_substring(texts, ",")).as_py():
+        texts = _fold_texts(pc.replace_substring_regex(texts, _DECIMAL_COMMA, r"\1.\2"))
     # R writes 100000 as 1e+05.
     if pc.any(pc.match_substring(texts, "e+")).as_py():
         return pa.array(map(_expand_exponent, texts.to_pylist()), pa.string())

@@ -1,0 +1,159 @@
+"""The steward's commands neither add a patient twice, nor drop a column or a paid cohort silently."""
+
+import shutil
+
+import pandas as pd
+import pytest
+
+from fedcausal.protocol.errors import InputError
+from fedcausal.site.data import identifiers
+from fedcausal.site.enrolment import enrol_site
+from fedcausal.site.snapshots import take_snapshot
+from tests.site import test_steward_commands
+from tests.site.harness import generate_table
+from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
+from tests.site.test_kept_additions import EXTENDED_DICTIONARY, generate_extended_table
+from tests.site.test_steward_commands import run_command, write_export
+
+site = test_steward_commands.site
+approved_site = test_steward_commands.approved_site
+
+
+@pytest.fixture
+def unidentified_site(site, tmp_path):
+    export = write_export(tmp_path / "export.csv", has_identifiers=False)
+    run_command("snapshot", site.path, export, "--one-row-per-patient")
+    run_command("approve", site.path, "--yes")
+    return site
+
+
+def add_export(site, path, *options):
+    return run_command("snapshot", site.path, path, "--add", "--assume-disjoint", *options).output
+
+
+def edit_export(path, edit_frame):
+    edit_frame(pd.read_csv(path, dtype=str)).to_csv(path, index=False)
+    return path
+
+
+@pytest.mark.parametrize(
+    ("row_count", "dropped_names"), [(15, ["crp"]), (1000, ["age", "crp"])], ids=["small", "discrete"]
+)
+def test_repeated_addition_with_fewer_columns_changes_nothing(
+    unidentified_site, tmp_path, row_count, dropped_names
+):
+    export = write_export(tmp_path / "night.csv", 10_000, row_count, has_identifiers=False)
+    add_export(unidentified_site, export)
+    expected = unidentified_site.directory.read_snapshot()
+    edit_export(export, lambda frame: frame.drop(columns=dropped_names))
+    assert "not added twice" in add_export(unidentified_site, export)
+    assert unidentified_site.directory.read_snapshot() == expected
+
+
+def test_repeated_addition_with_another_reading_of_one_column_is_refused(unidentified_site, tmp_path):
+    export = write_export(tmp_path / "night.csv", 10_000, 1000, has_identifiers=False)
+    add_export(unidentified_site, export)
+    edit_export(export, lambda frame: frame.assign(age=frame.age.astype(float) * 1.01))
+    with pytest.raises(InputError, match="differ only in age"):
+        add_export(unidentified_site, export)
+    add_export(unidentified_site, write_export(export, 20_000, 1000, has_identifiers=False))
+    assert len(unidentified_site.directory.read_snapshot().cohorts) == 3
+
+
+def test_batches_with_the_same_design_columns_are_added(unidentified_site, tmp_path):
+    design = {"age": [30 + index // 2 for index in range(80)], "female": [0, 1] * 40}
+    for first_id in range(10_000, 11_000, 100):
+        add_export(unidentified_site, write_export(tmp_path / "night.csv", first_id, 80, False, **design))
+    assert len(unidentified_site.directory.read_snapshot().cohorts) == 11
+
+
+def test_addition_with_one_column_does_not_disable_the_check_for_copies(unidentified_site, tmp_path):
+    export = write_export(tmp_path / "night.csv", 10_000, 100, has_identifiers=False)
+    add_export(unidentified_site, edit_export(export, lambda frame: frame[["female"]]))
+    with pytest.raises(InputError, match="equal one of the snapshot"):
+        add_export(unidentified_site, edit_export(tmp_path / "export.csv", lambda frame: frame[:500]))
+
+
+@pytest.mark.parametrize("spelling", ["1234,0", "01234,00", "1,234E+03"])
+def test_known_identifier_with_a_decimal_comma_is_refused(approved_site, tmp_path, spelling):
+    with pytest.raises(InputError, match="1 of the cohort's patients are already in the snapshot"):
+        add_export(approved_site, write_export(tmp_path / "night.csv", 10_000, 2, mrn=[spelling, "1234,5"]))
+
+
+def test_identifiers_that_were_hashed_with_their_decimal_comma_stay_known(approved_site, tmp_path):
+    spellings = [f"{number},0" for number in range(10_000, 10_200)]
+    export = write_export(tmp_path / "night.csv", 10_000, 200, mrn=spellings)
+    with pytest.MonkeyPatch.context() as patch:
+        # Release 0.4.0 hashed these spellings unchanged.
+        patch.setattr(identifiers, "_normalize_identifiers", identifiers._convert_to_text)
+        add_export(approved_site, export)
+    for spelling in ("10000,0", "10000"):
+        with pytest.raises(InputError, match="already in the snapshot"):
+            add_export(approved_site, write_export(tmp_path / "known.csv", 20_000, 1, mrn=[spelling]))
+    assert "not added twice" in add_export(approved_site, export)
+
+
+@pytest.mark.parametrize("options", [("--add",), ()], ids=["addition", "refresh"])
+def test_renamed_column_is_refused(approved_site, tmp_path, options):
+    def freeze_export(first_id, *more_options):
+        export = write_export(tmp_path / "night.csv", first_id)
+        edit_export(export, lambda frame: frame.rename(columns={"crp": "lab_17"}))
+        run_command("snapshot", approved_site.path, export, *options, *more_options)
+        return approved_site.directory.read_snapshot()
+
+    expected = approved_site.directory.read_snapshot()
+    with pytest.raises(InputError, match=r"no column for crp.*lab_17"):
+        freeze_export(10_000)
+    assert approved_site.directory.read_snapshot() == expected
+    assert expected != freeze_export(10_000, "--allow-absent-variables") != freeze_export(20_000)
+
+
+def test_failed_snapshot_after_a_loss_of_the_configuration_deletes_no_cohort(approved_site, tmp_path):
+    directory = approved_site.directory
+    expected = set(directory.cohorts_directory.iterdir())
+    directory.config_path.unlink()
+    run_command("enrol", approved_site.path, tmp_path / "invitation.json")
+    with pytest.raises(InputError, match="identify the same patient"):
+        run_command("snapshot", approved_site.path, write_export(tmp_path / "bad.csv", mrn=[1] * 6000))
+    assert set(directory.cohorts_directory.iterdir()) == expected
+
+
+def test_additions_keep_their_ids_and_times_after_a_loss_of_the_configuration(network, coordinator):
+    site = network.create_site()
+    add_tables(site, generate_table(1, 3000))
+    set_addition_ages(site, [15])
+    take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY, may_shrink=False)
+    site.approve(variable_names=EXTENDED_DICTIONARY.names)
+    expected, frozen_at = (
+        pay_for_offer(site, coordinator),
+        site.directory.read_snapshot().cohorts[1].frozen_at,
+    )
+    site.directory.config_path.unlink()
+    enrol_site(site.path, coordinator.invitation)
+    take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY, may_shrink=False)
+    add_tables(site, generate_extended_table(1, 3000))
+    site.approve(variable_names=EXTENDED_DICTIONARY.names)
+    offer = restart_site(site, coordinator)
+    assert (offer.cohorts, offer.quotas) == (expected.cohorts, expected.quotas)
+    assert site.directory.read_snapshot().cohorts[1].frozen_at == frozen_at
+
+
+def test_addition_under_an_old_configuration_deletes_no_paid_cohort(network, coordinator):
+    site = network.create_site()
+    old_content = site.directory.read_config_content()
+    add_tables(site, generate_table(1, 5000))
+    expected = pay_for_offer(site, coordinator)
+    spent_rho = coordinator.spent_rho
+    site.directory.config_path.write_bytes(old_content)
+    add_tables(site, generate_table(2, 5000))
+    assert pay_for_offer(site, coordinator).cohorts[:2] == expected.cohorts
+    assert coordinator.spent_rho == spent_rho
+
+
+def test_snapshot_understates_no_spending_after_a_loss_of_the_ledger(approved_site, coordinator, tmp_path):
+    pay_for_offer(approved_site, coordinator)
+    shutil.rmtree(approved_site.directory.state_directory)
+    shutil.rmtree(approved_site.directory.cohorts_directory)
+    assert "Spent: rho 0.075;" in run_command("snapshot", approved_site.path, tmp_path / "export.csv").output
+    shutil.rmtree(approved_site.directory.state_directory)
+    assert "Spent: rho 0.075;" in add_export(approved_site, write_export(tmp_path / "night.csv", 10_000))
