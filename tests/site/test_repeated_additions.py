@@ -1,6 +1,7 @@
 """The steward's commands neither add a patient twice, nor drop a column or a paid cohort silently."""
 
 import shutil
+import time
 
 import pandas as pd
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.data import identifiers
 from fedcausal.site.enrolment import enrol_site
+from fedcausal.site.replicated_ledger import ReplicatedLedger
 from fedcausal.site.snapshots import take_snapshot
 from tests.site import test_steward_commands
 from tests.site.harness import generate_table
@@ -157,3 +159,16 @@ def test_snapshot_understates_no_spending_after_a_loss_of_the_ledger(approved_si
     assert "Spent: rho 0.075;" in run_command("snapshot", approved_site.path, tmp_path / "export.csv").output
     shutil.rmtree(approved_site.directory.state_directory)
     assert "Spent: rho 0.075;" in add_export(approved_site, write_export(tmp_path / "night.csv", 10_000))
+
+
+def test_service_starts_while_a_command_fetches_the_ledger(approved_site, coordinator, tmp_path, monkeypatch):
+    def start_service_and_catch_up(ledger):
+        monkeypatch.undo()
+        approved_site.start()
+        time.sleep(0.3)
+        ledger.catch_up()
+
+    monkeypatch.setattr(ReplicatedLedger, "catch_up", start_service_and_catch_up)
+    add_export(approved_site, write_export(tmp_path / "night.csv", 10_000))
+    assert approved_site.error is None
+    assert len(coordinator.wait_for_offer().cohorts) == 2

@@ -300,7 +300,8 @@ def _fetch_ledger(directory: "SiteDirectory", timeout: float) -> bool:
     from fedcausal.site.replicated_ledger import fetch_lost_ledger
 
     try:
-        fetch_lost_ledger(directory, timeout)
+        with directory.hold_lock("ledger"):
+            fetch_lost_ledger(directory, timeout)
     except FedcausalError as error:
         print_warning(f"more rho may be spent than is shown, because the ledger is incomplete: {error}")
         return False

@@ -37,7 +37,10 @@ def serve_site(site_directory: Path, stop_event: threading.Event, thread_count: 
     """Answer queries until `stop_event` is set. Nothing is offered before the ledger has caught up."""
     directory = SiteDirectory(site_directory)
     config, keys = directory.read_config(), directory.read_keys()
-    with directory.hold_lock("serve", should_wait=False), ExitStack() as stack:
+    with ExitStack() as stack:
+        # A steward's command that fetches a lost ledger holds both locks, and is no second service.
+        with directory.hold_lock("ledger"):
+            stack.enter_context(directory.hold_lock("serve", should_wait=False))
         directory.state_directory.mkdir(mode=0o700, exist_ok=True)
         directory.delete_check_directories()
         link = stack.enter_context(closing(CoordinatorLink(directory.credential_path, _RETRY_TIMEOUT)))

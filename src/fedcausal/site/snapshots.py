@@ -243,7 +243,8 @@ def _lacks_columns(directory: SiteDirectory, entry: CohortEntry, other: CohortEn
 
 def _require_ledger(directory: SiteDirectory) -> None:
     try:
-        fetch_lost_ledger(directory, _STUDY_TIMEOUT)
+        with directory.hold_lock("ledger"):
+            fetch_lost_ledger(directory, _STUDY_TIMEOUT)
     except FedcausalError as error:
         raise type(error)(
             "the snapshot was not replaced, because the site cannot tell whether its budget covers a "
