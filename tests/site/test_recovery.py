@@ -185,6 +185,19 @@ def test_checkpoint_exposes_a_coordinator_that_hides_entries_from_a_wiped_site(
     assert coordinator.request_answers(SCREENING_QUERIES) == expected
 
 
+def test_hidden_entries_are_detected_after_a_loss_of_the_state_directory(network, coordinator):
+    site = network.create_site().start()
+    expected = request_in_separate_entries(coordinator)
+    site.stop()
+    shutil.rmtree(site.directory.state_directory)
+    hidden_entry, coordinator.offer = coordinator.entries.pop(), None
+    assert "has written 3 ledger entries" in str(site.start().wait_for_exit())
+    assert coordinator.offer is None
+    coordinator.entries.append(hidden_entry)
+    site.start()
+    assert coordinator.request_answers(SCREENING_QUERIES) == expected
+
+
 def test_missing_steward_checkpoint_stops_the_boot(network, tmp_path):
     site = network.create_site(checkpoint_path=tmp_path / "checkpoint.json")
     (tmp_path / "checkpoint.json").unlink()

@@ -4,6 +4,7 @@ import shutil
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from fedcausal.coordinator import setup
 from fedcausal.coordinator.operations import rotate_token
@@ -149,11 +150,6 @@ def test_search_that_was_unfinished_in_the_backup_never_runs_again(deployment):
         api.SUBMIT_SEARCH.call(cluster.analyst, SearchSettings(), search_id=search_id)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="without a checkpoint elsewhere, nothing shows the lost entries",
-)
 def test_old_copy_of_the_ledger_is_not_trusted_after_a_restore(deployment, tmp_path):
     site = deployment.site
     site.stop()
@@ -168,3 +164,41 @@ def test_old_copy_of_the_ledger_is_not_trusted_after_a_restore(deployment, tmp_p
     site.start()
     wait_until(lambda: site.error or deployment.get_site_status().state != "unconfirmed")
     assert site.error or site.get_spending().rho == spent_rho
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_only_the_original_directory_is_trusted_after_a_restore(deployment, tmp_path, is_copy):
+    site = deployment.site
+    site.stop()
+    shutil.copytree(site.path, tmp_path / "old")
+    deployment.write_backup()
+    site.start()
+    spent_rho = deployment.run_search()
+    site.stop()
+    deployment.restore_backup()
+    if is_copy:
+        shutil.rmtree(site.path)
+        shutil.copytree(tmp_path / "old", site.path)
+        for _ in range(2):
+            site.start()
+            wait_until(lambda: site.error or deployment.get_site_status().state != "unconfirmed")
+            assert "from a backup" in str(site.error)
+        enrol_site(site.path, site.directory.read_credential(), is_ledger_assumed_complete=True)
+    site.start()
+    assert deployment.run_search() == spent_rho
+
+
+@pytest.mark.parametrize("lost_path", ["state", "."])
+def test_site_invited_after_the_backup_does_not_get_a_new_budget(deployment, lost_path):
+    deployment.write_backup()
+    site = deployment.start_site(deployment.cluster.invite("south"), b"s" * 32)
+    deployment.run_search()
+    site.stop()
+    assert api.LIST_SITES.call(deployment.cluster.admin)[1].spent_rho > 0
+    shutil.rmtree(site.path / lost_path)
+    deployment.restore_backup()
+    generation = api.GET_CLUSTER.call(deployment.cluster.admin).generation
+    enrol_site(site.path, replace(deployment.cluster.invite("south"), generation=generation), b"s" * 32)
+    site.start()
+    wait_until(lambda: site.error or api.LIST_SITES.call(deployment.cluster.admin)[1].lifetime_rho)
+    assert "--assume-ledger-complete" in str(site.error)

@@ -22,6 +22,7 @@ from fedcausal.site.directory import (
     Snapshot,
     read_secret,
 )
+from fedcausal.site.ledger_marker import read_marker, write_marker
 from fedcausal.site.offer import build_empty_offer
 from fedcausal.site.replicated_ledger import Checkpoint, read_checkpoint, read_intact_chain, write_checkpoint
 
@@ -76,6 +77,8 @@ def enrol_site(
         if is_ledger_assumed_complete:
             directory.state_directory.mkdir(mode=0o700, exist_ok=True)
             write_checkpoint(directory.get_checkpoint_path(config), Checkpoint(is_assumed_complete=True))
+        if (is_enrolled or secret) and invitation.generation > _read_generation(directory):
+            write_marker(directory, replace(read_marker(directory), may_predate_restore=True))
         write_credential(directory.credential_path, invitation)
         directory.write_config(config)
 
@@ -132,6 +135,13 @@ def withdraw_site(site_directory: Path, retry_timeout: float = 30.0) -> None:
             "new graphs may still use the answers that it holds. Repeat this command, or ask the operator "
             f"to run `fedcausal cluster revoke` for {config.site_name!r}. Cause: {error}"
         ) from error
+
+
+def _read_generation(directory: SiteDirectory) -> int:
+    """Return the generation of the installed credential, or that of a cluster that was never restored."""
+    with suppress(InputError):
+        return directory.read_credential().generation
+    return 0
 
 
 def _choose_new_secret(directory: SiteDirectory, secret: bytes | None, is_enrolled: bool) -> bytes | None:

@@ -15,10 +15,15 @@ from fedcausal.protocol.files import read_input, write_atomically
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.site_messages import Charge, SearchKind, SignedLedgerEntry
 from fedcausal.site.coordinator_link import CoordinatorLink
-from fedcausal.site.directory import LockedError, SiteDirectory
+from fedcausal.site.directory import LockedError, SiteConfig, SiteDirectory
+from fedcausal.site.ledger_marker import LedgerMarker, read_file_identity, read_marker, write_marker
 
 CHECKPOINT_FORMAT_VERSION = 1
 _SERVICE_CHECK_INTERVAL = 0.2
+_REMEDY = (
+    "Restore state/ledger.sqlite from a backup that has every charge; or lower --lifetime-rho by what may be "
+    "missing, and run `fedcausal site enrol` with --assume-ledger-complete"
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -61,8 +66,11 @@ def fetch_lost_ledger(directory: SiteDirectory, timeout: float) -> None:
     deadline, config = time.monotonic() + timeout, directory.read_config()
     with suppress(LedgerError):
         checkpoint = read_checkpoint(directory.get_checkpoint_path(config))
+        heads = checkpoint, read_marker(directory)
         chain = read_intact_chain(directory, config.site_name)
-        if checkpoint.is_confirmed and chain.contains_entry(checkpoint.sequence_number, checkpoint.digest):
+        if checkpoint.is_confirmed and all(
+            chain.contains_entry(head.sequence_number, head.digest) for head in heads
+        ):
             return
     with closing(CoordinatorLink(directory.credential_path, timeout)) as link:
         while time.monotonic() < deadline:
@@ -91,6 +99,16 @@ def _prepare_checkpoint(directory: SiteDirectory) -> None:
         write_checkpoint(path, Checkpoint(is_confirmed=False))
 
 
+def _is_copied(directory: SiteDirectory, marker: LedgerMarker) -> bool:
+    """Return whether the checkpoint in state/ is a copy. The marker may then be an equally old copy."""
+    with suppress(LedgerError):
+        checkpoint = read_checkpoint(path := directory.get_checkpoint_path(SiteConfig()))
+        # After a crash between their writes, the checkpoint is ahead of the marker.
+        if marker.checkpoint_identity and checkpoint == Checkpoint(marker.sequence_number, marker.digest):
+            return marker.checkpoint_identity != read_file_identity(path)
+    return False
+
+
 class ReplicatedLedger:
     """Used by one thread at a time, except for `repair_replicas`.
 
@@ -104,6 +122,8 @@ class ReplicatedLedger:
         # Its site.json names the checkpoint, which the steward can move while the site runs.
         self._directory = directory
         _prepare_checkpoint(directory)
+        # Cleared once the ledger is known to be complete.
+        self._is_copied = _is_copied(directory, read_marker(directory))
         # The last entry that was built, with its arguments. A retry sends the same bytes, and so resumes.
         self._built_entry: tuple[object, SignedLedgerEntry] | None = None
 
@@ -111,14 +131,23 @@ class ReplicatedLedger:
         """Return once the local ledger equals the replicas' copy and contains the checkpoint."""
         config = self._directory.read_config()
         checkpoint = read_checkpoint(path := self._directory.get_checkpoint_path(config))
-        self._resend_entries(self._fetch_entries(checkpoint, bool(config.checkpoint_path)))
+        marker = read_marker(self._directory)
+        self._resend_entries(self._fetch_entries(checkpoint, bool(config.checkpoint_path), marker))
         if not self.chain.contains_entry(checkpoint.sequence_number, checkpoint.digest):
             raise LedgerError(
                 f"checkpoint {path} names ledger entry {checkpoint.sequence_number}, which "
                 f"is missing from the {self.chain.head_sequence_number} entries that the site and the "
                 "coordinator hold; restore the ledger of either from a backup"
             )
-        if checkpoint != self._get_head():
+        if not (
+            checkpoint.is_assumed_complete or self.chain.contains_entry(marker.sequence_number, marker.digest)
+        ):
+            raise LedgerError(
+                f"the site has written {marker.sequence_number} ledger entries, and the last is missing from "
+                f"the {self.chain.head_sequence_number} that the site and the coordinator hold. {_REMEDY}"
+            )
+        self._is_copied = False
+        if checkpoint != self._get_head() or marker.checkpoint_identity != read_file_identity(path):
             self._advance_checkpoint()
 
     def repair_replicas(self) -> None:
@@ -176,20 +205,25 @@ class ReplicatedLedger:
 
     def _advance_checkpoint(self) -> None:
         with self._directory.hold_lock("checkpoint"):
-            write_checkpoint(self._get_checkpoint_path(), self._get_head())
+            write_checkpoint(path := self._get_checkpoint_path(), head := self._get_head())
+            write_marker(
+                self._directory, LedgerMarker(head.sequence_number, head.digest, read_file_identity(path))
+            )
 
-    def _fetch_entries(self, checkpoint: Checkpoint, is_separate: bool) -> int:
+    def _fetch_entries(self, checkpoint: Checkpoint, is_separate: bool, marker: LedgerMarker) -> int:
         """Store the entries that the local ledger lacks, and return the replicas' head sequence number."""
         is_trusted = checkpoint.is_assumed_complete or (is_separate and checkpoint.is_confirmed)
         has_no_history = not (checkpoint.is_confirmed or self.chain.head_sequence_number)
         while True:
             page = self._link.get_ledger_page(self.chain.head_sequence_number)
-            if page.may_be_incomplete and not is_trusted and (page.entries or has_no_history):
+            # A restored coordinator knows nothing of a site that was invited after the backup.
+            is_restored = page.may_be_incomplete or (
+                marker.may_predate_restore and not page.head_sequence_number
+            )
+            if is_restored and not is_trusted and (page.entries or has_no_history or self._is_copied):
                 raise LedgerError(
-                    "the site has no complete ledger, and the coordinator's copy is from a backup, so later "
-                    "charges may be missing from both. Restore the site's ledger from a backup; or lower "
-                    "--lifetime-rho by what may be missing, and run `fedcausal site enrol` with "
-                    "--assume-ledger-complete"
+                    "the site's ledger is incomplete or a copy, and the coordinator's is from a backup, so "
+                    f"later charges may be missing from both. {_REMEDY}"
                 )
             for signed_entry in page.entries:
                 self._ledger.append_entry(signed_entry)
