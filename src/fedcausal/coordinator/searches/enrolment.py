@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fedcausal.coordinator.searches.collection import AnswerCollector, Readiness
 from fedcausal.coordinator.searches.quorum import SiteShare, describe_lost_variables, find_quorum_failure
 from fedcausal.coordinator.searches.site_history import SiteHistory
-from fedcausal.coordinator.sites.dispatch import EncodedQueries
+from fedcausal.coordinator.sites.dispatch import MAX_RENEWAL_COUNT, EncodedQueries
 from fedcausal.coordinator.state.records import OfferState, SiteState
 from fedcausal.coordinator.state.store import Store
 from fedcausal.protocol.dictionary import Dictionary
@@ -59,6 +59,8 @@ class Enrolment:
         self._waiting_since: dict[str, float] = {}
         # By site: since when it has owed summaries.
         self._pending_since: dict[str, float] = {}
+        # By site: when it first owed summaries for each list of cohorts, since no site was pending.
+        self._offered_at: dict[str, dict[tuple[str, ...], float]] = {}
         # (site, cohort id, whether its count was known)
         self._requested: set[tuple[str, str, bool]] = set()
         # By site, from the offer that its cohorts were last taken from.
@@ -68,6 +70,8 @@ class Enrolment:
         """Request what is missing, and sort every invited site into one of three groups."""
         names = sorted(self._store.state.sites)
         outcomes = await asyncio.gather(*(self._assess_site(name, dictionary_digest) for name in names))
+        if Readiness.PENDING not in outcomes:
+            self._offered_at.clear()
         return Assessment(
             ready=[outcome for outcome in outcomes if isinstance(outcome, RosterSite)],
             pending=[
@@ -185,6 +189,8 @@ class Enrolment:
         self._collector.close_exhausted_cohorts([name])
         readiness = self._collector.assess_site(name, counts)
         if readiness is Readiness.PENDING:
+            if exclusion := self._check_cohort_changes(name, offer_state.cohort_ids):
+                return exclusion
             # A new cohort has new demands, but does not give the site a new timeout.
             since = self._pending_since.setdefault(name, time.monotonic())
             return self._collector.check_timeout(name, since, "made no progress")
@@ -198,6 +204,16 @@ class Enrolment:
         ]
         self.waiting[name] = offer.waiting
         return RosterSite(name, tuple(cohorts)) if len(cohorts) == len(counts) else Readiness.PENDING
+
+    def _check_cohort_changes(self, name: str, cohort_ids: tuple[str, ...]) -> ExcludedSite | None:
+        """An answer for a new cohort renews the timeout, so a site that keeps adding them gets a deadline."""
+        times, now = self._offered_at.setdefault(name, {}), time.monotonic()
+        if len(times) <= 1 + MAX_RENEWAL_COUNT:
+            times.setdefault(cohort_ids, now)
+        timeout = self._store.state.get_search(self._search_id).status.settings.site_timeout
+        if cohort_ids in times or now < max(times.values()) + timeout:
+            return None
+        return ExcludedSite(name, "snapshot_changed", "the site kept changing its cohorts during the search")
 
     async def _request_next_batch(self, name: str, cohort_id: str) -> int | None:
         """Return the cohort's record count, if it was known before the request."""
