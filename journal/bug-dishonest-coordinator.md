@@ -1,11 +1,24 @@
 # A dishonest coordinator can stall a site, exhaust its memory, or use both quotas
 
-Known bug K27, from the manual's limits. It stays open. None of the three exceeds the lifetime budget.
+Known bug K27, from the manual's limits. Memory is bounded now. The other two stay open, and neither exceeds the lifetime budget.
 
 - **Both quotas.** A query that the exploratory quota refuses is answered when its batch is labelled official. A site has no other source for the label. A fix needs a party
   outside the coordinator that signs official queries, and since a search chooses them adaptively, that party would have to replay the search.
 - **Stalling.** No fix is possible at the site: all work comes from the coordinator, and one that sends none looks idle.
-- **Memory.** By a reading of `site/agent.py`, a site holds up to 4,096 batches of 16,384 queries, and a dropped batch stays in the compute queue until its turn. A bound on the queued
-  queries would fix that. There was no time for an attempt, and it was not reproduced.
 
-**Test.** `test_exploratory_query_cannot_be_relabelled_as_official` is expected to fail. The other two have none.
+## Memory, threads and disk
+
+A model read the site's code for everything that a coordinator can make grow.
+
+| Unbounded | Bound |
+|---|---|
+| 4,096 held batches of any size, and dropped ones stayed in the compute queue | 16 MiB of encoded batches, and 8 MiB for one. Further ones wait at the coordinator |
+| A response of 256 MiB, which decodes to about 20 times that | 24 MiB. The coordinator ends an update after 8 MiB |
+| A thread and a socket for each request that was abandoned for an announced leader | 16 requests at a time |
+| Forged ledger entries, which count as spent even if they cost nothing | A million charges and members under other keys |
+| Stored answers whose charges the coordinator rejects | They are deleted once over 4,096 |
+
+**Cost.** Deferred batches are sent again with each poll. A site whose earlier secrets have over a million charges cannot start. By the sizes above, hostile
+messages can still take about 1 GB; that was not measured.
+
+**Tests.** `tests/site/test_resource_limits.py`. `test_exploratory_query_cannot_be_relabelled_as_official` is expected to fail.

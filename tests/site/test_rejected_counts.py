@@ -4,6 +4,16 @@ from tests.site.harness import generate_table
 from tests.site.test_cohort_identity import BINARY_NAMES, add_tables, restart_site
 
 
+def test_approval_returns_without_a_restart_after_one_rejected_count(network, coordinator, monkeypatch):
+    site = network.create_site().start()
+    coordinator.wait_for_offer()
+    with monkeypatch.context() as patch:
+        patch.setattr(coordinator, "_append_entry", lambda entry: (400, b'{"detail": "over quota"}'))
+        add_tables(site, generate_table(1, 3000))
+        coordinator.wait_for_offer(lambda offer: offer.status == "not_approved")
+    assert len(coordinator.wait_for_offer().cohorts) == 2
+
+
 def test_rejected_count_ends_the_earlier_approval(network, coordinator, monkeypatch):
     site = network.create_site()
     add_tables(site, generate_table(1, 3000))

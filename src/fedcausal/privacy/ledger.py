@@ -34,6 +34,10 @@ _SCHEMA = (
     "CREATE TABLE IF NOT EXISTS entries (sequence_number INTEGER PRIMARY KEY, signed_entry BLOB NOT NULL)"
 )
 
+# Entries, charges and members under other keys. A coordinator can forge them, and each takes memory.
+_MAX_FOREIGN_ITEM_COUNT = 1_000_000
+_BYTES_PER_ITEM = 256
+
 _logger = logging.getLogger(__name__)
 
 
@@ -52,6 +56,7 @@ class LedgerChain:
         self._public_key = get_public_key(signing_key)
         # By sequence number.
         self._digests = [""]
+        self._foreign_item_count = 0
         self._commitments: dict[str, dict[str, bytes]] = {}
 
     @property
@@ -112,16 +117,31 @@ class LedgerChain:
         expected = (self.site_name, sequence_number, self.head_digest)
         if (entry.site, entry.sequence_number, entry.previous_digest) != expected:
             raise LedgerError(f"ledger entry {sequence_number} does not extend the chain of this site")
+        if (
+            self._foreign_item_count + self._count_foreign_items(signed_entry, entry)
+            > _MAX_FOREIGN_ITEM_COUNT
+        ):
+            raise LedgerError(
+                f"ledger entry {sequence_number} exceeds the limit of {_MAX_FOREIGN_ITEM_COUNT} charges and "
+                "members under other keys than the site's"
+            )
         return entry
 
     def add_entry(self, signed_entry: SignedLedgerEntry, entry: LedgerEntry) -> None:
         self._digests.append(signed_entry.digest)
+        self._foreign_item_count += self._count_foreign_items(signed_entry, entry)
         self.accountant.add_charges(entry.snapshot_index, entry.kind, entry.charges, entry.member_ids)
         # An entry under another key (a lost secret, or a forgery) counts as spent but pays for nothing.
         if signed_entry.public_key == self._public_key:
             self.query_history.add_entry(entry)
             for charge in entry.charges:
                 self._commitments.setdefault(charge.cohort_id, {})[charge.query_id] = charge.commitment
+
+    def _count_foreign_items(self, signed_entry: SignedLedgerEntry, entry: LedgerEntry) -> int:
+        if signed_entry.public_key == self._public_key:
+            return 0
+        member_count = len(entry.member_ids)
+        return 1 + max(len(entry.charges) + member_count, len(signed_entry.content) // _BYTES_PER_ITEM)
 
 
 class Ledger:

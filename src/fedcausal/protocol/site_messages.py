@@ -57,6 +57,8 @@ MAX_ENTRY_CHARGE_COUNT = 16_384
 MAX_REFUSAL_DETAIL_LENGTH = 1000
 # The most batches that a site holds at once. The coordinator keeps the rest for later polls.
 MAX_HELD_BATCH_COUNT = 4096
+# Of one encoded batch. An update ends with the first batch that takes it past this size.
+MAX_BATCH_BYTES = 8 << 20
 
 # The coordinator answers a poll within this many seconds, so a site detects a paused leader quickly.
 POLL_DURATION = 1.0

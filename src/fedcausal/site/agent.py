@@ -10,11 +10,10 @@ from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.site_messages import (
-    MAX_HELD_BATCH_COUNT,
     MAX_REFUSAL_DETAIL_LENGTH,
     TARGET_PAGE_BYTES,
     ChargedAnswer,
@@ -26,6 +25,7 @@ from fedcausal.protocol.site_messages import (
     compute_dictionary_digest,
 )
 from fedcausal.site.coordinator_link import CoordinatorLink
+from fedcausal.site.held_batches import HeldBatches
 from fedcausal.site.offer import OfferedSnapshot, RefusalError, SnapshotLoader
 from fedcausal.site.release import ComputedBatch, Releaser
 from fedcausal.site.replicated_ledger import ReplicatedLedger
@@ -68,9 +68,7 @@ class SiteAgent:
         self._ledger = ledger
         self._releaser = releaser
         self._stop_event = stop_event
-        # By batch id. Only the polling thread adds a batch; one that is no longer here is dropped.
-        self._held_batches: dict[str, WorkBatch] = {}
-        self._compute_queue: queue.Queue[WorkBatch | None] = queue.Queue()
+        self._held_batches = HeldBatches()
         self._upload_queue: queue.Queue[tuple[WorkBatch, list[ChargedAnswer] | RefusalError] | None] = (
             queue.Queue()
         )
@@ -98,7 +96,7 @@ class SiteAgent:
                 raise self._failure
         finally:
             self._stop_event.set()
-            self._compute_queue.put(None)
+            self._held_batches.close()
             self._upload_queue.put(None)
             self._upload_slots.release()
             deadline = time.monotonic() + stop_timeout
@@ -140,7 +138,7 @@ class SiteAgent:
             self._progress_count += 1
         try:
             self._publish_offer(snapshot)
-            poll = WorkPoll(tuple(self._held_batches.copy()), self._progress_count)
+            poll = WorkPoll(self._held_batches.list_ids(), self._progress_count)
             update, refusals = self._link.poll_work(poll)
         except InputError as error:
             _logger.error("message_rejected", extra={"cause": str(error)})
@@ -149,11 +147,10 @@ class SiteAgent:
         if update.needs_offer:
             self._next_offer_time = 0.0
         for batch_id in update.dropped_batch_ids:
-            self._held_batches.pop(batch_id, None)
-        for batch in update.batches:
-            if batch.batch_id not in self._held_batches and len(self._held_batches) < MAX_HELD_BATCH_COUNT:
-                self._held_batches[batch.batch_id] = batch
-                self._compute_queue.put(batch)
+            self._held_batches.drop_batch(batch_id)
+        if not all(map(self._held_batches.add_batch, update.batches)):
+            # The next poll returns the other batches again, without waiting.
+            self._stop_event.wait(_RETRY_DELAY)
         for refusal in refusals:
             self._upload_refusal(refusal)
 
@@ -212,10 +209,10 @@ class SiteAgent:
         return offer
 
     def _is_held(self, batch: WorkBatch) -> bool:
-        return self._held_batches.get(batch.batch_id) is batch
+        return self._held_batches.contains_batch(batch)
 
     def _compute_continuously(self) -> None:
-        while (batch := self._compute_queue.get()) is not None and not self._stop_event.is_set():
+        while (batch := self._held_batches.take_batch()) is not None and not self._stop_event.is_set():
             if self._is_held(batch):
                 self._upload_slots.acquire()
                 try:
@@ -256,7 +253,7 @@ class SiteAgent:
             except RefusalError as error:
                 self._upload_refusal(Refusal(batch.batch_id, error.reason, error.detail, error.query_ids))
             if self._is_held(batch):
-                self._held_batches.pop(batch.batch_id, None)
+                self._held_batches.drop_batch(batch.batch_id)
             self._upload_slots.release()
             self._loader.activity.set()
 
@@ -282,7 +279,10 @@ class SiteAgent:
 
     def _upload_refusal(self, refusal: Refusal) -> None:
         refusal = replace(refusal, detail=refusal.detail[:MAX_REFUSAL_DETAIL_LENGTH])
-        _logger.warning("batch_refused", extra=asdict(refusal))
+        _logger.warning(
+            "batch_refused",
+            extra={"batch_id": refusal.batch_id, "reason": refusal.reason, "detail": refusal.detail},
+        )
         try:
             self._retry_request(lambda: self._link.post_submission(Submission(refusals=(refusal,))))
         except InputError as rejection:

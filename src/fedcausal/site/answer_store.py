@@ -3,12 +3,14 @@
 import hashlib
 import logging
 import sqlite3
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from pathlib import Path
 
 from fedcausal.privacy.database import DATABASE_ERRORS, is_corruption, open_database, set_aside_database
 
 ANSWER_STORE_FORMAT_VERSION = 1
+# Uncharged answers save a pass after a failover. They cost no budget, so only this bounds their number.
+MAX_UNPAID_COUNT = 4096
 
 _SCHEMA = """CREATE TABLE IF NOT EXISTS answers (
     cohort_id TEXT NOT NULL, query_id TEXT NOT NULL, checksum BLOB NOT NULL, body BLOB NOT NULL,
@@ -23,6 +25,8 @@ class AnswerStore:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._database: sqlite3.Connection | None = None
+        # Answers stored since `limit_unpaid_bodies` last counted. The first call always counts.
+        self._added_count = MAX_UNPAID_COUNT
 
     def close(self) -> None:
         if self._database is not None:
@@ -44,6 +48,7 @@ class AnswerStore:
         return bodies
 
     def put_bodies(self, cohort_id: str, bodies: Mapping[str, bytes]) -> None:
+        self._added_count += len(bodies)
         rows = (
             (cohort_id, query_id, _compute_checksum(cohort_id, query_id, body), body)
             for query_id, body in bodies.items()
@@ -62,6 +67,24 @@ class AnswerStore:
                 database.execute(
                     f"DELETE FROM answers WHERE cohort_id NOT IN ({placeholders})", [*cohort_ids]
                 )
+        except DATABASE_ERRORS as error:
+            self._handle_error(error)
+
+    def limit_unpaid_bodies(self, is_paid: Callable[[str, str], bool]) -> None:
+        """Delete the uncharged answers if they are too many. `is_paid` gets the cohort id and query id."""
+        if self._added_count < MAX_UNPAID_COUNT:
+            return
+        self._added_count = 0
+        try:
+            with self._open_database() as database:
+                keys = database.execute("SELECT cohort_id, query_id FROM answers").fetchall()
+                if (
+                    len(unpaid_keys := [key for key in keys if not is_paid(*map(str, key))])
+                    > MAX_UNPAID_COUNT
+                ):
+                    database.executemany(
+                        "DELETE FROM answers WHERE cohort_id = ? AND query_id = ?", unpaid_keys
+                    )
         except DATABASE_ERRORS as error:
             self._handle_error(error)
 

@@ -21,8 +21,8 @@ _RESPONSE_TIMEOUT = 2.0
 _MAX_RESPONSE_TIMEOUT = 16.0
 # The slowest link on which a body that is sent whole arrives at the first attempt.
 _MIN_BYTES_PER_SECOND = 8000
-# A site does not trust the coordinator with its memory.
-_MAX_RESPONSE_SIZE = 256 << 20
+# A site does not trust the coordinator with its memory. A dictionary or a work update has up to 16 MiB.
+_MAX_RESPONSE_SIZE = 24 << 20
 # A ledger page after this number has no entries.
 _LAST_SEQUENCE_NUMBER = 1 << 53
 
@@ -33,7 +33,7 @@ class _OutdatedOfferError(Exception):
 
 class _RawUpdate(msgspec.Struct):
     batches: Annotated[tuple[msgspec.Raw, ...], msgspec.Meta(max_length=messages.MAX_HELD_BATCH_COUNT)] = ()
-    dropped_batch_ids: tuple[str, ...] = ()
+    dropped_batch_ids: Annotated[tuple[str, ...], msgspec.Meta(max_length=messages.MAX_HELD_BATCH_COUNT)] = ()
     needs_offer: bool = False
 
 
@@ -119,6 +119,10 @@ class CoordinatorLink:
             if header.answer_code_version != ANSWER_CODE_VERSION:
                 detail = messages.describe_version_mismatch(ANSWER_CODE_VERSION, header.answer_code_version)
                 refusals.append(messages.Refusal(header.batch_id, "site_error", detail))
+                continue
+            if len(content) > messages.MAX_BATCH_BYTES:
+                detail = f"the batch has {len(content)} bytes; the limit is {messages.MAX_BATCH_BYTES}"
+                refusals.append(messages.Refusal(header.batch_id, "invalid_query", detail))
                 continue
             try:
                 batches.append(messages.decode_message(content, messages.WorkBatch))

@@ -14,6 +14,8 @@ _WATCH_TIMEOUT = messages.LEADER_WATCH_DURATION + 5.0
 _WATCH_RETRY_DELAY = 1.0
 # Bounds the request rate to a replica whose reported leader changes continuously.
 _MIN_WATCH_INTERVAL = 0.01
+# Abandoned attempts included. Each has a thread, a socket and a part of a response.
+_MAX_ATTEMPT_COUNT = 16
 
 
 class LeaderConnection(Connection):
@@ -27,6 +29,7 @@ class LeaderConnection(Connection):
         super().__init__(credential, retry_timeout, max_response_size)
         self._announced_route: Route | None = None
         self._is_watching = True
+        self._attempt_slots = threading.Semaphore(_MAX_ATTEMPT_COUNT)
         for url in credential.urls:
             threading.Thread(target=self._watch_replica, args=(url,), daemon=True).start()
 
@@ -41,6 +44,8 @@ class LeaderConnection(Connection):
 
     def _send_attempt(self, route: Route, request: Request) -> httpx.Response:
         """A blocking socket call cannot be interrupted, so an abandoned attempt ends in its own thread."""
+        if not self._attempt_slots.acquire(blocking=False):
+            raise httpx.PoolTimeout(f"{_MAX_ATTEMPT_COUNT} earlier requests have not ended")
         outcome: Future[httpx.Response] = Future()
         send_attempt = super()._send_attempt
 
@@ -49,6 +54,7 @@ class LeaderConnection(Connection):
                 outcome.set_result(send_attempt(route, request))
             except BaseException as error:
                 outcome.set_exception(error)
+            self._attempt_slots.release()
             with self._condition:
                 self._condition.notify_all()
 

@@ -43,6 +43,8 @@ from fedcausal.site.replicated_ledger import ReplicatedLedger
 _GATED_BODY = b""
 # An entry lists at most this many charged queries, and as many of earlier entries. That bounds its size.
 _MAX_ENTRY_QUERY_COUNT = 512
+# Of the stored id of an answer that uses only a share of its rho.
+_CAPPED_SUFFIX = " capped"
 
 
 @dataclass(frozen=True)
@@ -102,6 +104,9 @@ class Releaser:
         rhos = _price_queries(answerer, batch)
         query_ids = {query: compute_query_id(query) for query in rhos}
         chain = self._ledger.chain
+        self._store.limit_unpaid_bodies(
+            lambda cohort_id, key: bool(chain.get_commitment(cohort_id, key.removesuffix(_CAPPED_SUFFIX)))
+        )
         row_level_queries = [query for query in rhos if isinstance(query, RowLevelQuery)]
         chain.query_history.identify_queries([*batch.paid_queries, *row_level_queries])
         if any(is_cell_query(answerer.dictionary, query) for query in row_level_queries):
@@ -212,7 +217,7 @@ class Releaser:
         cohort_id = answerer.cohort.cohort_id
         # Release 0.4.0 may have stored an answer with less noise, without charging it.
         query_ids = {
-            query: query_id if answerer.get_rho_share(query) == 1 else f"{query_id} capped"
+            query: query_id if answerer.get_rho_share(query) == 1 else query_id + _CAPPED_SUFFIX
             for query, query_id in query_ids.items()
         }
         stored = self._store.get_bodies(cohort_id, query_ids.values())

@@ -10,12 +10,14 @@ from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.site_messages import (
+    MAX_BATCH_BYTES,
     MAX_BATCH_QUERY_COUNT,
     MAX_HELD_BATCH_COUNT,
     SearchKind,
     WorkBatch,
     WorkPoll,
     WorkUpdate,
+    encode_message,
 )
 
 # A site that has not polled for this many seconds is offline.
@@ -173,10 +175,12 @@ class SiteQueue:
             (batch for batch_id, batch in due.items() if batch_id not in held),
             key=lambda batch: batch.kind != "official",
         )
-        return WorkUpdate(
-            tuple(_build_work_batch(batch) for batch in new[: MAX_HELD_BATCH_COUNT - len(held)]),
-            tuple(sorted(held - due.keys())),
-        )
+        batches, byte_count = [], 0
+        for batch in map(_build_work_batch, new[: MAX_HELD_BATCH_COUNT - len(held)]):
+            batches.append(batch)
+            if (byte_count := byte_count + len(encode_message(batch))) > MAX_BATCH_BYTES:
+                break
+        return WorkUpdate(tuple(batches), tuple(sorted(held - due.keys())))
 
 
 def _build_work_batch(batch: Batch) -> WorkBatch:
