@@ -1,10 +1,12 @@
 # A coordinator that hides entries lets a wiped site spend again
 
-Known bug K20 (b), from a reading of the [restore's design](restore.md). It stays open. K20 (a) has [its own entry](bug-restore-refunds-charges.md).
+Known bug K20 (b), from a reading of the [restore's design](restore.md). It stays open for a lost disk and for a clone. K20 (a) has [its own entry](bug-restore-refunds-charges.md).
 
 **Symptom.** A site spent its budget of 0.08 and lost its disk. The test's coordinator served only the ledger's first entry, and the site released rho 0.0815 in all.
 
 **Cause.** Signatures and the hash chain show that a ledger is a prefix of the true one, not that it is whole.
+
+**Fixed for a lost `state/`.** The [marker](bug-restore-refunds-charges.md) outside it exposes the prefix: `test_hidden_entries_are_detected_after_a_loss_of_the_state_directory`.
 
 **Why no fix is possible without other state.** The site has its secret, its records and a validly signed prefix. That is exactly its state after a disk loss at the time of that prefix,
 when it must resume. Refusing both would end a site's part in the study at any disk loss. A clone is in the same position. Only state that survives and that the coordinator does not control

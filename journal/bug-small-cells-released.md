@@ -4,16 +4,22 @@ Known bug K23, from a comparison of the manual with the requirement that no summ
 
 **Symptom.** In a table of 20,000 records, a cell of 3 was released as -45.
 
-**Cause.** The count gate applies to a table's complete cases and to each level of its variables, not to cells. The same holds for a histogram's bins.
+**Cause.** The count gate applies to a table's complete cases and to each level of its variables, not to cells. A histogram's bins never leave the site; only quantiles fitted to them do.
 
-**Options.** None was built: there was no time for an attempt, and each changes the answers, which costs every site a refresh.
+**A cell's gate cannot be exact.** Suppose that a cell of 9 records is never released. Under (epsilon, delta)-privacy, one of 9 + k is then released with probability at most
+k exp(k epsilon) delta. A gate that passes 10 and stops 9 shows one patient with certainty. With a table's rho, the threshold must be about 8 deviations: 300 records or more.
 
-| Option | Obstacle |
-|---|---|
-| Suppress a cell whose exact count is under 10 | The suppression shows without noise whether the cell has 9 or 10 records, which breaks the privacy accounting |
-| Apply the noisy gate to each cell | Its threshold is hundreds of records, so rare combinations vanish and tests of rare outcomes are biased. The cell also still follows, with noise, from the margins and the other cells |
-| Refuse a table with a cell under the noisy threshold | Sound, but it would refuse most conditional tests of rare conditions, and moments still imply the cells of two binary variables |
+**Attempts.** Both gates were built into the mechanism, and run on 12 random discrete networks of 10 and 20 variables at 3 sites (`tests/accuracy/cases.py`, seeds 31 to 36).
 
-What protects such a cell is the noise, whose standard deviation is at least `min_record_count` in each answer.
+| Gate | 20,000 records a site: false `adjacent`, missed, wrong marks | 300,000 |
+|---|---|---|
+| **Levels only** | 9, 9, 2 | 21, 1, 0 |
+| Each cell: 86% to 93% of cells become 0 | 16, 11, 2 | 99, 10, 10 |
+| The whole table, if any cell fails: 93% to 100% of tables | 17, 7, 2 | 78, 1, 0 |
+
+Zeroed cells create dependence, and without tables the moments' false edges stay. Neither closes the gap: the moments give each cell of two binary
+variables, with a deviation near 10, which is less than a table's 35. Both were rejected, since they trade false edges for no protection.
+
+What protects such a cell is the noise, whose standard deviation is at least `min_record_count` in each answer, and [in all tables together](bug-tables-average-noise.md).
 
 **Test.** `test_cell_of_three_records_is_not_released` is expected to fail.

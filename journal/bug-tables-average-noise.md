@@ -38,7 +38,7 @@ Paid answers keep their bytes.
 | The bounds above, without dense sets | 50 studies skip nothing, with a least deviation of 11.9 to 39. Four, with two common causes of 18 or 38 rare conditions, keep 163 of 334 adjacent edges |
 | **With dense sets** | Those four skip 12 of 528 tables, and keep 323 edges. The other 11 are `unresolved` |
 
-**Cost.** Those skipped tables. A merge shares the floor with what it replaces, so a study whose least deviation is under 14 (11 of the 54, without dense sets) can skip tables after it.
+**Cost.** Those skipped tables. A merge shares the floor with what it replaces, so a study whose least deviation is under 14 (12 of the 54, without dense sets) can skip tables after it.
 A stricter site's tables are noisier at the same charge. After an upgrade, a cohort gets no new table if it is already under the floor, or if the coordinator has lost many of its paid answers.
 
 **What remains.**
