@@ -83,6 +83,10 @@ def find_repeated_cohort(
         == digests[names[other]]
     ]
     lost = [other for other in equal if other.is_lost]
+    if not records.row_count:
+        # Each empty export is an addition. Otherwise an addition would show that the site had a new patient.
+        same_path = [other for other in equal if other.export_path == entry.export_path]
+        return next(iter(lost or [other for other in same_path if not _was_rewritten(other)]), None)
     unidentified = [other for other in equal if not (other.is_lost or can_compare_identifiers(entry, other))]
     for other in equal:
         if other not in (*lost, *unidentified) and records.row_count == count_shared_identifiers(
