@@ -1,12 +1,16 @@
-# Differences between the levels of a 200-level exposure are too large (open)
+# Effects of a variable with many levels missed the truth
 
-Found by an independent test of effects, by a model. Release 0.3.0 has it too.
+Found by an independent test of effects, by a model. Release 0.3.0 has it too. A sweep over 30, 60 and 200 levels, at 4 sites of 20,000 or 250,000 records, found the last three causes.
 
-**Symptom.** Every level differs from the reference by 0.5. The estimates are 0.69 to 0.82, and 10 of 24 intervals miss. With 30 levels they are right.
+| Cause | Fix | Worst case covered before (seeds 5000 to 5003) | After (5100 to 5103) |
+|---|---|---|---|
+| The noise on a variable's own 199 by 199 covariances exceeds their eigenvalues. A true 0.5 became 0.76 | Beyond 8 features, that block is computed from the level shares that the features' means imply | 35 of 96 | 94 of 96 |
+| A site counts suppressed levels as its commonest one, which was the reference | That level has no estimate at a site where they add over 2% to it. The reference is the commonest level without such records | 26 of 59 | 90 of 92 |
+| Suppressed levels of a covariate are not adjusted for | The allowance grows by twice their odds times the adjustment | 2 of 8, with the first fix alone | 8 of 8 |
+| The synthetic population confounded only 6 levels of the exposure, so it missed most of the bias of odds ratios | It confounds all 25 reported levels, or fewer beyond 31 covariate features | 61 of 96 | 96 of 96, and 90 on the first seeds |
 
-**Suspected cause.** `_isolate_level` inverts the noisy covariance of the exposure's own 199 features, whose eigenvalues are raised to the noise. The term is then not
-orthogonal to the other levels, and no allowance covers that.
+**Cost.** At small sites the reference can be the second commonest level, and the commonest then has no contrast.
 
-**Not attempted.** That block follows almost exactly from the marginal counts, which could replace it.
+**Failed attempt.** For the last cause, adding the spread of the modelled levels' corrections to the allowance still covered 61 of 96: those corrections were all too small.
 
-**Test.** `test_differences_between_200_levels_are_covered` in `tests/evidence/effects/test_validity.py`, an expected failure.
+**Tests.** The four tests of levels in `tests/evidence/effects/test_validity.py`.

@@ -1,6 +1,7 @@
 """Clinical data on which a covariance alone gives a wrong effect. Each case knows its true coefficient."""
 
 import math
+import re
 
 import numpy as np
 import pytest
@@ -245,7 +246,6 @@ def test_odds_ratio_does_not_depend_on_the_exposures_unit():
     check_effect(effect, 0.2, max_error=0.04, max_margin=0.25)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no allowance covers the noise of 199 features")
 def test_differences_between_200_levels_are_covered():
     def draw_columns(rng):
         shares = 1 / np.arange(1, 201)
@@ -254,3 +254,94 @@ def test_differences_between_200_levels_are_covered():
 
     effects = create_estimator(draw_columns).estimate_effects("ward", "stay", ["age"])
     assert np.mean([effect.combined.lower < 0.5 < effect.combined.upper for effect in effects]) > 0.85
+
+
+def draw_wards(rng, level_count, row_count):
+    """Level i has a share proportional to 1 / (i + 1). Every level occurs."""
+    shares = 1 / np.arange(1, level_count + 1)
+    return np.append(
+        np.arange(level_count), rng.choice(level_count, row_count - level_count, p=shares / shares.sum())
+    )
+
+
+def measure_coverage(effects, expected):
+    return np.mean(
+        [e.combined.lower < value < e.combined.upper for e, value in zip(effects, expected, strict=True)]
+    )
+
+
+def parse_ward_contrast(effect):
+    level, reference = re.findall(r"\d+", effect.title.partition("ward")[2])[:2]
+    return int(level), int(reference)
+
+
+def test_reference_level_excludes_suppressed_levels():
+    def draw_columns(rng):
+        ward = draw_wards(rng, 200, 20_000)
+        return {"ward": ward, "stay": 1.5 * (ward > 0) + rng.normal(size=len(ward))}
+
+    effects = create_estimator(draw_columns).estimate_effects("ward", "stay")
+    expected = [1.5 * ((a > 0) - (b > 0)) for a, b in map(parse_ward_contrast, effects)]
+    assert len(effects) > 5 and measure_coverage(effects, expected) > 0.85
+
+
+def test_interval_covers_the_confounding_by_suppressed_levels():
+    ward_effects = np.random.default_rng(0).normal(0, 0.5, 200)
+
+    def draw_columns(rng):
+        ward = draw_wards(rng, 200, 20_000)
+        age = rng.normal(ward_effects[ward])
+        return {"ward": ward, "age": age, "stay": rng.normal(age + 2 * ward_effects[ward])}
+
+    effect = create_estimator(draw_columns).estimate_effects("age", "stay", ["ward"])[-1]
+    check_effect(effect, 1.0, max_error=0.3, max_margin=0.5)
+
+
+def test_odds_ratios_of_30_confounded_levels_are_covered():
+    ward_effects, age_shifts = np.random.default_rng(5001).normal(0, 0.5, (2, 30))
+
+    def draw_columns(rng):
+        ward = draw_wards(rng, 30, ROW_COUNT)
+        age = rng.normal(age_shifts[ward])
+        return {"ward": ward, "age": age, "death": draw_binary(rng, ward_effects[ward] + 0.5 * age - 1)}
+
+    effects = create_estimator(draw_columns).estimate_effects("ward", "death", ["age"])
+    expected = [math.exp(ward_effects[a] - ward_effects[b]) for a, b in map(parse_ward_contrast, effects)]
+    assert measure_coverage(effects, expected) > 0.85
+
+
+def draw_lactate_study(rng, is_recorded_often):
+    """`is_recorded_often(columns)` selects the records of which 95% have lactate. Half of the others do."""
+    lactate = rng.normal(size=ROW_COUNT)
+    drug = draw_binary(rng, 1.5 * lactate - 1)
+    columns = {"lactate": lactate, "drug": drug, "death": draw_binary(rng, 1.2 * lactate + 0.1 * drug - 2)}
+    is_missing = rng.random(ROW_COUNT) < np.where(is_recorded_often(columns), 0.05, 0.5)
+    return columns | {"lactate": np.ma.array(lactate, mask=is_missing)}
+
+
+@pytest.mark.parametrize("selector", ["drug", "death"])
+def test_confounder_that_is_recorded_by_the_exposure_or_outcome(selector):
+    estimator = create_estimator(lambda rng: draw_lactate_study(rng, lambda columns: columns[selector]))
+    effect = estimator.estimate_effects("drug", "death", ["lactate"])[-1]
+    check_effect(effect, 0.1, max_error=0.06, max_margin=0.35)
+
+
+def test_two_confounders_that_are_recorded_selectively_are_refused():
+    def draw_columns(rng):
+        columns = draw_lactate_study(rng, lambda columns: columns["drug"])
+        is_missing = rng.random(ROW_COUNT) < np.where(columns["death"], 0.02, 0.7)
+        return columns | {"troponin": np.ma.array(rng.normal(size=ROW_COUNT), mask=is_missing)}
+
+    with pytest.raises(InputError, match="whether the covariate 'lactate' is recorded depends on"):
+        create_estimator(draw_columns).estimate_effects("drug", "death", ["lactate", "troponin"])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a symmetric selection barely shifts binary ends"
+)
+def test_confounder_whose_extreme_values_are_missing():
+    estimator = create_estimator(
+        lambda rng: draw_lactate_study(rng, lambda columns: abs(columns["lactate"]) < 1)
+    )
+    effect = estimator.estimate_effects("drug", "death", ["lactate"])[-1]
+    assert effect.combined.lower < math.exp(0.1) < effect.combined.upper

@@ -54,6 +54,8 @@ _MAX_LOG_ODDS_RATIO = 30.0
 _MAX_CLIPPED_SHARE = 0.5
 # A variable exists only in its subgroup if it leaves this little of the selector's distance from that level.
 _MAX_OUTSIDE_SHARE = 0.1
+# Beyond this mean of `Moments.uncorrected_shifts`, the bias can exceed any useful interval.
+_MAX_UNCORRECTED_SHIFT = 0.2
 
 
 class _Contrast(NamedTuple):
@@ -104,11 +106,13 @@ class EffectEstimator:
             list(map(dictionary.get_index, all_names)),
             self._find_subgroups(all_names, cohorts),
         )
-        moments, scales = restrict_to_pair(
-            self._table.read_moments(cohorts, variables, widths, subgroups),
-            [select_cohorts(self._scales[name], cohorts) for name in all_names],
-        )
-        regression = Regression(moments, (scales[EXPOSURE], scales[OUTCOME]))
+        scales = [select_cohorts(self._scales[name], cohorts) for name in all_names]
+        moments = self._table.read_moments(cohorts, variables, widths, subgroups, scales)
+        excesses = moments.record_counts @ (moments.uncorrected_shifts - _MAX_UNCORRECTED_SHIFT)
+        if excesses.max() > 0:
+            raise EffectRefusedError(wording.describe_selective_covariate(all_names[excesses.argmax()]))
+        moments, scales = restrict_to_pair(moments, scales)
+        regression = Regression(moments, scales)
         contrasts = list(self._list_contrasts(regression, exposure, outcome, scales, max_count))
         effects = (
             self._combine_cohorts(contrast, cohorts, moments.record_counts, names)
@@ -226,7 +230,9 @@ class EffectEstimator:
             ):
                 if len(feature_map.slots):
                     marginal = marginals[index]
-                    columns[marginal.variable.name][row] = CohortVariable(marginal, feature_map, count_noise)
+                    columns[marginal.variable.name][row] = CohortVariable(
+                        marginal, feature_map, count_noise, self._strata[row].cohort.noisy_record_count
+                    )
         for name, column in columns.items():
             if width := max((len(cohort.feature_map.slots) for cohort in column if cohort), default=0):
                 self._scales[name] = build_scale(self._roster.dictionary.get_variable(name), column, width)

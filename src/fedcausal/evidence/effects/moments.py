@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from fedcausal.answers.features import MISSING_MASK, NO_MASK, OBSERVED_MASK
 from fedcausal.evidence.effects.meta_analysis import Array
+from fedcausal.evidence.effects.scales import LevelScale, Scale
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.roster import Cohort
@@ -19,6 +20,13 @@ _MIN_RELATIVE_EIGENVALUE = 1e-5
 _MIN_NESTED_SHARE = 0.9
 # `restrict_to_pair` corrects for most of the selection of the pair's records.
 _PAIR_SHIFT_WEIGHT = 0.6
+# It does not correct for a further covariate whose records shift the exposure or the outcome.
+_UNCORRECTED_SHIFT_WEIGHT = 4.0
+# A variable keeps its distribution if none of its first features' means moves by this many deviations.
+MIN_SHIFT = 0.02
+# The noise on the eigenvalues of a variable's own block grows with the root of its feature count. Beyond
+# this count, the block is computed from the level shares.
+_MAX_DIRECT_FEATURE_COUNT = 8
 
 
 class Moments(NamedTuple):
@@ -29,7 +37,8 @@ class Moments(NamedTuple):
     # The standard deviation of the privacy noise on each covariance.
     noise: Array
     # The features' means among the records that have the first two variables, with their noise. For a
-    # covariate, those that have the rarer of the two stand in.
+    # covariate, those that have the rarer of the two stand in. If a covariate's records shift the first two
+    # more than theirs shift any variable, all means are among that covariate's records.
     pair_means: Array
     pair_mean_noise: Array
     # The features' means and variances among the records that have their own variable.
@@ -39,7 +48,9 @@ class Moments(NamedTuple):
     record_counts: Array
     # The most that a feature's mean moves, in standard deviations, where another variable is observed.
     selection_shifts: Array
-    # For each feature: whether its variable exists only in records that have the rarer of the first two.
+    # For each variable: that of the exposure or outcome, unless `restrict_to_pair` corrects for it.
+    uncorrected_shifts: Array
+    # For each feature: whether its variable exists only in the records of `pair_means`.
     is_within_pair: NDArray[np.bool_]
     # The features of each variable.
     blocks: list[slice]
@@ -79,6 +90,7 @@ class MomentTable:
         variables: Sequence[int],
         widths: Sequence[int],
         subgroups: Subgroups,
+        scales: Sequence[Scale] = (),
     ) -> Moments:
         """Use the first `widths[i]` features of `variables[i]`."""
         selection = np.ix_(cohorts, np.array(variables))
@@ -98,6 +110,10 @@ class MomentTable:
         record_counts[record_counts < self._min_counts[cohorts]] = 0
         pair_counts = np.maximum(pair_counts, self._min_counts[cohorts, None, None])
         means = sums / pair_counts[:, owners]
+        for index, (scale, block) in enumerate(zip(scales, _list_blocks(widths), strict=False)):
+            if isinstance(scale, LevelScale) and widths[index] > _MAX_DIRECT_FEATURE_COUNT:
+                own_products = _compute_level_products(scale, means[:, block, index])
+                products[:, block, block] = own_products * pair_counts[:, index, index, None, None]
         inverse_counts = 1 / pair_counts[:, owners][:, :, owners]
         covariances = products * inverse_counts - means[:, :, owners] * means[:, :, owners].mT
         deviations = self._deviations[cohorts, None, None]
@@ -111,15 +127,24 @@ class MomentTable:
         if (explaining_kinds := np.where(subgroups.has_selector, NO_MASK, kinds)).any():
             explained = _explain_by_masks(means, pair_counts, totals, deviations, owners, explaining_kinds)
             covariances -= explained * factors
-        partners = np.where(owners < 2, 1 - owners, rarer[:, None])
-        is_within_pair = pair_counts[cohort_rows, rarer] > _MIN_NESTED_SHARE * own_counts
         has_both = is_present[:, :, None] & is_present[:, None, :]
         own_means = means[:, np.arange(len(owners)), owners]
         variances = np.einsum("cii->ci", products * inverse_counts) - own_means**2
         is_compared = is_present & (offsets < 2) & (variances > 0)
         shift_weights = np.where(np.arange(len(variables)) < 2, _PAIR_SHIFT_WEIGHT, ~subgroups.has_selector)
-        shifts = (np.abs(means - own_means[:, :, None]) * shift_weights[:, None, :]).max(axis=2)
-        shifts /= np.sqrt(np.where(is_compared, variances, np.inf))
+        differences = np.abs(means - own_means[:, :, None])
+        inverse_deviations = 1 / np.sqrt(np.where(is_compared, variances, np.inf))[:, :, None]
+        shifts = differences * inverse_deviations * shift_weights[:, None, :]
+        is_credible = differences > MIN_SIGNAL_TO_NOISE * deviations / pair_counts[:, owners]
+        # For each variable: how far its records shift the exposure or the outcome.
+        end_shifts = (shifts * is_credible)[:, owners < 2].max(axis=1) * (np.arange(len(variables)) >= 2)
+        end_shifts *= subgroups.shares == 1
+        pair_shifts = (differences * inverse_deviations * is_credible)[:, :, :2].max(axis=(1, 2))
+        is_selective = end_shifts.max(axis=1) > np.maximum(pair_shifts, MIN_SHIFT)
+        bases = np.where(is_selective, end_shifts.argmax(axis=1), rarer)
+        partners = np.where((owners < 2) & ~is_selective[:, None], 1 - owners, bases[:, None])
+        is_within_pair = pair_counts[cohort_rows, bases] > _MIN_NESTED_SHARE * own_counts
+        remaining_shifts = end_shifts * ~is_within_pair
         return Moments(
             covariances=np.where(has_both, covariances, np.eye(len(owners))),
             noise=deviations * inverse_counts * factors * has_both,
@@ -128,7 +153,9 @@ class MomentTable:
             own_means=own_means * is_present,
             own_variances=variances * is_present,
             record_counts=record_counts,
-            selection_shifts=shifts.max(axis=1),
+            selection_shifts=shifts.max(axis=(1, 2))
+            + _UNCORRECTED_SHIFT_WEIGHT * remaining_shifts.max(axis=1),
+            uncorrected_shifts=remaining_shifts,
             is_within_pair=(is_within_pair & (kinds != NO_MASK))[:, owners],
             blocks=_list_blocks(widths),
         )
@@ -154,6 +181,7 @@ def build_exact_moments(covariances: Array, means: Array, blocks: Sequence[slice
         own_variances=np.einsum("cii->ci", covariances),
         record_counts=zeros + 1e12,
         selection_shifts=zeros,
+        uncorrected_shifts=np.zeros((len(means), len(widths))),
         is_within_pair=np.zeros(means.shape, bool),
         blocks=_list_blocks(widths),
     )
@@ -195,6 +223,15 @@ def _sum_over_observed(
     feature_sums = sums[:, first_feature:]
     feature_sums[:, np.arange(len(owners)), owners] = gram[:, first_feature:, 0]
     return gram[:, first_feature:, first_feature:], feature_sums, pair_counts
+
+
+def _compute_level_products(scale: LevelScale, means: Array) -> Array:
+    """Return the mean products of one variable's features, from the level shares that their `means` imply."""
+    shares = scale.intercepts + (scale.coefficients @ means[:, :, None])[:, :, 0]
+    shares = np.maximum(shares, scale.weights / 2) * (scale.weights > 0)
+    shares /= np.maximum(shares.sum(axis=1, keepdims=True), 1e-12)
+    centered = scale.features - shares[:, None, :] @ scale.features
+    return (centered * shares[:, :, None]).mT @ centered + means[:, :, None] * means[:, None, :]
 
 
 def _compute_subgroup_factors(

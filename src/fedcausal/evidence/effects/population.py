@@ -15,10 +15,10 @@ from numpy.typing import NDArray
 from fedcausal.evidence.effects.meta_analysis import Array
 from fedcausal.evidence.effects.moments import Moments
 from fedcausal.evidence.effects.regression import EXPOSURE, OUTCOME
-from fedcausal.evidence.effects.scales import LevelScale, NumericScale, Scale
+from fedcausal.evidence.effects.scales import MAX_REPORTED_LEVEL_COUNT, LevelScale, NumericScale, Scale
 
 MAX_COVARIATE_COUNT = 12
-# Only the reference and the commonest other levels of a variable depend on the other variables.
+# Only the reference and the commonest other levels of a covariate or outcome depend on the other variables.
 MAX_MODELLED_LEVEL_COUNT = 6
 
 _POINT_COUNT = 4096
@@ -27,6 +27,8 @@ _PRIMES = (2, 3, 5, 7, 11, 13, 17, 19, 23, 29, 31, 37, 41)
 # An exposure with up to this many levels takes each of them at every point.
 _MAX_ENUMERATED_LEVEL_COUNT = 3
 _MAX_NEWTON_STEP_COUNT = 30
+# Of the fit of an exposure's levels, whose time grows with the square of this.
+_MAX_PARAMETER_COUNT = 800
 # The prior deviation of a standardized coefficient of a variable's first feature, and of a later one.
 _FIRST_PRIOR_DEVIATION, _LATER_PRIOR_DEVIATION = 1.0, 0.3
 # The same for the difference in log odds across a feature's whole range.
@@ -96,7 +98,10 @@ class _Builder:
             codes = self._draw_numeric_codes(scale, block.start, uniforms)
             prior_deviations[1:] = _LATER_PRIOR_DEVIATION
         else:
-            risks = self.fit_levels(scale, block, np.eye(len(self.columns)))[0]
+            # Each reported level of the exposure has its own confounding, and so its own bias.
+            level_count = min(MAX_REPORTED_LEVEL_COUNT, _MAX_PARAMETER_COUNT // (len(self.columns) + 1))
+            level_count = max(level_count * is_exposure, MAX_MODELLED_LEVEL_COUNT)
+            risks = self.fit_levels(scale, block, np.eye(len(self.columns)), level_count)[0]
             if is_exposure and len(table) <= _MAX_ENUMERATED_LEVEL_COUNT:
                 codes = np.tile(np.arange(len(table)), _POINT_COUNT)
                 self.values = np.repeat(self.values, len(table), axis=0)
@@ -111,11 +116,13 @@ class _Builder:
         self.columns = np.r_[self.columns, block]
         self._prior_deviations = np.r_[self._prior_deviations, prior_deviations]
 
-    def fit_levels(self, scale: LevelScale, block: slice, projection: Array) -> tuple[Array, Array]:
+    def fit_levels(
+        self, scale: LevelScale, block: slice, projection: Array, level_count: int = MAX_MODELLED_LEVEL_COUNT
+    ) -> tuple[Array, Array]:
         """Return each point's probabilities of the levels, and the slopes on the columns of `projection`."""
         shares = np.maximum(scale.weights[self._cohort], 1e-9)
         shares /= shares.sum()
-        modelled = slice(1, MAX_MODELLED_LEVEL_COUNT)
+        modelled = slice(1, level_count)
         indicators = scale.coefficients[self._cohort, modelled, : block.stop - block.start]
         design, deviations = self._standardize(projection)
         targets = projection.T @ self._covariances[self.columns, block] @ indicators.T / deviations[:, None]

@@ -1,5 +1,6 @@
 """Each cohort's least-squares regression of an outcome on an exposure and covariates."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +18,8 @@ _ESTIMATE_BIAS_SHARE = 0.01
 _ADJUSTMENT_BIAS_SHARE = 0.03
 # Added to both, for each standard deviation of `Moments.selection_shifts`.
 _SELECTION_BIAS_SHARE = 0.3
+# Added to the second, times a covariate's `merged_odds`: no fit adjusts for its suppressed levels.
+_MERGED_BIAS_SHARE = 2.0
 
 
 class Term(NamedTuple):
@@ -33,8 +36,8 @@ class Term(NamedTuple):
 
 
 class Regression:
-    def __init__(self, moments: Moments, scales: tuple[Scale, Scale]) -> None:
-        """The first two variables of `moments` are the exposure and the outcome, which have these scales."""
+    def __init__(self, moments: Moments, scales: Sequence[Scale]) -> None:
+        """The first two variables of `moments` and of `scales` are the exposure and the outcome."""
         self.moments = moments
         covariances, size = moments.covariances, moments.blocks[OUTCOME].stop
         inverse = invert_covariances(covariances[:, size:, size:], moments.noise[:, size:, size:])
@@ -49,9 +52,10 @@ class Regression:
                 invert_covariances(matrix[:, block, block], moments.noise[:, block, block])
                 for matrix in (self.partial_covariances, covariances)
             ]
-            for side, (block, scale) in enumerate(zip(moments.blocks, scales, strict=False))
+            for side, (block, scale) in enumerate(zip(moments.blocks, scales[:2], strict=False))
             if isinstance(scale, LevelScale)
         }
+        self._merged_odds = sum(scale.merged_odds for scale in scales[2:] if isinstance(scale, LevelScale))
 
     def build_term(self, side: int, scale: Scale, level: int) -> Term:
         """`level` indexes `scale.levels`, and is ignored for a numeric scale."""
@@ -143,7 +147,8 @@ class Regression:
     def compute_biases(self, values: Array, adjustments: Array, x: Term, y: Term) -> Array:
         selection_shares = _SELECTION_BIAS_SHARE * self.moments.selection_shifts
         shares = _ESTIMATE_BIAS_SHARE + x.residual_share + y.residual_share + selection_shares
-        return shares * np.abs(values) + (_ADJUSTMENT_BIAS_SHARE + selection_shares) * np.abs(adjustments)
+        adjustment_shares = _ADJUSTMENT_BIAS_SHARE + selection_shares + _MERGED_BIAS_SHARE * self._merged_odds
+        return shares * np.abs(values) + adjustment_shares * np.abs(adjustments)
 
     def condition_on_other_levels(self, x: Term, y: Term) -> tuple[Array, Array, Array]:
         """Return the unadjusted covariance, then x's variance in y's two levels: unadjusted, adjusted."""

@@ -5,19 +5,19 @@ variance of age comes from all. The means of age's features among those records 
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.evidence.effects.meta_analysis import Array
-from fedcausal.evidence.effects.moments import MIN_SIGNAL_TO_NOISE, Moments, invert_covariances
+from fedcausal.evidence.effects.moments import MIN_SHIFT, MIN_SIGNAL_TO_NOISE, Moments, invert_covariances
 from fedcausal.evidence.effects.scales import NumericScale, Scale
 
-# A variable keeps its distribution if none of its first features' means moves by this many deviations.
-_MIN_SHIFT = 0.02
 _MAX_NEWTON_STEP_COUNT = 40
 _STEP_LENGTHS = 0.4 ** np.arange(7)
 # The ridge, as a share of the noise on a mean. It lets noisy means miss those that no distribution has.
 _RIDGE_TO_NOISE, _MIN_RIDGE = 0.03, 1e-6
 # The first feature's variance comes from the second's mean, whose noise it multiplies by about this.
 _VARIANCE_TO_MEAN_NOISE = 1.8
+_MAX_EXPLAINED_SHIFT_RATIO = 1.3
 
 
 def restrict_to_pair(moments: Moments, scales: list[Scale]) -> tuple[Moments, list[Scale]]:
@@ -34,7 +34,7 @@ def restrict_to_pair(moments: Moments, scales: list[Scale]) -> tuple[Moments, li
     first_numeric_index = next((index for index in order if isinstance(scales[index], NumericScale)), None)
     for index in order:
         block, scale = moments.blocks[index], scales[index]
-        rows = np.flatnonzero(block_shifts[index] > _MIN_SHIFT)
+        rows = np.flatnonzero(block_shifts[index] > MIN_SHIFT)
         if not len(rows):
             continue
         features = scale.features[rows, :, : block.stop - block.start]
@@ -57,6 +57,11 @@ def restrict_to_pair(moments: Moments, scales: list[Scale]) -> tuple[Moments, li
         changes = (restricted - current) * is_present[:, :, None] * is_present[:, None, :]
         term_noise = noise[rows, block, block][:, : terms.shape[2], : terms.shape[2]]
         follows = ~moments.is_within_pair[rows] & ~moments.is_within_pair[rows, block.start, None]
+        if order[0] < 2:
+            # Where the exposure or outcome selects the records, every regression on it is already exact.
+            first = moments.blocks[order[0]]
+            is_explained = _is_shift_explained(moments, covariances, block.start, first.start)
+            follows[is_explained[rows], first] = False
         follows[:, block] = True
         slopes = (
             covariances[rows, :, block]
@@ -72,6 +77,16 @@ def restrict_to_pair(moments: Moments, scales: list[Scale]) -> tuple[Moments, li
         weights[rows] = pair_weights
         scales[index] = _replace_weights(scale, weights)
     return moments._replace(covariances=covariances, noise=noise), scales
+
+
+def _is_shift_explained(
+    moments: Moments, covariances: Array, feature: int, selector: int
+) -> NDArray[np.bool_]:
+    """Return for each cohort whether the regression on `selector` explains the shift of `feature`."""
+    shifts = np.abs(moments.pair_means - moments.own_means)
+    slopes = np.abs(covariances[:, feature, selector]) / np.maximum(covariances[:, selector, selector], 1e-12)
+    noise = 2 * moments.pair_mean_noise[:, feature]
+    return np.asarray(shifts[:, feature] < _MAX_EXPLAINED_SHIFT_RATIO * slopes * shifts[:, selector] + noise)
 
 
 def _replace_weights(scale: Scale, weights: Array) -> Scale:

@@ -20,6 +20,8 @@ _PROBABILITIES = np.array([NormalDist().cdf(score) for score in _NORMAL_SCORES])
 _POINT_WEIGHTS = np.exp(-(_NORMAL_SCORES**2) / 2)
 # Quantiles with fewer records beyond them than this many deviations of a count are mostly noise.
 _MIN_TAIL_TO_NOISE, _MAX_TRIMMED_SHARE = 5.0, 0.05
+# A level has no estimate in a cohort where suppressed levels add more than this share to its records.
+_MAX_MERGED_SHARE = 0.02
 
 
 class CohortVariable(NamedTuple):
@@ -27,6 +29,7 @@ class CohortVariable(NamedTuple):
     feature_map: FeatureMap
     # About the standard deviation of the noise on a count of the marginal answer.
     count_noise: float
+    record_count: int
 
 
 class NumericScale(NamedTuple):
@@ -51,6 +54,7 @@ class LevelScale(NamedTuple):
 
     # Indices into the variable's levels. The first is the reference. Of over two, the commonest come first.
     levels: list[int]
+    # Whether the level has features of its own, which no notable count of suppressed levels shares.
     is_released: NDArray[np.bool_]
     # The levels' shares of the records.
     weights: Array
@@ -58,6 +62,8 @@ class LevelScale(NamedTuple):
     # A level's indicator is `intercepts + coefficients @ features`.
     intercepts: Array
     coefficients: Array
+    # For each cohort: the odds that a record's level is suppressed.
+    merged_odds: Array
 
 
 Scale = NumericScale | LevelScale
@@ -89,7 +95,7 @@ def _build_numeric_scale(
     for row, cohort in enumerate(cohorts):
         if cohort is None:
             continue
-        marginal, feature_map, count_noise = cohort
+        marginal, feature_map, count_noise, _ = cohort
         if feature_map.grid is None:
             values[row] = trimmed_values[row] = codes = np.arange(point_count)
             weights[row] = marginal.level_counts
@@ -130,19 +136,36 @@ def _build_numeric_scale(
 def _build_level_scale(cohorts: Sequence[CohortVariable | None], width: int) -> LevelScale:
     level_count = next(len(cohort.marginal.level_counts) for cohort in cohorts if cohort)
     counts, features = np.zeros((len(cohorts), level_count)), np.zeros((len(cohorts), level_count, width))
+    merged_counts = np.zeros_like(counts)
     for row, cohort in enumerate(cohorts):
         if cohort is not None:
             counts[row] = cohort.marginal.level_counts
+            merged_counts[row, counts[row].argmax()] = _count_merged_records(cohort)
             features[row] = _look_up_features(cohort.feature_map, np.arange(level_count), width)
+    is_merged = merged_counts > _MAX_MERGED_SHARE * counts
     by_count = np.argsort(-counts.sum(axis=0), kind="stable").tolist()
+    reference = int((counts * ~is_merged).sum(axis=0).argmax())
+    by_count.sort(key=lambda level: level != reference)
     levels = [0, 1] if level_count == 2 else by_count
     indicators = np.eye(level_count)[None, :, levels]
     weights = counts / np.maximum(counts.sum(axis=1, keepdims=True), 1)
     intercepts, coefficients = _fit_features(features, weights, indicators)
     # A level without features of its own shares those of a more common one.
     own_fits = intercepts + (features[:, levels] * coefficients).sum(axis=2)
-    is_released = (counts[:, levels] > 0) & (own_fits > 0.5)
-    return LevelScale(levels, is_released, weights[:, levels], features[:, levels], intercepts, coefficients)
+    is_released = (counts[:, levels] > 0) & (own_fits > 0.5) & ~is_merged[:, levels]
+    odds = merged_counts.sum(axis=1) / np.maximum(counts.sum(axis=1), 1)
+    return LevelScale(
+        levels, is_released, weights[:, levels], features[:, levels], intercepts, coefficients, odds
+    )
+
+
+def _count_merged_records(cohort: CohortVariable) -> int:
+    """Count records of suppressed levels, which get the commonest level's features. 0 within the noise."""
+    marginal = cohort.marginal
+    counts = marginal.level_counts
+    merged_count = cohort.record_count - marginal.observed_count - marginal.missing_count
+    noise = cohort.count_noise * np.sqrt(np.count_nonzero(counts) + 2)
+    return merged_count if not counts.all() and merged_count > 2 * noise else 0
 
 
 def _look_up_features(feature_map: FeatureMap, codes: NDArray[np.int64], width: int) -> Array:

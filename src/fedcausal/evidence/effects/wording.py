@@ -65,6 +65,13 @@ def describe_fixed_selector(subgroup: Subgroup) -> str:
     )
 
 
+def describe_selective_covariate(name: str) -> str:
+    return (
+        f"whether the covariate {name!r} is recorded depends on the exposure or outcome, and another "
+        "variable is also recorded selectively, so the sites' moments do not determine the adjusted effect"
+    )
+
+
 def describe_absence(
     site: str, lacking: Sequence[str], pair: Collection[str], is_withheld: bool
 ) -> AbsentSite:
