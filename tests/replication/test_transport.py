@@ -116,7 +116,7 @@ async def test_replica_closes_bad_connections_and_keeps_serving(tmp_path, monkey
         for content in (hello, b"\xff" * 4, b"\x00\x00\x00\x01\xc1"):
             assert await send_until_closed(cluster, config, hello + content) in (
                 b"",
-                encode_frame(HelloReply(None)),
+                encode_frame(HelloReply(None, receipts=())),
             )
         assert await cluster.append(b"next") == 1
 

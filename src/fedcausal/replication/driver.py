@@ -22,6 +22,7 @@ from fedcausal.replication.frames import (
     Keepalive,
     Message,
     Presence,
+    Receipt,
     TransferMessage,
 )
 from fedcausal.replication.interface import (
@@ -36,6 +37,7 @@ from fedcausal.replication.leader import Leader
 from fedcausal.replication.log import DiskState, DiskWrite, SegmentIndex
 from fedcausal.replication.peers import PRESENCE_SECONDS, PeerMonitor
 from fedcausal.replication.records import Accept, Prepare
+from fedcausal.replication.rollback import RollbackDetector
 from fedcausal.replication.segments import SegmentStore, verify_file
 from fedcausal.replication.tasks import TaskSet
 from fedcausal.replication.transfer import SegmentTransfer
@@ -68,6 +70,7 @@ class Driver:
         )
         self.peers = PeerMonitor(self.transport)
         self.disk_probe = DiskProbe(config.data_directory)
+        self.rollback_detector = RollbackDetector()
         self.applied_slot = 0
         self.joining_addresses: dict[str, str] = {}
         """Replicas to connect to before they become members."""
@@ -188,11 +191,21 @@ class Driver:
         )
         return core.is_refused(peer_id) and not is_awaited
 
+    def list_receipts(self, peer_id: str) -> tuple[Receipt, ...]:
+        return self.rollback_detector.list_held_receipts(peer_id)
+
+    def check_receipts(self, peer_id: str, receipts: tuple[Receipt, ...] | None) -> None:
+        if receipts is not None and self.rollback_detector.detect_rollback(peer_id, receipts):
+            self.fail_storage(
+                f"this replica was resumed from a snapshot of its memory, as {peer_id} has its later messages"
+            )
+
     async def receive_message(self, peer_id: str, message: Message) -> None:
         if isinstance(message, Hello | HelloReply):
             raise FrameError(f"unexpected {type(message).__name__} after the handshake")
         if isinstance(message, Presence):
             self.peers.receive_presence(peer_id, message)
+            self.rollback_detector.record_presence(peer_id, message)
             if peer_id in self.core.abandoned and not self.is_refused(peer_id):
                 _logger.warning("the operator override is withdrawn: replica %r is running", peer_id)
                 self.core.withdraw_override()
@@ -257,6 +270,7 @@ class Driver:
             time.monotonic(),
             certificate_error=self.transport.certificates.error,
             state_format_version=self._state_format_version,
+            incarnation_id=self.rollback_detector.incarnation_id,
         )
 
     async def _run_presence(self) -> None:
@@ -264,7 +278,9 @@ class Driver:
             self.transport.update_peers(self._get_addresses() | self.joining_addresses)
             presence = self.build_presence()
             for peer_id in self.transport.list_connected_peers():
-                self.transport.send(peer_id, replace(presence, echo_time=self.peers.get_echo_time(peer_id)))
+                echo_time = self.peers.get_echo_time(peer_id)
+                receipt = self.rollback_detector.get_issued_receipt(peer_id)
+                self.transport.send(peer_id, replace(presence, echo_time=echo_time, receipt=receipt))
             self._steer_leadership(presence)
             await asyncio.sleep(PRESENCE_SECONDS if self.core.is_voter else _TICK_SECONDS * 2)
 

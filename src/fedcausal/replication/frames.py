@@ -23,6 +23,14 @@ PROBE_SECONDS = 1.0
 Channel = Literal["control", "bulk", "keepalive"]
 
 
+class Receipt(Struct, frozen=True, array_like=True):
+    """States that one incarnation of a replica received a `Presence` of another. See `rollback`."""
+
+    issuer_id: Counter
+    sender_id: Counter
+    send_time: float
+
+
 class Hello(Struct, frozen=True, tag=True, array_like=True):
     protocol_version: int
     cluster_id: str
@@ -31,11 +39,15 @@ class Hello(Struct, frozen=True, tag=True, array_like=True):
     channel: Channel
     address: str
     """Where the sender listens, for a recipient whose log does not name it yet."""
+    receipts: tuple[Receipt, ...] | None = None
+    """The last one from each recent incarnation of the recipient. Releases up to 0.4.0 send None."""
 
 
 class HelloReply(Struct, frozen=True, tag=True, array_like=True):
     refusal: str | None
     is_removed: bool = False
+    receipts: tuple[Receipt, ...] | None = None
+    """As in `Hello`."""
 
 
 class SlowLink(Struct, frozen=True, array_like=True):
@@ -60,6 +72,9 @@ class Presence(Struct, frozen=True, tag=True, array_like=True):
     certificate_error: str | None = None
     state_format_version: Counter = 0
     """See `ReplicaConfig`. Releases before 0.4.0 send none."""
+    incarnation_id: Counter | None = None
+    receipt: Receipt | None = None
+    """For the recipient's latest report."""
 
 
 class Keepalive(Struct, frozen=True, tag=True, array_like=True):

@@ -10,7 +10,7 @@ import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from fedcausal.replication.frames import Keepalive, Message
+from fedcausal.replication.frames import Keepalive, Message, Receipt
 from fedcausal.replication.interface import ReplicaConfig
 from fedcausal.replication.transport import Transport
 
@@ -65,6 +65,12 @@ class KeepaliveThread:
 
     def is_refused(self, peer_id: str) -> bool:
         return False
+
+    def list_receipts(self, peer_id: str) -> None:
+        """Only the replica's event loop holds receipts."""
+
+    def check_receipts(self, peer_id: str, receipts: tuple[Receipt, ...] | None) -> None:
+        """A keepalive counts in no quorum, so its connection needs no check."""
 
     async def receive_message(self, peer_id: str, message: Message) -> None:
         """This transport does not listen."""

@@ -17,7 +17,7 @@ from fedcausal.protocol.credentials import REPLICA_DNS_NAME
 from fedcausal.protocol.errors import InputError
 from fedcausal.replication import frames
 from fedcausal.replication.certificates import CertificateFiles
-from fedcausal.replication.frames import Channel, FrameError, Hello, HelloReply, Message
+from fedcausal.replication.frames import Channel, FrameError, Hello, HelloReply, Message, Receipt
 from fedcausal.replication.interface import ReplicaConfig
 
 _HANDSHAKE_TIMEOUT_SECONDS = 5.0
@@ -36,6 +36,11 @@ _logger = logging.getLogger(__name__)
 
 class PeerHandler(Protocol):
     def is_refused(self, peer_id: str) -> bool: ...
+
+    def list_receipts(self, peer_id: str) -> tuple[Receipt, ...] | None: ...
+
+    def check_receipts(self, peer_id: str, receipts: tuple[Receipt, ...] | None) -> None:
+        """Called in each handshake, before the connection carries any message."""
 
     async def receive_message(self, peer_id: str, message: Message) -> None: ...
 
@@ -205,7 +210,8 @@ class Transport:
                 if (actual_id := _get_peer_id(writer)) != peer_id:
                     raise FrameError(f"its address presents the certificate of replica {actual_id!r}")
                 address, origin = self._get_address(config.replica_id), self._origin
-                hello = Hello(frames.PROTOCOL_VERSION, config.cluster_id, origin, channel, address)
+                receipts = self._handler.list_receipts(peer_id)
+                hello = Hello(frames.PROTOCOL_VERSION, config.cluster_id, origin, channel, address, receipts)
                 writer.write(frames.encode_frame(hello))
                 reply = await frames.read_frame(reader, frames.MAX_HANDSHAKE_BYTES)
             if not isinstance(reply, HelloReply):
@@ -214,6 +220,7 @@ class Transport:
                 self.refusals[peer_id] = reply
                 raise FrameError(reply.refusal)
             self.refusals.pop(peer_id, None)
+            self._handler.check_receipts(peer_id, reply.receipts)
             if origin != self._origin:
                 return
             _limit_retransmission(writer)
@@ -249,7 +256,8 @@ class Transport:
         if self._handler.is_refused(peer_id):
             self.removed_dial_times[peer_id] = time.monotonic()
             return HelloReply(f"replica {peer_id!r} was removed from the cluster", is_removed=True)
-        return HelloReply(None)
+        self._handler.check_receipts(peer_id, hello.receipts)
+        return HelloReply(None, receipts=self._handler.list_receipts(peer_id))
 
     async def _run_inbound(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         try:
