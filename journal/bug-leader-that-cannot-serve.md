@@ -20,6 +20,6 @@ now waits for the socket itself.
 **Cost.** Two TLS handshakes a second for each pair of replicas, in each direction. A replica whose API port alone is closed to its peers is reported, and leads only if no other can.
 
 **Still open.** The probes come from the replicas. A leader that only sites cannot reach, or reach slowly, keeps leading; so does one whose port is cut where the firewall
-closes every API port to the replicas. Letting sites depose a leader would let one site with a bad link move it for ever. A segment of over 20 MB on a link just above 4 MB/s can still take over 5 s.
+closes every API port to the replicas. Letting sites depose a leader would let one site with a bad link move it for ever.
 
 **Tests.** `tests/coordinator/test_unresponsive_api.py`; the open case is `test_leader_that_only_clients_cannot_reach_is_replaced`.

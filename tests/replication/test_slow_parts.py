@@ -128,9 +128,6 @@ async def test_leader_with_a_slow_link_is_replaced_and_named_until_it_recovers(t
         await cluster.wait_until_healthy()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="replicas measure a link only when traffic fills it"
-)
 @run_async
 async def test_idle_link_of_low_throughput_is_named(tmp_path):
     async with run_linked_cluster(tmp_path) as (cluster, links):

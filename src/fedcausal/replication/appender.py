@@ -18,6 +18,9 @@ from fedcausal.replication.interface import NotLeaderError
 from fedcausal.replication.maintenance import Maintenance
 from fedcausal.replication.tasks import TaskSet
 
+# Below a peer's limit of concurrent uploads, so that the segments of proposed entries never wait for these.
+_MAX_CONCURRENT_STAGINGS = 3
+
 
 @dataclass
 class _Append:
@@ -47,6 +50,7 @@ class Appender:
         self._maintenance = maintenance
         self._tasks = tasks
         self._queue: deque[_Append] = deque()
+        self._staging_semaphore = asyncio.Semaphore(_MAX_CONCURRENT_STAGINGS)
         driver.leadership_listeners.append(lambda _: self._propose_ready())
 
     def _create_refusal(self, term: int) -> NotLeaderError:
@@ -66,6 +70,36 @@ class Appender:
             append.digests = ()
             self._propose_ready()
         return append.result
+
+    async def stage_segment(self, content: bytes, term: int) -> None:
+        driver = self._driver
+        async with self._staging_semaphore:
+            digest = await driver.store.compute_digest(content)
+            if term != driver.get_term():
+                return
+            with self._maintenance.pin_segments([digest]):
+                driver.store.start_write(digest, content).add_done_callback(self._check_write)
+                await self._copy_to_majority(digest, term)
+
+    async def _copy_to_majority(self, digest: str, term: int) -> None:
+        driver, members = self._driver, self._driver.core.list_members()
+        copies = [
+            asyncio.create_task(driver.transfer.repair_on_peer(member, [digest], chosen_slot=0))
+            for member in members
+            if member != driver.core.replica_id
+        ]
+
+        def is_settled() -> bool:
+            results = [copy.result() for copy in copies if copy.done()]
+            return (
+                sum(results) >= len(members) // 2 or len(results) == len(copies) or term != driver.get_term()
+            )
+
+        try:
+            await driver.wait_until(is_settled)
+        finally:
+            for copy in copies:
+                copy.cancel()
 
     async def _store_segments(self, append: _Append, segments: tuple[bytes, ...]) -> None:
         store = self._driver.store

@@ -127,6 +127,7 @@ class Driver:
             self.disk_probe.run_probes(),
             self.transfer.run_write_retries(),
             self.peers.run_throughput_checks(self._get_awaited_leader),
+            self.peers.run_link_samples(),
         ):
             self._tasks.start_task(coroutine)
 
@@ -134,6 +135,7 @@ class Driver:
         self._is_running = False
         self.core.step_down()
         self._update_leadership()
+        self._notify_change()
         await self.transport.stop()
         await self._tasks.cancel_tasks()
         self.store.cancel_writes()

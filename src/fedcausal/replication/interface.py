@@ -136,6 +136,12 @@ class ReplicatedLog(Protocol):
         steps down within seconds, so no timeout is needed. The quorum need not include the leader's disk.
         """
 
+    async def stage_segment(self, content: bytes, *, term: int) -> None:
+        """Copy a segment to a majority ahead of its `append`, so that later entries do not wait for it.
+
+        Also returns if that fails or `term` ends. Only `append` guarantees durability.
+        """
+
     async def read_barrier(self, timeout: float = 5.0) -> None:
         """Return once the local state includes every entry confirmed before this call, on any replica.
 

@@ -35,6 +35,19 @@ _MAX_REPORT_COUNT, _REPORT_WINDOW_SECONDS = 4, 600.0
 # A peer that sends this many keepalives within `_STALL_SECONDS` is slow for lack of CPU time.
 _BUSY_KEEPALIVE_COUNT = 4
 
+# Every link is also sampled with one chunk of filler, because an idle link shows no throughput.
+_SAMPLE_BYTES = 64 << 10
+_SAMPLE_INTERVAL_SECONDS = 2.5
+# From a sample's first TLS record to its last, at 2 Mbit/s.
+_SLOW_SAMPLE_SECONDS = 0.2
+_TLS_RECORD_BYTES = 16_000
+_SLOW_SAMPLE_COUNT = 3
+_SAMPLE_RATIO = 2
+# TCP's slow start spreads a sample over up to this many round trips.
+_SAMPLE_ROUND_TRIP_COUNT = 3
+# Samples occupy a slow link for at most this share of the time.
+_MAX_SAMPLE_SHARE = 0.1
+
 
 class PeerMonitor:
     def __init__(self, transport: Transport) -> None:
@@ -54,6 +67,7 @@ class PeerMonitor:
             lambda: deque(maxlen=_BUSY_KEEPALIVE_COUNT)
         )
         self._slow_rates: dict[str, float] = {}
+        self._capped_ids: set[str] = set()
         self._recheck_time = 0.0
         self._report_times: deque[float] = deque(maxlen=_MAX_REPORT_COUNT)
         self._failed_probe = (0.0, 0.0)
@@ -94,6 +108,7 @@ class PeerMonitor:
     def handle_disconnect(self, peer_id: str) -> None:
         for records in (self._presence, self._clock_offsets, self._round_trips):
             records.pop(peer_id, None)
+        self._capped_ids.discard(peer_id)
 
     def get_echo_time(self, peer_id: str) -> float | None:
         """Return the peer's latest `send_time`, plus the time since it arrived."""
@@ -120,6 +135,8 @@ class PeerMonitor:
             if seconds > limit and peer_id not in self._slow_rates:
                 is_blocking = seconds > _BLOCKING_ROUND_TRIP_SECONDS and not self._is_busy(peer_id)
                 links.append(SlowLink(peer_id, f"round trip of {seconds:.1f} s", is_blocking))
+        for peer_id in sorted(self._capped_ids.difference(link.peer_id for link in links)):
+            links.append(SlowLink(peer_id, "under 2 Mbit/s", is_blocking=False))
         # One link for each peer, because `list_unfit_leaders` counts them.
         return (
             *(link for link in links if link.peer_id not in self.unresponsive_ids),
@@ -161,6 +178,54 @@ class PeerMonitor:
                 await self._compare_leader(leader_id, rate)
             elif self._slow_rates and self.clock >= self._recheck_time:
                 await self._recheck_links()
+
+    async def run_link_samples(self) -> None:
+        """Name a link whose last `_SLOW_SAMPLE_COUNT` samples were slow, while another link's were not."""
+        slow_counts: dict[str, int] = {}
+        duration = 0.0
+        while True:
+            if all(count >= _SLOW_SAMPLE_COUNT for count in slow_counts.values()):
+                delay = min(duration / _MAX_SAMPLE_SHARE, RECHECK_SECONDS)
+                await asyncio.sleep(max(_SAMPLE_INTERVAL_SECONDS, delay))
+            start_time = time.monotonic()
+            slow_ids = await self._sample_links()
+            duration = time.monotonic() - start_time
+            slow_counts = {peer_id: slow_counts.get(peer_id, 0) + 1 for peer_id in slow_ids}
+            self._capped_ids = {key for key, count in slow_counts.items() if count >= _SLOW_SAMPLE_COUNT}
+
+    async def _sample_links(self) -> list[str]:
+        """Return the peers whose sample is slow."""
+        peer_ids = list(filter(self._can_probe, self._transport.list_connected_peers()))
+        if len(peer_ids) < 2:
+            return []
+        results = await asyncio.gather(*map(self._time_sample, peer_ids))
+        samples = {
+            key: seconds for key, seconds in zip(peer_ids, results, strict=True) if seconds is not None
+        }
+        limit = max(_SLOW_SAMPLE_SECONDS, _SAMPLE_RATIO * min(samples.values(), default=0.0))
+        return [
+            peer_id
+            for peer_id, seconds in samples.items()
+            if self._round_trips[peer_id]
+            and seconds > max(limit, _SAMPLE_ROUND_TRIP_COUNT * self._estimate_round_trip(peer_id))
+            and not self._is_busy(peer_id)
+        ]
+
+    async def _time_sample(self, peer_id: str) -> float | None:
+        """Return None if the sample stalls. The wait for its first record shows load, and does not count."""
+        counts = self._transport.received_byte_counts
+        start_count = last_count = counts[peer_id]
+        start_time = progress_time = self.clock
+        self._transport.send(peer_id, LinkProbe(_SAMPLE_BYTES))
+        while last_count - start_count < _SAMPLE_BYTES:
+            await asyncio.sleep(0.02)
+            if last_count - start_count < _TLS_RECORD_BYTES:
+                start_time = self.clock
+            if counts[peer_id] > last_count:
+                last_count, progress_time = counts[peer_id], self.clock
+            elif self.clock - progress_time > RECHECK_SECONDS or not self._can_probe(peer_id):
+                return None
+        return self.clock - start_time
 
     async def _compare_leader(self, leader_id: str, rate: float) -> None:
         expiry_time, known_rate = self._failed_probe

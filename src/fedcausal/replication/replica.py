@@ -106,6 +106,9 @@ class Replica:
     def append(self, payload: bytes, segments: Sequence[bytes] = (), *, term: int) -> asyncio.Future[Any]:
         return self._appender.append(payload, segments, term)
 
+    async def stage_segment(self, content: bytes, *, term: int) -> None:
+        await self._appender.stage_segment(content, term)
+
     async def read_barrier(self, timeout: float = 5.0) -> None:
         async with self._limit_time(timeout, "reach a quorum"):
             await self._driver.wait_for_confirmed_entries()

@@ -3,14 +3,15 @@
 import asyncio
 import time
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
 from fedcausal.coordinator.state.commands.administration import UpgradeFormat
 from fedcausal.coordinator.state.commands.base import Command
+from fedcausal.coordinator.state.commands.searches import DecideTests
 from fedcausal.coordinator.state.machine import CoordinatorStateMachine, encode_entry
 from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, State
 from fedcausal.coordinator.state.write_order import WriteRequest
@@ -24,6 +25,8 @@ from fedcausal.protocol.site_messages import Offer, compute_dictionary_digest
 from fedcausal.replication.interface import MAX_PAYLOAD_BYTES, ReplicatedLog, StateMachine
 
 _Document = TypeVar("_Document")
+# A larger segment reaches a majority before its entry takes a position in the log.
+MAX_UNSTAGED_BYTES = 4 << 20
 
 
 class ChangeSignal:
@@ -124,6 +127,7 @@ class Writer:
     def __init__(self, store: Store, term: int) -> None:
         self.store = store
         self.term = term
+        self._test_order_lock = asyncio.Lock()
 
     async def commit(
         self,
@@ -134,8 +138,19 @@ class Writer:
     ) -> None:
         """Return once the command is applied, or raise its refusal. `digest` saves hashing `segment`.
 
-        The position in the log is taken before the first suspension.
+        The position in the log is taken before the first suspension, unless a segment is staged first.
+        `DecideTests` commands keep their order among themselves even then.
         """
+        async with self._test_order_lock if isinstance(command, DecideTests) else nullcontext():
+            if segment is not None and len(segment) > MAX_UNSTAGED_BYTES and request is None:
+                await self.store.log.stage_segment(segment, term=self.term)
+            result = self._append_command(command, segment, digest, request)
+        if error := await result:
+            raise error
+
+    def _append_command(
+        self, command: Command, segment: bytes | None, digest: str | None, request: WriteRequest | None
+    ) -> asyncio.Future[Any]:
         segments: Sequence[bytes] = () if segment is None else (segment,)
         digests = tuple(digest or compute_digest(content) for content in segments)
         state = self.store.state
@@ -150,5 +165,4 @@ class Writer:
             raise InputError(
                 f"{type(command).__name__} has {len(payload)} bytes; the limit is {MAX_PAYLOAD_BYTES}"
             )
-        if error := await self.store.log.append(payload, segments, term=self.term):
-            raise error
+        return self.store.log.append(payload, segments, term=self.term)
