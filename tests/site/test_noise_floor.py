@@ -7,13 +7,15 @@ from contextlib import contextmanager
 import numpy as np
 import pytest
 
+from fedcausal.answers.features import FEATURE_UNIT, build_feature_maps
+from fedcausal.answers.marginals import decode_marginals
 from fedcausal.client import Client
 from fedcausal.evidence.verification import verify_bundle
 from fedcausal.privacy.accounting import Budget
 from fedcausal.privacy.ledger import LedgerChain
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.encoding import decode_arrays
-from fedcausal.protocol.queries import SUMMARY_QUERIES, compute_query_id
+from fedcausal.protocol.queries import SUMMARY_QUERIES, MarginalQuery, MomentQuery, compute_query_id
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.site_messages import verify_ledger_entry
@@ -28,6 +30,7 @@ from tests.coordinator.harness import Cluster, wait_until
 from tests.site.fake_coordinator import get_refusal_reason
 from tests.site.harness import SECRET, Site
 from tests.site.test_cohort_identity import add_tables, restart_site, set_addition_ages
+from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
 
 # Variables k to r are rare, and s to z are constant.
 PREVALENCES = dict.fromkeys("abcdefgh", 0.4) | dict.fromkeys("klmnopqr", 0.02) | dict.fromkeys("stuvwxyz", 0)
@@ -118,6 +121,20 @@ def test_rare_variables_and_regressions_do_not_evade_the_floor(site, coordinator
         item["product_deviations"] * item["record_count"] * item["residual_units"].prod() for item in answers
     ]
     assert len(answers) >= 5 and np.sum(np.power(deviations, -2)) ** -0.5 >= 10
+
+
+@mark_open_limit("the moments have their own floor, which the tables' floor does not include")
+def test_moments_and_tables_together_keep_the_noise_floor(site, coordinator):
+    start_site(site, coordinator.invitation, generate_table(row_count=120_000))
+    bodies = coordinator.request_answers([MarginalQuery(), MomentQuery()])
+    marginals, moments = decode_arrays(bodies[MarginalQuery()]), decode_arrays(bodies[MomentQuery()])
+    maps = build_feature_maps(decode_marginals(DICTIONARY.variables, marginals), marginals["noise_factor"][0])
+    count_unit = np.sqrt(np.prod([float(maps[DICTIONARY.get_index(name)].count_unit) for name in "kl"]))
+    moment_cell = {"noise_deviation": moments["noise_deviation"] * FEATURE_UNIT**2 / count_unit}
+    queries = [RowLevelQuery("k", "l", query.given) for query in list_nested_queries("", "stuvwxyz")]
+    deviation = compute_average_deviation([moment_cell, *request_permitted_answers(coordinator, queries)])
+    if deviation < 10:
+        raise PrivacyLimitError(f"the cell k = l = 1 has a deviation of {deviation:.1f}")
 
 
 def test_margins_do_not_determine_the_cells_of_their_table(site, coordinator):

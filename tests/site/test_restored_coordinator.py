@@ -15,9 +15,11 @@ from fedcausal.protocol.connection import read_credential
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.site.enrolment import enrol_site, withdraw_site
+from fedcausal.site.ledger_marker import read_marker
 from fedcausal.site.snapshots import take_snapshot
 from tests.coordinator.harness import Cluster, wait_until
 from tests.site.harness import DICTIONARY, SECRET, Site, generate_table
+from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
 
 REPLICA_ID = "replica-1"
 
@@ -186,6 +188,26 @@ def test_only_the_original_directory_is_trusted_after_a_restore(deployment, tmp_
         enrol_site(site.path, site.directory.read_credential(), is_ledger_assumed_complete=True)
     site.start()
     assert deployment.run_search() == spent_rho
+
+
+@mark_open_limit("a rolled-back disk image keeps the inode and change time of each file")
+def test_rolled_back_disk_image_is_not_trusted_after_a_restore(deployment, tmp_path, monkeypatch):
+    site = deployment.site
+    site.stop()
+    shutil.copytree(site.path, tmp_path / "image")
+    identity = read_marker(site.directory).checkpoint_identity
+    deployment.write_backup()
+    site.start()
+    spent_rho = deployment.run_search()
+    site.stop()
+    deployment.restore_backup()
+    shutil.rmtree(site.path)
+    shutil.copytree(tmp_path / "image", site.path)
+    monkeypatch.setattr("fedcausal.site.replicated_ledger.read_file_identity", lambda path: identity)
+    site.start()
+    wait_until(lambda: site.error or deployment.get_site_status().state != "unconfirmed")
+    if not site.error and site.get_spending().rho < spent_rho:
+        raise PrivacyLimitError(f"the restore refunded rho {spent_rho}")
 
 
 @pytest.mark.parametrize("lost_path", ["state", "."])
