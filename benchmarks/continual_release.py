@@ -20,7 +20,6 @@ from benchmarks.answer_cache import search_tables
 from benchmarks.scoring import get_marks
 from fedcausal.coordinator.searches.costs import select_unaffordable_queries
 from fedcausal.method.availability import Availability
-from fedcausal.method.baseline import select_baseline
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.pipeline import run_analysis
 from fedcausal.privacy.accounting import Accountant, get_charged_rho
@@ -182,9 +181,7 @@ def run_nights(design, plan_site, tables, model, new_pair, options, pool):
         delays.append(sum(site.plan.waiting.noisy_record_count or 0 for site in sites))
         if roster != previous_roster:
             start_time, consortium.answer_seconds = time.perf_counter(), 0.0
-            is_continued = previous and not options.no_baseline
-            baseline = select_baseline(roster, previous_roster, previous) if is_continued else None
-            availability = Availability({}, consortium.select_skipped_tests, baseline)
+            availability = Availability({}, consortium.select_skipped_tests)
             graph = run_analysis(
                 roster, (), SearchSettings(), consortium, DecidedTests(), None, options.threads, availability
             )
@@ -245,7 +242,6 @@ def compare_designs(designs, description):
     parser.add_argument("--growth", type=float, default=1.0, help="added records, relative to the snapshot")
     parser.add_argument("--seeds", type=int, nargs="+", default=[301])
     parser.add_argument("--search-nights", type=int, nargs="+", metavar="NIGHT", help="by default all")
-    parser.add_argument("--no-baseline", action="store_true", help="start every search anew")
     parser.add_argument("--no-snapshot", action="store_true", help="omit the search of one fresh snapshot")
     options = parser.parse_args()
     scenario = get_scenario("registry", variable_count=options.variables, total_row_count=options.rows)

@@ -150,7 +150,6 @@ def _count_events(observations: Observations) -> dict[str, int]:
     )
     counts.update(f"graphs/{graph['settings']['kind']}" for graph in observations.graphs.values())
     counts["revoked_requests"] = sum(item.actor == REVOKED_NAME for item in observations.history.exchanges)
-    counts["graphs_with_baseline"] = sum(bool(item.get("baseline")) for item in observations.graphs.values())
     first_ids = {
         offer.frozen_cohorts[0].cohort_id for _, offer in observations.offers if offer.frozen_cohorts
     }

@@ -29,8 +29,8 @@ def check_graphs(observations: Observations, exports: Exports) -> Iterator[str]:
     tests = {key: test for _, key, test in observations.test_reads if test}
     for search_id, graph in observations.graphs.items():
         yield from _check_roster(observations, search_id, graph)
-        if graph.get("baseline") and not _has_official_baseline(observations, exports, graph):
-            yield f"the baseline of graph {search_id} is not an official graph with its settings"
+        if graph.get("baseline"):
+            yield f"the baseline of graph {search_id} makes it depend on an earlier search"
         if graph["settings"]["kind"] != "stored_only":
             yield from _check_snapshots(observations, exports, search_id, graph)
         has_default_effect = graph["settings"]["thresholds"]["min_effect"] == Thresholds().min_effect
@@ -166,27 +166,3 @@ def _check_roster(observations: Observations, search_id: str, graph: Json) -> It
     named_sites = graph["sites"] + [site["name"] for site in graph["excluded_sites"]]
     if sorted(named_sites) != sorted(observations.plan.lifetime_rhos):
         yield f"graph {search_id} does not name each site once, as included or excluded: {named_sites}"
-
-
-def _has_official_baseline(observations: Observations, exports: Exports, graph: Json) -> bool:
-    """The reference repeats whatever baseline a graph states, so it cannot show a wrong one."""
-    baseline, names = graph["baseline"], exports.dictionary.names
-    edges, arrows, tails = (
-        {(names[a], names[b]) for a, b in zip(baseline[key][::2], baseline[key][1::2], strict=True)}
-        for key in ("edges", "arrows", "tails")
-    )
-
-    def list_ends(source: Json, mark: str) -> set[tuple[str, str]]:
-        ends = (("source", "target"), ("target", "source"))
-        return {(edge[a], edge[b]) for edge in source["edges"] for a, b in ends if edge[f"{b}_mark"] == mark}
-
-    return any(
-        (source["roster_version"], source["settings"]["kind"]) == (baseline["roster_version"], "official")
-        and all(
-            source["settings"][key] == graph["settings"][key]
-            for key in ("thresholds", "algorithm", "variables")
-        )
-        and {(edge["source"], edge["target"]) for edge in source["edges"]} == edges
-        and (list_ends(source, "arrow"), list_ends(source, "tail")) == (arrows, tails)
-        for source in observations.graphs.values()
-    )

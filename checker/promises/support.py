@@ -28,11 +28,7 @@ def check_support(observations: Observations, exports: Exports) -> Iterator[str]
                 yield f"graph {search_id} calls {x} and {y} {claim}, but no cohort may release the pair"
     search_ids = sorted(graphs, key=lambda search_id: observations.get_submission_interval(search_id))
     half_count = _REDRAWN_GRAPH_COUNT // 2
-    # A baseline comes from the first draw, and would pull the second towards the same claims.
-    selected = {
-        key: {name: value for name, value in graphs[key].items() if name != "baseline"}
-        for key in search_ids[:half_count] + search_ids[-half_count:]
-    }
+    selected = {key: graphs[key] for key in search_ids[:half_count] + search_ids[-half_count:]}
     seed = observations.plan.seed + _REDRAW_SEED_OFFSET
     for search_id, redrawn in compute_references(observations, exports, selected, seed):
         other_claims = _list_claims(redrawn)

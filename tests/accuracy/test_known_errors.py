@@ -2,10 +2,8 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from fedcausal.method.availability import Availability
-from fedcausal.method.baseline import select_baseline
 from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
@@ -81,8 +79,8 @@ def test_true_edge_is_not_graded_doubtful():
     assert "doubtful" not in {edge.grade for edge in edges if {edge.source, edge.target} in true_pairs}
 
 
-@mark_open("a continued search keeps the order and the queries of its baseline")
-def test_graph_does_not_depend_on_earlier_searches():
+@mark_open("earlier searches can use up the quota for row-level tests")
+def test_graph_does_not_depend_on_the_queries_of_earlier_searches():
     model = generate_model(
         get_scenario("registry", site_count=1, variable_count=20, total_row_count=150_000), 1
     )
@@ -91,11 +89,12 @@ def test_graph_does_not_depend_on_earlier_searches():
         PooledSites(model.dictionary, {name: model.get_table(name, night)}, night, thread_count=1)
         for night in range(2)
     )
-    roster = second.build_roster()[0]
-    with_additions = replace(roster, sites=(replace(roster.sites[0], cohorts=roster.sites[0].cohorts * 2),))
-    baseline = select_baseline(with_additions, first.build_roster()[0], run_reference(first).graph)
+    run_reference(first)
 
-    continued = run_reference(second, availability=Availability(baseline=baseline)).graph
+    def select_unpaid_tests(tests):
+        return [test for test, keys in tests.items() if keys and keys[0].query not in first.bodies[name]]
+
+    continued = run_reference(second, availability=Availability({}, select_unpaid_tests)).graph
 
     assert [edge.status for edge in continued.edges] == [
         edge.status for edge in run_reference(second).graph.edges

@@ -4,14 +4,11 @@ import numpy as np
 import pytest
 
 from benchmarks.scoring import get_marks
-from fedcausal.method.availability import Availability
-from fedcausal.method.baseline import select_baseline
 from fedcausal.simulation.reference import PooledSites, run_reference
 from tests.accuracy.cases import create_random_network
 from tests.accuracy.harness import build_study
 from tests.accuracy.test_known_errors import mark_open
 from tests.method.studies import Study
-from tests.method.test_baseline import continue_search
 
 
 def get_claims(graph):
@@ -48,9 +45,7 @@ def test_addition_from_the_same_model_changes_at_most_one_percent_of_marks():
     first, grown = Study(cohorts[:1]), Study(cohorts, site_indices=[0, 0])
     previous = first.search_graph()
 
-    graph = continue_search(
-        grown, Availability(baseline=select_baseline(grown.roster, first.roster, previous))
-    )
+    graph = grown.search_graph()
 
     before, after = (
         {item for item in get_marks(edges).items() if item[1] != "circle"}

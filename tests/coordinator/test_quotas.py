@@ -180,9 +180,33 @@ def test_graph_states_the_records_that_count_and_those_that_wait(consortium, mod
     )
     assert new_count - old_count == pytest.approx(15_000, rel=0.2)
     consortium.check_evidence(graph, tmp_path / "evidence.zip")
-    assert not waiting.baseline and graph.document.baseline.roster_version == base.roster_version
+    assert not waiting.baseline and not graph.document.baseline
     assert not consortium.client.run_search(alpha=0.05).document.baseline
     assert consortium.client.run_search().document == graph.document
     assert consortium.client.run_search(kind="stored_only").document.edges == graph.document.edges
     withdraw_site(consortium.sites[model.site_names[1]].path)
     assert not consortium.client.run_search(kind="stored_only").document.baseline
+
+
+def test_graph_after_an_addition_does_not_depend_on_earlier_searches(tmp_path):
+    scenario = get_scenario("registry", site_count=1, variable_count=20, total_row_count=150_000)
+    model, graphs = generate_model(scenario, 1), []
+    for has_earlier_search in (False, True):
+        directory = tmp_path / str(has_earlier_search)
+        with (
+            Cluster(directory / "cluster", model.dictionary) as cluster,
+            Client(cluster.analyst.credential) as client,
+        ):
+            consortium = Consortium(cluster, client, model, directory)
+            ((name, site),) = consortium.sites.items()
+            try:
+                consortium.start_sites()
+                if has_earlier_search:
+                    client.run_search()
+                add_cohort(site.path, model.get_table(name, 1, 50_000), is_known_disjoint=True)
+                consortium.wait_for_sites(lambda status: len(status.cohorts) == 2)
+                graphs.append(client.run_search().document)
+            finally:
+                site.stop()
+    assert graphs[0].site_records[0].noisy_record_count > 190_000
+    assert graphs[0].edges == graphs[1].edges and graphs[0] == graphs[1]

@@ -27,6 +27,12 @@ def replica():
     return replica
 
 
+@pytest.fixture
+def format_4(replica):
+    """Log entries of format 4, which chose baselines, must replay to the same state."""
+    replica.state.format_version = 4
+
+
 def submit_search(replica, search_id, max_depth=None, changes_official=False):
     settings = SearchSettings(max_depth=max_depth)
     replica.commit(searches.SubmitSearch(search_id, settings, "alice", "", changes_official))
@@ -52,6 +58,7 @@ def get_official_depth(replica):
 
 
 @pytest.mark.parametrize("has_baseline", [True, False])
+@pytest.mark.usefixtures("format_4")
 def test_no_baseline_descends_from_a_site_that_missed_searches_and_left(replica, has_baseline):
     publish_search(replica, "first", ("site", "other"))
     assert publish_search(replica, "second") == "graph-first"
@@ -61,6 +68,7 @@ def test_no_baseline_descends_from_a_site_that_missed_searches_and_left(replica,
     assert publish_search(replica, "fifth") == "graph-fourth"
 
 
+@pytest.mark.usefixtures("format_4")
 def test_baseline_names_no_roster_that_also_has_a_graph_from_a_departed_site(replica):
     publish_search(replica, "first", ("site", "other"))
     publish_search(replica, "second")
@@ -71,6 +79,7 @@ def test_baseline_names_no_roster_that_also_has_a_graph_from_a_departed_site(rep
     assert publish_search(replica, "third") is None
 
 
+@pytest.mark.usefixtures("format_4")
 def test_graph_is_refused_if_a_site_of_its_baseline_left_during_the_search(replica):
     publish_search(replica, "first", ("site", "other"))
     submit_search(replica, "second")
@@ -82,6 +91,7 @@ def test_graph_is_refused_if_a_site_of_its_baseline_left_during_the_search(repli
     replica.publish_graph("second", "second")
 
 
+@pytest.mark.usefixtures("format_4")
 def test_running_search_keeps_its_baseline_after_an_archive_and_a_reuse_of_the_id(replica):
     publish_search(replica, "weekly")
     submit_search(replica, "running")

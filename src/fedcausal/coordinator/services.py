@@ -128,7 +128,6 @@ class Services:
             status.excluded_sites,
             status.settings,
             search.waiting,
-            search.previous,
         )
 
     async def keep_spare_worker(self) -> None:

@@ -1,4 +1,4 @@
-"""A search's inputs besides roster and settings: waiting records, skipped row-level tests and a baseline.
+"""A search's inputs besides roster and settings: waiting records and skipped row-level tests.
 
 Like the excluded sites, these are inputs that the graph states, so that a replay can repeat them. None
 changes a record: a row-level test is decided from every stratum that holds its variables, or not at all.
@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from fedcausal.method.inspection import Inspector
 from fedcausal.method.records import RECORD_DTYPE, Records
 from fedcausal.protocol.answers import AnswerKey
-from fedcausal.protocol.baseline import Baseline
 from fedcausal.protocol.graph_document import Edge, GraphDocument, SiteRecords, TestKey
 from fedcausal.protocol.roster import Roster, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings
@@ -29,13 +28,12 @@ class Availability:
     # By site name.
     waiting: Mapping[str, WaitingRecords] = field(default_factory=dict)
     select_skipped_tests: SkipSelector | None = None
-    baseline: Baseline | None = None
 
     @classmethod
     def from_graph(cls, graph: GraphDocument) -> "Availability":
         skipped_tests = frozenset(graph.skipped_tests or ())
         waiting = {site.name: site.waiting for site in graph.site_records or ()}
-        return cls(waiting, lambda _: skipped_tests, graph.baseline or None)
+        return cls(waiting, lambda _: skipped_tests)
 
     def list_site_records(self, roster: Roster) -> tuple[SiteRecords, ...]:
         return tuple(
@@ -88,15 +86,6 @@ def withhold_edges(
         else edge
         for edge in edges
     )
-
-
-def describe_baseline(baseline: Baseline | None) -> list[str]:
-    if baseline is None:
-        return []
-    return [
-        f"This search continued from the graph of roster {baseline.roster_version}, and repeated its tests "
-        "on the current records. A mark or a separation that it lacked needed more support than usual."
-    ]
 
 
 def describe_availability(

@@ -11,7 +11,6 @@ from fedcausal.method.availability import (
     Availability,
     SkippingDecider,
     describe_availability,
-    describe_baseline,
     withhold_edges,
 )
 from fedcausal.method.decided_tests import DecidedTests
@@ -94,7 +93,6 @@ def build_graph(
         settings,
         report_progress,
         engine.pool if engine.thread_count > 1 else None,
-        availability.baseline,
     )
     site_records, skipped_tests = availability.list_site_records(roster), decider.skipped_tests
     return GraphDocument(
@@ -111,14 +109,11 @@ def build_graph(
             *describe_availability(settings, site_records, skipped_tests),
             *engine.notes,
             *result.notes,
-            *describe_baseline(availability.baseline),
         ),
         test_count=result.test_count,
         consistent_graphs=result.consistent_graphs,
         site_records=site_records,
         skipped_tests=skipped_tests,
-        baseline=availability.baseline or msgspec.UNSET,
-        search_state=result.state or msgspec.UNSET,
     )
 
 

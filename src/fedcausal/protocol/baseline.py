@@ -1,4 +1,4 @@
-"""What a search takes over from an earlier official graph. Variables are indices of the dictionary."""
+"""What graphs of test code versions 3 and 4 took over from earlier ones. Variables are dictionary indices."""
 
 import msgspec
 

@@ -132,9 +132,8 @@ class GraphDocument(msgspec.Struct, frozen=True, kw_only=True):
     site_records: tuple[SiteRecords, ...] | msgspec.UnsetType = msgspec.UNSET
     # Row-level tests that the search selected and did not run, for lack of quota or of stored answers.
     skipped_tests: tuple[TestKey, ...] | msgspec.UnsetType = msgspec.UNSET
-    # Unset if the search started from no earlier graph.
+    # Only graphs of test code versions 3 and 4 have these two.
     baseline: Baseline | msgspec.UnsetType = msgspec.UNSET
-    # For the next search's baseline. Unset before test code version 3.
     search_state: SearchState | msgspec.UnsetType = msgspec.UNSET
 
 

@@ -51,7 +51,6 @@ _MAX_DETAIL_LENGTH = 50_000
 class _GraphCounts(msgspec.Struct):
     test_count: int
     edges: list[msgspec.Raw]
-    baseline: dict[str, msgspec.Raw] | None = None
 
 
 class SearchRun:
@@ -93,10 +92,6 @@ class SearchRun:
         if roster is None or roster.test_code_version != TEST_CODE_VERSION:
             await self._enroll_sites()
             return
-        previous = self._store.state.get_search(self._search_id).previous
-        if previous and any(map(self._store.state.has_left, previous.sites)):
-            # Committing the roster again chooses a previous graph without that site, or none.
-            return await self._commit_roster(roster, status.excluded_sites)
         try:
             graph = await SearchAttempt(
                 self._services, self._writer, self._collector, self._tracker, status, compute_slots
@@ -190,8 +185,8 @@ class SearchRun:
         # The worker's last report may have been skipped.
         counts = msgspec.json.decode(graph, type=_GraphCounts)
         self._tracker.update_progress(test_count=counts.test_count, edge_count=len(counts.edges))
-        progress, has_baseline = self._tracker.get_progress(), counts.baseline is not None
-        command = PublishGraph(self._search_id, roster.version, digest, progress, has_baseline)
+        progress = self._tracker.get_progress()
+        command = PublishGraph(self._search_id, roster.version, digest, progress)
         await self._writer.commit(command, content, digest)
         self._log_event("graph published", roster_version=roster.version)
 

@@ -35,7 +35,6 @@ class Standby:
         assert status.roster_version is not None
         self._store, self._read_state = store, read_state
         self._status, self._roster_version = status, status.roster_version
-        self._previous = search.previous
         # The test segments that the worker was given, in log order.
         self.test_segments = list(search.roster.test_segments)
         self._last_progress: messages.ShowProgress | None = None
@@ -48,10 +47,8 @@ class Standby:
 
     def matches_search(self, status: SearchStatus | None) -> bool:
         names = "search_id", "submitted_at", "settings", "roster_version", "excluded_sites"
-        return (
-            status is not None
-            and all(getattr(status, name) == getattr(self._status, name) for name in names)
-            and self._store.state.get_search(status.search_id).previous == self._previous
+        return status is not None and all(
+            getattr(status, name) == getattr(self._status, name) for name in names
         )
 
     @property

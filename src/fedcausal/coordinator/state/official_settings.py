@@ -34,7 +34,7 @@ def find_previous_id(state: State, status: SearchStatus) -> str:
 
 
 def find_previous_graph(state: State, status: SearchStatus) -> PreviousGraph | None:
-    """Return the graph that the search continues from. Nothing derived from a site that has left is used."""
+    """The rule of format 4, which uses no graph that descends from a site that has left."""
     search = _find_previous_search(state, status)
     if search is None or search.publication is None or search.status.roster_version is None:
         return None

@@ -145,7 +145,7 @@ class SearchRecord(msgspec.Struct):
     used_at: float | None = None
     # In format 3: the search whose graph it continues from. Empty for none.
     previous_id: str = ""
-    # As of its roster. Cleared when the search finishes.
+    # In format 4: as of its roster. Cleared when the search finishes.
     previous: PreviousGraph | None = None
     # For a scheduled search: the identity that had set the schedule.
     scheduled_by: str = ""

@@ -9,7 +9,6 @@ from typing import Literal
 
 import msgspec
 
-from fedcausal.coordinator.state.records import PreviousGraph
 from fedcausal.evidence.bundle import CohortKey, Signing
 from fedcausal.protocol.api import PairRequest, TestPageRequest, TestRequest
 from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError, UnavailableError
@@ -71,8 +70,6 @@ class RunSearch(Message, frozen=True):
     excluded_sites: tuple[ExcludedSite, ...]
     settings: SearchSettings
     waiting: dict[str, WaitingRecords] = {}
-    # The official graph that the search may continue from.
-    previous: PreviousGraph | None = None
     # Wait for tests with FollowTests instead of computing them, until its reply is empty.
     is_following: bool = False
 

@@ -20,7 +20,6 @@ from fedcausal.evidence.graph_diff import compare_graphs
 from fedcausal.evidence.stability import assess_edges
 from fedcausal.graph.formats.export import export_graph
 from fedcausal.method.availability import Availability
-from fedcausal.method.baseline import select_baseline
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.inspection import InspectedTest, Inspector
 from fedcausal.method.pipeline import run_analysis
@@ -114,10 +113,6 @@ class TaskRunner:
         # A replica runs only rosters of its own version, and starts workers from the installed files.
         if roster.test_code_version != TEST_CODE_VERSION:
             raise messages.WorkerStarvedError(messages.OTHER_RELEASE_DESCRIPTION)
-        baseline = None
-        if previous := task.previous:
-            previous_roster = self._read_roster(messages.RosterView(previous.roster_digest, ()))
-            baseline = select_baseline(roster, previous_roster, self._load_graph(previous.graph_digest))
         source = ReplicaAnswerSource(self._channel, roster)
         segments = unpack_segments(self._channel.read_segments(task.roster.test_segments))
         decided_tests = (
@@ -133,7 +128,7 @@ class TaskRunner:
             decided_tests,
             report_progress,
             self._thread_count,
-            Availability(task.waiting, source.select_skipped_tests, baseline),
+            Availability(task.waiting, source.select_skipped_tests),
         )
 
     def _compute_tests(self, inspector: Inspector, keys: tuple[TestKey, ...]) -> None:

@@ -1,7 +1,6 @@
 """The causal search: a deterministic function of its settings, the pooled correlations and its tests."""
 
 from concurrent.futures import Executor
-from dataclasses import replace
 
 import numpy as np
 
@@ -10,13 +9,6 @@ from fedcausal.method.covariances import Indices
 from fedcausal.method.search import iod
 from fedcausal.method.search.allowance import Allowance
 from fedcausal.method.search.audit import audit_edges
-from fedcausal.method.search.continuation import (
-    add_hysteresis,
-    describe_state,
-    read_claims,
-    resume_draft,
-    resume_rivals,
-)
 from fedcausal.method.search.driver import Driver
 from fedcausal.method.search.knowledge import IndexedKnowledge
 from fedcausal.method.search.refinement import refine_draft
@@ -27,7 +19,6 @@ from fedcausal.method.search.sets import SiteCoverage
 from fedcausal.method.search.skeleton import Problem, Steps, create_outcomes, request_tests
 from fedcausal.method.search.support import dispute_marks, measure_support, select_marks
 from fedcausal.method.search.validation import check_settings, select_variables
-from fedcausal.protocol.baseline import Baseline
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import MAX_GIVEN_COUNT
@@ -40,34 +31,27 @@ def search_graph(
     settings: SearchSettings,
     report_progress: ProgressCallback | None = None,
     pool: Executor | None = None,
-    baseline: Baseline | None = None,
 ) -> SearchResult:
     """Run the search. Replicates share the threads of `pool`, which have no effect on the result."""
     check_settings(settings, dictionary)
     driver = Driver(tester, pool, report_progress)
     problem = driver.run_steps(define_problem(tester, dictionary, settings))
-    if baseline:
-        draft = driver.run_steps(resume_draft(problem, baseline))
-        proposals = resume_rivals(problem, baseline)
-    else:
-        best, *proposals = search_orders(problem)
-        draft = driver.run_steps(draft_graph(problem, best))
+    best, *proposals = search_orders(problem)
+    draft = driver.run_steps(draft_graph(problem, best))
     if settings.algorithm == "iod":
         draft = driver.run_steps(iod.test_all_subsets(draft))
     driver.edge_count = int(draft.skeleton.is_edge.sum()) // 2
-    allowance = Allowance(draft.skeleton, tester.site_variables, baseline)
+    allowance = Allowance(tester.site_variables)
     draft = driver.run_steps(refine_draft(draft, dictionary, tester, allowance))
     rivals = driver.run_steps(draft_rivals(draft, proposals))
-    was_separated, previous_marks = read_claims(baseline, len(dictionary.names))
-    run = driver.run_steps(finish_graph(draft, rivals, was_separated))
+    run = driver.run_steps(finish_graph(draft, rivals))
     graphs = (
         driver.run_steps(iod.find_consistent_graphs(run.skeleton)) if settings.algorithm == "iod" else None
     )
     support = measure_support(driver, tester, draft)
-    deciding = dispute_marks(add_hysteresis(support, baseline), rivals, previous_marks)
+    deciding = dispute_marks(support, rivals)
     driver.run_steps(audit_edges(run, select_marks(run.orientation, deciding).graph))
     result = Reporter(dictionary.names, run, support, deciding, driver).create_result()
-    result = replace(result, state=describe_state(draft, [item.order for item in proposals], allowance))
     if graphs is None:
         return result
     return iod.add_consistent_graphs(result, graphs, dictionary.names, iod.measure_agreement(driver, graphs))

@@ -61,8 +61,8 @@ class RegressionPlanner:
         for _, is_member in problem.knowledge.subgroups:
             is_useful |= is_member[x] & is_member[y] & skeleton.is_edge[x, y] & (explained > 0)
         rows = np.flatnonzero(is_useful)[np.argsort(ratios[is_useful], kind="stable")]
-        for rank, row in enumerate(rows.tolist(), len(self._planned)):
-            allowance.add_regression(keys[row], share, rank)
+        for row in rows.tolist():
+            allowance.add_regression(keys[row], share)
         keys = [
             key for key in allowance.regressions if skeleton.is_edge[key[:2]] and key not in self._planned
         ]

@@ -3,7 +3,6 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from fedcausal.protocol.baseline import SearchState
 from fedcausal.protocol.graph_document import Conflict, Edge, Separation, TestKey
 
 
@@ -39,4 +38,3 @@ class SearchResult:
     notes: tuple[str, ...]
     test_count: int
     consistent_graphs: tuple[tuple[Edge, ...], ...] = ()
-    state: SearchState | None = None

@@ -90,9 +90,7 @@ def draft_rivals(original: Draft, proposals: Sequence[Proposal]) -> Steps[list[D
     return rivals
 
 
-def finish_graph(
-    draft: Draft, rivals: Sequence[Draft] | None = None, was_separated: NDArray[np.bool_] | bool = False
-) -> Steps[Run]:
+def finish_graph(draft: Draft, rivals: Sequence[Draft] | None = None) -> Steps[Run]:
     """Orient the edges with rules that are also sound where an edge may not exist.
 
     A replicate has no `rivals` and withdraws no claim, because it can only confirm those of the original.
@@ -118,7 +116,7 @@ def finish_graph(
     facts = facts.extend((yield from decide_triples(skeleton, remote_triples)))
     if rivals is not None:
         yield from withdraw_claims(
-            skeleton, draft.is_parent, draft.graph, [rival.skeleton for rival in rivals], was_separated
+            skeleton, draft.is_parent, draft.graph, [rival.skeleton for rival in rivals]
         )
         facts = facts.select_rows(skeleton.is_separated[facts.triples[:, 0], facts.triples[:, 2]])
         doubts, (x, middle, y) = skeleton.doubts + skeleton.doubts.T, facts.triples.T

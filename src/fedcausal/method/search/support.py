@@ -13,7 +13,6 @@ from fedcausal.method.search.marks import ARROW, KNOWLEDGE_REQUIRED, TAIL
 from fedcausal.method.search.orientation import Orientation, restrict_orientation
 from fedcausal.method.search.run import Draft, finish_graph, replicate_draft
 from fedcausal.method.search.skeleton import Steps
-from fedcausal.method.search.withdrawals import find_disputed
 from fedcausal.protocol.tester import Tester, Verdict
 
 REPLICATE_COUNT = 20
@@ -54,15 +53,15 @@ def measure_support(driver: Driver, tester: Tester, original: Draft) -> Support:
     return Support(*counts / REPLICATE_COUNT)
 
 
-def dispute_marks(support: Support, rivals: Sequence[Draft], previous_marks: NDArray[np.int8]) -> Support:
+def dispute_marks(support: Support, rivals: Sequence[Draft]) -> Support:
     """Remove the support of each mark whose opposite the graphs of other orders have."""
 
-    def remove_disputed(shares: Floats, mark: int, opposite: int) -> Floats:
+    def remove_disputed(shares: Floats, opposite: int) -> Floats:
         objections = [rival.graph.marks == opposite for rival in rivals]
-        return np.where(find_disputed(objections, previous_marks == mark), 0, shares)
+        return np.where(np.any(objections, axis=0), 0, shares)
 
     return support._replace(
-        arrows=remove_disputed(support.arrows, ARROW, TAIL), tails=remove_disputed(support.tails, TAIL, ARROW)
+        arrows=remove_disputed(support.arrows, TAIL), tails=remove_disputed(support.tails, ARROW)
     )
 
 

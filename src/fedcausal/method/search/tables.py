@@ -48,10 +48,6 @@ class Trial(NamedTuple):
         return [self.create_key(given ^ {member}) for member in sorted(self.members)]
 
 
-def _lacks_one_member(table: frozenset[int], trial: Trial) -> bool:
-    return table >= {trial.x, trial.y} and len(trial.members & table) >= max(len(trial.members) - 1, 2)
-
-
 class TablePlanner:
     def __init__(self, level_counts: Indices, site_variables: NDArray[np.bool_], precisions: Floats) -> None:
         """`precisions` has, for each site, the inverse variance that one cell's noise adds to an effect."""
@@ -78,18 +74,11 @@ class TablePlanner:
             if not tables or self._compute_variance(table) > max(
                 self._compute_variance(variables), self._get_variance_limit(skeleton, trial.x, trial.y)
             ):
-                if allowance.add_table(trial.x, trial.y, variables, share):
-                    table = variables
-                elif not allowance.is_continued:
+                if not allowance.add_table(variables, share):
                     continue
-                elif not tables:
-                    # An end's least relevant neighbour changes from night to night.
-                    tables = [table for table in allowance.tables if _lacks_one_member(table, trial)]
-                    if not tables:
-                        continue
-                    table = min(tables, key=self._compute_variance)
+                table = variables
             self._planned.add(trial)
-            trials.append(trial._replace(members=trial.members & table, table=table))
+            trials.append(trial._replace(table=table))
         return trials
 
     def record_outcomes(self, keys: Sequence[RowLevelKey], outcomes: TestOutcomes) -> None:

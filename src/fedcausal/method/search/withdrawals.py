@@ -50,9 +50,8 @@ def withdraw_claims(
     is_parent: NDArray[np.bool_],
     graph: Graph,
     rivals: Sequence[Skeleton],
-    was_separated: NDArray[np.bool_] | bool,
 ) -> Steps[None]:
-    """`is_parent` and `graph` are those of the draft. `was_separated` is that of the baseline."""
+    """`is_parent` and `graph` are those of the draft."""
     x, y = list_pairs(skeleton.is_separated & (skeleton.weakest.methods == Method.MOMENT))
     parents = pack_words(is_parent)
     _check_left_out_sites(skeleton, x, y)
@@ -66,7 +65,7 @@ def withdraw_claims(
     _check_irregular_causes(skeleton)
     _check_undeclared_subgroups(skeleton)
     _check_subgroup_conditioners(skeleton, graph)
-    _check_rivals(skeleton, rivals, was_separated)
+    _check_rivals(skeleton, rivals)
     skeleton.restore_doubted_pairs()
 
 
@@ -245,19 +244,7 @@ def _check_bounds(skeleton: Skeleton, x: Indices, y: Indices) -> None:
     skeleton.add_doubts(x[rows], y[rows], Doubt.BOUND)
 
 
-def find_disputed(
-    objections: Sequence[NDArray[np.bool_]], was_published: NDArray[np.bool_] | bool
-) -> NDArray[np.bool_]:
-    """`objections` has each rival's. One disputes a new claim, and most dispute a claim of the baseline.
-
-    That claim has passed the same rivals. One test near a threshold can change many marks of a single rival.
-    """
-    return np.asarray(np.sum(objections, axis=0) > np.where(was_published, len(objections) // 2, 0))
-
-
-def _check_rivals(
-    skeleton: Skeleton, rivals: Sequence[Skeleton], was_separated: NDArray[np.bool_] | bool
-) -> None:
+def _check_rivals(skeleton: Skeleton, rivals: Sequence[Skeleton]) -> None:
     """Two orders can explain the correlations with different edges, each by a cancellation of the other's."""
     own, objections = skeleton.weakest.outcomes, []
     is_gained = np.zeros_like(skeleton.is_edge)
@@ -266,7 +253,7 @@ def _check_rivals(
         is_shown = rival.is_edge & (other.verdict == Verdict.DEPENDENT) & ~rival.doubtful.is_set
         objections.append(is_shown & (own.effect_upper > MAX_CHANCE_CANCELLATION * other.effect))
         is_gained |= skeleton.is_edge & rival.is_separated & (own.effect < MAX_PROPOSED_BOUND)
-    is_lost = skeleton.is_separated & find_disputed(objections, was_separated)
+    is_lost = skeleton.is_separated & np.any(objections, axis=0)
     skeleton.add_doubts(*list_pairs(is_lost | is_gained), Doubt.RIVAL)
 
 

@@ -132,7 +132,7 @@ class CommitRoster(Command, frozen=True):
             excluded_sites=self.excluded_sites,
             pause_reason="",
         )
-        if state.format_version >= 4:
+        if state.format_version == 4:
             search.previous = find_previous_graph(state, search.status)
         elif state.format_version == 3:
             search.previous_id = find_previous_id(state, search.status)
@@ -198,7 +198,7 @@ class PublishGraph(Command, frozen=True):
     roster_version: str
     graph_digest: str
     progress: SearchProgress
-    # False if the search started anew, although it had a previous graph.
+    # In format 4: False if the search started anew, although it had a previous graph.
     has_baseline: bool = True
 
     def apply(self, state: State) -> None:
