@@ -10,8 +10,4 @@ Found by independent tests of a consortium's life cycle and of the core, by a mo
 
 **Cost.** Nights use the allowance sooner, and starting anew costs another.
 
-**Open (K12, K37).** A graph still depends on its baseline, and a study whose first search used the allowance gets no further table. Two designs were examined and not built.
-Without baselines, each night selects other queries, the official quota ends within a month (`nightly-stability.md`), and the skipped tests then depend on history instead.
-A baseline computed from each site's oldest cohort would be a function of the roster, but every merge or outage would change it, at the price of an allowance.
-
-**Tests.** `tests/method/test_baseline.py`. The open part is `test_graph_does_not_depend_on_earlier_searches`.
+**Later.** Baselines were removed, with this fix and its tests: see `bug-history-changes-graph.md`.

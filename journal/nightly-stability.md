@@ -1,5 +1,7 @@
 # A graph that changes only with the evidence
 
+Releases 0.3.0 and 0.4.0 had this design. `bug-history-changes-graph.md` says why it was removed.
+
 ## Problem
 
 Under a constant model, at most 1% of edges and of stated marks should change from one night to the next. With all sites releasing

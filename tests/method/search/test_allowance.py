@@ -1,5 +1,7 @@
 """The row-level queries that searches ask of a site."""
 
+import pytest
+
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery, get_allowance, get_query_cost
 from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.simulation.synthetic.model import generate_model
