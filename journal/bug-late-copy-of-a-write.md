@@ -16,10 +16,14 @@ The check uses no clock and is part of the replicated state, so it holds at the 
 
 Replica ids are never reused, so a late removal of a replica cannot remove a later member.
 
-**Cost.** State format 4; writes are unordered until a rolling upgrade ends. A plain HTTP caller gets one 503 if another connection wrote
+**Cost.** State format 4; see below for a rolling upgrade. A plain HTTP caller gets one 503 if another connection wrote
 the same resource while its own was idle. The bound does not hold for pipelined requests, or behind a proxy that terminates TLS and delays them.
 
 **Rejected designs.** Request ids alone leave plain callers unprotected. A table of request bodies cannot tell a late copy from a deliberate return to an
 earlier value. A deadline needs synchronized clocks, and leaves a window.
 
 **Test.** `tests/coordinator/test_write_order.py`. The checker's `combined` profile delivers a late rotation after each revocation.
+
+**During an upgrade from 0.3.0 or earlier,** the state cannot order writes, and an independent test, by a model, readmitted a revoked token with a delayed rotation.
+An upgraded leader now refuses rotations and dictionary changes until the upgrade ends, and afterwards any request from before its end. Revocations still work.
+`test_leader_writes_the_earlier_format_until_no_replica_needs_it` shows it.

@@ -19,7 +19,11 @@ now waits for the socket itself.
 
 **Cost.** Two TLS handshakes a second for each pair of replicas, in each direction. A replica whose API port alone is closed to its peers is reported, and leads only if no other can.
 
-**Still open.** The probes come from the replicas. A leader that only sites cannot reach, or reach slowly, keeps leading; so does one whose port is cut where the firewall
-closes every API port to the replicas. Letting sites depose a leader would let one site with a bad link move it for ever.
+**A leader that only sites cannot reach.** The probes come from the replicas, so it kept leading, and those sites were excluded. Analysts were served, because followers
+forward their writes. Now a site lists the URLs that gave it no response in the last 2 minutes, and a follower forwards its requests if the leader's is among them.
+Letting sites depose the leader was rejected: one site with a bad link would move it for ever, and it cannot serve two sites that reach different replicas.
+The cost is a second hop for such a site, and one failed attempt at the leader every 2 minutes.
 
-**Tests.** `tests/coordinator/test_unresponsive_api.py`; the open case is `test_leader_that_only_clients_cannot_reach_is_replaced`.
+**Not covered.** Both remedies need the API port open between replicas, as the manual requires. A site that reaches the leader slowly, but in time, keeps using that link.
+
+**Tests.** `tests/coordinator/test_unresponsive_api.py`.

@@ -14,3 +14,15 @@ states their sum, if that is 40 standard deviations above the gate. A variable i
 **Cost.** More searches pause. The leader reads those answers once for each search that lacks a site. A new snapshot has no charged count, so its growth is unknown until the site answers.
 
 **Test.** `tests/coordinator/test_quorum_history.py`, `test_addition_counts_in_the_quorum_before_its_site_has_answered`.
+
+## Three more cases
+
+The first two were found by an independent test that checked clients' records, by a model, and the third by a review, by a model.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The only site that measured a confounder was down before it had answered, and the others had an empty column. The official graph had a false edge | A cohort without stored moments measured nothing | It may measure every variable that it offers |
+| A site refreshed from 10,000 to 100,000 records during a pause, and made up for a missing site with 43% | A submitted cohort without a count was estimated by the site's later snapshot | It is estimated by the last roster before it, and at most by the later snapshot |
+| After a restore, a site that had no roster yet and never reconnected took its variables with it | Its unconfirmed offer was ignored | That offer stands in until the site sends one |
+
+**Cost.** If a variable is empty or constant at every available site, a search pauses while a site that offers it in an unanswered cohort is missing, even if it is empty there too.

@@ -17,7 +17,8 @@ the backup misses later removals.
 **Cost.** One more step for the operator after a restore. A directory of a restored replica can no longer join the earlier cluster with an empty `data/`.
 
 **Still open: an id can serve a second graph.** A search that was submitted after the backup leaves no trace in it, and sites never learn search ids.
-The restored cluster is the same whether or not the id was used, so it could refuse it only by refusing every id that an analyst chooses. Generated and
-scheduled ids are safe.
+The restored cluster is the same whether or not the id was used, so it could refuse it only by refusing every id that an analyst chooses. Generated
+ids are safe. So are the ids of the backup's schedules: the restore retires each one that fell due since, which a schedule that was moved to a later hour had used again.
+Sites cannot supply the missing ids either, since a stored-only search reaches none.
 
 **Tests.** `tests/coordinator/test_revoked_access.py`; the open case is `test_id_of_a_search_after_the_backup_is_refused_after_a_restore`.

@@ -7,6 +7,7 @@ import pytest
 
 from fedcausal.protocol.settings import Quorum
 from fedcausal.site.table import MemoryTable
+from tests.coordinator.harness import wait_until
 from tests.coordinator.scripted_site import DICTIONARY, create_table
 from tests.coordinator.test_roster_life_cycle import start_sites
 
@@ -32,12 +33,16 @@ def test_site_that_fails_after_a_refresh_or_merge_counts_with_all_its_records(
     assert re.match(r"the available sites hold (39|40)\.\d% of the records", status.pause_reason)
 
 
+def create_table_with_constant(seed):
+    names = DICTIONARY.names
+    columns = dict(zip(names, create_table(seed, 8000).read_block(0, names), strict=True))
+    return MemoryTable(columns | {names[0]: np.zeros_like(columns[names[0]])})
+
+
 @pytest.mark.parametrize("kept_count", [0, 1])
 def test_constant_column_does_not_replace_a_lost_variable(cluster, create_site, kept_count):
-    names, table = DICTIONARY.names, create_table(0, 8000)
-    columns = dict(zip(names, table.read_block(0, names), strict=True))
-    constant = MemoryTable(columns | {names[0]: np.zeros_like(columns[names[0]])})
-    sites = [create_site(constant), create_site(create_table(1))]
+    names = DICTIONARY.names
+    sites = [create_site(create_table_with_constant(0)), create_site(create_table(1))]
     start_sites(sites)
     cluster.wait_for_graph(cluster.submit_search(max_depth=0))
     replace_cohorts_and_fail(sites[1], *sites[1].tables[:kept_count], create_table(2))
@@ -58,3 +63,50 @@ def test_site_that_lost_its_approval_still_counts_with_its_variables(cluster, cr
     assert reason.startswith(f"no available site holds {DICTIONARY.names[0]}.")
     sites[1].send_offer()
     assert len(cluster.wait_for_graph(search_id).sites) == 2
+
+
+@pytest.mark.parametrize("has_earlier_snapshot", [False, True])
+def test_constant_column_does_not_replace_that_of_an_unanswered_cohort(
+    cluster, create_site, has_earlier_snapshot
+):
+    sites = [create_site(create_table_with_constant(seed)) for seed in range(2)]
+    start_sites(sites)
+    if has_earlier_snapshot:
+        cluster.wait_for_graph(cluster.submit_search(max_depth=0))
+    replace_cohorts_and_fail(sites[1], create_table(2))
+    status = cluster.wait_for_state(cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1)), "paused")
+    assert status.pause_reason.startswith(f"no available site holds {DICTIONARY.names[0]}.")
+
+
+@pytest.mark.parametrize("has_earlier_snapshot", [False, True])
+def test_refresh_of_an_uncounted_cohort_makes_up_for_no_loss(cluster, create_site, has_earlier_snapshot):
+    sites = [create_site(create_table(seed, 5000)) for seed in range(3)]
+    start_sites(sites)
+    if has_earlier_snapshot:
+        cluster.wait_for_graph(cluster.submit_search(max_depth=0))
+    choose_action = sites[1].choose_action
+    for seed in (1, 2):
+        replace_cohorts_and_fail(sites[seed], create_table(2 + seed, 5000))
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.6, 0.8))
+    first_reason = cluster.wait_for_state(search_id, "paused").pause_reason
+    assert first_reason.startswith("1 of 3 sites")
+    sites[1].set_tables(create_table(5, 30_000))
+    sites[1].send_offer()
+    sites[1].choose_action = choose_action
+    wait_until(lambda: not cluster.get_status(search_id).pause_reason.startswith("1 of 3 sites"))
+    assert re.match(r"the available sites hold 6\d\.\d%", cluster.get_status(search_id).pause_reason)
+    sites[2].set_tables(create_table(6, 2000))
+    sites[2].send_offer()
+    sites[2].choose_action = choose_action
+    assert len(cluster.wait_for_graph(search_id).sites) == 3
+
+
+def test_site_that_stays_unconfirmed_after_a_restore_counts_with_its_offer(cluster, create_site):
+    sites = [create_site(create_table(0, variable_names=DICTIONARY.names[1:])), create_site()]
+    start_sites(sites)
+    sites[1].stop()
+    # As `mark_restored` leaves it.
+    cluster.nodes["replica-1"].store.state.sites[sites[1].name].is_offer_unconfirmed = True
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1), site_timeout=3)
+    expected_reason = f"no available site holds {DICTIONARY.names[0]}."
+    wait_until(lambda: cluster.wait_for_state(search_id, "paused").pause_reason.startswith(expected_reason))

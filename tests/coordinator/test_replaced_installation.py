@@ -1,5 +1,6 @@
 """A worker of another release than its replica reports a fault that pauses the search."""
 
+import asyncio
 import socket
 import subprocess
 import sys
@@ -9,6 +10,7 @@ import msgspec
 import pytest
 
 from fedcausal.coordinator.workers import messages
+from fedcausal.coordinator.workers.pool import WorkerPool
 from fedcausal.coordinator.workers.tasks import TaskRunner
 from fedcausal.protocol.settings import SearchSettings
 
@@ -32,3 +34,17 @@ def test_task_of_another_release_is_no_crash():
         with replica_socket.makefile("rb") as reader:
             reply = reader.read()
     assert b"WorkerStarvedError" in reply and b"restart the replica" in reply
+
+
+def test_task_that_its_own_release_cannot_decode_is_a_crash(caplog):
+    async def run_invalid_task():
+        pool = WorkerPool(thread_count=1, niceness=0)
+        try:
+            await pool.run_task(messages.RunSearch(messages.RosterView(None, ()), (), SearchSettings()), None)
+        finally:
+            pool.stop()
+
+    with pytest.raises(messages.WorkerCrashedError, match="invalid task") as raised:
+        asyncio.run(run_invalid_task())
+    assert not isinstance(raised.value, messages.WorkerStarvedError)
+    caplog.clear()

@@ -4,9 +4,15 @@ import pytest
 from fedcausal.coordinator.maintenance import RETENTION, find_last_occurrence
 from fedcausal.coordinator.state.commands import administration, searches, sites
 from fedcausal.coordinator.state.commands.base import ConflictError
-from fedcausal.coordinator.state.machine import CoordinatorStateMachine, decode_state, encode_entry
+from fedcausal.coordinator.state.machine import (
+    CoordinatorStateMachine,
+    decode_state,
+    encode_entry,
+    encode_state,
+)
 from fedcausal.coordinator.state.records import OfferState
 from fedcausal.coordinator.storage import packing
+from fedcausal.coordinator.storage.backup import mark_restored
 from fedcausal.protocol.api import Schedule, SearchProgress
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import SearchSettings
@@ -229,3 +235,27 @@ def test_schedule_fires_once_a_day_and_supersedes_its_paused_search(replica):
     replica.commit(searches.PauseSearch("first", "reason", ()))
     replica.commit(searches.SubmitScheduledSearch("nightly", "second", first_due_at + DAY))
     assert [search.status.state for search in replica.state.searches.values()] == ["cancelled", "queued"]
+
+
+def test_command_with_an_internal_error_has_no_effect(caplog):
+    replica = Replica()
+    replica.offer_cohort("cohort")
+    before = decode_state(encode_state(replica.state))
+    entry = encode_entry(sites.RecordPresence({"site": True, "unknown": True}), replica.time)
+    for _ in range(2):
+        assert "internal error" in str(replica.machine.apply(0, entry))
+        assert replica.state == before
+    caplog.clear()
+
+
+def test_restore_retires_the_ids_of_scheduled_searches_that_fell_due_after_the_backup():
+    replica = Replica()
+    replica.commit(searches.SetSchedule("nightly", Schedule("02:00")))
+    mark_restored(replica.state, replica.time + 1.5 * DAY)
+    search_ids = [
+        f"nightly-{find_last_occurrence('02:00', replica.time + day * DAY).date()}" for day in (1, 2, 3)
+    ]
+    for search_id in search_ids[:2]:
+        with pytest.raises(InputError, match="in use before a restore"):
+            replica.commit(searches.SubmitSearch(search_id, SearchSettings(), "analyst"))
+    replica.commit(searches.SubmitSearch(search_ids[2], SearchSettings(), "analyst"))

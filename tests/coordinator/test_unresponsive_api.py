@@ -3,16 +3,17 @@
 import contextlib
 import socket
 
+import httpx
 import pytest
 
 from fedcausal.coordinator import listener, server
 from fedcausal.coordinator.api_monitor import ProbeHistory
-from fedcausal.coordinator.http import routing
 from fedcausal.protocol import api, site_messages
+from fedcausal.protocol.connection import write_credential
 from fedcausal.protocol.credentials import create_client_context
-from fedcausal.protocol.errors import UnavailableError
+from fedcausal.site.coordinator_link import CoordinatorLink
 from tests.coordinator.harness import HOST, Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY
+from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
 from tests.coordinator.test_replicas import run_command
 
 
@@ -52,23 +53,30 @@ def test_status_is_degraded_if_only_the_operator_cannot_reach_a_replica(cluster,
     )
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="only replicas probe the leader's API port")
-def test_leader_that_only_clients_cannot_reach_is_replaced(cluster, monkeypatch):
-    leader, build_context = cluster.nodes[cluster.find_leader_id()], routing._build_context
+@pytest.mark.parametrize("error_type", [httpx.ConnectError, httpx.ReadTimeout])
+def test_sites_and_analysts_that_cannot_reach_the_leader_are_served(
+    cluster, monkeypatch, tmp_path, error_type
+):
+    leader_id, handle_request = cluster.find_leader_id(), httpx.HTTPTransport.handle_request
+    leader_port = cluster.nodes[leader_id].settings.address.api_port
 
-    async def refuse_client(node, role, consistency, request):
-        if node is leader and "Authorization" in request.headers:
-            raise UnavailableError("the client's link is cut")
-        return await build_context(node, role, consistency, request)
+    def cut_link(transport, request):
+        """Replicas use the asynchronous transport, so only clients are cut off."""
+        if request.url.port == leader_port:
+            raise error_type("the client's link is cut")
+        return handle_request(transport, request)
 
-    connection = cluster.connect(cluster.invite("site"), retry_timeout=6)
-    monkeypatch.setattr(routing, "_build_context", refuse_client)
-    connection.send_request(
-        "POST",
-        site_messages.WORK_PATH,
-        content=site_messages.encode_message(site_messages.WorkPoll((), 0)),
-        content_type=site_messages.CONTENT_TYPE,
-    )
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", cut_link)
+    site = ScriptedSite(credential := cluster.invite("site"), create_table(0))
+    write_credential(tmp_path / "site.json", credential)
+    with contextlib.ExitStack() as stack:
+        stack.callback(site.connection.close)
+        link = stack.enter_context(contextlib.closing(CoordinatorLink(tmp_path / "site.json", 20)))
+        # This body is sent in chunks.
+        refusals = [site_messages.Refusal(f"{index}", "site_error", "x" * 400) for index in range(400)]
+        link.post_submission(site_messages.Submission(refusals=tuple(refusals)))
+        stack.callback(site.start().stop)
+        assert cluster.wait_for_graph(cluster.submit_search(max_depth=0)).sites == ("site",)
 
 
 def test_leader_reports_the_unusable_certificate_of_a_follower(cluster, caplog):

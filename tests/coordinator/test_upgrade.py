@@ -71,6 +71,12 @@ def test_leader_writes_the_earlier_format_until_no_replica_needs_it(tmp_path, mo
         connection = cluster.connect_to(cluster.find_leader_id())
         with pytest.raises(UnavailableError, match="being upgraded"):
             api.SUBMIT_SEARCH.call(connection, SearchSettings(), search_id="new")
+        if earlier_version < 4:
+            admin = cluster.connect(
+                msgspec.structs.replace(cluster.admin.credential, urls=(connection.url,)), 0
+            )
+            with pytest.raises(UnavailableError, match="being upgraded"):
+                api.ROTATE_TOKEN.call(admin, api.TokenRequest("0" * 64), name="analyst")
         assert set(entry_versions) == {earlier_version}
         assert not site.charge_counts
         site.choose_action = lambda batch: "compute"

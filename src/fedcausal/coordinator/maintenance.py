@@ -42,7 +42,7 @@ def find_last_occurrence(utc_time: str, now: float) -> datetime.datetime:
     return today if today <= current else today - datetime.timedelta(days=1)
 
 
-def _choose_search_id(state: State, schedule_name: str, due: datetime.datetime) -> str:
+def choose_search_id(state: State, schedule_name: str, due: datetime.datetime) -> str:
     """A date can recur, after a clock error or a change of the schedule."""
     suffixes = chain(("", f"-{due:%H%M}"), (f"-{number}" for number in count(2)))
     search_ids = (f"{schedule_name}-{due.date()}{suffix}" for suffix in suffixes)
@@ -111,7 +111,7 @@ class Maintenance:
             await self._writer.commit(RewindSchedule(name))
             logger.warning("schedule was ahead of the clock, and is rewound", extra={"schedule": name})
         elif due.timestamp() > entry.handled_until:
-            search_id = _choose_search_id(self._store.state, name, due)
+            search_id = choose_search_id(self._store.state, name, due)
             await self._writer.commit(SubmitScheduledSearch(name, search_id, due.timestamp()))
 
     async def compact_state(self) -> None:

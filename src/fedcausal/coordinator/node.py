@@ -59,6 +59,7 @@ class Node:
         self.peer_client = httpx.AsyncClient(
             verify=peer_context,
             timeout=httpx.Timeout(30.0, connect=2.0),
+            limits=httpx.Limits(max_connections=None, max_keepalive_connections=100),
             trust_env=False,
         )
         self.leadership_changes = ChangeSignal()

@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
+from urllib.parse import quote
 
 import httpx
 import msgspec
@@ -33,8 +34,13 @@ LEADER_HEADER = "Fedcausal-Leader"
 RETRY_HEADER = "Retry-After"
 # On a request: equal in all its attempts, so that a write is applied once.
 IDEMPOTENCY_HEADER = "Idempotency-Key"
+# On a site's request: the percent-encoded base URLs that gave it no response, separated by spaces.
+# A follower forwards the request if the leader's is among them.
+UNREACHABLE_HEADER = "Fedcausal-Unreachable"
 
 _CONNECT_TIMEOUT = 3.0
+# After this many seconds, a site tries the leader directly again.
+_UNREACHABLE_DURATION = 120.0
 # Below the replicas' 30 s. A TLS handshake takes 3 ms of the leader's event loop.
 _KEEP_ALIVE_TIMEOUT = 25.0
 _MAX_BACKOFF = 0.5
@@ -104,6 +110,8 @@ class Connection:
         self._route = Route(credential.urls[0])
         # Notified when the route changes.
         self._condition = threading.Condition()
+        # By base URL: when an attempt got no response, unless a later one did. Guarded by `_condition`.
+        self._failure_times: dict[str, float] = {}
         self._attempt_count = 0
         self._is_closed = False
         context = create_client_context(
@@ -178,10 +186,14 @@ class Connection:
                 response = self._send_attempt(route, request)
             # A malformed host name or port of a proxy shows only when it is resolved.
             except (httpx.TransportError, UnicodeError, OverflowError) as error:
+                with self._condition:
+                    self._failure_times[route.url] = time.monotonic()
                 cause = f"{type(error).__name__}: {error}"
                 if variables := _describe_proxy_variables():
                     cause += f" (with the proxy settings{variables})"
             else:
+                with self._condition:
+                    self._failure_times.pop(route.url, None)
                 if response.is_success and STALE_HEADER in response.headers:
                     stale_response = response
                 elif response.status_code < 500:
@@ -226,6 +238,8 @@ class Connection:
         headers = {"Content-Type": request.content_type}
         if request.method != "GET" and self.credential.role != "site":
             headers[IDEMPOTENCY_HEADER] = request.idempotency_key
+        if self.credential.role == "site" and (urls := self._list_unreachable_urls()):
+            headers[UNREACHABLE_HEADER] = " ".join(map(quote, urls))
         with (
             self._hold_client() as client,
             client.stream(
@@ -238,6 +252,12 @@ class Connection:
             ) as stream,
         ):
             return self._read_response(stream)
+
+    def _list_unreachable_urls(self) -> list[str]:
+        with self._condition:
+            cutoff = time.monotonic() - _UNREACHABLE_DURATION
+            self._failure_times = {url: at for url, at in self._failure_times.items() if at > cutoff}
+            return list(self._failure_times)
 
     def _read_response(self, stream: httpx.Response) -> httpx.Response:
         chunks = []

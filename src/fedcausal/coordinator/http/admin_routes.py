@@ -16,7 +16,7 @@ from fedcausal.protocol.credentials import verify_authority_signature
 from fedcausal.protocol.dictionary import MAX_LEVEL_COUNT, MAX_VARIABLE_COUNT, Dictionary
 from fedcausal.protocol.dictionary_file import BINARY_LEVELS, is_valid_name
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
-from fedcausal.protocol.errors import AuthorizationError, InputError
+from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
 
 logger = logging.getLogger(__name__)
 router = Router()
@@ -80,6 +80,12 @@ def _check_dictionary(dictionary: Dictionary) -> None:
             raise InputError(f"the lower bound of variable {variable.name!r} is not below its upper bound")
 
 
+def _require_write_order(state: State) -> None:
+    """Before format 4 nothing would keep a delayed copy of the request from undoing a later write."""
+    if state.format_version < 4:
+        raise UnavailableError("the replicas are being upgraded; repeat the request when all run one release")
+
+
 def _log_action(context: Context, action: str) -> None:
     logger.info(action, extra={"caller": context.caller, "target": context.path})
 
@@ -126,6 +132,7 @@ async def invite_identity(context: Context, request: api.InviteRequest) -> None:
 
 @router.serve(api.ROTATE_TOKEN, Consistency.LEADER)
 async def rotate_token(context: Context, request: api.TokenRequest) -> None:
+    _require_write_order(context.state)
     await context.commit(commands.SetToken(context.path["name"], request.token_hash))
     _log_action(context, "token rotated")
 
@@ -145,6 +152,7 @@ async def reinstate_identity(context: Context) -> None:
 @router.serve(api.SET_DICTIONARY, Consistency.LEADER, _MAX_DICTIONARY_BYTES)
 async def set_dictionary(context: Context, dictionary: Dictionary) -> None:
     _check_dictionary(dictionary)
+    _require_write_order(context.state)
     content = encode_canonical(dictionary)
     await context.commit(commands.SetDictionary(compute_digest(content)), content)
     _log_action(context, "dictionary replaced")

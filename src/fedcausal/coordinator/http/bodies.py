@@ -41,7 +41,7 @@ def decode_body(endpoint: Endpoint[Any, Any], body: bytes) -> Any:
 
 
 async def read_body(request: Request, max_bytes: int) -> bytes:
-    return b"".join([data async for data in _stream_body(request, max_bytes)])
+    return b"".join([data async for data in stream_body(request, max_bytes)])
 
 
 async def receive_chunk(request: Request, max_bytes: int, service: SiteService, site: str) -> Upload:
@@ -51,14 +51,14 @@ async def receive_chunk(request: Request, max_bytes: int, service: SiteService, 
         raise BodyTooLargeError(max_bytes)
     upload = service.uploads.open_upload(site, request.url.path, chunk, time.monotonic())
     offset = chunk.offset
-    async for data in _stream_body(request, max_bytes):
+    async for data in stream_body(request, max_bytes):
         if upload.write_bytes(offset, data, now := time.monotonic()):
             service.queues[site].record_upload_progress(now)
         offset += len(data)
     return upload
 
 
-async def _stream_body(request: Request, max_bytes: int) -> AsyncIterator[bytes]:
+async def stream_body(request: Request, max_bytes: int) -> AsyncIterator[bytes]:
     if int(request.headers.get("Content-Length", 0)) > max_bytes:
         raise BodyTooLargeError(max_bytes)
     stream, byte_count = request.stream(), 0

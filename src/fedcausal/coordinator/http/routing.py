@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from enum import Enum
 from typing import Any, TypeVar
+from urllib.parse import quote
 
 import httpx
 import msgspec
@@ -18,6 +19,7 @@ from fedcausal.coordinator.http.bodies import (
     decode_query,
     read_body,
     receive_chunk,
+    stream_body,
 )
 from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.state.commands.base import Command, ConflictError
@@ -25,7 +27,7 @@ from fedcausal.coordinator.state.records import State
 from fedcausal.coordinator.state.write_order import StaleWriteError, WriteRequest
 from fedcausal.protocol import site_messages
 from fedcausal.protocol.api import REPLICAS_HEADER, STALE_HEADER, Endpoint, check_name
-from fedcausal.protocol.connection import IDEMPOTENCY_HEADER, LEADER_HEADER, RETRY_HEADER
+from fedcausal.protocol.connection import IDEMPOTENCY_HEADER, LEADER_HEADER, RETRY_HEADER, UNREACHABLE_HEADER
 from fedcausal.protocol.credentials import hash_token
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import (
@@ -256,23 +258,35 @@ async def has_quorum(node: Node) -> bool:
 
 
 def _should_forward(node: Node, operation: Operation, request: Request) -> bool:
-    """Browsers and scripts cannot follow the leader header. Sites can, and their uploads are large."""
-    is_write = _is_client_write(operation)
-    return is_write and node.get_leader_url() is not None and _FORWARDED_HEADER not in request.headers
+    """Browsers and scripts cannot follow the leader header. A site does, unless it cannot reach that URL."""
+    leader_url = node.get_leader_url()
+    if (
+        operation.consistency is not Consistency.LEADER
+        or not leader_url
+        or _FORWARDED_HEADER in request.headers
+    ):
+        return False
+    return (
+        _is_client_write(operation)
+        or quote(leader_url) in request.headers.get(UNREACHABLE_HEADER, "").split()
+    )
 
 
 async def _forward_request(node: Node, operation: Operation, request: Request) -> Response:
     leader_url = node.get_leader_url()
     await _build_context(node, operation.endpoint.role, Consistency.LOCAL, request)
-    body = await read_body(request, operation.max_body_bytes)
-    url = f"{leader_url}{request.scope['raw_path'].decode()}"
+    url, max_bytes = f"{leader_url}{request.scope['raw_path'].decode()}", operation.max_body_bytes
+    # A site's body can be large, and the leader keeps the part of an upload that has arrived.
+    is_site = operation.endpoint.role == "site"
+    body = stream_body(request, max_bytes) if is_site else await read_body(request, max_bytes)
+    parameters = dict(request.query_params) if is_site else None
     headers = httpx.Headers(
         {name: request.headers.get(name, "") for name in ("Authorization", IDEMPOTENCY_HEADER)}
         | {_FORWARDED_HEADER: "1", _WRITE_NUMBER_HEADER: str(_get_preceding_write_number(request))},
         encoding="latin-1",
     )
     forwarding = asyncio.create_task(
-        node.peer_client.request(request.method, url, content=body, headers=headers)
+        node.peer_client.request(request.method, url, content=body, params=parameters, headers=headers)
     )
     # A paused or unreachable leader would otherwise hold the request for the client's whole timeout.
     change = asyncio.create_task(
@@ -290,8 +304,9 @@ async def _forward_request(node: Node, operation: Operation, request: Request) -
         change.cancel()
     node.record_write_number(int(response.headers.get(_WRITE_NUMBER_HEADER, 0)))
     relayed = build_json_response(response.content, response.status_code)
-    if RETRY_HEADER in response.headers:
-        relayed.headers[RETRY_HEADER] = response.headers[RETRY_HEADER]
+    for name in (RETRY_HEADER, "Content-Type"):
+        if name in response.headers:
+            relayed.headers[name] = response.headers[name]
     return relayed
 
 

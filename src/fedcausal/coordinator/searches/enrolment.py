@@ -1,6 +1,7 @@
 """Builds a search's roster from the sites' offers and their count, marginal and moment answers."""
 
 import asyncio
+import math
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -136,9 +137,10 @@ class Enrolment:
         """An offer as submitted may hold variables that `dictionary` has dropped since. They are no loss."""
         search = self._store.state.get_search(self._search_id)
         remaining = {site.name: SiteShare(site.noisy_record_count, site.variable_names) for site in sites}
+        offers = {name: offer or self._get_unconfirmed_offer(name) for name, offer in search.baseline.items()}
         submitted = {
             name: SiteShare(share.record_count, share.variable_names.intersection(dictionary.names))
-            for name, offer in list(search.baseline.items())
+            for name, offer in offers.items()
             if (share := await self._measure_share(name, offer, remaining.get(name)))
         }
         settings = search.status.settings
@@ -147,7 +149,7 @@ class Enrolment:
         # Sites can have a column without usable values, so the offered names do not show every loss.
         lost_names: set[str] = set()
         for name in submitted.keys() - remaining.keys():
-            measured_names = await self._find_measured_names(name, search.baseline.get(name))
+            measured_names = await self._find_measured_names(name, offers[name])
             lost_names |= measured_names & submitted[name].variable_names
         lost_names.intersection_update(settings.variables or dictionary.names)
         for site in sites:
@@ -156,10 +158,16 @@ class Enrolment:
                     lost_names -= await self._history.find_measured_names(site.name, [cohort])
         return describe_lost_variables(lost_names)
 
+    def _get_unconfirmed_offer(self, name: str) -> OfferState | None:
+        """After a restore, the backup's offer stands in until the site sends one."""
+        site = self._store.state.sites[name]
+        is_approved = site.offer and site.offer.status == "approved" and not self._store.state.has_left(name)
+        return site.offer if site.is_offer_unconfirmed and is_approved else None
+
     async def _find_measured_names(self, name: str, offer_state: OfferState | None) -> set[str]:
-        """If the site has answered for none of its offered cohorts, its last roster stands in for them."""
+        """If the site offers no usable cohort, its last roster stands in."""
         cohorts = (await self._store.read_offer(offer_state.digest)).cohorts if offer_state else ()
-        if names := await self._history.find_measured_names(name, cohorts):
+        if names := await self._history.find_measured_names(name, self._list_usable_cohorts(name, cohorts)):
             return names
         last = await self._history.find_last_roster_site(name)
         return await self._history.find_measured_names(name, last.cohorts if last else ())
@@ -240,7 +248,8 @@ class Enrolment:
             # A site that has lost its approval, as during a recovery, still holds its earlier variables.
             last = await self._history.find_last_roster_site(name)
             last_names = last.variable_names if last else frozenset()
-            return SiteShare(await self._estimate_record_count(name, current), last_names)
+            count = current.record_count if current else await self._estimate_record_count(name)
+            return SiteShare(count, last_names)
         offer = await self._store.read_offer(offer_state.digest)
         cohorts = self._list_usable_cohorts(name, offer.cohorts)
         if offer_state.cohort_ids and not cohorts:
@@ -248,20 +257,22 @@ class Enrolment:
         counts = [states[cohort.cohort_id].noisy_record_count or 0 for cohort in cohorts]
         record_count = sum(counts)
         if not (counts and all(counts)):
-            stated_count = 0 if current else offer.noisy_record_count
-            estimate = stated_count or await self._estimate_record_count(name, current)
-            record_count = max(record_count, estimate or 0)
+            last_number = max((states[key].number for key in offer_state.cohort_ids), default=math.inf)
+            estimate = offer.noisy_record_count or await self._estimate_record_count(name, last_number) or 0
+            # `current` is of a later offer. An estimate above it must not count as a loss.
+            record_count = max(
+                record_count, min(estimate, current.record_count or 0) if current else estimate
+            )
         variable_names = frozenset(variable for cohort in cohorts for variable in cohort.variable_names)
         return SiteShare(record_count or None, variable_names)
 
-    async def _estimate_record_count(self, name: str, current: SiteShare | None) -> int | None:
+    async def _estimate_record_count(self, name: str, max_cohort_number: float = math.inf) -> int | None:
         """For a site with a cohort that has no count yet, as after a refresh, a merge or an addition."""
-        if current:
-            return current.record_count
-        if last := await self._history.find_last_roster_site(name):
+        if last := await self._history.find_last_roster_site(name, max_cohort_number):
             return last.noisy_record_count
         states = self._store.state.sites[name].cohorts.values()
-        return max((state.noisy_record_count or 0 for state in states), default=0) or None
+        counts = (state.noisy_record_count or 0 for state in states if state.number <= max_cohort_number)
+        return max(counts, default=0) or None
 
 
 def _find_obstacle(name: str, site: SiteState, offer: Offer) -> ExcludedSite | None:

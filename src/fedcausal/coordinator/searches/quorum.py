@@ -37,8 +37,11 @@ def find_quorum_failure(
         )
 
     known_counts = [share.record_count for share in submitted.values() if share.record_count is not None]
-    mean_count = sum(known_counts) // max(1, len(known_counts))
+    mean_count = sum(known_counts) // len(known_counts) if known_counts else 1
     counts = {name: share.record_count or mean_count for name, share in submitted.items()}
+    for name in kept_names:
+        if submitted[name].record_count is None:
+            counts[name] = min(mean_count, remaining[name].record_count or 0)
     kept_count = sum(min(counts[name], remaining[name].record_count or 0) for name in kept_names)
     total_count = sum(counts.values())
     allowance = min(_NOISE_ALLOWANCE * math.sqrt(len(counts)), _MAX_NOISE_ALLOWANCE_FRACTION * total_count)

@@ -1,6 +1,7 @@
 """What stored rosters and answers show about a site, for the quorum of a search that it is missing from."""
 
 import asyncio
+import math
 from collections.abc import Iterable
 from contextlib import suppress
 
@@ -25,10 +26,18 @@ class SiteHistory:
         # By site and cohort id.
         self._measured_names: dict[tuple[str, str], frozenset[str]] = {}
 
-    async def find_last_roster_site(self, name: str) -> RosterSite | None:
-        """Return the site as the newest search that has it used it."""
-        statuses = (search.status for search in reversed(self._store.state.searches.values()))
-        version = next((status.roster_version for status in statuses if name in status.sites), None)
+    async def find_last_roster_site(
+        self, name: str, max_cohort_number: float = math.inf
+    ) -> RosterSite | None:
+        """Return the site as the newest search used it that has none of its cohorts after that number."""
+        state = self._store.state
+        statuses = (search.status for search in reversed(state.searches.values()))
+        versions = (
+            status.roster_version for status in statuses if status.roster_version and name in status.sites
+        )
+        version = next(
+            (key for key in versions if state.rosters[key].cohort_ranges[name][1] <= max_cohort_number), None
+        )
         if version is None:
             return None
         if (version, name) not in self._roster_sites:
@@ -37,7 +46,10 @@ class SiteHistory:
         return self._roster_sites[version, name]
 
     async def find_measured_names(self, name: str, cohorts: Iterable[Cohort]) -> set[str]:
-        """Return the variables that have features in a stored answer. An empty or constant one has none."""
+        """Return the variables that have features in a stored answer. An empty or constant one has none.
+
+        A cohort without a stored answer may measure every variable that it offers.
+        """
         return {item for cohort in cohorts for item in await self._read_measured_names(name, cohort)}
 
     async def _read_measured_names(self, name: str, cohort: Cohort) -> frozenset[str]:
@@ -45,7 +57,7 @@ class SiteHistory:
         if key not in self._measured_names:
             digests, _ = await self._answer_index.find_answers(name, cohort.cohort_id, [_MOMENT_QUERY_ID])
             if not digests:
-                return frozenset()
+                return frozenset(cohort.variable_names)
             segment = await self._store.log.read_segment(digests[0])
             self._measured_names[key] = await asyncio.to_thread(_decode_measured_names, segment, cohort)
         return self._measured_names[key]

@@ -84,6 +84,9 @@ class CoordinatorStateMachine:
         self.state = State(dictionary_digest="", identities={}, sites={}, replica_urls={})
         self._on_change = on_change
         self._live_segments: LiveSegments | None = None
+        # Applying the entries to the snapshot gives `state`. The log's compaction bounds their size.
+        self._snapshot = encode_state(self.state)
+        self._later_entries: list[tuple[int, bytes]] = []
 
     def apply(self, slot: int, payload: bytes) -> FedcausalError | None:
         """Return the error of a refused command."""
@@ -93,6 +96,7 @@ class CoordinatorStateMachine:
         if self.state.format_version == 1:
             self.state.retention_clock = entry.time
         command = _COMMAND_DECODER.decode(entry.command)
+        self._later_entries.append((slot, payload))
         try:
             _apply_command(self.state, command, entry.request)
         except FedcausalError as error:
@@ -100,17 +104,29 @@ class CoordinatorStateMachine:
         except (LookupError, ArithmeticError, ValueError) as error:
             # It recurs on every replica and in every replay, so stopping would end the cluster for good.
             logger.exception("command failed", extra={"slot": slot, "command": type(command).__name__})
+            if self.state.format_version >= 5:
+                self._undo_last_entry()
             self._handle_change()
             return FedcausalError(f"{type(command).__name__} had an internal error: {error!r}")
         self.state.unsealed_segments.update(entry.segments)
         self._handle_change()
         return None
 
+    def _undo_last_entry(self) -> None:
+        """Discard the changes that a command made before its internal error."""
+        clock, entries = self.state.clock, self._later_entries[:-1]
+        self.restore_snapshot(self._snapshot)
+        for slot, payload in entries:
+            self.apply(slot, payload)
+        self.state.clock = clock
+        self.create_snapshot()
+
     def create_snapshot(self) -> bytes:
-        return encode_state(self.state)
+        self._snapshot, self._later_entries = encode_state(self.state), []
+        return self._snapshot
 
     def restore_snapshot(self, snapshot: bytes) -> None:
-        self.state = decode_state(snapshot)
+        self.state, self._snapshot, self._later_entries = decode_state(snapshot), snapshot, []
         self._handle_change()
 
     def get_live_segments(self) -> LiveSegments:

@@ -1,5 +1,6 @@
 """Backups: the replicated state at one moment, with every segment that it refers to."""
 
+import datetime
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -8,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedcausal.coordinator.cluster_report import fetch_health_reports
+from fedcausal.coordinator.maintenance import choose_search_id, find_last_occurrence
 from fedcausal.coordinator.setup import (
     Authority,
     ClusterLayout,
@@ -130,15 +132,21 @@ def mark_restored(state: State, now: float) -> None:
     """Distrust whatever the lost cluster may have changed after the backup."""
     state.clock = now
     UpgradeFormat(STATE_FORMAT_VERSION).apply(state)
-    for site in state.sites.values():
-        site.is_offer_unconfirmed = site.is_ledger_unconfirmed = True
+    for name, site in state.sites.items():
+        # A revoked site can send no offer. Its readmission, which the operator repeats, sets the flag.
+        site.is_offer_unconfirmed |= not state.is_revoked(name)
+        site.is_ledger_unconfirmed = True
         site.is_online = False
     for search in state.iterate_active_searches():
         search_id = search.status.search_id
         FailSearch(search_id, _UNFINISHED_ERROR).apply(state)
         state.retired_search_ids.append(search_id)
     # The lost cluster may have published the searches that fell due since.
-    for schedule in state.schedules.values():
+    for name, schedule in state.schedules.items():
+        due = find_last_occurrence(schedule.schedule.utc_time, now)
+        while due.timestamp() > schedule.handled_until:
+            state.retired_search_ids.append(choose_search_id(state, name, due))
+            due -= datetime.timedelta(days=1)
         schedule.handled_until = max(schedule.handled_until, now)
 
 

@@ -50,6 +50,14 @@ _WORKER_ENVIRONMENT = {
 }
 
 
+def _check_task(task: Task) -> None:
+    """A task that this release cannot decode either says nothing about the worker's release."""
+    try:
+        msgspec.msgpack.decode(msgspec.msgpack.encode(task), type=type(task))
+    except msgspec.ValidationError as error:
+        raise WorkerCrashedError(f"the replica created an invalid task: {error}") from error
+
+
 class _Worker:
     def __init__(self, thread_count: int, niceness: int) -> None:
         self._socket, child_socket = socket.socketpair()
@@ -88,6 +96,8 @@ class _Worker:
                 handler_error, reply = call_error, Reply(is_aborted=True)
             message, attachment = await self._exchange(reply)
         error = _build_error(message) if isinstance(message, Failure) else None
+        if str(error) == messages.OTHER_RELEASE_DESCRIPTION:
+            _check_task(task)
         # What made this task crash, such as a memory limit, would end the worker's next task too.
         if isinstance(error, WorkerCrashedError):
             raise handler_error or type(error)(f"worker process {self._process.pid} {error}")

@@ -47,9 +47,14 @@ class SetToken(Command, frozen=True):
             _check_token_is_unused(state, self.token_hash)
         elif admins == [self.name]:
             raise InputError(f"identity {self.name!r} is the last admin; invite another before revoking it")
+        was_revoked = identity.token_hash is None
         identity.token_hash, identity.is_suspended = self.token_hash, False
         if identity.role == "site":
-            state.sites[self.name].public_key = None
+            site = state.sites[self.name]
+            site.public_key = None
+            if state.format_version >= 5 and was_revoked and site.offer:
+                # The lost cluster may have readmitted the site too, and received a later offer.
+                site.is_offer_unconfirmed |= site.is_ledger_unconfirmed
 
 
 class ReinstateIdentity(Command, frozen=True):
@@ -104,6 +109,9 @@ class UpgradeFormat(Command, frozen=True):
                 for cohort in site.cohorts.values():
                     cohort.used_at = 0.0
             adopt_format_1_settings(state)
+        if state.format_version < 4 and self.format_version >= 5:
+            # Earlier writes are not recorded, so a request from before this entry may be older than any.
+            state.writes.last_number = state.writes.forgotten_number = 1
         state.format_version = self.format_version
 
 
