@@ -83,9 +83,6 @@ def test_change_of_an_unapproved_variable_keeps_the_additions(network, coordinat
     assert not add_cohort(site.path, generate_changed_table(1, 3000), is_known_disjoint=True)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a subset of the paid additions counts as a recovery for ever"
-)
 def test_additions_that_remain_after_a_replacement_are_released(network, coordinator):
     site, tables = network.create_site(), [generate_table(seed, 2300) for seed in range(1, 5)]
     add_tables(site, *tables)

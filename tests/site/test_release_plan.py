@@ -18,17 +18,20 @@ from tests.site.harness import DICTIONARY
 APPROVAL = Approval(DICTIONARY.names)
 
 
-def plan_night(keys, row_counts, accountant):
+def plan_night(keys, row_counts, accountant, removed_night=None, delay=0):
     frozen = [
         PlannedCohort(
             keys.describe_cohort(str(night), DICTIONARY, DICTIONARY.names, APPROVAL.noise_plan),
             SimpleNamespace(row_count=count, block_count=1, variable_names=DICTIONARY.names),
         )
         for night, count in enumerate(row_counts)
+        if night != removed_night
     ]
-    entries = tuple(CohortEntry("0", "", night * DAY) for night in range(len(frozen)))
+    entries = tuple(
+        CohortEntry("0", "", night * DAY) for night in range(len(row_counts)) if night != removed_night
+    )
     return plan_releases(
-        frozen, Snapshot(DICTIONARY, entries), keys, APPROVAL, accountant, entries[-1].frozen_at
+        frozen, Snapshot(DICTIONARY, entries), keys, APPROVAL, accountant, entries[-1].frozen_at + delay
     )
 
 
@@ -65,3 +68,39 @@ def test_plan_that_falls_back_on_paid_releases_still_charges_the_counts_that_it_
     plan = plan_night(keys, row_counts, accountant)
     assert plan.waiting.reason == "budget" and plan.offered[1].cohort == pool.cohort
     assert plan.depends_on_counts
+
+
+def charge_quotas(plan, accountant, quota_share):
+    """Charge each answerable cohort until it has used `quota_share` of its quota."""
+    for item in plan.frozen:
+        if not accountant.get_cohort_rho(item.cohort.cohort_id):
+            accountant.add_charges(0, "official", [Charge(item.cohort.cohort_id, "", 0.00125, 0, b"")])
+    for item, quota in zip((*plan.offered, *plan.superseded), plan.quotas, strict=True):
+        rho = max(quota_share * quota.rho - accountant.get_cohort_rho(quota.cohort_id), 0)
+        accountant.add_charges(0, "official", [Charge(quota.cohort_id, "", rho, 0, b"")], item.member_ids)
+
+
+@pytest.mark.parametrize("quota_share", [0.4, 0.8, 1.0])
+@pytest.mark.parametrize("night_count", [30, 110])
+def test_removal_and_return_of_a_paid_addition_stay_within_the_part_of_the_snapshot(night_count, quota_share):
+    keys, accountant, row_counts = SiteKeys(bytes(32)), Accountant(), [100_000] + [2000] * night_count
+    for night in range(0, night_count + 1, 5):
+        charge_quotas(plan_night(keys, row_counts[: night + 1], accountant), accountant, quota_share)
+    assert plan_night(keys, row_counts, accountant, removed_night=1).expires_at == (night_count + 14) * DAY
+    for removed_night in (1, 2, None):
+        plan = plan_night(keys, row_counts, accountant, removed_night, delay=14 * DAY)
+        if quota_share < 1 and removed_night == 1:
+            assert plan.waiting.addition_count == 0
+        charge_quotas(plan, accountant, 1.0)
+        assert accountant.get_spending().rho <= 0.2 + 1e-12
+
+
+def test_pool_that_the_ledger_lists_with_a_repeated_member_counts_as_a_release():
+    keys, accountant, row_counts = SiteKeys(bytes(32)), Accountant(), [1_000_000] + [1000] * 130
+    plan = plan_night(keys, row_counts[:20], accountant)
+    member_ids, rho = plan.offered[1].member_ids, plan.quotas[1].rho
+    accountant.add_charges(0, "official", [Charge("earlier", "", rho, 0, b"")], (member_ids[0], *member_ids))
+    for night in range(19, len(row_counts), 5):
+        plan = plan_night(keys, row_counts[: night + 1], accountant)
+        charge_quotas(plan, accountant, 1.0)
+    assert accountant.get_spending().rho <= 0.2 + 1e-12 and plan.waiting.addition_count <= 14

@@ -132,8 +132,8 @@ def print_release_plan(plan: "ReleasePlan") -> None:
         return print_line("The added records count from the next search.")
     if schedule is None and plan.waiting.reason != "budget":
         return print_warning(
-            "the added records wait until --add is repeated for each addition in the ledger, or until an "
-            "addition of new patients, which then costs a refresh"
+            "the added records wait until --add is repeated for each addition in the ledger, or until "
+            f"{format_time(plan.expires_at)}. While one is absent, adding new patients costs a refresh"
         )
     if schedule is None:
         return print_warning(

@@ -84,12 +84,14 @@ def enrol_site(
 
 
 def get_default_approval(site_directory: Path) -> Approval:
-    """Return the current approval or, before the first, the default budget for the frozen variables.
+    """Return the current approval or, before the first, the defaults for the first cohort's variables.
 
-    A column that a later snapshot adds is therefore not released until the steward approves it.
+    A column that a later export adds is therefore not released until the steward approves it.
     """
     directory = SiteDirectory(site_directory)
-    return directory.read_config().approval or Approval(list_frozen_variables(directory))
+    return directory.read_config().approval or Approval(
+        directory.open_cohort(directory.read_snapshot().cohorts[0]).variable_names
+    )
 
 
 def list_frozen_variables(directory: SiteDirectory) -> tuple[str, ...]:

@@ -187,7 +187,7 @@ class SnapshotLoader:
             counted_answerers=list(map(create_answerer, frozen)) if plan.depends_on_counts else (),
             replaced_ids=plan.replaced_ids,
             valid_from=now - DAY,
-            expires_at=plan.schedule.due_at if plan.schedule else math.inf,
+            expires_at=plan.expires_at,
         )
 
 

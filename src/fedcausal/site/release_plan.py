@@ -1,6 +1,7 @@
 """The cohorts that a site offers under its approval and ledger, each with its quota."""
 
 import math
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Literal, get_args
@@ -19,6 +20,7 @@ from fedcausal.site.directory import Approval, Snapshot
 from fedcausal.site.frozen_cohorts import PlannedCohort
 from fedcausal.site.queries.executor import add_count_noise, get_query_rho
 from fedcausal.site.release_schedule import (
+    DAY,
     POLICY,
     FrozenCohort,
     History,
@@ -54,6 +56,8 @@ class ReleasePlan:
     noisy_record_count: int = 0
     # If set, the plan depends on the noisy count of each frozen cohort, so those are charged first.
     depends_on_counts: bool = False
+    # In Unix seconds: when the same snapshot and ledger can give another plan.
+    expires_at: float = math.inf
 
 
 def plan_releases(
@@ -69,11 +73,11 @@ def plan_releases(
     if policy.offset is None:
         policy = replace(policy, offset=keys.schedule_number % policy.interval)
     planner = _Planner(frozen, snapshot, keys, approval, accountant, policy)
-    if planner.is_incomplete():
-        return planner.plan_paid_releases("next_release")
+    if now < (recovery_deadline := planner.find_recovery_deadline(now)):
+        return replace(planner.plan_paid_releases("next_release"), expires_at=recovery_deadline)
     if len(frozen) == 1 or not planner.can_pay_counts():
         return planner.plan_paid_releases("budget")
-    plan = planner.plan_schedule(now)
+    plan = planner.limit_overlapping_quotas(planner.plan_schedule(now))
     return replace(
         plan if planner.can_pay_summaries(plan) else planner.plan_paid_releases("budget"),
         depends_on_counts=True,
@@ -100,10 +104,36 @@ class _Planner:
         self._lost_count = sum(entry.is_lost for entry in snapshot.cohorts)
         self._history = self._read_history()
 
-    def is_incomplete(self) -> bool:
-        """During a recovery, a new pool would charge patients whose paid pool is about to return."""
-        charged_ids = self._accountant.list_frozen_ids(self._index)
-        return self._lost_count > 0 or not self._positions.keys() >= set(charged_ids)
+    def find_recovery_deadline(self, now: float) -> float:
+        """Until then, a new pool would charge patients whose paid pool may be about to return.
+
+        Charged additions that site.json does not list are awaited for one interval after the last --add.
+        """
+        if self._lost_count:
+            return math.inf
+        if self._positions.keys() >= set(self._accountant.list_frozen_ids(self._index)):
+            return -math.inf
+        times = (entry.frozen_at for entry in self._snapshot.cohorts[1:] if entry.frozen_at <= now + DAY)
+        return max(times, default=-math.inf) + self._policy.interval * DAY
+
+    def limit_overlapping_quotas(self, plan: ReleasePlan) -> ReleasePlan:
+        """Keep each patient within the snapshot's budget, also one who paid for a release that `plan` lacks.
+
+        Only the offered cohorts then stay answerable. They are disjoint, so each can have what is left.
+        """
+        unused_rhos = defaultdict[str, float](float)
+        for item, quota in zip((*plan.offered, *plan.superseded), plan.quotas, strict=True):
+            if (unused_rho := quota.rho - self._accountant.get_cohort_rho(quota.cohort_id)) > 0:
+                for member_id in item.member_ids or [quota.cohort_id]:
+                    unused_rhos[member_id] += unused_rho
+        if all(
+            self._accountant.find_largest_rho(self._index, [member_id]) + rho
+            <= self._budget.rho * ROUNDING_FACTOR
+            for member_id, rho in unused_rhos.items()
+        ):
+            return plan
+        quotas = tuple(map(self._limit_quota, plan.quotas, plan.offered))
+        return replace(plan, superseded=(), quotas=quotas, replaced_ids=frozenset())
 
     def can_pay_counts(self) -> bool:
         search_rho = self._approval.noise_plan.search_rho
@@ -113,11 +143,13 @@ class _Planner:
 
     def can_pay_summaries(self, plan: ReleasePlan) -> bool:
         """The first cohort is offered in any case."""
-        return all(
-            self._can_pay(item, SUMMARY_RHO_SHARE * item.cohort.noise_plan.search_rho / ROUNDING_FACTOR)
-            for item in plan.offered
-            if item is not self._frozen[0]
-        )
+        for item, quota in zip(plan.offered, plan.quotas, strict=False):
+            rho = SUMMARY_RHO_SHARE * item.cohort.noise_plan.search_rho / ROUNDING_FACTOR
+            available_rho = max(quota.rho, self._accountant.get_cohort_rho(quota.cohort_id))
+            is_covered = get_charged_rho(rho) <= available_rho and self._can_pay(item, rho)
+            if item is not self._frozen[0] and not is_covered:
+                return False
+        return True
 
     def _can_pay(self, item: PlannedCohort, total_rho: float) -> bool:
         cohort_id = item.cohort.cohort_id
@@ -128,12 +160,26 @@ class _Planner:
 
     def plan_paid_releases(self, reason: Literal["budget", "next_release"]) -> ReleasePlan:
         """Offer only the first cohort and what the ledger has paid for. It reads no count."""
-        releases = list_paid_releases(self._history, self._policy)
+        pools = [
+            tuple(map(self._positions.__getitem__, members))
+            for members in self._accountant.list_pools(self._index)
+            if len(self._positions.keys() & members) == len(members)
+        ]
+        releases = list_paid_releases(replace(self._history, pools=pools), self._policy)
         offered = list(map(self._describe_release, releases))
         quotas = tuple(map(self._limit_quota, map(self._create_quota, releases, offered), offered))
         waiting_count = len(self._frozen) + self._lost_count - sum(len(item.members) for item in releases)
         waiting = WaitingRecords(reason, waiting_count, None) if waiting_count else WaitingRecords()
-        return ReleasePlan(self._budget, self._frozen, offered, (), quotas, waiting)
+        plan = ReleasePlan(self._budget, self._frozen, offered, (), quotas, waiting)
+        if (
+            self._lost_count
+            and any(0 in item for item in self._history.pools)
+            and not self._was_searched(offered[0])
+        ):
+            # Only a merge was paid for, and it returns with the lost additions.
+            quota = self._create_paid_quota(offered[0])
+            return replace(plan, quotas=(quota, *quotas[1:]), replaced_ids=frozenset([quota.cohort_id]))
+        return plan
 
     def plan_schedule(self, now: float) -> ReleasePlan:
         frozen, plan = self._frozen, self._approval.noise_plan
@@ -169,7 +215,16 @@ class _Planner:
         if record_count < plan.min_record_count + _STATED_COUNT_MARGIN * deviation * math.sqrt(len(counts)):
             record_count = 0
         return ReleasePlan(
-            self._budget, frozen, offered, superseded, quotas, waiting, schedule, replaced_ids, record_count
+            self._budget,
+            frozen,
+            offered,
+            superseded,
+            quotas,
+            waiting,
+            schedule,
+            replaced_ids,
+            record_count,
+            expires_at=schedule.due_at,
         )
 
     def _list_replaced_cohorts(self, schedule: Schedule) -> list[PlannedCohort]:
@@ -226,18 +281,18 @@ class _Planner:
 
     def _read_history(self) -> History:
         accountant, positions = self._accountant, self._positions
-        # Release 0.3.0 could list a member twice.
+        # A release counts for its remaining members. Release 0.3.0 could list, and so charge, one repeatedly.
         pools = [
-            tuple(map(positions.__getitem__, dict.fromkeys(members)))
+            tuple(positions[member_id] for member_id in dict.fromkeys(members) if member_id in positions)
             for members in accountant.list_pools(self._index)
-            if positions.keys() >= set(members)
+            for _ in range(max(Counter(item for item in members if item in positions).values(), default=0))
         ]
         remaining_rho = self._budget.rho - max(
             accountant.find_largest_rho(self._index, positions), self._count_rho
         )
         search_rho = self._approval.noise_plan.search_rho
         return History(
-            pools=list(dict.fromkeys(pools)),
+            pools=pools,
             first=self._find_paid_merge(pools),
             merge_share=next((share for share in _MERGE_SHARES if share * search_rho <= remaining_rho), 0.0),
             singles={index for index, item in enumerate(self._frozen) if index and self._was_searched(item)},

@@ -167,7 +167,8 @@ def build_schedule(
         superseded=tuple(
             Release(members, "pool", 1 / policy.release_count)
             for releases in pools[-2:]
-            for members in releases[:-1]
+            for members in dict.fromkeys(releases)
+            if members != releases[-1]
         ),
         waiting=tuple(waiting),
         missing_record_count=count_missing_records(),

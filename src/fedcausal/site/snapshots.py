@@ -83,19 +83,35 @@ def take_snapshot(
             check_one_row_per_patient(table, directory.open_cohort(entry))
         while True:
             config, snapshot = directory.read_config(), Snapshot(dictionary, (entry,))
+            kept_waiting = None
             if not may_shrink:
-                snapshot = _keep_additions(directory, table, config, snapshot)
+                earlier = _list_earlier_snapshots(directory, config)
+                repeated = [
+                    item
+                    for item in earlier
+                    if _has_same_records(directory, config.approval, entry, item.cohorts[0])
+                ]
+                snapshot = _keep_additions(directory, table, config, snapshot, repeated)
+                if config.snapshot in repeated and config.waiting_snapshot not in repeated:
+                    kept_waiting = config.waiting_snapshot
                 if len(snapshot.cohorts) == 1:
                     _check_record_count(directory.open_cohort(entry), replaced)
+                    for item in repeated or earlier:
+                        _check_added_patients(directory, entry, item, bool(repeated))
             if (
                 replaced
                 and not is_trial
                 and config.approval
                 and not build_outlook(site_directory, config.approval, snapshot).is_affordable
             ):
+                if kept_waiting:
+                    raise InputError(
+                        "the export repeats the records in service, but the budget does not cover it, so it "
+                        "would replace the waiting refresh; pass --replace to delete that refresh"
+                    )
                 changed = replace(config, waiting_snapshot=snapshot)
             else:
-                changed = replace(config, snapshot=snapshot, waiting_snapshot=None)
+                changed = replace(config, snapshot=snapshot, waiting_snapshot=kept_waiting)
             if directory.swap_config(config, changed):
                 return
 
@@ -313,18 +329,26 @@ def _mark_lost_additions(directory: SiteDirectory, cohorts: Sequence[CohortEntry
     return cohorts[0], *(replace(cohort, is_lost=is_lost(cohort)) for cohort in cohorts[1:])
 
 
+def _list_earlier_snapshots(directory: SiteDirectory, config: SiteConfig) -> list[Snapshot]:
+    copies = () if _has_first_cohort(directory, config) else read_snapshot_copies(directory)
+    return list(filter(None, (*copies, config.snapshot, config.waiting_snapshot)))
+
+
 def _keep_additions(
-    directory: SiteDirectory, table: CohortTable, config: SiteConfig, snapshot: Snapshot
+    directory: SiteDirectory,
+    table: CohortTable,
+    config: SiteConfig,
+    snapshot: Snapshot,
+    repeated: Sequence[Snapshot],
 ) -> Snapshot:
-    """Return `snapshot` with the additions of an earlier one, if its only cohort repeats that one's first.
+    """Return `snapshot` with the additions of one of `repeated`, whose first cohorts equal its only one.
 
     So a new dictionary, a new column or a recovery of cohorts/ removes no record and causes no charge.
     """
     (entry,) = snapshot.cohorts
-    copies = () if _has_first_cohort(directory, config) else read_snapshot_copies(directory)
-    for earlier in filter(None, (*copies, config.snapshot, config.waiting_snapshot)):
+    for earlier in repeated:
         first, *additions = _mark_lost_additions(directory, earlier.cohorts)
-        if not additions or not _has_same_records(directory, config.approval, entry, first):
+        if not additions:
             continue
         # The frozen codes have the meaning that the earlier dictionary gave them.
         changed = set(earlier.dictionary.variables).difference(snapshot.dictionary.variables)
@@ -359,19 +383,44 @@ def _keep_additions(
 def _has_same_records(
     directory: SiteDirectory, approval: Approval | None, entry: CohortEntry, other: CohortEntry
 ) -> bool:
-    """Return whether the cohorts are equal in the approved variables."""
-
-    def compute_approved_digest(cohort: CohortEntry, approval: Approval) -> str:
-        table = directory.open_cohort(cohort)
-        names = sorted(set(table.variable_names) & set(approval.variable_names))
-        return compute_projection_digest(directory.get_cohort_path(cohort), table, names)
-
+    """Return whether the cohorts are equal in the approved variables that both have."""
     if entry.content_digest == other.content_digest:
         return True
     with suppress(CorruptCohortError):
-        if approval:
-            return compute_approved_digest(entry, approval) == compute_approved_digest(other, approval)
+        table, other_table = directory.open_cohort(entry), directory.open_cohort(other)
+        shared_names = set(table.variable_names).intersection(other_table.variable_names)
+        names = sorted(shared_names.intersection(approval.variable_names) if approval else shared_names)
+        return table.row_count == other_table.row_count and (
+            compute_projection_digest(directory.get_cohort_path(entry), table, names)
+            == compute_projection_digest(directory.get_cohort_path(other), other_table, names)
+        )
     return False
+
+
+def _check_added_patients(
+    directory: SiteDirectory, entry: CohortEntry, earlier: Snapshot, has_same_records: bool
+) -> None:
+    """Raise InputError if `entry` is the first export of `earlier` again, and so lacks its additions."""
+    first, *additions = _mark_lost_additions(directory, earlier.cohorts)
+    additions = [addition for addition in additions if not addition.is_lost]
+    added_count = sum(directory.open_cohort(addition).row_count for addition in additions)
+    is_first_export = entry.export_path is not None and first.export_path in (None, entry.export_path)
+    with suppress(CorruptCohortError):
+        if all(can_compare_identifiers(entry, cohort) for cohort in (first, *additions)):
+            hashes = read_hashes(directory, entry)
+            counts = (
+                count_shared_identifiers(hashes, read_hashes(directory, item)) for item in (first, *additions)
+            )
+            is_first_export = next(counts) > 0 and not any(counts)
+        else:
+            growth = directory.open_cohort(entry).row_count - directory.open_cohort(first).row_count
+            is_first_export = growth == 0 or (is_first_export and 2 * growth < added_count)
+    if added_count and (has_same_records or is_first_export):
+        raise InputError(
+            f"the export lacks the snapshot's {added_count:,} added records, which cannot be kept because "
+            "values or definitions have changed since they were frozen. Export all patients, or pass "
+            "--replace to delete the additions and then repeat each --add"
+        )
 
 
 def _check_record_count(records: CohortTable, replaced: Sequence[CohortTable]) -> None:

@@ -1,0 +1,92 @@
+"""Repeating an export without --replace deletes no other records, and widens no approval."""
+
+import shutil
+
+import pytest
+
+from fedcausal.protocol.errors import InputError
+from fedcausal.site.snapshots import take_snapshot
+from tests.site import test_steward_commands
+from tests.site.harness import DICTIONARY, SCREENING_QUERIES, generate_columns, generate_table
+from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
+from tests.site.test_kept_additions import EXTENDED_DICTIONARY, generate_extended_table
+from tests.site.test_repeated_additions import add_export, edit_export
+from tests.site.test_steward_commands import run_command, write_export
+
+site = test_steward_commands.site
+approved_site = test_steward_commands.approved_site
+
+
+@pytest.mark.parametrize("has_identifiers", [True, False])
+def test_first_export_with_other_values_needs_replace_to_delete_additions(site, tmp_path, has_identifiers):
+    def freeze_export(*options):
+        run_command("snapshot", site.path, export, "--one-row-per-patient", *options)
+        return len(site.directory.read_snapshot().cohorts)
+
+    export = write_export(tmp_path / "export.csv", has_identifiers=has_identifiers)
+    addition = write_export(tmp_path / "night.csv", 6000, 1000, has_identifiers)
+    freeze_export()
+    add_export(site, addition)
+    expected = site.directory.read_snapshot()
+    edit_export(export, lambda frame: frame.assign(age=frame.age.astype(float) * 10))
+    with pytest.raises(InputError, match="1,000 added records"):
+        freeze_export()
+    assert site.directory.read_snapshot() == expected
+    assert freeze_export("--replace") == 1
+    add_export(site, addition)
+    write_export(export, 0, 7000, has_identifiers)
+    assert freeze_export() == 1
+
+
+@pytest.mark.parametrize("is_approved", [True, False])
+def test_first_export_that_gains_a_column_of_the_additions_keeps_them(site, tmp_path, is_approved):
+    bmi = generate_columns(5, 6000)["bmi"]
+    run_command("snapshot", site.path, write_export(tmp_path / "export.csv"))
+    add_export(site, write_export(tmp_path / "night.csv", 6000, bmi=bmi))
+    if is_approved:
+        run_command("approve", site.path, "--yes", "--variables", "all")
+    run_command("snapshot", site.path, write_export(tmp_path / "export.csv", bmi=bmi))
+    tables = map(site.directory.open_cohort, site.directory.read_snapshot().cohorts)
+    assert ["bmi" in table.variable_names for table in tables] == [True, True]
+
+
+def test_repeated_export_in_service_keeps_the_waiting_refresh(network, coordinator):
+    site, options = network.create_site(lifetime_rho=0.13), {"may_shrink": False, "is_trial": False}
+    pay_for_offer(site, coordinator)
+    take_snapshot(site.path, generate_table(1), DICTIONARY, **options)
+    add_tables(site, generate_table(2, 1000))
+    expected = site.directory.read_config().waiting_snapshot
+    take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY, **options)
+    config = site.directory.read_config()
+    assert config.waiting_snapshot == expected and "urea" in config.snapshot.dictionary.names
+    assert [site.directory.open_cohort(entry).row_count for entry in expected.cohorts] == [20_000, 1000]
+    take_snapshot(site.path, generate_table(), DICTIONARY, may_shrink=True, is_trial=False)
+    assert site.directory.read_config().waiting_snapshot is None
+
+
+def test_default_approval_omits_a_column_that_only_an_addition_has(approved_site, tmp_path):
+    expected = approved_site.directory.read_config().approval
+    addition = write_export(tmp_path / "night.csv", 6000, bmi=generate_columns(5, 6000)["bmi"])
+    add_export(approved_site, addition)
+    approved_site.directory.config_path.unlink()
+    run_command("enrol", approved_site.path, tmp_path / "invitation.json")
+    run_command("snapshot", approved_site.path, tmp_path / "export.csv")
+    add_export(approved_site, addition)
+    run_command("approve", approved_site.path, "--yes")
+    assert approved_site.directory.read_config().approval == expected
+
+
+def test_search_during_the_recovery_of_a_merge_is_not_charged(network, coordinator):
+    site, tables = network.create_site(), [generate_table(seed, 2300) for seed in range(1, 5)]
+    add_tables(site, *tables)
+    set_addition_ages(site, [130, 100, 70, 30])
+    expected = pay_for_offer(site, coordinator)
+    spent_rho = coordinator.spent_rho
+    shutil.rmtree(site.directory.cohorts_directory)
+    take_snapshot(site.path, generate_table(), DICTIONARY, may_shrink=False)
+    restart_site(site, coordinator)
+    coordinator.request_answers(SCREENING_QUERIES)
+    assert coordinator.spent_rho == spent_rho
+    add_tables(site, *tables)
+    offer = restart_site(site, coordinator)
+    assert (offer.cohorts, offer.quotas) == (expected.cohorts, expected.quotas)
