@@ -1,17 +1,16 @@
-# `reference` cannot reproduce a graph with additions (partly open)
+# `reference` could not reproduce a graph with additions
 
 Report: review 6. Found by an independent review of the code, by a model.
 
-**Symptom.** Given the sites' exact records and the published graph, `reference --roster-from` exited with 0, wrote another graph, and
-blamed the data or the seed.
+**Symptom.** Given the sites' exact records and the published graph, `reference --roster-from` wrote another graph. Release 0.4.0 refused instead.
 
-**Cause.** Each cohort has its own noise and is its own stratum, but a study directory has one cohort for each site.
+**Cause.** Each cohort has its own noise and is its own stratum, but a study directory does not say which rows came on which night.
 
-**Fix, in part.** With `--seed`, a roster that cannot be rebuilt is refused before the search, with the possible causes. Cost: a script that
-ignored the warning now gets exit code 2.
+**Fix.** `--additions` gives each site's added exports. The reference derives their ids, and finds the members of each pool or merge by its id in the bundle's
+roster. It recomputes every count and answer from the records.
 
-**Open.** No command recomputes such a graph from records. The pooled file does not say which rows came on which night, and pools and
-merges depend on the site's ledger, so the reference needs a new input that states the cohorts. That is not built. `verify` repeats the search from
-the signed answers, and `checker/` compares graphs with additions against its own reference.
+**Not covered.** Like any seeded reference, it needs the default approval. It does not derive the ids of additions that release 0.3.0 froze.
 
-**Test.** `tests/cli/test_reference.py`. Its second test is an expected failure.
+**Rejected.** Splitting one file by the noisy counts: a pool's id depends on the boundaries of its members, whose counts the roster lacks.
+
+**Test.** `tests/cli/test_reference.py`.

@@ -1,11 +1,13 @@
 """`reference --roster-from` gives the published graph, or says why it cannot."""
 
 import shutil
+from itertools import pairwise
 
 import pandas as pd
 import pytest
 
 from fedcausal.client import Client
+from fedcausal.evidence.local_graph import LocalGraph
 from fedcausal.simulation.local_cluster import create_local_cluster
 from fedcausal.simulation.local_study import open_study
 from tests.client.commands import run_command
@@ -15,14 +17,20 @@ from tests.system.studies import create_study, read_graph
 
 @pytest.fixture(scope="module")
 def reference_after_addition(tmp_path_factory):
-    """The study holds exactly the records of the sites, one of which froze them in two steps."""
+    """The study holds exactly the records of the sites, one of which froze them in steps, with a pool."""
     directory = tmp_path_factory.mktemp("addition")
     study = open_study(create_study(directory / "study", "demo", 0, 2, 8, 40_000))
     shutil.copytree(directory / "study", directory / "whole")
     name, path = next(iter(study.site_paths.items()))
     records = pd.read_parquet(path)
-    records[len(records) // 2 :].to_parquet(directory / "addition.parquet", index=False)
-    records[: len(records) // 2].to_parquet(path, index=False)
+    addition_directory = directory / "additions" / name
+    addition_directory.mkdir(parents=True)
+    # One large addition among 15 small ones, which are released as a pool at once.
+    shares = [0.4, 0.43, 0.58, *(0.61 + 0.03 * index for index in range(13)), 1]
+    bounds = [round(share * len(records)) for share in shares]
+    for index, (start, stop) in enumerate(pairwise(bounds)):
+        records[start:stop].to_parquet(addition_directory / f"{index:02}.parquet", index=False)
+    records[: bounds[0]].to_parquet(path, index=False)
     with (
         create_local_cluster(study, 1, directory / "cluster", 1, thread_count=1) as cluster,
         cluster,
@@ -33,9 +41,10 @@ def reference_after_addition(tmp_path_factory):
             return next(len(site.cohorts) for site in client.list_sites() if site.name == name)
 
         wait_until(count_cohorts, timeout=300)
-        arguments = cluster.sites[name].directory, directory / "addition.parquet"
-        assert run_command("site", "snapshot", *arguments, "--add", "--assume-disjoint").exit_code == 0
-        wait_until(lambda: count_cohorts() == 2, timeout=300)
+        for addition in sorted(addition_directory.iterdir()):
+            arguments = cluster.sites[name].directory, addition
+            assert run_command("site", "snapshot", *arguments, "--add", "--assume-disjoint").exit_code == 0
+        wait_until(lambda: count_cohorts() == 17, timeout=300)
         search_id = client.wait_for_search(client.submit_search().search_id, timeout=600).search_id
         client.download_results(search_id, directory / "published")
     options = "-o", directory / "pooled", "--seed", 1, "--roster-from", directory / "published"
@@ -48,10 +57,11 @@ def test_roster_that_the_study_cannot_state_is_refused(reference_after_addition)
     assert not (directory / "pooled" / "graph.json").exists()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a study directory has one cohort for each site"
-)
 def test_graph_with_an_addition_is_reproduced(reference_after_addition):
-    directory, result = reference_after_addition
-    assert result.exit_code == 0
-    assert read_graph(directory / "pooled") == read_graph(directory / "published")
+    directory, _ = reference_after_addition
+    assert len(LocalGraph(directory / "published").roster.sites[0].cohorts) == 3
+    options = "--seed", 1, "--roster-from", directory / "published", "--additions", directory / "additions"
+    assert run_command("reference", directory / "study", "-o", directory / "added", *options).exit_code == 0
+    assert read_graph(directory / "added") == read_graph(directory / "published")
+    result = run_command("reference", directory / "whole", "-o", directory / "repeated", *options)
+    assert result.exit_code == 2 and "no exports of site" in result.stderr

@@ -86,6 +86,12 @@ def reference_command(
         Path | None,
         typer.Option(metavar="GRAPH", help="Use only the sites and tests that this graph.json could."),
     ] = None,
+    additions: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="DIRECTORY", help="With --roster-from: SITE/ holds the exports that a site added."
+        ),
+    ] = None,
     report: Annotated[bool, typer.Option(help="Write report.html beside graph.json.")] = True,
     threads: ThreadsOption = None,
 ) -> None:
@@ -102,7 +108,10 @@ def reference_command(
 
     study = open_study(study_directory)
     check_settings(settings, study.dictionary)
-    base = LocalGraph(roster_from).document if roster_from else None
+    local_graph = LocalGraph(roster_from) if roster_from else None
+    base, roster = (local_graph.document, local_graph.roster) if local_graph else (None, None)
+    if additions and (roster is None or seed is None):
+        raise InputError("--additions needs --seed, and --roster-from with a graph beside its evidence.zip")
     _check_outside_sites(study_directory, output_directory)
     create_output_directory(output_directory)
     with ProgressDisplay() as display:
@@ -113,13 +122,21 @@ def reference_command(
         display.show_progress(SearchProgress("reading"))
         _warn_about_columns(study)
         tables = open_tables(study, base.sites if base else None)
-        sites = PooledSites(study.dictionary, tables, seed, thread_count=threads)
+        sites: PooledSites
+        if additions and roster and seed is not None:
+            from fedcausal.simulation.added_cohorts import PooledCohorts, open_additions
+
+            sites = PooledCohorts(
+                study.dictionary, tables, open_additions(study, additions), roster, seed, threads
+            )
+        else:
+            sites = PooledSites(study.dictionary, tables, seed, thread_count=threads)
         display.show_progress(SearchProgress("answers"))
         if base and seed is not None and base.roster_version != sites.build_roster()[0].version:
             raise InputError(
                 f"{roster_from} has another roster version, so the reference cannot equal it. Either the "
-                "records, dictionary, seed or release differ, or a site has additions, which a study "
-                "directory cannot state. `fedcausal verify` repeats such a search from its answers"
+                "records, dictionary, seed or release differ, or a site has additions; put only its first "
+                "export in the study, and pass --additions"
             )
         excluded_sites, availability = (
             (base.excluded_sites, Availability.from_graph(base)) if base else ((), None)

@@ -31,6 +31,24 @@ def compute_addition_digest(first_id: str, content_digest: str, equal_count: int
     return compute_digest(encode_canonical(["addition", first_id, content_digest, equal_count]))
 
 
+def describe_addition(
+    keys: SiteKeys,
+    dictionary: Dictionary,
+    first: Cohort,
+    item: PlannedCohort,
+    content_digest: str,
+    equal_count: int,
+) -> PlannedCohort:
+    """Return `item` with the id and the variables that it has as an addition to `first`."""
+    # The columns of a few patients are facts about them, so the first cohort's are always listed.
+    names = sorted({*first.variable_names, *item.cohort.variable_names})
+    salted_digest = compute_addition_digest(first.cohort_id, content_digest, equal_count)
+    return PlannedCohort(
+        keys.describe_cohort(salted_digest, dictionary, names, first.noise_plan),
+        ConcatenatedTable([item.table], dictionary, names),
+    )
+
+
 def open_frozen_cohorts(
     directory: SiteDirectory, keys: SiteKeys, approval: Approval, snapshot: Snapshot, accountant: Accountant
 ) -> tuple[list[PlannedCohort], Snapshot]:
@@ -54,14 +72,10 @@ def open_frozen_cohorts(
         content_id = item.cohort.cohort_id
         # Release 0.3.0 derived an addition's id from its content alone, and may have charged that id.
         if content_id in opened or (entry.is_salted and not accountant.share_snapshot(first_id, content_id)):
-            # The columns of a few patients are facts about them, so the first cohort's are always listed.
-            names = sorted({*first.cohort.variable_names, *item.cohort.variable_names})
-            salted_digest = compute_addition_digest(first_id, digest, equal_counts[digest])
-            equal_counts[digest] += 1
-            item = PlannedCohort(
-                keys.describe_cohort(salted_digest, snapshot.dictionary, names, approval.noise_plan),
-                ConcatenatedTable([item.table], snapshot.dictionary, names),
+            item = describe_addition(
+                keys, snapshot.dictionary, first.cohort, item, digest, equal_counts[digest]
             )
+            equal_counts[digest] += 1
         opened[item.cohort.cohort_id] = item, entry
     index = accountant.choose_snapshot_index(opened)
     merges = (members for members in accountant.list_pools(index) if first_id in members)
