@@ -10,6 +10,9 @@
 until the next pool's second release. They repeat paid answers, and refuse others as `quota_exhausted`, so the search keeps the site and lists the
 tests as skipped.
 
-**Cost.** The coordinator keeps up to 12 earlier releases for each site. A search that outlives eight releases can still lose the site.
+**Cost.** The coordinator keeps up to 12 earlier releases for each site.
 
-**Test.** `tests/site/test_release_schedule.py`, `tests/site/test_budget.py`.
+**Second fix.** A search that outlived eight releases still lost the site. The coordinator now takes such a site's current releases into a new roster
+version, up to 3 times for each site and leader. That restarts the search. One that outlives a merge still skips that site's new row-level tests.
+
+**Test.** `tests/site/test_release_schedule.py`, `tests/site/test_budget.py`, `tests/coordinator/test_roster_life_cycle.py`.

@@ -175,6 +175,20 @@ def test_snapshot_change_excludes_the_site_until_the_next_search(cluster, sites)
     check_graph(cluster, cluster.submit_search(), sites, {})
 
 
+def test_site_whose_schedule_replaced_a_release_stays_in_the_search(cluster, sites):
+    site = sites[0]
+    script_row_level_work(site, "hold")
+    start_sites(sites)
+    search_id = cluster.submit_search(quorum=Quorum(0.8, 0.7))
+    wait_for_row_level_work(site)
+    (first,) = site.build_offer().cohorts
+    site.choose_action = lambda batch: "hold" if batch.cohort_id == first.cohort_id else "answer"
+    site.set_tables(create_table(0, 14_000))
+    site.send_message("PUT", "/v1/site/offer", replace(site.build_offer(), frozen_cohorts=(first,)))
+    check_graph(cluster, search_id, sites, {})
+    assert len(cluster.get_status(search_id).roster_versions) == 2
+
+
 def test_site_that_joins_is_part_of_the_next_search(cluster, create_site):
     sites = [create_site().start()]
     first = check_graph(cluster, cluster.submit_search(), sites, {})

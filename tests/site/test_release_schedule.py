@@ -124,9 +124,3 @@ def test_added_records_have_the_precision_of_a_snapshot_within_the_interval():
         item.rho_share * sum(counts[index] for index in item.members) ** 2 for item in schedule.releases
     )
     assert precision >= sum(counts[: -POLICY.interval]) ** 2
-
-
-@pytest.mark.xfail(strict=True, reason="a site answers only for the releases of its two newest pools")
-def test_release_stays_answerable_however_long_a_search_takes():
-    schedules = [schedule for schedule, _ in run_nights([1_000_000] + [10_000] * 215)]
-    assert schedules[14].releases[1] in schedules[-1].superseded

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fedcausal.privacy.accounting import Accountant
 from fedcausal.privacy.keys import SiteKeys
+from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.roster import Cohort
 from fedcausal.site.data.cohort import compute_projection_digest

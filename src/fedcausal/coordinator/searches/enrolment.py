@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
-from fedcausal.coordinator.searches.collection import AnswerCollector, Readiness
+from fedcausal.coordinator.searches.collection import AnswerCollector, Readiness, wait_for_next_check
 from fedcausal.coordinator.searches.quorum import SiteShare, describe_lost_variables, find_quorum_failure
 from fedcausal.coordinator.searches.site_history import SiteHistory
 from fedcausal.coordinator.sites.dispatch import MAX_RENEWAL_COUNT, EncodedQueries
@@ -38,6 +38,8 @@ def encode_queries(queries: Sequence[Query]) -> EncodedQueries:
 # The count has its own batch: the quorum needs it also from a site that fails during its long pass.
 _COUNT_QUERIES = encode_queries([CountQuery()])
 _SUMMARY_QUERIES = encode_queries([MarginalQuery(), MomentQuery()])
+# In seconds. A site can refuse a cohort just before it sends the offer without it.
+_OFFER_TIMEOUT = 5.0
 
 
 @dataclass(frozen=True)
@@ -80,6 +82,26 @@ class Enrolment:
             ],
             excluded=[outcome for outcome in outcomes if isinstance(outcome, ExcludedSite)],
         )
+
+    async def renew_site(self, site: RosterSite, dictionary: Dictionary) -> RosterSite | ExcludedSite | None:
+        """Return a site with additions under its current releases, or why it cannot take part.
+
+        Return None if it has no additions or no other release, or if `dictionary` is no longer the study's.
+        """
+        offer_state, digest = self._store.state.sites[site.name].offer, self._store.state.dictionary_digest
+        offer = await self._store.read_offer(offer_state.digest) if offer_state else None
+        if not (offer and offer.frozen_cohorts) or await self._store.read_dictionary(digest) != dictionary:
+            return None
+        deadline = time.monotonic() + _OFFER_TIMEOUT
+        while True:
+            check_started_at = time.monotonic()
+            outcome = await self._assess_site(site.name, digest)
+            if outcome == site:
+                if check_started_at >= deadline:
+                    return None
+            elif not isinstance(outcome, Readiness):
+                return outcome
+            await wait_for_next_check(check_started_at)
 
     def list_unavailable_sites(self, assessment: Assessment) -> list[ExcludedSite]:
         """A site that was revoked before the submission is no cause of a pause. Only the graph names it."""

@@ -41,6 +41,8 @@ _MAX_CRASH_BACKOFF = 3.0
 _MAX_STARVATION_COUNT = 3
 _STARVATION_PAUSE = 20.0
 _RETRY_INTERVAL = 0.5
+# Each renewal restarts the search, so a site that keeps replacing its releases is excluded after this many.
+_MAX_SITE_RENEWAL_COUNT = 3
 # After an outage sites return one by one. Once a paused search has its quorum again, it waits this
 # long (at most site_timeout) for the other sites that timed out or await an upgrade.
 _RESUME_DELAY = 10.0
@@ -63,6 +65,7 @@ class SearchRun:
         self._tracker = ProgressTracker(writer, search_id)
         self._crash_counts: Counter[type[WorkerCrashedError]] = Counter()
         self._segment_count_at_crash = 0
+        self._renewal_counts: Counter[str] = Counter()
 
     @property
     def _status(self) -> SearchStatus:
@@ -134,8 +137,12 @@ class SearchRun:
         await self._commit_roster(Roster(dictionary, tuple(assessment.ready)), assessment.excluded)
 
     async def _drop_sites(self, roster: Roster, failures: Sequence[ExcludedSite]) -> None:
-        failed_names = {site.name for site in failures}
-        sites = tuple(site for site in roster.sites if site.name not in failed_names)
+        by_name = {site.name: site for site in failures}
+        outcomes = await asyncio.gather(
+            *(self._resolve_failure(roster, site, by_name.get(site.name)) for site in roster.sites)
+        )
+        sites = tuple(outcome for outcome in outcomes if isinstance(outcome, RosterSite))
+        failures = [outcome for outcome in outcomes if isinstance(outcome, ExcludedSite)]
         is_stored_only = self._status.settings.kind == "stored_only"
         if (
             not sites
@@ -148,6 +155,19 @@ class SearchRun:
             await self._commit_roster(
                 Roster(roster.dictionary, sites), [*self._status.excluded_sites, *failures]
             )
+
+    async def _resolve_failure(
+        self, roster: Roster, site: RosterSite, failure: ExcludedSite | None
+    ) -> RosterSite | ExcludedSite:
+        """A site whose own schedule has replaced a release stays in the search, with its current releases."""
+        if (
+            failure
+            and failure.reason == "snapshot_changed"
+            and self._renewal_counts[site.name] < _MAX_SITE_RENEWAL_COUNT
+        ):
+            self._renewal_counts[site.name] += 1
+            return await self._enrolment.renew_site(site, roster.dictionary) or failure
+        return failure or site
 
     async def _commit_roster(self, roster: Roster, excluded: Sequence[ExcludedSite]) -> None:
         await check_thresholds(self._store, roster, self._status.settings)
