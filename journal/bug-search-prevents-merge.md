@@ -13,5 +13,6 @@ growth of 35%. The case is still open after exploratory searches have used their
 **Cost.** Such a merge uses up the snapshot's budget, so no later one follows.
 
 **Failed or rejected.** Taking the rho from later snapshots would break the promise that no query uses their part.
+Reserving it within the snapshot does not fit: one official search (0.125), the exploratory quota (0.05) and a merge at 9/16 (0.070) need 0.245 of 0.2.
 
 **Test.** `tests/site/test_release_schedule.py`, with the open case as an expected failure.

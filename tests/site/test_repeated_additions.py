@@ -76,8 +76,8 @@ def test_addition_with_one_column_does_not_disable_the_check_for_copies(unidenti
         add_export(unidentified_site, edit_export(tmp_path / "export.csv", lambda frame: frame[:500]))
 
 
-@pytest.mark.parametrize("spelling", ["1234,0", "01234,00", "1,234E+03"])
-def test_known_identifier_with_a_decimal_comma_is_refused(approved_site, tmp_path, spelling):
+@pytest.mark.parametrize("spelling", ["1234,0", "01234,00", "1,234E+03", "1.234E3"])
+def test_known_identifier_in_another_spelling_is_refused(approved_site, tmp_path, spelling):
     with pytest.raises(InputError, match="1 of the cohort's patients are already in the snapshot"):
         add_export(approved_site, write_export(tmp_path / "night.csv", 10_000, 2, mrn=[spelling, "1234,5"]))
 

@@ -39,7 +39,8 @@ PATIENT_IDENTIFIER_NAME = re.compile(
 # The format version and the checksum of the hashes.
 _HEADER = struct.Struct("<QQ")
 _SEARCH_BATCH_SIZE = 1 << 20
-_SCIENTIFIC_NOTATION = re.compile(r"[1-9](\.[0-9]+)?e\+[0-9]{1,2}")
+# An unsigned exponent needs the decimal point, because "1e45" can be a hexadecimal pseudonym.
+_SCIENTIFIC_NOTATION = re.compile(r"[1-9](e\+|\.[0-9]+e\+?)[0-9]{1,2}")
 # "12,000" does not match, because its comma may separate thousands.
 _DECIMAL_COMMA = r"^([0-9]+),(00?|0{4,}|[0-9]+e\+[0-9]+)$"
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0e-\x1f]")
@@ -149,8 +150,8 @@ def _normalize_identifiers(values: pa.Array) -> pa.Array:
     texts = _fold_texts(_convert_to_text(values))
     if pc.any(pc.match_substring(texts, ",")).as_py():
         texts = _fold_texts(pc.replace_substring_regex(texts, _DECIMAL_COMMA, r"\1.\2"))
-    # R writes 100000 as 1e+05.
-    if pc.any(pc.match_substring(texts, "e+")).as_py():
+    # R writes 100000 as 1e+05, and Spark 10000001 as 1.0000001E7.
+    if pc.any(pc.match_substring_regex(texts, r"e\+|\.[0-9]+e")).as_py():
         return pa.array(map(_expand_exponent, texts.to_pylist()), pa.string())
     return texts
 
