@@ -13,7 +13,11 @@ and correct marks rise from 101 to 148; wrong marks rise from 1 to 2. One unused
 
 **Cost.** More variables count as irregular, so more true edges between their effects are `unresolved`.
 
-**Open.** At 3 sites of 100,000 records, amplitudes of 0.2 and 0.4 still give the false edge, also with a limit of 0.01. Periodic features would show the season, but they change the sites' answers.
-Add the month as a categorical variable. `test_moderate_season_at_small_sites_gives_no_false_claim` in `tests/accuracy/test_known_errors.py` is an expected failure.
+**Second fix.** At 3 sites of 100,000 records, each stratum dropped the high degrees before they were pooled, and a fifth degree within the noise also dropped all later ones.
+`polynomials.py` now pools every released degree. In 20 studies with amplitudes of 0.15 to 0.4 over 5.5 to 20 years, false edges fell from 11.5 a seed (5000, 5001) to 4 (5100), and false separations from 18 to 13.
+Letting tests use the degrees after a gap left a pair of `fork_threshold` unresolved, so only the pool does.
+
+**Open.** A season of amplitude 0.2 or less over 12 years, or 0.4 over 20, often has no degree beyond 3 standard errors at that size. Periodic features would show it, but they change the sites' answers.
+Add the month as a categorical variable. `test_weak_season_at_small_sites_gives_no_false_claim` in `tests/accuracy/test_known_errors.py` is an expected failure.
 
 **Test.** `test_moderate_season_gives_no_false_claim` in `tests/accuracy/test_clinical_shapes.py`.

@@ -17,7 +17,15 @@ Withdrawing only the edges left wrong marks among the effects, and regressions s
 For the shared interaction, regressions given the common causes first, with doubt for other edges at refuted ends, still left 8 of 11 false edges. Doubting all
 edges between their children would hit every pair that age and sex cause.
 
-**Open.** A strong interaction that many variables share (K8), and a cause that is missing by its own value (K10), still give false edges where 16 regressions do not reach.
-Both have tests in `tests/accuracy/test_known_errors.py`.
+**A cause that is missing by its own value (K10).** Its variance is from its own records, and its effects' covariance from all. `path_shares.py` bounds that error, and that of suppressed levels,
+and edges within the bound are withdrawn. In 28 studies of 12 effects, false edges fell from 471 a seed (5000, 5001) to 0 (5100). Four true edges were still `separated` there, against 2 a seed before.
+Looking for the mask's shifts after the screen of polynomials left 110 false edges in two seeds where central values were missing.
+
+**A product without main effects (K9).** Its square correlates with each factor's, so that separation is withdrawn.
+
+**Cost** of these rules, the [season's](bug-moderate-season.md) and the [interaction's](bug-shared-interaction.md), on the independent registry of seed 5000: 209 plain edges are `adjacent` instead of 216, and 134 unresolved pairs are false instead of 131.
+
+**Open.** Every pair of an exclusive or is independent, so no moment answer can show it. Tables of all triples could, but their count is cubic; that was not built.
+A mediator that no site can release (`missing_mediator_99` at small sites) is a hidden variable, and its neighbours stay `adjacent`.
 
 **Tests.** `tests/accuracy/test_clinical_shapes.py`.

@@ -30,13 +30,17 @@ def test_near_cancellation_gives_no_wrong_mark():
     assert list_false_claims(case, search_case(case, MEDIUM).graph) == {}
 
 
-@mark_open("a cause without a main effect looks independent")
-@pytest.mark.parametrize("name", ["exclusive_or", "collider_product"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param("exclusive_or", marks=mark_open("every pair of an exclusive or is independent")),
+        "collider_product",
+    ],
+)
 def test_cause_without_a_main_effect_is_not_separated(name):
     assert "missed" not in find_errors(CASES[name], search_case(CASES[name], MEDIUM).graph)
 
 
-@mark_open("the bias bound misses a strong interaction, and 16 regressions do not cover its effects")
 def test_interaction_that_many_effects_share_gives_no_false_edge():
     def generate_columns(rng, row_count, site_index):
         a, b = rng.normal(size=(2, row_count))
@@ -49,13 +53,17 @@ def test_interaction_that_many_effects_share_gives_no_false_edge():
     assert "false" not in find_errors(case, search_case(case, MEDIUM).graph)
 
 
-@mark_open("small sites keep too few polynomials of the time to show a season over many years")
 def test_moderate_season_at_small_sites_gives_no_false_claim():
     case = create_season_case(0.4)
     assert list_false_claims(case, search_case(case, (100_000,) * 3).graph) == {}
 
 
-@mark_open("covariances from different records leave a dependence, and 16 regressions do not cover all pairs")
+@mark_open("the correlations of a weak season with the time's polynomials are within their errors")
+def test_weak_season_at_small_sites_gives_no_false_claim():
+    case = create_season_case(0.15)
+    assert list_false_claims(case, search_case(case, (100_000,) * 3).graph) == {}
+
+
 def test_cause_that_is_missing_by_its_own_value_gives_no_false_edge():
     def generate_columns(rng, row_count, site_index):
         z = rng.normal(size=row_count)

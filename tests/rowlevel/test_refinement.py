@@ -115,6 +115,7 @@ class BiasedOracle:
         self.oracle, self.site_variables = oracle, oracle.site_variables
         self.pool_correlations, self.table_precisions = oracle.pool_correlations, oracle.table_precisions
         self.is_irregular, self.deviations = oracle.is_irregular, oracle.deviations
+        self.omissions = oracle.omissions
         self.pair, self.effect, self.margin = pair, effect, margin
 
     def run_tests(self, batch, replicates):
@@ -156,6 +157,7 @@ class InconclusiveOracle:
         self.oracle, self.site_variables, self.pair = oracle, oracle.site_variables, pair
         self.pool_correlations, self.table_precisions = oracle.pool_correlations, oracle.table_precisions
         self.is_irregular, self.deviations = oracle.is_irregular, oracle.deviations
+        self.omissions = oracle.omissions
 
     def run_tests(self, batch, replicates):
         outcomes = self.oracle.run_tests(batch)

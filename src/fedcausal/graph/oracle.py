@@ -7,7 +7,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.graph.separation import find_separations
-from fedcausal.protocol.tester import NO_VARIABLE, Correlations, TestBatch, TestOutcomes, Verdict
+from fedcausal.protocol.tester import (
+    NO_VARIABLE,
+    Correlations,
+    Omissions,
+    TestBatch,
+    TestOutcomes,
+    Verdict,
+    create_empty_omissions,
+)
 
 # The effect of every dependent test.
 _EFFECT = 0.5
@@ -28,6 +36,10 @@ class SeparationOracle:
     @property
     def is_irregular(self) -> NDArray[np.bool_]:
         return np.zeros((self.site_variables.shape[1],) * 2, np.bool_)
+
+    @property
+    def omissions(self) -> Omissions:
+        return create_empty_omissions(self.site_variables.shape[1])
 
     @property
     def deviations(self) -> NDArray[np.float64]:

@@ -156,7 +156,8 @@ def _orthonormalize(
                 row[index] = row[index] / math.sqrt(variance) if is_kept else 0.0
             if is_kept:
                 noise_gains[feature] = energy / variance
-            elif not is_categorical[variable]:
+            # A site scales a polynomial by its extreme value, so the next one may exceed the noise.
+            elif not is_categorical[variable] and (rank < 3 or not noise_gains[feature - 1]):
                 break
     return transform, noise_gains
 

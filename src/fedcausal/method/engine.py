@@ -10,8 +10,10 @@ import numpy as np
 from fedcausal.method.covariances import Floats, Indices
 from fedcausal.method.description import TestDescription, describe_estimates
 from fedcausal.method.kernel.batch import BatchRunner
-from fedcausal.method.moments import ABSENT, Moments, build_moments, count_slots
+from fedcausal.method.moments import ABSENT, Moments, build_moments, count_slots, read_covariances
 from fedcausal.method.notes import collect_notes
+from fedcausal.method.path_shares import measure_path_shares
+from fedcausal.method.polynomials import PolynomialCells, PolynomialPool, read_polynomial_cells
 from fedcausal.method.pooling import CorrelationPool
 from fedcausal.method.records import RECORD_DTYPE, Records
 from fedcausal.method.rowlevel.engine import RowLevelEngine
@@ -24,7 +26,7 @@ from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.test_keys import build_batches, list_keys
-from fedcausal.protocol.tester import Method, TestBatch
+from fedcausal.protocol.tester import Method, Omissions, TestBatch
 from fedcausal.runtime.cores import count_usable_cores
 
 
@@ -45,11 +47,23 @@ class TestEngine:
         answers, dictionary = source.get_answers(keys), roster.dictionary
         self.marginal_answers = answers[::2]
 
-        def build_stratum(index: int) -> Moments:
-            return build_moments(dictionary, self.strata[index].cohort, *answers[2 * index : 2 * index + 2])
+        def build_stratum(index: int) -> tuple[Moments, PolynomialCells]:
+            cohort, (marginal_answer, answer) = self.strata[index].cohort, answers[2 * index : 2 * index + 2]
+            covariances = read_covariances(dictionary, cohort, answer)
+            cells = read_polynomial_cells(dictionary, cohort, covariances)
+            return build_moments(dictionary, cohort, marginal_answer, answer, covariances), cells
 
-        self.moments = list(self.pool.map(build_stratum, range(len(self.strata))))
-        self.is_irregular = find_irregular_effects(dictionary, self.moments)
+        self.moments: list[Moments] = []
+        polynomials = PolynomialPool(dictionary)
+        for moments, cells in self.pool.map(build_stratum, range(len(self.strata))):
+            self.moments.append(moments)
+            polynomials.add_cells(cells)
+        is_periodic = polynomials.find_periodic_effects()
+        self.is_irregular = find_irregular_effects(dictionary, self.moments) | is_periodic
+        self.omissions = Omissions(
+            measure_path_shares(dictionary, self.moments, polynomials.is_selective),
+            is_periodic | is_periodic.T | polynomials.find_dependent_squares(),
+        )
         self.slot_counts = extend_target_slots(count_slots(dictionary), self.is_irregular)
         sites = np.array([stratum.site_index for stratum in self.strata], np.int64)
         # Shape (stratum, variable) and (site, variable): which hold usable data on which variables.

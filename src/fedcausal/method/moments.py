@@ -72,12 +72,23 @@ def count_slots(dictionary: Dictionary) -> SlotCounts:
     )
 
 
-def build_moments(dictionary: Dictionary, cohort: Cohort, marginal_answer: Arrays, answer: Arrays) -> Moments:
+def read_covariances(dictionary: Dictionary, cohort: Cohort, answer: Arrays) -> Covariances:
+    is_categorical = [dictionary.get_variable(name).type == "categorical" for name in cohort.variable_names]
+    return convert_gram(answer, np.array(is_categorical, np.bool_), cohort.noise_plan.min_record_count)
+
+
+def build_moments(
+    dictionary: Dictionary, cohort: Cohort, marginal_answer: Arrays, answer: Arrays, covariances: Covariances
+) -> Moments:
+    """`covariances` are those of `answer`."""
     indices = np.array([dictionary.get_index(name) for name in cohort.variable_names], np.int64)
     variables = [dictionary.variables[index] for index in indices]
     is_categorical = np.array([variable.type == "categorical" for variable in variables], np.bool_)
     is_discrete = np.array([variable.is_discrete for variable in variables], np.bool_)
-    covariances = convert_gram(answer, is_categorical, cohort.noise_plan.min_record_count)
+    # Tests use a variable's polynomials only up to the first that is within the noise.
+    ranks = np.arange(len(covariances.slots)) - covariances.starts[covariances.owners]
+    is_used = is_categorical[covariances.owners] | (covariances.slots == ranks)
+    covariances = covariances.select_features(np.flatnonzero(is_used))
     shares = measure_subgroup_shares(dictionary.subgroups, variables, marginal_answer)
     pair_shares = measure_pair_shares(covariances, shares)
     covariances = extend_subgroups(covariances, shares)

@@ -46,6 +46,11 @@ MIN_PANEL_CORRELATION = 0.6
 MIN_SELECTED_VARIANCE = 0.4
 # Among the selected records, the mean of rate * (1 - rate), relative to its value at their mean rate.
 RATE_VARIANCE_RATIO = 0.7
+# The relative error of a variable's variance, for each unit of the odds that its value is missing or merged.
+# Missing the outer third of a normal distribution, by a steep logistic rule, gives about this.
+UNRECORDED_VARIANCE_RATIO = 2.5
+# The limit of that error.
+MAX_PATH_SHARE = 2.0
 
 # Combining sites
 
@@ -84,6 +89,8 @@ MIN_COPY_CORRELATION = 0.8
 MAX_EXCUSED_LOG_ODDS = 0.05
 MAX_BIAS_LOG_ODDS = 0.15
 MAX_UNDETECTED_LOG_ODDS = 0.26
+# Two conditioners may bias a moment test by this many times the bias that a row-level test showed in another.
+REFUTED_BIAS_RATIO = 4.0
 # An edge is audited if its interval reaches this share above its effect.
 MIN_AUDITED_MARGIN = 0.05
 # A table gains members while its noise is this many times smaller than the effect that it examines.

@@ -24,7 +24,7 @@ from fedcausal.protocol.answers import AnswerSource
 from fedcausal.protocol.graph_document import Edge, GraphDocument, TestKey, TestSummary
 from fedcausal.protocol.roster import ExcludedSite, Roster
 from fedcausal.protocol.settings import SearchSettings, Thresholds
-from fedcausal.protocol.tester import Correlations, TestBatch, Tester, TestOutcomes
+from fedcausal.protocol.tester import Correlations, Omissions, TestBatch, Tester, TestOutcomes
 from fedcausal.runtime.garbage_collection import reduce_collection_frequency
 
 
@@ -33,6 +33,7 @@ class _AnswerTester:
     site_variables: NDArray[np.bool_]
     table_precisions: NDArray[np.float64]
     is_irregular: NDArray[np.bool_]
+    omissions: Omissions
     deviations: NDArray[np.float64]
     correlations: CorrelationPool
     rule: VerdictRule
@@ -54,6 +55,7 @@ def create_tester(
         engine.site_variables,
         engine.row_level.table_precisions,
         engine.is_irregular,
+        engine.omissions,
         engine.deviations,
         engine.correlations,
         rule,

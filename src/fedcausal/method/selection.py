@@ -47,7 +47,7 @@ def correct_selection(
 
     Return, for each pair, by how many standard deviations either's means move where the other is observed.
     """
-    shifts, counts = _measure_shifts(covariances), covariances.pair_counts.diagonal()
+    shifts, counts = measure_shifts(covariances), covariances.pair_counts.diagonal()
     is_selective = (shifts.max(axis=1, initial=0) > MIN_SELECTIVE_SHIFT) & ~is_subgroup
     is_selective &= (counts < covariances.record_count) & (np.diff(covariances.starts) > 0)
     if is_selective.any():
@@ -89,7 +89,7 @@ def _compute_norms(covariances: Covariances, squares: Floats) -> Floats:
     return np.sqrt(np.diff(totals[:, covariances.starts], axis=1))
 
 
-def _measure_shifts(covariances: Covariances) -> Floats:
+def measure_shifts(covariances: Covariances) -> Floats:
     """Return [a, b]: how far the means of b move where a is observed, or 0 if chance explains it."""
     shifts = np.zeros_like(covariances.pair_counts)
     rows, owners = np.flatnonzero(covariances.mean_shifts.any(axis=1)), covariances.owners

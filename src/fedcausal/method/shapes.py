@@ -16,18 +16,22 @@ from fedcausal.method.parameters import (
 from fedcausal.protocol.dictionary import Dictionary
 
 
-def find_irregular_effects(dictionary: Dictionary, strata: Sequence[Moments]) -> NDArray[np.bool_]:
-    """Return [a, b]: the high degrees of a explain b about as much as its low ones do."""
-    size = len(dictionary.names)
-    # Shape (variable, slot, other variable): the weighted sum of correlations, and of their precisions.
-    sums, precisions = np.zeros((2, size, MAX_BASIS_SIZE, size))
-    # The polynomials of an ordinal variable with few levels can represent any effect.
-    has_polynomials = np.array(
+def find_truncated_bases(dictionary: Dictionary) -> NDArray[np.bool_]:
+    """Return which variables have effects beyond their polynomials. One with few levels has none."""
+    return np.array(
         [
             not item.is_discrete or (item.type == "ordinal" and len(item.levels) > MAX_BASIS_SIZE + 1)
             for item in dictionary.variables
         ]
     )
+
+
+def find_irregular_effects(dictionary: Dictionary, strata: Sequence[Moments]) -> NDArray[np.bool_]:
+    """Return [a, b]: the high degrees of a explain b about as much as its low ones do."""
+    size = len(dictionary.names)
+    # Shape (variable, slot, other variable): the weighted sum of correlations, and of their precisions.
+    sums, precisions = np.zeros((2, size, MAX_BASIS_SIZE, size))
+    has_polynomials = find_truncated_bases(dictionary)
     for moments in strata:
         held = np.flatnonzero(moments.positions != ABSENT)
         firsts = moments.starts[moments.positions[held]]

@@ -105,6 +105,20 @@ class Correlations(NamedTuple):
     errors: NDArray[np.float64]
 
 
+class Omissions(NamedTuple):
+    """What moment tests omit. Both matrices have the shape (variable_count, variable_count)."""
+
+    # The share of a path through [a, b]'s a, from b, that a test given a may leave.
+    path_shares: NDArray[np.float64]
+    # The pair is dependent in polynomials that its tests may lack.
+    is_dependent: NDArray[np.bool_]
+
+
+def create_empty_omissions(variable_count: int) -> Omissions:
+    shape = variable_count, variable_count
+    return Omissions(np.zeros(shape), np.zeros(shape, np.bool_))
+
+
 class Tester(Protocol):
     """Replicate 0 is the data as released. Any other has resampled sites and simulated noise."""
 
@@ -119,6 +133,10 @@ class Tester(Protocol):
     @property
     def is_irregular(self) -> NDArray[np.bool_]:
         """Shape (variable_count, variable_count): a test cannot remove the effect of [a, b]'s a on b."""
+
+    @property
+    def omissions(self) -> Omissions:
+        """Those of the data as released."""
 
     @property
     def deviations(self) -> NDArray[np.float64]:

@@ -4,7 +4,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedcausal.protocol.tester import NO_VARIABLE, Correlations, TestOutcomes, Verdict
+from fedcausal.protocol.tester import (
+    NO_VARIABLE,
+    Correlations,
+    TestOutcomes,
+    Verdict,
+    create_empty_omissions,
+)
 
 
 def compute_covariance(weights, noise_variances=1.0):
@@ -43,6 +49,10 @@ class GaussianTester:
     @property
     def is_irregular(self):
         return np.zeros((self.site_variables.shape[1],) * 2, bool)
+
+    @property
+    def omissions(self):
+        return create_empty_omissions(self.site_variables.shape[1])
 
     @property
     def deviations(self):

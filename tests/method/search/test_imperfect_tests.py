@@ -156,6 +156,7 @@ def test_imprecise_separation_does_not_exclude_a_set_without_a_verdict():
         site_variables=tester.site_variables,
         table_precisions=tester.table_precisions,
         is_irregular=tester.is_irregular,
+        omissions=tester.omissions,
         deviations=tester.deviations,
         pool_correlations=tester.pool_correlations,
         run_tests=run_tests,

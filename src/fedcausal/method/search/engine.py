@@ -80,6 +80,7 @@ def define_problem(tester: Tester, dictionary: Dictionary, settings: SearchSetti
         is_discrete=np.array([variable.is_discrete for variable in dictionary.variables]),
         deviations=tester.deviations,
         is_irregular=tester.is_irregular,
+        omissions=tester.omissions,
         min_effect=settings.thresholds.min_effect,
         max_depth=MAX_GIVEN_COUNT if settings.max_depth is None else min(settings.max_depth, MAX_GIVEN_COUNT),
         allows_confounding=settings.algorithm != "pc",

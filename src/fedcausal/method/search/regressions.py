@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from fedcausal.method.parameters import MIN_CURVED_CORRELATION, MIN_PROPOSED_EFFECT
 from fedcausal.method.search.allowance import Allowance
+from fedcausal.method.search.interactions import list_interaction_probes
 from fedcausal.method.search.marks import ARROW, Graph
 from fedcausal.method.search.row_level import RowLevelKey, convert_keys, request_keys
 from fedcausal.method.search.sets import convert_to_rows
@@ -36,7 +37,10 @@ class RegressionPlanner:
     ) -> Steps[list[RowLevelKey]]:
         """Return new tests of the edges whose effect is small beside what their conditioners explain."""
         problem, size = skeleton.problem, len(skeleton.is_edge)
-        keys = list(filter(self._is_new_regression, dict.fromkeys(_list_keys(skeleton, is_parent, graph))))
+        probes = [] if self._planned else list_interaction_probes(skeleton)
+        keys = list(
+            filter(self._is_new_regression, dict.fromkeys([*probes, *_list_keys(skeleton, is_parent, graph)]))
+        )
         x, y, sets = convert_keys(keys, size)
         is_valid = ~(skeleton.find_determined(x, sets) | skeleton.find_determined(y, sets))
         rows = np.flatnonzero(is_valid & (problem.coverage.count_holders(x, y, sets) > 0))
@@ -48,6 +52,7 @@ class RegressionPlanner:
         paths = np.sqrt(associations[x[:, None], given] * associations[y[:, None], given]) * (given >= 0)
         explained = np.cumsum(np.pad(paths, ((0, 0), (1, 0))), axis=1)[:, -1] ** 2
         ratios = moments.effect / (explained + MIN_PROPOSED_EFFECT)
+        ratios[[key in probes for key in keys]] = 0
         # Where moments find an end fixed, a regression would only compare its own errors.
         is_useful = (
             skeleton.is_edge[x, y] & (moments.verdict != Verdict.UNTESTABLE) & (moments.effect_upper < 1)

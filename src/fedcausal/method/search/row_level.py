@@ -78,6 +78,8 @@ def apply_row_level_tests(skeleton: Skeleton, keys: Sequence[RowLevelKey], outco
     """Remove, doubt, confirm or restore edges. To change one, a test must exclude the earlier estimate."""
     x, y, sets = convert_keys(keys, len(skeleton.is_edge))
     is_edge, weakest = skeleton.is_edge[x, y], skeleton.weakest.get_tests(x, y)[1]
+    effects = np.where(outcomes.verdict == Verdict.UNTESTABLE, 1, outcomes.effect + 2 * outcomes.error)
+    skeleton.row_level_effects.update(zip((key[:3] for key in keys), effects.tolist(), strict=True))
     shown = np.where(weakest.verdict == Verdict.DEPENDENT, weakest.effect, weakest.effect_upper / 2)
     # An edge of the proposed order needs more power.
     limits = np.maximum(shown, skeleton.problem.marginals.effect[x, y]) / (1 + skeleton.is_proposed[x, y])

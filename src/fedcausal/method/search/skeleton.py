@@ -20,7 +20,15 @@ from fedcausal.method.parameters import (
 from fedcausal.method.search.knowledge import IndexedKnowledge
 from fedcausal.method.search.order import Proposal
 from fedcausal.method.search.sets import Sets, SiteCoverage, convert_to_rows, create_singletons
-from fedcausal.protocol.tester import Correlations, Method, TestBatch, TestOutcomes, Verdict, create_batch
+from fedcausal.protocol.tester import (
+    Correlations,
+    Method,
+    Omissions,
+    TestBatch,
+    TestOutcomes,
+    Verdict,
+    create_batch,
+)
 
 Result = TypeVar("Result")
 
@@ -52,6 +60,7 @@ class Problem:
     # See `Tester`.
     deviations: NDArray[np.float64]
     is_irregular: NDArray[np.bool_]
+    omissions: Omissions
     min_effect: float
     max_depth: int
     allows_confounding: bool
@@ -144,6 +153,9 @@ class Doubt(IntEnum):
     SPARSE = 8
     SUBGROUP = 9
     SUBGROUP_VARIANCE = 10
+    INCOMPLETE = 11
+    INTERACTION = 12
+    POLYNOMIALS = 13
 
 
 class Skeleton:
@@ -166,6 +178,8 @@ class Skeleton:
         self.doubts, self.doubt_variables = np.zeros((2, *self.is_edge.shape), np.int16)
         # For x < y: the members of the sets given which a row-level test shows a dependence.
         self.confirming_sets = np.zeros_like(self.weakest.sets)
+        # The effect of each row-level test, plus two standard errors, by x, y and the set.
+        self.row_level_effects: dict[tuple[int, int, frozenset[int]], float] = {}
 
     @property
     def is_separated(self) -> NDArray[np.bool_]:

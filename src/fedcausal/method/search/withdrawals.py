@@ -24,7 +24,9 @@ from fedcausal.method.parameters import (
     NOTABLE_Z,
     POWER_LOSS_RATIO,
 )
+from fedcausal.method.search.interactions import check_interactions
 from fedcausal.method.search.marks import ARROW, TAIL, Graph
+from fedcausal.method.search.omissions import check_omissions
 from fedcausal.method.search.sets import (
     Sets,
     convert_to_rows,
@@ -63,6 +65,8 @@ def withdraw_claims(
     yield from _check_parents(skeleton, parents)
     yield from _check_sparse_causes(skeleton, graph)
     _check_irregular_causes(skeleton)
+    check_omissions(skeleton, graph)
+    yield from check_interactions(skeleton)
     _check_undeclared_subgroups(skeleton)
     _check_subgroup_conditioners(skeleton, graph)
     _check_rivals(skeleton, rivals)

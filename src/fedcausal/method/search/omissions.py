@@ -1,0 +1,53 @@
+"""Withdraws the claims that what moment tests omit could explain."""
+
+import numpy as np
+
+from fedcausal.graph.bitsets import pack_words
+from fedcausal.method.covariances import Floats
+from fedcausal.method.search.marks import ARROW, Graph
+from fedcausal.method.search.sets import find_members
+from fedcausal.method.search.skeleton import Doubt, Skeleton, list_pairs
+from fedcausal.protocol.tester import Verdict
+
+
+def check_omissions(skeleton: Skeleton, graph: Graph) -> None:
+    _check_polynomials(skeleton)
+    _check_incomplete_causes(skeleton, graph)
+
+
+def compute_slopes(skeleton: Skeleton) -> Floats:
+    """Return each pair's unconditional effect, relative to the deviation that it leaves."""
+    effects = skeleton.problem.marginals.effect.astype(np.float64)
+    return np.asarray(effects / np.sqrt(np.maximum(1 - effects**2, 0.01)))
+
+
+def _check_polynomials(skeleton: Skeleton) -> None:
+    """A set cannot separate a dependent pair unless one of its members depends on both ends."""
+    problem = skeleton.problem
+    x, y = list_pairs(skeleton.is_separated & problem.omissions.is_dependent)
+    related = pack_words(problem.omissions.is_dependent | (problem.marginals.verdict == Verdict.DEPENDENT))
+    rows = ~(skeleton.weakest.get_tests(x, y)[0] & related[x] & related[y]).any(axis=1)
+    # A test that misses a season without conditioners also misses it with any.
+    is_irregular = problem.is_irregular[x, y] | problem.is_irregular[y, x]
+    rows |= is_irregular & (problem.marginals.verdict[x, y] != Verdict.DEPENDENT)
+    skeleton.add_doubts(x[rows], y[rows], Doubt.POLYNOMIALS)
+
+
+def _check_incomplete_causes(skeleton: Skeleton, graph: Graph) -> None:
+    """Doubt an edge that is within the unadjusted share of the path through a common neighbour."""
+    (x, y), slopes, shares = (
+        list_pairs(skeleton.is_edge),
+        compute_slopes(skeleton),
+        skeleton.problem.omissions.path_shares,
+    )
+    may_cause = graph.marks != ARROW
+    is_linked = skeleton.is_edge & (shares.T > 0)
+    rows, members = np.nonzero(is_linked[x] & is_linked[y] & (may_cause[x] | may_cause[y]))
+    x, y = x[rows], y[rows]
+    bounds = np.minimum(shares[members, x], shares[members, y]) * slopes[members, x] * slopes[members, y]
+    # A regression also merges suppressed levels, which alone give a variable a share with itself.
+    is_discrete = skeleton.problem.is_discrete
+    is_exact = (shares[members, members] == 0) | is_discrete[x] & is_discrete[y]
+    is_confirmed = is_exact & find_members(skeleton.confirming_sets[x, y], members)
+    is_open = (skeleton.weakest.outcomes.effect[x, y] < bounds) & ~is_confirmed
+    skeleton.add_doubts(x[is_open], y[is_open], Doubt.INCOMPLETE, members[is_open])
