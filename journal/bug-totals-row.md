@@ -14,3 +14,6 @@ patient. Cost: one more pass over the continuous columns.
 
 **A regression,** found by an independent test of this fix, by a model. A last patient with the level `ALL` was refused. In a variable's column,
 only the four earlier labels count.
+
+**A later find** of an independent test, by a model: `Mean` followed by `SD` passed, since only the last row's label was checked. The check now continues upwards
+through rows labelled with a statistic (`test_footer_of_several_statistics_is_refused`). `SD` alone may be a state, and passes.

@@ -17,5 +17,6 @@ that never closes swallows a blank line that the reader appends. `strict=True` w
 that holds a comma dropped 1,900 of 3,000 rows. It is now a minimum, and a whole row before the last line counts too. Cost: in an export of
 very few columns, a note of several lines with as many commas as a row is refused.
 
-A further test, by a model, hid that whole row behind blank lines, so any line of the field now counts. **Open:** a cut note of several lines, whose quote the very next
-row closes, still loses that row. The parser accepts text after a closing quote, which would show it. An expected failure in the same file shows it.
+A further test, by a model, hid that whole row behind blank lines, so any line of the field now counts. A cut note of several lines, whose quote the very next
+row closed, still lost that row. That row's closing quote is read as text, so `holds_rows` also refuses a field that ends with an unpaired
+quote and has a row's end on an earlier line (`test_cut_note_that_the_next_row_closes_is_refused`).

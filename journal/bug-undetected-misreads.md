@@ -5,14 +5,17 @@ Reports: K13 and K35, from the project's own tests of exports, by a model.
 **Fixed.** A heap at 777, 999 or the like inside a real range, with 10 times the rows of its 20 nearest values, is refused. So is -1
 in at least 50 rows below counts, where a real score would have a tail. Cost: a real value of that kind needs `valid`.
 
-**Open: a code of 0.** A zero far below the other values is a missing blood pressure, or no dose. The two columns can be equal, so no rule
-on the values separates them, and refusing both would stop every dose. A lower bound in the dictionary refuses the first.
+**Fixed: a code of 0 far below the measurements.** It is a missing blood pressure, or no dose, and no rule on the values separates them. So
+it is refused until the mapping lists it under `missing` or `valid`: 0 in at least 10 rows and 0.4%, at most 2% of the other values below half
+their median, and 20 distinct other values (40 if a third of the rows are 0). Variables with `applies_if` are exempt. With 0 in 10% of the
+rows, it is found in 220 of 365 positive NHANES columns and 12 of 15 of BRFSS. The others have small or few values, as a real amount has.
+Cost: a real 0 of that kind needs `valid = [0]`. `bug-several-missing-codes.md` has the false alarms.
 
 **Open: a cut text file.** A file that is cut at a line end is a valid shorter file. One that is cut in its last field equals a valid
 file without a final line break, which editors and many tools write. No fix is possible from the bytes. Compressed files, Parquet and
 `sqlcmd`'s footer show a cut, and a refresh with under half the records is refused.
 
-**Open: a ragged row with invalid UTF-8** prints pyarrow's traceback before the error, which still names the row. pyarrow decodes the row
-before it calls the handler. Replacing invalid bytes beforehand would make distinct binary identifiers equal.
+**Fixed: a ragged row with invalid UTF-8** printed pyarrow's traceback, because pyarrow decodes the row before it calls the handler. Replacing
+invalid bytes would make distinct binary identifiers equal, so `invalid_bytes.py` escapes them, and restores them in the columns that are read.
 
-**Tests.** `test_code_near_real_values_or_in_every_row_is_refused` and the two after it in `tests/site/data/test_misreads.py`. The open cases are expected failures.
+**Tests.** `test_code_near_real_values_or_in_every_row_is_refused` and the two after it in `tests/site/data/test_misreads.py`. The open case is an expected failure.

@@ -24,7 +24,9 @@ code (99, 998, 7777, -9) needs 0.4% of the rows.
 Comparing the gap with the range of the other values was rejected on paper: triglycerides span thousands, so -999 would pass, and
 one typing error would hide any code. The check takes 0.45-0.64 s of CPU on 2 million rows of 300 variables, a tenth of freezing.
 
-## Limits
+## Limits of this first rule
+
+`bug-undetected-misreads.md` and `bug-several-missing-codes.md` describe the later rules.
 
 - 999 inside a real range (triglycerides, vitamin B12, FEV: the 15 misses), and -1 below counts that start at 0, are not found.
 - Zero is never reported. It is too often a real amount.

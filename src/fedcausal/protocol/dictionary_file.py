@@ -43,6 +43,7 @@ _DECLARATION_COLUMNS = ("derived_from", "applies_if")
 _BINARY_SPELLINGS = {"false": "0", "no": "0", "true": "1", "yes": "1"}
 _LEVEL_SEPARATOR = "|"
 _MIN_COLUMN_SIMILARITY = 0.62
+_MIN_WORD_SIMILARITY = 0.8
 # A spreadsheet evaluates a cell that starts with one of these; a leading apostrophe keeps it text.
 _FORMULA_START = re.compile(r"'*[=+\-@]")
 
@@ -97,7 +98,8 @@ def read_table_rows(
             raise InputError(f"{path}, line {header.line}: column {column!r} appears twice")
     other_columns = sorted(set(columns) - {*required_columns, *optional_columns})
     for column in (column for column in optional_columns if column not in columns):
-        for match in difflib.get_close_matches(column, other_columns, 1, _MIN_COLUMN_SIMILARITY):
+        candidates = [other for other in other_columns if _may_be_misspelling(other, column)]
+        for match in difflib.get_close_matches(column, candidates, 1, _MIN_COLUMN_SIMILARITY):
             raise InputError(
                 f"{path}, line {header.line}: column {match!r} would be ignored; rename it to {column!r}, "
                 f"or add an empty column {column!r}"
@@ -120,6 +122,15 @@ def read_table_rows(
     except csv.Error as error:
         raise InputError(f"{path}, line {line}: {error}") from error
     return rows, header.delimiter
+
+
+def _may_be_misspelling(name: str, column: str) -> bool:
+    """A `column` of one short word resembles unrelated words: lower and owner, or levels and labels."""
+    if "_" in column or column[:3] in name or name in column:
+        return True
+    return (
+        name[0] == column[0] and difflib.SequenceMatcher(None, name, column).ratio() >= _MIN_WORD_SIMILARITY
+    )
 
 
 def _read_text(path: Path) -> str:

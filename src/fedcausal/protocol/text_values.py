@@ -106,9 +106,13 @@ def find_header(text: str, expected_names: Collection[str] | None) -> Header | N
 
 def holds_rows(field: str, delimiter: str, column_index: int, column_count: int) -> bool:
     """Return whether two stray quotes made `field` of the end of one row, and the start of a later one."""
-    first, *later = (line.count(delimiter) for line in re.split(r"\r\n|\r|\n", field))
+    lines = re.split(r"\r\n|\r|\n", field)
+    first, *later = (line.count(delimiter) for line in lines)
     # The text before the stray quote's row ends may hold delimiters and line breaks of its own.
     ends_row = first >= column_count - 1 - column_index or any(n >= column_count - 1 for n in later[:-1])
+    if field.endswith('"') and lines[-1].count('"') % 2:
+        # The next row's opening quote closed the field, so its closing quote was read as text.
+        ends_row |= any(n >= column_count - 1 - column_index for n in later[:-1])
     return bool(later) and ends_row and later[-1] >= column_index
 
 

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.dictionary import Subgroup, Variable, build_dictionary
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.data import blocks
@@ -274,9 +274,7 @@ def mark_undetected(reason):
         [-999] * 100,
         [*range(200, 3000), *[999] * 60],
         [*np.random.default_rng(3).poisson(3, 2000), *[-1] * 200],
-        pytest.param(
-            [*(draw_ages() + 60), *[0] * 100], marks=mark_undetected("0 is a real amount too often")
-        ),
+        [*(draw_ages() + 60), *[0] * 100],
     ],
 )
 def test_code_near_real_values_or_in_every_row_is_refused(tmp_path, doses):
@@ -291,10 +289,7 @@ def test_text_file_that_is_cut_at_a_line_end_or_in_its_last_field_is_refused(tmp
         read_export(write_files(tmp_path, {"a.csv": text}))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="pyarrow decodes the row before the handler runs"
-)
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.filterwarnings("error::pytest.PytestUnraisableExceptionWarning")
 def test_ragged_row_with_invalid_bytes_names_its_line(tmp_path):
     with pytest.raises(InputError, match="line 3: the row has 3 fields"):
         read_export(write_files(tmp_path, {"a.csv": b"age,note\n40,a\n50,\xe9,b\n"}))
@@ -369,7 +364,114 @@ def test_draft_refuses_a_repeated_parquet_column(tmp_path):
         draft_dictionary([tmp_path / "a.parquet"])
 
 
-@mark_undetected("the parser takes the two rows for one with a note of three lines")
 def test_cut_note_that_the_next_row_closes_is_refused(tmp_path):
     with pytest.raises(InputError, match="a quote is never"):
         read_export(write_files(tmp_path, {"a.csv": 'age,note,dose\n40,"a\nb,1\n60,"d",3\n'}))
+
+
+def test_note_of_several_lines_that_ends_with_a_quotation_is_accepted(tmp_path):
+    text = 'age,note,dose\n40,"a\nb, c\nsaid, ""no""",3\n'
+    assert read_export(write_files(tmp_path, {"a.csv": text})) == {"age": [40], "dose": [3]}
+
+
+@pytest.mark.parametrize("suffix", FORMATS)
+@pytest.mark.parametrize("scale", [1, 0.05])
+@pytest.mark.parametrize(
+    ("values", "codes"),
+    [
+        (range(8), [-1]),
+        (range(8), [-3, -1]),
+        (range(8), [-2, -1]),
+        (range(56, 186), range(-999, -993)),
+        (range(56, 186), range(-8, 0)),
+        (range(56, 186), range(9994, 10_000)),
+        (range(90, 186), [0]),
+    ],
+)
+def test_every_code_is_reported_at_any_scale(tmp_path, suffix, scale, values, codes):
+    doses = np.r_[np.resize(values, 2000), np.repeat(codes, 60)]
+    with pytest.raises(InputError, match=f"'dose' has {', '.join(map(str, codes))} in"):
+        read_export(write_frame(tmp_path, suffix, {"dose": doses}, f"variables.dose.scale = {scale}"))
+    for key in ("missing", "valid"):
+        mapping_text = f"[variables.dose]\nscale = {scale}\n{key} = {list(codes)}"
+        assert read_export(write_frame(tmp_path, suffix, {"dose": doses}, mapping_text))
+
+
+def test_real_zeros_and_signed_scores_are_accepted(tmp_path):
+    rng = np.random.default_rng(4)
+    for doses in (
+        rng.lognormal(5, 0.7, 3000).round() * (rng.random(3000) < 0.1),
+        rng.gamma(3, 5, 3000).round() * (rng.random(3000) < 0.8),
+        rng.choice([0, 75, 81, 100, 150], 3000),
+        rng.integers(-5, 6, 3000),
+        rng.normal(2, 2, 3000).round(),
+    ):
+        assert read_export(write_frame(tmp_path, "csv", {"dose": doses})) == {"dose": doses.tolist()}
+
+
+def test_zero_outside_a_subgroup_is_accepted(tmp_path):
+    dictionary = build_dictionary(DICTIONARY.variables, (), [Subgroup("dose", "flag", ("1",))])
+    flags = np.arange(500) % 2
+    source = open_source(
+        write_frame(tmp_path, "csv", {"flag": flags, "dose": flags * (draw_ages() + 60)}), dictionary
+    )
+    check_missing_codes(source, source)
+    assert source.row_count == 500
+
+
+def test_frequent_value_of_the_earlier_records_is_no_code_in_an_addition(tmp_path):
+    doses = np.r_[np.repeat(range(12), 30), [30] * 20]
+    path = write_frame(tmp_path, "csv", {"dose": doses})
+    earlier_doses = np.r_[np.tile(doses, 10), np.repeat(range(12, 30), 10)]
+    assert read_export(path, MemoryTable({"dose": earlier_doses.astype(np.float32)}))
+    with pytest.raises(InputError, match="'dose' has 30 in"):
+        read_export(path, MemoryTable({"dose": np.tile(doses, 10).astype(np.float32)}))
+
+
+def test_fields_keep_their_invalid_bytes(tmp_path):
+    fields = [b"\xe9", b"\xe8", "\ufdd0e9".encode(), "é".encode(), None]
+    path = write_files(
+        tmp_path, {"a.csv": b"age,id\n" + b"".join(b"4,%s\n" % (field or b"") for field in fields)}
+    )
+    [rows] = open_source(path, DICTIONARY).parts[0].iterate_row_ranges([1])
+    assert rows.read_columns([1])[0].to_pylist()[: len(fields)] == fields
+
+
+def test_nul_fields_beside_long_texts_are_read(tmp_path):
+    """The parser of pyarrow 25 and earlier misses the delimiters after a NUL."""
+    text = "age,dose,note\n" + "".join(f"40,\0,{'x' * (30 + index % 170)}\n" for index in range(100_000))
+    assert open_source(write_files(tmp_path, {"a.csv": text}), DICTIONARY).row_count == 100_000
+
+
+@pytest.mark.parametrize("footer", ["Mean,45\nSD,7\n", "mean,45\n\nstd,7\nmin,40\n50%,45\nmax,50\n"])
+def test_footer_of_several_statistics_is_refused(tmp_path, footer):
+    assert read_export(write_files(tmp_path, {"a.csv": "state,age\nNY,40\nSD,50\n"})) == {"age": [40, 50]}
+    with pytest.raises(InputError, match=r"line 4: the last \d rows hold summary statistics"):
+        read_export(write_files(tmp_path, {"a.csv": "id,age\n1,40\n2,50\n" + footer}))
+
+
+def test_part_that_databricks_has_overwritten_is_refused(tmp_path):
+    marker = '{"added":["q.csv"],"removed":["p.csv"]}'
+    path = write_files(tmp_path, {"a/p.csv": "age\n40\n", "a/q.csv": "age\n50\n", "a/_committed_2": marker})
+    with pytest.raises(InputError, match=r"lists p\.csv as removed"):
+        read_export(path)
+    (path / "p.csv").unlink()
+    assert read_export(path) == {"age": [50]}
+
+
+def test_refusal_of_a_fully_quoted_extra_field_names_row_names(tmp_path):
+    with pytest.raises(InputError, match=r"row\.names = FALSE"):
+        read_export(write_files(tmp_path, {"a.csv": '"flag","grade"\n"1","0","2"\n"2","1","9"\n'}))
+
+
+@pytest.mark.parametrize("suffix", FORMATS)
+@pytest.mark.parametrize("row_count", [1, 1500])
+@pytest.mark.parametrize("texts", [("1.234", "54,5"), ("54,5", "1.234")])
+def test_both_decimal_marks_in_one_column_are_refused(tmp_path, suffix, row_count, texts):
+    with pytest.raises(InputError, match="set decimal_mark"):
+        read_export(write_frame(tmp_path, suffix, {"dose": [texts[0]] * row_count + [texts[1]]}))
+
+
+def test_dictionary_columns_that_are_unrelated_words_are_ignored(tmp_path):
+    text = "name,type,owner,user,labels,\nage,continuous,a,b,c,\n"
+    assert read_dictionary(write_files(tmp_path, {"variables.csv": text})).names == ("age",)

@@ -1,5 +1,6 @@
 """Finds the sites of a study directory and the files of one export."""
 
+import json
 import os
 import re
 import zipfile
@@ -103,6 +104,20 @@ def _check_job_markers(directory: Path, names: Collection[str]) -> None:
         )
 
 
+def _check_removed_parts(directory: Path, names: Collection[str]) -> None:
+    """Databricks keeps the parts that a job has overwritten until a VACUUM, and lists them in its marker."""
+    for marker in sorted(directory / name for name in names if name.startswith("_committed_")):
+        try:
+            removed_names = set(json.loads(marker.read_bytes() or b"{}").get("removed", ())) & set(names)
+        except (OSError, ValueError, AttributeError, TypeError) as error:
+            raise DataError(f"cannot read the list of removed parts in {marker}: {error}") from error
+        if removed_names:
+            raise DataError(
+                f"{marker} lists {min(removed_names)} as removed, so its rows are outdated; delete the parts "
+                "under `removed`, or export into an empty directory"
+            )
+
+
 def _walk_directory(path: Path) -> list[Path]:
     def raise_error(error: OSError) -> None:
         raise DataError(f"cannot list {error.filename}: {error.strerror}")
@@ -110,6 +125,7 @@ def _walk_directory(path: Path) -> list[Path]:
     paths: dict[Path, Path] = {}
     for directory, subdirectories, names in os.walk(path, onerror=raise_error, followlinks=True):
         _check_job_markers(Path(directory), names)
+        _check_removed_parts(Path(directory), names)
         subdirectories[:] = [name for name in subdirectories if not is_ignored(name, is_directory=True)]
         for part in (Path(directory, name) for name in names if not is_ignored(name)):
             target = part.resolve()

@@ -24,6 +24,8 @@ _MIN_ROW_COUNT = 10
 _MIN_ROW_SHARE = 0.004
 _MIN_MEASURED_VALUE_COUNT = 10
 _MAX_CODE_COUNT = 5
+# A series that includes a conventional code, such as 9990 to 9999.
+_MAX_SERIES_CODE_COUNT = 10
 # The distance of a spike from the median, in interquartile ranges.
 _MIN_QUARTILE_RANGE_COUNT = 2
 # The rows around a spike, such as typing errors, may be this share of its own.
@@ -31,6 +33,12 @@ _MAX_STRAY_SHARE = 0.1
 # Inside the range, a code has this many times the rows of each of the nearest values on both sides.
 _MIN_HEAP_RATIO, _NEIGHBOR_COUNT = 10, 10
 _MIN_LARGEST_COUNT, _MIN_COUNT_CODE_ROW_COUNT = 5, 50
+# More consecutive negative integers below 0, 1, 2 are a signed score.
+_MAX_CONSECUTIVE_CODE_COUNT = 3
+# Zero is reported if at most this share of the positive values is below half their median.
+_MAX_LOW_VALUE_SHARE = 0.02
+# Doses have fewer distinct values. Where zero exceeds the share, as for a drug, twice as many are needed.
+_MIN_POSITIVE_VALUE_COUNT, _COMMON_ZERO_SHARE = 20, 1 / 3
 _MAX_REPORTED_VARIABLE_COUNT = 20
 
 
@@ -55,11 +63,13 @@ def check_missing_codes(
     if clipped_names:
         columns |= _sample_columns(source.remove_bounds(clipped_names), clipped_names)
     earlier_columns = _sample_columns(earlier_records, mappings) if earlier_records else {}
-    findings = {
-        name: finding
-        for name, column in columns.items()
-        if (finding := _describe_spikes(mappings[name], column, earlier_columns.get(name, column[:0])))
-    }
+    # Outside its subgroup, a variable is often exported as 0.
+    subgroup_names = {subgroup.name for subgroup in source.dictionary.subgroups}
+    findings = {}
+    for name, column in columns.items():
+        earlier_column = earlier_columns.get(name, column[:0])
+        if finding := _describe_spikes(mappings[name], column, earlier_column, name in subgroup_names):
+            findings[name] = finding
     if findings:
         lines = [f"  {name!r} has {finding}" for name, finding in findings.items()]
         raise DataError(
@@ -82,7 +92,16 @@ def _has_bound(variable: Variable, column: Column) -> bool:
     )
 
 
-def _describe_spikes(mapping: VariableMapping, column: Column, earlier_column: Column) -> str:
+def _describe_spikes(
+    mapping: VariableMapping, column: Column, earlier_column: Column, allows_zero: bool
+) -> str:
+    def find_codes(row_counts: NDArray[np.intp]) -> set[int]:
+        present = np.flatnonzero(row_counts)
+        codes = find_spikes(values[present], row_counts[present])
+        if not allows_zero:
+            codes += _find_isolated_zero(values[present], row_counts[present])
+        return set(present[codes].tolist())
+
     declared = [
         mapping.scale * float(value) + mapping.offset for value in (*mapping.valid, *mapping.codes.values())
     ]
@@ -90,23 +109,24 @@ def _describe_spikes(mapping: VariableMapping, column: Column, earlier_column: C
         part[np.isfinite(part) & ~np.isin(part, np.array(declared, np.float32))]
         for part in (column, earlier_column)
     )
-    # In the site's unit, as the mapping file lists them.
     values, indices = np.unique(
-        (np.r_[column, earlier_column].astype(np.float64) - mapping.offset) / mapping.scale,
-        return_inverse=True,
+        _convert_to_site_unit(mapping, np.r_[column, earlier_column]), return_inverse=True
     )
     counts, earlier_counts = (
         np.bincount(part, minlength=len(values)) for part in (indices[: len(column)], indices[len(column) :])
     )
-    own = np.flatnonzero(counts)
-    spikes = set(own[find_spikes(values[own], counts[own])].tolist())
+    spikes = find_codes(counts)
     if len(earlier_column):
+        # A small addition has gaps by chance, also below a frequent value of the earlier records.
+        is_frequent = earlier_counts >= max(_MIN_ROW_COUNT, _MIN_ROW_SHARE * len(earlier_column))
+        has_similar_share = counts * len(earlier_column) < _MIN_HEAP_RATIO * earlier_counts * len(column)
+        spikes -= set(np.flatnonzero(is_frequent & has_similar_share).tolist()) - find_codes(earlier_counts)
         # One row of a code is enough, if it is a notable share of a small addition.
         pooled_counts = counts + earlier_counts
         for index in np.flatnonzero((counts >= max(1, _MIN_ROW_SHARE * len(column))) & (earlier_counts == 0)):
             if _CONVENTIONAL_CODE.fullmatch(_format_number(values[index])):
                 pooled_counts[index] = max(counts[index], _MIN_CONVENTIONAL_ROW_COUNT)
-        spikes |= {index for index in find_spikes(values, pooled_counts) if not earlier_counts[index]}
+        spikes |= {index for index in find_codes(pooled_counts) if not earlier_counts[index]}
     if not spikes:
         return ""
     others = np.delete(values, list(spikes))
@@ -115,6 +135,46 @@ def _describe_spikes(mapping: VariableMapping, column: Column, earlier_column: C
         f"{float(f'{100 * counts[list(spikes)].sum() / counts.sum():.2g}'):g}% of its values"
         + (f"; the others are {others[0]:.6g} to {others[-1]:.6g}" if len(others) else "")
     )
+
+
+def _convert_to_site_unit(mapping: VariableMapping, column: Column) -> NDArray[np.float64]:
+    """Return the values as the mapping file lists them. Integers are exact despite rounding to float32."""
+    values = (column.astype(np.float64) - mapping.offset) / mapping.scale
+    # Adding 0 turns -0.0 into 0.0.
+    integers = values.round() + 0.0
+    return np.where(
+        (integers * mapping.scale + mapping.offset).astype(np.float32) == column, integers, values
+    )
+
+
+def _find_isolated_zero(values: NDArray[np.float64], counts: NDArray[np.intp]) -> list[int]:
+    """Return the index of a frequent 0 far below all other values. A real amount has values near 0 too."""
+    min_value_count = _MIN_POSITIVE_VALUE_COUNT * (
+        2 if counts[:1].sum() > _COMMON_ZERO_SHARE * counts.sum() else 1
+    )
+    if len(values) <= min_value_count or values[0] != 0:
+        return []
+    cumulative = counts[1:].cumsum()
+    median = values[1 + cumulative.searchsorted(cumulative[-1] / 2)]
+    low_count = counts[1 : values.searchsorted(median / 2)].sum()
+    is_frequent = counts[0] >= max(_MIN_ROW_COUNT, _MIN_ROW_SHARE * counts.sum())
+    is_isolated = low_count <= min(_MAX_LOW_VALUE_SHARE * cumulative[-1], _MAX_STRAY_SHARE * counts[0])
+    return [0] if is_frequent and is_isolated else []
+
+
+def _find_codes_below_counts(values: NDArray[np.float64], counts: NDArray[np.intp]) -> list[int]:
+    """Return the negative integers below 0, 1, ... that end abruptly or have gaps, unlike a score's tail."""
+    zero_index = int(values.searchsorted(0))
+    negatives = values[:zero_index]
+    is_count = values[zero_index : zero_index + 2].tolist() == [0, 1] and values[-1] >= _MIN_LARGEST_COUNT
+    if not is_count or not 0 < zero_index <= _MAX_SERIES_CODE_COUNT or (negatives % 1).any():
+        return []
+    is_frequent = counts[:zero_index] >= max(_MIN_COUNT_CODE_ROW_COUNT, _MIN_ROW_SHARE * counts.sum())
+    has_gap = (is_frequent & (np.diff(values[: zero_index + 1]) > 1)).any()
+    ends_abruptly = (
+        is_frequent[0] and zero_index <= _MAX_CONSECUTIVE_CODE_COUNT and values[-1] > 2 * zero_index
+    )
+    return list(range(zero_index)) if has_gap or ends_abruptly else []
 
 
 def find_spikes(values: NDArray[np.float64], counts: NDArray[np.intp]) -> list[int]:
@@ -129,11 +189,7 @@ def find_spikes(values: NDArray[np.float64], counts: NDArray[np.intp]) -> list[i
 
 def _find_heaped_codes(values: NDArray[np.float64], counts: NDArray[np.intp]) -> list[int]:
     """Return the codes that no gap separates from real values, or that fill the column."""
-    heaps = []
-    # Counts with -1 below them. The tail of a real score would not end so abruptly.
-    is_count = values[:3].tolist() == [-1, 0, 1] and values[-1] >= _MIN_LARGEST_COUNT
-    if is_count and counts[0] >= max(_MIN_COUNT_CODE_ROW_COUNT, _MIN_ROW_SHARE * counts.sum()):
-        heaps.append(0)
+    heaps = _find_codes_below_counts(values, counts)
     for index in np.flatnonzero(
         (counts >= max(_MIN_ROW_COUNT, _MIN_ROW_SHARE * counts.sum())) & (abs(values) > 700)
     ).tolist():
@@ -155,8 +211,10 @@ def _find_upper_spikes(values: NDArray[np.float64], counts: NDArray[np.intp], si
         is_zero = abs(values[index]) <= 1e-6 * abs(values[index - 1])
         if is_zero or not (is_frequent or is_conventional):
             continue
-        largest = index + np.argsort(-counts[index:], kind="stable")[:_MAX_CODE_COUNT]
+        largest = index + np.argsort(-counts[index:], kind="stable")[:_MAX_SERIES_CODE_COUNT]
         spikes = largest[counts[largest] >= _MIN_CONVENTIONAL_ROW_COUNT]
+        if not any(_CONVENTIONAL_CODE.fullmatch(_format_number(sign * value)) for value in values[spikes]):
+            spikes = spikes[:_MAX_CODE_COUNT]
         if counts[index:].sum() <= (1 + _MAX_STRAY_SHARE) * counts[spikes].sum():
             return spikes.tolist()
     return []

@@ -11,6 +11,7 @@ from typing import IO
 
 from fedcausal.protocol.text_values import DELIMITERS, Header, find_header, fold_column_name
 from fedcausal.site.data.errors import DataError
+from fedcausal.site.data.invalid_bytes import escape_invalid_bytes
 from fedcausal.site.data.mapping import SiteMapping
 
 # SQL Server's tools underline each name with hyphens, as wide as the column.
@@ -59,7 +60,7 @@ class TextLayout:
 
 class TranslatedStream:
     def __init__(self, stream: IO[bytes], layout: TextLayout, final_lines: bytes = b"") -> None:
-        """`final_lines` follow the content of `stream`."""
+        """`final_lines` follow the content of `stream`, whose invalid UTF-8 is escaped."""
         self._stream, self._layout = stream, layout
         self._partial_line = self._translated = b""
         self._final_lines = final_lines
@@ -72,7 +73,8 @@ class TranslatedStream:
                 self._translated, self._final_lines = self._final_lines, b""
                 break
             end = (content.rfind(b"\n") + 1 or content.rfind(b"\r") + 1) if chunk else len(content)
-            self._translated, self._partial_line = self._layout.translate_lines(content[:end]), content[end:]
+            self._translated = escape_invalid_bytes(self._layout.translate_lines(content[:end]))
+            self._partial_line = content[end:]
         content, self._translated = self._translated[:size], self._translated[size:]
         return content
 

@@ -23,6 +23,7 @@ from fedcausal.site.data.csv_batches import iterate_batches
 from fedcausal.site.data.decompression import open_decompressed
 from fedcausal.site.data.errors import DataError
 from fedcausal.site.data.files import TEXT_PART_SUFFIXES
+from fedcausal.site.data.invalid_bytes import restore_invalid_bytes
 from fedcausal.site.data.mapping import SiteMapping
 from fedcausal.site.data.part import RowRange, select_columns, translate_read_errors
 from fedcausal.site.data.text_layout import TranslatedStream, find_layout
@@ -40,6 +41,14 @@ _ESCAPE_ADVICE = (
 # The label of a row of totals. `check_totals` finds such a row by its values.
 _TOTAL_LABEL = re.compile(rb"\s*((grand |sub-?)?totals?( \w+)?|sum|mean|average|all)[ :]*", re.IGNORECASE)
 _PLAIN_TOTAL_LABEL = re.compile(rb"\s*((grand )?totals?|sum)[ :]*", re.IGNORECASE)
+# The labels of the rows that may follow a row of totals or means.
+_STATISTIC_LABEL = re.compile(
+    rb"\s*(s\.?[de]\.?|sem|std|(st|std|standard)\.? ?(dev|deviation|error)\.?|variance|median|iqr|range"
+    rb"|(min|max)(imum|\.)?|n|count|missing|[0-9]+%)[ :]*",
+    re.IGNORECASE,
+)
+_MAX_FOOTER_ROW_COUNT = 12
+_ROW_NAME_ADVICE = "; if each row starts with a row name of R, export with row.names = FALSE"
 # Hive and Spark write an empty file for a partition without rows.
 _GENERATED_NAME = re.compile(r"part-.*|[0-9]{6}_[0-9]+.*")
 
@@ -180,7 +189,12 @@ class TextPart:
                         )
                     is_last_blank = not any(column[-1].is_valid for column in batch.columns)
                     row_count, blank_count = row_count + len(batch), blank_count + int(is_blank.sum())
-                    yield batch.append_column(_BLANK_COLUMN, pa.array(is_blank))
+                    columns = batch.columns
+                    for index in set(column_indices):
+                        columns[index] = restore_invalid_bytes(columns[index])
+                    yield pa.record_batch(
+                        [*columns, pa.array(is_blank)], [*batch.schema.names, _BLANK_COLUMN]
+                    )
             except pa.ArrowInvalid as error:
                 if "straddling object" in str(error):
                     # The row has outgrown the parser's block.
@@ -191,11 +205,15 @@ class TextPart:
                 if not invalid_rows:
                     raise
                 row = invalid_rows[0]
+                may_have_row_name = (
+                    row.text.startswith('"') and row.actual_columns == row.expected_columns + 1
+                )
                 raise DataError(
                     f"{self.path}, line {row.number}: the row has {row.actual_columns} fields and the "
                     f"header has {row.expected_columns}; look for an unquoted {self.delimiter!r}, "
                     "an unclosed quote, a footer or a truncated file"
                     + (_ESCAPE_ADVICE if '\\"' in row.text else "")
+                    + (_ROW_NAME_ADVICE if may_have_row_name else "")
                 ) from error
         # The stream ends with an added blank line, which only an open quote takes into a field.
         if not is_last_blank:
@@ -206,13 +224,31 @@ class TextPart:
                 f"{self.path} has {row_count - blank_count:,} rows, but its footer states "
                 f"{stated_row_counts[-1]:,}"
             )
-        if last_batch is not None and self._has_total_label(last_batch, last_index, column_indices):
-            location = f"{self.path}, {self.describe_row(last_start + last_index)}"
-            raise DataError(f"{location}: the last row holds totals, not a patient; remove it")
+        if last_batch is not None:
+            self._check_footer(last_batch.slice(0, last_index + 1), last_start, column_indices)
 
-    def _has_total_label(self, batch: pa.RecordBatch, index: int, column_indices: Sequence[int]) -> bool:
+    def _check_footer(
+        self, batch: pa.RecordBatch, start_row_index: int, column_indices: Sequence[int]
+    ) -> None:
+        """`batch` ends with the file's last row that is not blank."""
+        label_columns = batch.columns[: 1 if self.column_names[0].strip() else 2]
+        indices = np.flatnonzero(~_find_blank_rows(batch))[::-1][:_MAX_FOOTER_ROW_COUNT].tolist()
+        for footer_row_count, index in enumerate(indices, 1):
+            if self._has_total_label(batch, index, column_indices, footer_row_count):
+                cause = (
+                    "the last row holds totals, not a patient; remove it"
+                    if footer_row_count == 1
+                    else f"the last {footer_row_count} rows hold summary statistics; remove them"
+                )
+                raise DataError(f"{self.path}, {self.describe_row(start_row_index + index)}: {cause}")
+            if not any(_STATISTIC_LABEL.fullmatch(column[index].as_py() or b"") for column in label_columns):
+                break
+
+    def _has_total_label(
+        self, batch: pa.RecordBatch, index: int, column_indices: Sequence[int], footer_row_count: int
+    ) -> bool:
         """The label is in the first column, or after a row index. A real value is in other rows too."""
-        first_rows = [row for row in self.read_first_rows() if "".join(row).strip()][:-1]
+        first_rows = [row for row in self.read_first_rows() if "".join(row).strip()][:-footer_row_count]
         has_row_index = not self.column_names[0].strip()
         for position, column in enumerate(batch.columns[: 1 + has_row_index]):
             field = column[index].as_py() or b""
