@@ -322,9 +322,12 @@ class Client:
 
     def download_results(self, search_id: str, output_directory: Path | str) -> Graph:
         """Write graph.json, report.html and evidence.zip, all of one search, even after an interruption."""
+        from fedcausal.evidence.bundle import check_replacement
+
         graph = self.get_graph(search_id)
         evidence = self._call_slow(api.GET_EVIDENCE_BUNDLE, None, search_id=graph.search_id)
         report = self._call_slow(endpoints.GET_REPORT, None, search_id=graph.search_id)
+        check_replacement(Path(output_directory, "evidence.zip"), evidence)
         # The bundle's copy, which conceals the same sites even if a steward's consent has just changed.
         with zipfile.ZipFile(io.BytesIO(evidence)) as bundle:
             contents = {"graph.json": bundle.read("graph.json"), "report.html": report}

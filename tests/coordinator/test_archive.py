@@ -6,6 +6,7 @@ from contextlib import ExitStack, suppress
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from fedcausal.client import build_test_key
 from fedcausal.coordinator import archive
@@ -189,3 +190,21 @@ def test_archive_keeps_the_tests_that_were_decided_after_the_publication(tmp_pat
         assert len(decided_tests) == 2 and all(test in archived_tests for test in decided_tests)
         with pytest.raises(NotFoundError, match="was deleted"):
             decide_test(y, z, x)
+
+
+def test_search_stays_until_its_cohorts_are_signed(tmp_path):
+    with Cluster(tmp_path / "cluster", DICTIONARY) as cluster, ExitStack() as stack:
+        site = ScriptedSite(cluster.invite("north"), create_table(0))
+        signed_offer = site.build_offer()
+        offer = replace(signed_offer, cohort_signatures={})
+        site.build_offer = lambda: offer
+        stack.callback(site.connection.close)
+        stack.callback(site.start().stop)
+        cluster.wait_for_graph(cluster.submit_search(max_depth=1))
+        publish_search(cluster, "old")
+        with pytest.raises(InputError, match="lacks the cohort signatures of north"):
+            run_archive(cluster, tmp_path / "archive")
+        assert list_old_ids(cluster) == ["old"]
+        offer = signed_offer
+        site.send_offer()
+        assert run_archive(cluster, tmp_path / "archive") == ["old"]

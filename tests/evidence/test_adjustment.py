@@ -117,3 +117,11 @@ def test_no_effect_states_the_bounds_of_its_separations():
     adjustment = AdjustmentFinder(document).find_adjustment("x", "y")
     assert adjustment.status == "no_effect"
     assert [sentence.split()[-1] for sentence in adjustment.sentences[1:3]] == ["0.02.", "0.071."]
+
+
+@pytest.mark.parametrize(("pair", "status"), [("xy", "identified"), ("yx", "no_effect")])
+@pytest.mark.parametrize("algorithm", ["pc", SearchSettings().algorithm])
+def test_only_pc_states_that_it_assumes_no_hidden_confounder(algorithm, pair, status):
+    adjustment = find_adjustment(CONFOUNDED, pair=pair, settings=SearchSettings(algorithm=algorithm))
+    assert adjustment.status == status
+    assert ("unmeasured common cause" in adjustment.sentences[-1]) == (algorithm == "pc")

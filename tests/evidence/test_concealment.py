@@ -16,6 +16,7 @@ from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.inspection import Inspector
 from fedcausal.method.segments import decode_segment
 from fedcausal.protocol.encoding import decode_arrays, encode_arrays
+from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import MomentQuery
 from fedcausal.protocol.test_keys import list_keys
 from tests.client.commands import run_command, start_small_cluster
@@ -103,6 +104,8 @@ def test_cluster_conceals_every_read_once_the_steward_objects(tmp_path):
             return [name for name, value in read_everything().items() if figure in msgspec.json.encode(value)]
 
         assert list_revealing_reads() == list(read_everything())
+        client.download_results("latest", tmp_path / "complete")
+        complete_files = {path: path.read_bytes() for path in (tmp_path / "complete").iterdir()}
         site_directory = cluster.directory / "sites" / "site_01"
         assert run_command("site", "approve", site_directory, "--no-evidence", "--yes").exit_code == 0
         deadline = time.monotonic() + 60
@@ -116,3 +119,7 @@ def test_cluster_conceals_every_read_once_the_steward_objects(tmp_path):
         )
         client.download_results("latest", tmp_path / "results")
         assert run_command("verify", tmp_path / "results").exit_code == 7
+        client.download_results("latest", tmp_path / "results")
+        with pytest.raises(InputError, match="has the answers of site_01"):
+            client.download_results("latest", tmp_path / "complete")
+        assert {path: path.read_bytes() for path in (tmp_path / "complete").iterdir()} == complete_files

@@ -167,10 +167,10 @@ def test_answers_signed_again_with_another_key_need_trusted_keys(search, path):
 
 
 def test_trusted_site_that_the_graph_does_not_name(search, path):
-    """The site was revoked before the search, or invited after it."""
+    """The site was revoked before the search, invited after it, or removed by a holder of the bundle key."""
     trusted_keys = search.trusted_keys | {TrustedKey("site_99", "0" * 64)}
     report = verify_bundle(search.write_bundle(path), trusted_keys)
-    assert report.outcome == "verified" and "does not name site_99" in report.checks[3].summary
+    assert report.outcome == "incomplete" and "does not name site_99" in report.conclusion
 
 
 @pytest.mark.parametrize("value", [0.777, np.nan])

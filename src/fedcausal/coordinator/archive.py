@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from fedcausal.coordinator.evidence_copy import compute_evidence_digest, list_exclusive_rosters
-from fedcausal.evidence.bundle import GRAPH_NAME, TEST_PREFIX, BundleReader
+from fedcausal.evidence.bundle import GRAPH_NAME, KEYS_NAME, TEST_PREFIX, BundleReader, CohortKey
 from fedcausal.evidence.concealment import CONCEALED_FLAG, Concealment
 from fedcausal.evidence.local_graph import read_graph_file
 from fedcausal.evidence.verification import verify_bundle
@@ -152,6 +152,13 @@ def _check_bundle(path: Path) -> None:
             raise InputError(
                 f"its bundle lacks the answers of {join_names(sites)}, whose consent to evidence bundles is "
                 "withdrawn, or not confirmed since a restore or a recovery of the site"
+            )
+        # A site adds these signatures when it is upgraded. An unsigned bundle never gets them.
+        keys = bundle.read_json(KEYS_NAME, list[CohortKey]) if bundle.manifest.origin else []
+        if unsigned_sites := sorted({key.site for key in keys if not key.signature}):
+            raise InputError(
+                f"its bundle lacks the cohort signatures of {join_names(unsigned_sites)}, which a site sends "
+                "once it runs release 0.4.0 or later"
             )
     for check in verify_bundle(path).checks:
         if check.outcome == "failed" and check.name != "copy":

@@ -17,6 +17,7 @@ from fedcausal.protocol.roster import Roster
 AdjustmentStatus = Literal["identified", "no_effect", "not_identified", "not_held"]
 
 _ASSUMPTIONS = "This assumes that the graph is right, and that selection into the data adds no bias."
+_PC_ASSUMPTION = " The algorithm pc also assumes that no two variables have an unmeasured common cause."
 
 
 class Adjustment(msgspec.Struct, frozen=True, kw_only=True):
@@ -35,6 +36,7 @@ class Adjustment(msgspec.Struct, frozen=True, kw_only=True):
 class AdjustmentFinder:
     def __init__(self, graph: GraphDocument, roster: Roster | None = None) -> None:
         self._graph = PossibleGraph(graph)
+        self._assumptions = _ASSUMPTIONS + ("" if self._graph.allows_confounding else _PC_ASSUMPTION)
         indices, sites = self._graph.indices, roster.sites if roster else ()
         self._site_variables = {
             s.name: sum(1 << indices[n] for n in s.variable_names if n in indices) for s in sites
@@ -66,7 +68,7 @@ class AdjustmentFinder:
             return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
         if not problem.mediators:
             sentence = f"The graph shows no effect of {cause} on {result}: it has no possibly causal path."
-            return build_result("no_effect", sentence, *self._describe_bounds(x, y), _ASSUMPTIONS)
+            return build_result("no_effect", sentence, *self._describe_bounds(x, y), self._assumptions)
         if reason := self._describe_obstacle(problem, x):
             return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
         held_sets = self._rank_held_sets(problem, pair)
@@ -79,12 +81,12 @@ class AdjustmentFinder:
         )
         site_count = len(self._list_sites(given | pair))
         if not self._site_variables:
-            return build_result("identified", sentence, _ASSUMPTIONS, given=given)
+            return build_result("identified", sentence, self._assumptions, given=given)
         if not site_count:
             reason = f"But no site holds {join_names([exposure, outcome])} together with a valid set."
             return build_result("not_held", sentence, reason, given=given)
         holders = f"All these variables are held by {format_count(site_count, 'site')}."
-        return build_result("identified", sentence, holders, _ASSUMPTIONS, given=given)
+        return build_result("identified", sentence, holders, self._assumptions, given=given)
 
     def _describe_bounds(self, x: int, y: int) -> list[str]:
         """A separation excludes only the effects above its bound, and so does the lack of a path."""

@@ -1,5 +1,6 @@
 """evidence.zip: everything that a graph was computed from. docs/evidence.md describes the layout."""
 
+import io
 import zipfile
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
@@ -11,6 +12,7 @@ import msgspec
 
 from fedcausal.evidence.bundle_format_1 import SEARCH_INPUTS_NAME, encode_search_inputs
 from fedcausal.evidence.concealment import Concealment
+from fedcausal.evidence.wording import join_some_names
 from fedcausal.method.segments import decode_segment, encode_segment
 from fedcausal.protocol.answers import SignedAnswer
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
@@ -213,3 +215,20 @@ class BundleReader:
             return msgspec.msgpack.decode(self.read_member(name), type=list[SignedAnswer])
         except msgspec.DecodeError as error:
             raise InputError(f"{name} in {self._path} is malformed: {error}") from error
+
+
+def check_replacement(path: Path, content: bytes) -> None:
+    """Raise InputError if `path` has answers that the bundle `content`, of the same roster, withholds."""
+    try:
+        with BundleReader(path) as bundle:
+            existing = bundle.manifest
+    except InputError:
+        return
+    with zipfile.ZipFile(io.BytesIO(content)) as archive:
+        manifest = msgspec.json.decode(archive.read(MANIFEST_NAME), type=Manifest)
+    sites = sorted({*manifest.withheld_sites} - {*existing.withheld_sites})
+    if sites and manifest.roster_version == existing.roster_version:
+        raise InputError(
+            f"{path} has the answers of {join_some_names(sites)}, which the cluster now withholds, so it is "
+            "not overwritten; download to another directory"
+        )

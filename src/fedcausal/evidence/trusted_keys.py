@@ -47,8 +47,8 @@ def check_trusted_keys(
 ) -> Check:
     """`fingerprints` are the bundle's. `cluster` is that of the authority that signed it, or empty.
 
-    A list may be older or newer than the graph. So under a trusted cluster's signature, an unlisted key is
-    unchecked, not false, and a listed site may be absent from the graph.
+    A list may be older or newer than the graph. So under a trusted cluster's signature, an unlisted key, or a
+    listed site that the graph does not name, is unchecked, not false.
     """
     clusters = {key.cluster_fingerprint for key in trusted_keys} - {""}
     if cluster and clusters and cluster not in clusters:
@@ -72,9 +72,10 @@ def check_trusted_keys(
         limits.append(
             f"the lines of {join_some_names(sites)} do not name the signing cluster: print them again"
         )
-    summary = "; ".join(limits) or "every key is trusted"
     known_sites = {*graph.sites, *(site.name for site in graph.excluded_sites)}
     if sites := sorted({key.site for key in trusted_keys} - known_sites):
-        cause = ", as for a site that was revoked earlier or invited later" if cluster in clusters else ""
-        summary += f"; the graph does not name {join_some_names(sites)}{cause}"
-    return build_check("keys", summary, [], is_partial=bool(limits))
+        limits.append(
+            f"the graph does not name {join_some_names(sites)}: remove the line of a site whose steward "
+            "confirms that it was revoked before the search or invited after it"
+        )
+    return build_check("keys", "; ".join(limits) or "every key is trusted", [], is_partial=bool(limits))
