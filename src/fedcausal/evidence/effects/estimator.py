@@ -36,6 +36,7 @@ from fedcausal.evidence.effects.scales import (
     is_numeric,
     select_cohorts,
 )
+from fedcausal.evidence.effects.shapes import COVARIATE_DEGREE, estimate_omitted_covariances
 from fedcausal.method.strata import select_strata
 from fedcausal.method.subgroups import measure_subgroup_shares
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
@@ -46,8 +47,6 @@ from fedcausal.protocol.queries import MarginalQuery, MomentQuery, Query
 from fedcausal.protocol.roster import Roster
 
 MAX_CONTRAST_COUNT = 100
-# A continuous or ordinal covariate enters with its first features: a polynomial of this degree.
-_COVARIATE_DEGREE = 4
 _MAX_FEATURE_COUNT = 2000
 _MAX_LOG_ODDS_RATIO = 30.0
 # Where this share of a covariance comes from clipped values, their unknown size decides the effect.
@@ -96,7 +95,7 @@ class EffectEstimator:
         widths = self._get_feature_counts(all_names).max(axis=0).tolist()
         for index, name in enumerate(covariates, start=2):
             if dictionary.get_variable(name).type != "categorical":
-                widths[index] = min(widths[index], _COVARIATE_DEGREE)
+                widths[index] = min(widths[index], COVARIATE_DEGREE)
         if sum(widths) > _MAX_FEATURE_COUNT:
             raise EffectRefusedError(
                 f"the variables have {sum(widths)} features; the limit is {_MAX_FEATURE_COUNT}"
@@ -111,8 +110,9 @@ class EffectEstimator:
         excesses = moments.record_counts @ (moments.uncorrected_shifts - _MAX_UNCORRECTED_SHIFT)
         if excesses.max() > 0:
             raise EffectRefusedError(wording.describe_selective_covariate(all_names[excesses.argmax()]))
+        omitted_covariances = self._estimate_omitted_covariances(all_names, cohorts, subgroups, scales)
         moments, scales = restrict_to_pair(moments, scales)
-        regression = Regression(moments, scales)
+        regression = Regression(moments, scales, omitted_covariances)
         contrasts = list(self._list_contrasts(regression, exposure, outcome, scales, max_count))
         effects = (
             self._combine_cohorts(contrast, cohorts, moments.record_counts, names)
@@ -122,6 +122,18 @@ class EffectEstimator:
         clipped_name = next((contrast.clipped_name for contrast in contrasts if contrast.clipped_name), "")
         contrast_count = math.prod(map(_count_contrasts, map(dictionary.get_variable, names[:2])))
         return _note_omissions([effect for effect in effects if effect], contrast_count, clipped_name)
+
+    def _estimate_omitted_covariances(
+        self, names: Sequence[str], cohorts: NDArray[np.intp], subgroups: Subgroups, scales: Sequence[Scale]
+    ) -> Array | None:
+        """Return None if no covariate is numeric."""
+        dictionary, counts = self._roster.dictionary, self._get_feature_counts(names)
+        max_degrees = counts[cohorts, 2:] * np.array([isinstance(s, NumericScale) for s in scales[2:]], bool)
+        if not max_degrees.any():
+            return None
+        variables, widths = list(map(dictionary.get_index, names)), counts.max(axis=0).tolist()
+        moments = self._table.read_moments(cohorts, variables, widths, subgroups, scales)
+        return estimate_omitted_covariances(moments, max_degrees)
 
     def _get_feature_counts(self, names: Sequence[str]) -> NDArray[np.intp]:
         return self._table.feature_counts[:, list(map(self._roster.dictionary.get_index, names))]
@@ -270,6 +282,8 @@ class EffectEstimator:
                     model = model or LogisticModel(regression, scales, estimates.variances)
                     estimates = model.correct_estimates(estimates, (x_level, y_level))
             else:
+                # The outcome's variance enters only the sampling error of a slope.
+                terms = terms[EXPOSURE], regression.build_term(OUTCOME, y_scale, y_level, allows_bound=True)
                 estimates = regression.estimate_slopes(*terms)
             values, variances, biases = estimates
             clipped_name = ""

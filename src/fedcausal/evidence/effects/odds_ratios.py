@@ -80,6 +80,7 @@ def estimate_log_odds_ratios(
     values = inflation * (crude[0] - crude[1])
     variances = inflation * sampling_variances + (inflation * derivative) ** 2 * noise_variances
     biases = regression.compute_biases(values, crude[1], x, y)
+    biases += inflation * derivative * regression.bound_omitted_covariances(x, y)
     biases += _CONVERSION_BIAS_SHARE * (np.abs(crude[1]) + np.abs(values) * np.abs(1 - 1 / inflation))
     biases += _FURTHER_LEVEL_BIAS_SHARE * (len(scales[1].levels) > 2) * np.abs(values)
     if isinstance(scales[0], NumericScale):

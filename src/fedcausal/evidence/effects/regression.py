@@ -36,9 +36,9 @@ class Term(NamedTuple):
 
 
 class Regression:
-    def __init__(self, moments: Moments, scales: Sequence[Scale]) -> None:
+    def __init__(self, moments: Moments, scales: Sequence[Scale], omitted_covariances: Array | None = None) -> None:
         """The first two variables of `moments` and of `scales` are the exposure and the outcome."""
-        self.moments = moments
+        self.moments, self._omitted_covariances = moments, omitted_covariances
         covariances, size = moments.covariances, moments.blocks[OUTCOME].stop
         inverse = invert_covariances(covariances[:, size:, size:], moments.noise[:, size:, size:])
         identity = np.broadcast_to(np.eye(size), (len(covariances), size, size))
@@ -57,8 +57,11 @@ class Regression:
         }
         self._merged_odds = sum(scale.merged_odds for scale in scales[2:] if isinstance(scale, LevelScale))
 
-    def build_term(self, side: int, scale: Scale, level: int) -> Term:
-        """`level` indexes `scale.levels`, and is ignored for a numeric scale."""
+    def build_term(self, side: int, scale: Scale, level: int, allows_bound: bool = False) -> Term:
+        """`level` indexes `scale.levels`, and is ignored for a numeric scale.
+
+        With `allows_bound`, an upper bound replaces a variance that the noise hides.
+        """
         block = self.moments.blocks[side]
         total, partial = (c[:, block, block] for c in (self.moments.covariances, self.partial_covariances))
         is_usable = self.moments.record_counts > 0
@@ -75,6 +78,9 @@ class Regression:
         variances = _apply_form(partial, coefficients, coefficients)
         unadjusted_variances = _apply_form(total, unadjusted, unadjusted)
         min_variances = MIN_SIGNAL_TO_NOISE * np.sqrt(self.compute_noise_variances(residual, residual))
+        if allows_bound:
+            is_hidden = (variances <= min_variances) & (unadjusted_variances < 2 * min_variances)
+            variances = np.where(is_hidden, 2 * min_variances, variances)
         is_usable &= variances > np.maximum(min_variances, 1e-4 * unadjusted_variances)
         variances, unadjusted_variances = (
             np.where(is_usable, v, 1.0) for v in (variances, unadjusted_variances)
@@ -104,6 +110,7 @@ class Regression:
         variances = error_variances * x.variances / np.maximum(self.moments.record_counts, 1)
         variances = (variances + self.compute_noise_variances(x.residual, errors)) / x.variances**2
         biases = self.compute_biases(slopes, explained / x.variances, x, y)
+        biases += self.bound_omitted_covariances(x, y) / x.variances
         return Estimates(slopes, np.where(x.is_usable & y.is_usable, variances, np.inf), biases)
 
     def estimate_correlations(self, x: Term, y: Term) -> Estimates:
@@ -116,6 +123,7 @@ class Regression:
         variances = np.maximum(1 - values**2, 1e-2) ** 2 / np.maximum(self.moments.record_counts, 1)
         variances += self.compute_noise_variances(a - half * b, b - half * a)
         biases = self.compute_biases(values, explained / scale, x, y)
+        biases += self.bound_omitted_covariances(x, y) / scale
         return Estimates(values, np.where(x.is_usable & y.is_usable, variances, np.inf), biases)
 
     def rank_covariates(self, cohorts: NDArray[np.intp]) -> list[int]:
@@ -149,6 +157,15 @@ class Regression:
         shares = _ESTIMATE_BIAS_SHARE + x.residual_share + y.residual_share + selection_shares
         adjustment_shares = _ADJUSTMENT_BIAS_SHARE + selection_shares + _MERGED_BIAS_SHARE * self._merged_odds
         return shares * np.abs(values) + adjustment_shares * np.abs(adjustments)
+
+    def bound_omitted_covariances(self, x: Term, y: Term) -> Array:
+        """Bound the confounding beyond the covariates' polynomials. Pooling the cohorts removes most noise."""
+        weights = self.moments.record_counts * (x.is_usable & y.is_usable)
+        if self._omitted_covariances is None or not weights.any():
+            return np.zeros(len(weights))
+        size, scales = self.moments.blocks[OUTCOME].stop, np.sqrt(x.variances * y.variances)
+        covariances = _apply_form(self._omitted_covariances, x.residual[:, :size], y.residual[:, :size])
+        return scales * abs(float(np.average(covariances / scales, weights=weights**2)))
 
     def condition_on_other_levels(self, x: Term, y: Term) -> tuple[Array, Array, Array]:
         """Return the unadjusted covariance, then x's variance in y's two levels: unadjusted, adjusted."""
