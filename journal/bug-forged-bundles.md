@@ -20,3 +20,9 @@ the authority's public key. The authority issued a replica's certificate, and th
 is the cluster's word, though nothing of a site's. Bundles of two searches or two clusters differ even for equal graphs. Graphs of earlier releases stay unsigned, so that their release can recompute them.
 
 **Tests.** `tests/evidence/test_forgeries.py` alters every field in turn, and repeats the search on forged inputs. `tests/coordinator/test_bundles.py` covers the running cluster.
+
+**Two weak outcomes,** found by a review, by a model. A signed bundle that did not name a listed site gave 0, so a holder of the bundle key could drop a site silently.
+It now gives 7 (`test_trusted_site_that_the_graph_does_not_name`). Cost: for 0, the list must omit sites that were revoked earlier or invited later.
+
+A forged site key under the cluster's signature stays 7. An intact bundle from before a new secret gives `verify` the same input: a trusted cluster, and a site key in no line.
+Dated lines would not help, because the holder of the bundle key chooses the time of publication.

@@ -14,3 +14,6 @@ weaker; `adjusted_test` then names the other, from which the effects still take 
 **Limit.** The search is not repeated for each site, which would take 40 searches for the first user. So the sentence speaks of the edge's tests.
 
 **Tests.** `tests/evidence/test_stability.py` compares the claims with real searches on fewer sites.
+
+**Open.** Stability does not repeat the search's withdrawals. In 1 of 6 studies with a near copy of a cause, an edge became `unresolved` without a site that was not named as critical.
+Another site was critical, so the edge was not called stable. No fix was tried. The strict xfail in the same test file shows it.

@@ -17,7 +17,7 @@ from fedcausal.coordinator.storage.backup import write_backup
 from fedcausal.evidence.verification import verify_bundle
 from fedcausal.protocol import api
 from fedcausal.protocol.errors import InputError, NotFoundError
-from tests.coordinator.harness import Cluster
+from tests.coordinator.harness import Cluster, wait_until
 from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
 from tests.evidence.test_verification import rewrite_members
 
@@ -205,6 +205,7 @@ def test_search_stays_until_its_cohorts_are_signed(tmp_path):
         with pytest.raises(InputError, match="lacks the cohort signatures of north"):
             run_archive(cluster, tmp_path / "archive")
         assert list_old_ids(cluster) == ["old"]
-        offer = signed_offer
+        content, offer = api.GET_EVIDENCE_BUNDLE.call(cluster.admin, search_id="old"), signed_offer
         site.send_offer()
+        wait_until(lambda: api.GET_EVIDENCE_BUNDLE.call(cluster.admin, search_id="old") != content)
         assert run_archive(cluster, tmp_path / "archive") == ["old"]

@@ -1,6 +1,7 @@
 """No output changes with a withheld site's statistics, so none can reveal them."""
 
 import time
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -11,16 +12,19 @@ from fedcausal.evidence.bundle import TEST_PREFIX, BundleReader
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.explanation import PairExplainer
 from fedcausal.evidence.local_graph import LocalGraph
-from fedcausal.evidence.stored_answers import StoredAnswers
+from fedcausal.evidence.stored_answers import StoredAnswers, list_irregular_names
+from fedcausal.evidence.verification import verify_bundle
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.inspection import Inspector
 from fedcausal.method.segments import decode_segment
+from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.encoding import decode_arrays, encode_arrays
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import MomentQuery
 from fedcausal.protocol.test_keys import list_keys
+from fedcausal.site.table import MemoryTable
 from tests.client.commands import run_command, start_small_cluster
-from tests.evidence.signed_search import run_small_search
+from tests.evidence.signed_search import SignedSearch, run_small_search
 
 
 @pytest.fixture(scope="module")
@@ -123,3 +127,27 @@ def test_cluster_conceals_every_read_once_the_steward_objects(tmp_path):
         with pytest.raises(InputError, match="has the answers of site_01"):
             client.download_results("latest", tmp_path / "complete")
         assert {path: path.read_bytes() for path in (tmp_path / "complete").iterdir()} == complete_files
+
+
+def test_tests_are_recomputed_if_only_a_withheld_site_shows_a_season(tmp_path):
+    generator, tables = np.random.default_rng(1), {}
+    for name in ("hospital_a", "hospital_b", "laboratory"):
+        day = generator.uniform(0, 730, 200_000)
+        columns = {"day": day}
+        if name == "laboratory":
+            columns["vitamin_d"] = generator.normal(10 * np.sin(2 * np.pi * day / 365), 12)
+        else:
+            columns["stay"] = generator.normal(np.exp(-(((day - 365) / 200) ** 2)), 2)
+        tables[name] = MemoryTable({key: values.astype(np.float32) for key, values in columns.items()})
+    dictionary = build_dictionary(Variable(name, "continuous") for name in ("day", "stay", "vitamin_d"))
+    search = SignedSearch(SimpleNamespace(dictionary=dictionary, site_names=tables, get_table=tables.get))
+    names = list_irregular_names(search.inspector, ["laboratory"])
+    assert names == ("day",)
+    path = search.write_bundle(
+        tmp_path / "evidence.zip", withheld_sites=["laboratory"], irregular_names=names
+    )
+    assert verify_bundle(path, search.trusted_keys).outcome == "incomplete"
+    key = build_test_key("day", "stay")
+    assert LocalGraph(path).inspector.describe_test(key).sites == search.inspector.describe_test(key).sites
+    search.write_bundle(path, withheld_sites=["laboratory"])
+    assert verify_bundle(path, search.trusted_keys).outcome == "failed"

@@ -87,3 +87,16 @@ def test_weakest_test_is_the_unadjusted_one_where_paths_partly_cancel(min_effect
     titles = {test.title: test.summary.key for test in explanation.tests}
     assert titles["Weakest test"] == Key("age", "outcome")
     assert titles["Weakest adjusted test"].given == explanation.effects[0].given == ("dose",)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-stability-overstated.md")
+def test_edge_beside_a_near_copy_stays_adjacent_without_a_site_that_is_not_critical():
+    generator, sites = np.random.default_rng(3), {}
+    for name, row_count in {"a": 300_000, "b": 8000, "c": 8000}.items():
+        cause, marker_noise, noise = generator.normal(size=(3, row_count))
+        sites[name] = {"cause": cause, "marker": cause + 0.15 * marker_noise, "outcome": 0.15 * cause + noise}
+    result = run_search(sites)
+    entries = assess_edges(result.graph, result.inspector)
+    graph = run_search({name: sites[name] for name in "ac"}).graph
+    adjacent = {(edge.source, edge.target) for edge in graph.edges if edge.status == "adjacent"}
+    assert {(entry.test.x, entry.test.y) for entry in entries if "b" not in entry.critical_sites} <= adjacent

@@ -72,6 +72,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     digests: dict[str, str]
     # Set in format 3 only.
     origin: Origin | None = None
+    # With withheld sites: the variables that enter the tests with all their polynomials.
+    irregular_names: tuple[str, ...] | None = None
 
 
 @dataclass(frozen=True)
@@ -86,6 +88,7 @@ class BundleContent:
     # In log order.
     test_segments: Iterable[bytes | memoryview]
     signing: Signing | None = None
+    irregular_names: tuple[str, ...] | None = None
 
     @property
     def format_version(self) -> int:
@@ -107,6 +110,7 @@ def write_bundle(file: IO[bytes], content: BundleContent) -> None:
             roster_version=content.roster.version,
             withheld_sites=tuple(sorted(content.withheld_sites)),
             digests=digests,
+            irregular_names=content.irregular_names,
             origin=Origin(signing.search_id, signing.published_at, signing.key.endorsement)
             if signing
             else None,

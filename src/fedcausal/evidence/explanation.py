@@ -150,7 +150,9 @@ class PairExplainer:
         if effects := self._estimator.estimate_effects(exposure, outcome, given):
             return effects
         names = wording.join_names([exposure, outcome, *given])
-        raise InputError(f"no site that allows evidence holds enough records of {names}")
+        raise InputError(
+            f"no site that allows evidence holds enough records of {names} for their privacy noise"
+        )
 
     def find_adjustment(self, exposure: str, outcome: str) -> Adjustment:
         """Also estimate the effect, if it is identified."""

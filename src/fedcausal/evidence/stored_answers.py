@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from fedcausal.answers.checks import check_answer
 from fedcausal.evidence.bundle import ANSWER_PREFIX, TEST_PREFIX, BundleReader
+from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.releases import is_recomputable
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.inspection import Inspector
@@ -52,10 +53,21 @@ class CheckedAnswers(StoredAnswers):
 
 
 def remove_sites(roster: Roster, names: Collection[str]) -> Roster:
-    """Return a roster that gives the same tests of the pairs that none of these sites holds."""
+    """With `list_irregular_names`, the result gives the same tests of the pairs that these sites lack."""
     if not names or not is_recomputable(roster):
         return roster
     return replace(roster, sites=tuple(site for site in roster.sites if site.name not in names))
+
+
+def list_irregular_names(inspector: Inspector, withheld_sites: Collection[str]) -> tuple[str, ...]:
+    """Omit a variable whose pairs are all concealed, because no visible test depends on it."""
+    concealment = Concealment(inspector.roster, withheld_sites)
+    held_sets = [site.variable_names for site in inspector.roster.sites]
+    return tuple(
+        x
+        for x in inspector.load_engine().irregular_names
+        if any(not concealment.covers_pair(x, y) for names in held_sets if x in names for y in names)
+    )
 
 
 def load_inspector(bundle: BundleReader) -> Inspector:
@@ -63,4 +75,6 @@ def load_inspector(bundle: BundleReader) -> Inspector:
     roster = remove_sites(bundle.read_roster(), bundle.manifest.withheld_sites)
     decided_tests = DecidedTests(bundle.read_member(name) for name in bundle.list_members(TEST_PREFIX))
     bodies = {a.key: a.body for name in bundle.list_members(ANSWER_PREFIX) for a in bundle.read_answers(name)}
-    return Inspector(roster, CheckedAnswers(bodies, roster), decided_tests)
+    return Inspector(
+        roster, CheckedAnswers(bodies, roster), decided_tests, irregular_names=bundle.manifest.irregular_names
+    )

@@ -137,7 +137,12 @@ class _Verifier:
     def _inspector(self) -> Inspector:
         decided_tests = DecidedTests(self._segments, self._missing_segments.append)
         roster = remove_sites(self._roster, self._withheld_sites)
-        return Inspector(roster, CheckedAnswers(self._bodies, roster), decided_tests)
+        return Inspector(
+            roster,
+            CheckedAnswers(self._bodies, roster),
+            decided_tests,
+            irregular_names=self._bundle.manifest.irregular_names,
+        )
 
     def run_checks(self, trusted_keys: TrustedKeys | None) -> Iterator[Check]:
         yield self._check_roster()

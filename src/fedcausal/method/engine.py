@@ -1,6 +1,6 @@
 """Computes test records from a roster's answers."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import cached_property
@@ -33,7 +33,15 @@ from fedcausal.runtime.cores import count_usable_cores
 class TestEngine:
     """A record depends on its key alone, bit for bit. Methods may be called from several threads at once."""
 
-    def __init__(self, roster: Roster, source: AnswerSource, *, thread_count: int | None = None) -> None:
+    def __init__(
+        self,
+        roster: Roster,
+        source: AnswerSource,
+        *,
+        thread_count: int | None = None,
+        irregular_names: Collection[str] | None = None,
+    ) -> None:
+        """`irregular_names` are from a larger roster: a record's only input from sites without its pair."""
         self.roster = roster
         self.thread_count = thread_count or count_usable_cores()
         # Its threads end when the engine is garbage-collected.
@@ -64,7 +72,11 @@ class TestEngine:
             measure_path_shares(dictionary, self.moments, polynomials.is_selective),
             is_periodic | is_periodic.T | polynomials.find_dependent_squares(),
         )
-        self.slot_counts = extend_target_slots(count_slots(dictionary), self.is_irregular)
+        if irregular_names is None:
+            irregular_names = [dictionary.names[i] for i in np.flatnonzero(self.is_irregular.any(axis=1))]
+        self.irregular_names = tuple(irregular_names)
+        is_extended = np.array([[name in irregular_names] for name in dictionary.names])
+        self.slot_counts = extend_target_slots(count_slots(dictionary), is_extended)
         sites = np.array([stratum.site_index for stratum in self.strata], np.int64)
         # Shape (stratum, variable) and (site, variable): which hold usable data on which variables.
         self.stratum_variables = np.array([item.positions != ABSENT for item in self.moments], np.bool_)

@@ -36,18 +36,25 @@ class Inspector:
         source: AnswerSource,
         decided_tests: DecidedTests,
         thread_count: int | None = None,
+        irregular_names: Sequence[str] | None = None,
     ) -> None:
         self.roster = roster
         self.decided_tests = decided_tests
         self.source = source
         self.thread_count = thread_count
+        self._irregular_names = irregular_names
         self._engine: TestEngine | None = None
         self._engine_lock = threading.Lock()
 
     def load_engine(self) -> TestEngine:
         with self._engine_lock:
             if self._engine is None:
-                self._engine = TestEngine(self.roster, self.source, thread_count=self.thread_count)
+                self._engine = TestEngine(
+                    self.roster,
+                    self.source,
+                    thread_count=self.thread_count,
+                    irregular_names=self._irregular_names,
+                )
             return self._engine
 
     def decide_batch(self, batch: TestBatch) -> Records:

@@ -345,3 +345,36 @@ def test_confounder_whose_extreme_values_are_missing():
     )
     effect = estimator.estimate_effects("drug", "death", ["lactate"])[-1]
     assert effect.combined.lower < math.exp(0.1) < effect.combined.upper
+
+
+@pytest.mark.parametrize("threshold", [50, 65, 80])
+def test_confounding_by_a_threshold_of_age_is_covered(threshold):
+    def draw_columns(rng):
+        age = rng.normal(60, 15, ROW_COUNT)
+        drug = draw_binary(rng, -1 + 2 * (age > threshold))
+        mean = 0.1 * drug + (age > threshold)
+        return {"age": age, "drug": drug, "stay": rng.normal(mean), "death": draw_binary(rng, mean - 2)}
+
+    estimator = create_estimator(draw_columns, seed=7)
+    for outcome in ("stay", "death"):
+        effect = estimator.estimate_effects("drug", outcome, ["age"])[-1]
+        check_effect(effect, 0.1, max_error=0.12, max_margin=0.3)
+
+
+def test_outcome_whose_values_are_mostly_at_a_nonzero_detection_limit():
+    def draw_columns(rng):
+        drug = rng.random(150_000) < 0.5
+        troponin = np.maximum(np.exp(rng.normal(0.5 * drug)), 3)
+        others = {f"lab_{index}": rng.normal(size=len(drug)) for index in range(60)}
+        return {"drug": drug, "troponin": troponin, **others}
+
+    effects = []
+    for seed in range(1, 5):
+        try:
+            effects.append(create_estimator(draw_columns, seed=seed).estimate_effects("drug", "troponin")[-1])
+        except InputError as error:
+            assert "extreme values of troponin" in str(error)
+    assert effects
+    for effect in effects:
+        assert len(effect.sites) == 4
+        check_effect(effect, 0.6, max_error=0.15, max_margin=0.5)

@@ -17,7 +17,9 @@ from fedcausal.evidence.bundle import BundleContent, write_bundle
 from fedcausal.evidence.concealment import Concealment, is_standard
 from fedcausal.evidence.explanation import PairExplainer
 from fedcausal.evidence.graph_diff import compare_graphs
+from fedcausal.evidence.releases import is_recomputable
 from fedcausal.evidence.stability import assess_edges
+from fedcausal.evidence.stored_answers import list_irregular_names
 from fedcausal.graph.formats.export import export_graph
 from fedcausal.method.availability import Availability
 from fedcausal.method.decided_tests import DecidedTests
@@ -169,6 +171,11 @@ class TaskRunner:
         def read_test_segments() -> Iterable[bytes | memoryview]:
             return unpack_segments(self._channel.read_segments(task.graph.roster.test_segments))
 
+        irregular_names = None
+        if 0 < sum(s.name in task.withheld_sites for s in roster.sites) < len(
+            roster.sites
+        ) and is_recomputable(roster):
+            irregular_names = list_irregular_names(self._get_graph_inspector(task.graph), task.withheld_sites)
         content = BundleContent(
             graph=self._read_graph(task.graph.digest),
             roster=roster,
@@ -177,6 +184,7 @@ class TaskRunner:
             answers=select_answers(answers, roster, read_test_segments()),
             test_segments=read_test_segments(),
             signing=task.signing,
+            irregular_names=irregular_names,
         )
         with open(task.output_path, "wb") as file:
             write_bundle(file, content)

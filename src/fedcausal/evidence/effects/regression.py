@@ -36,7 +36,9 @@ class Term(NamedTuple):
 
 
 class Regression:
-    def __init__(self, moments: Moments, scales: Sequence[Scale], omitted_covariances: Array | None = None) -> None:
+    def __init__(
+        self, moments: Moments, scales: Sequence[Scale], omitted_covariances: Array | None = None
+    ) -> None:
         """The first two variables of `moments` and of `scales` are the exposure and the outcome."""
         self.moments, self._omitted_covariances = moments, omitted_covariances
         covariances, size = moments.covariances, moments.blocks[OUTCOME].stop
@@ -159,7 +161,7 @@ class Regression:
         return shares * np.abs(values) + adjustment_shares * np.abs(adjustments)
 
     def bound_omitted_covariances(self, x: Term, y: Term) -> Array:
-        """Bound the confounding beyond the covariates' polynomials. Pooling the cohorts removes most noise."""
+        """Bound the confounding beyond the covariates' polynomials. Pooling cohorts removes most noise."""
         weights = self.moments.record_counts * (x.is_usable & y.is_usable)
         if self._omitted_covariances is None or not weights.any():
             return np.zeros(len(weights))

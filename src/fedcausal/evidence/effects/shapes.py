@@ -10,14 +10,14 @@ from fedcausal.evidence.effects.moments import Moments, invert_covariances
 COVARIATE_DEGREE = 4
 # Polynomials up to this degree are no evidence of a step.
 _MAX_SMOOTH_DEGREE = 2
-# Degree d leaves about 1 / d of a step. This bounds that remainder, relative to what the degrees over d / 2 explain.
+# Degree d leaves about 1 / d of a step. This bounds that, relative to what degrees over d / 2 explain.
 _REMAINDER_RATIO = 2.5
 
 
 def estimate_omitted_covariances(moments: Moments, max_degrees: NDArray[np.intp]) -> Array:
     """Return the covariances of the pair's features that degrees over COVARIATE_DEGREE may explain.
 
-    `moments` has all features. `max_degrees` has the axes cohort and covariate, and is 0 for a categorical one.
+    `moments` has all features. `max_degrees` is by cohort and covariate, and 0 for a categorical one.
     """
     size = moments.blocks[1].stop
     widths = [block.stop - block.start for block in moments.blocks[2:]]

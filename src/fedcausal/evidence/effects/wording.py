@@ -81,7 +81,7 @@ def describe_absence(
         return AbsentSite(site, "withheld", "withholds its evidence")
     if lacking:
         return AbsentSite(site, "lacks_covariate", f"does not hold {join_some_names(lacking)}")
-    return AbsentSite(site, "too_noisy", "has too few records for an estimate")
+    return AbsentSite(site, "too_noisy", "has too few records, or too much privacy noise, for an estimate")
 
 
 def _format_numbers(interval: Interval) -> tuple[str, ...]:
