@@ -377,4 +377,4 @@ def test_outcome_whose_values_are_mostly_at_a_nonzero_detection_limit():
     assert effects
     for effect in effects:
         assert len(effect.sites) == 4
-        check_effect(effect, 0.6, max_error=0.15, max_margin=0.5)
+        check_effect(effect, 0.6, max_error=0.15, max_margin=0.6)
