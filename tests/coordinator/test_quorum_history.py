@@ -5,6 +5,7 @@ import re
 import numpy as np
 import pytest
 
+from fedcausal.coordinator.state.commands.searches import DeleteSearch
 from fedcausal.protocol.settings import Quorum
 from fedcausal.site.table import MemoryTable
 from tests.coordinator.harness import wait_until
@@ -110,3 +111,14 @@ def test_site_that_stays_unconfirmed_after_a_restore_counts_with_its_offer(clust
     search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1), site_timeout=3)
     expected_reason = f"no available site holds {DICTIONARY.names[0]}."
     wait_until(lambda: cluster.wait_for_state(search_id, "paused").pause_reason.startswith(expected_reason))
+
+
+def test_missing_site_counts_as_in_its_last_roster_after_that_search_is_archived(cluster, create_site):
+    sites = [create_site(create_table(3, 20_000)), create_site(*map(create_table, range(3)))]
+    start_sites(sites)
+    search_id = cluster.submit_search(kind="exploratory", max_depth=0)
+    cluster.wait_for_graph(search_id)
+    cluster.commit(DeleteSearch(search_id))
+    replace_cohorts_and_fail(sites[1], create_table(0, 30_000))
+    status = cluster.wait_for_state(cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.6)), "paused")
+    assert re.match(r"the available sites hold (39|40)\.\d% of the records", status.pause_reason)

@@ -259,3 +259,13 @@ def test_restore_retires_the_ids_of_scheduled_searches_that_fell_due_after_the_b
         with pytest.raises(InputError, match="in use before a restore"):
             replica.commit(searches.SubmitSearch(search_id, SearchSettings(), "analyst"))
     replica.commit(searches.SubmitSearch(search_ids[2], SearchSettings(), "analyst"))
+
+
+def test_repeated_schedule_does_not_keep_the_settings_of_a_cancelled_search():
+    replica, changed = Replica(), SearchSettings(max_depth=1)
+    replica.commit(searches.SetSchedule("nightly", Schedule("02:00")))
+    replica.commit(searches.SubmitSearch("change", changed, "analyst", changes_official=True))
+    replica.commit(searches.SetSchedule("nightly", replica.state.schedules["nightly"].schedule))
+    replica.commit(searches.CancelSearch("change"))
+    assert replica.state.official_settings[-1].settings == SearchSettings()
+    assert replica.state.schedules["nightly"].schedule == Schedule("02:00")

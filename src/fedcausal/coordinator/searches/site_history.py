@@ -32,9 +32,9 @@ class SiteHistory:
         """Return the site as the newest search used it that has none of its cohorts after that number."""
         state = self._store.state
         statuses = (search.status for search in reversed(state.searches.values()))
-        versions = (
-            status.roster_version for status in statuses if status.roster_version and name in status.sites
-        )
+        versions = [item.roster_version for item in statuses if item.roster_version and name in item.sites]
+        # A roster outlasts the archiving of its searches.
+        versions += [key for key, roster in reversed(state.rosters.items()) if name in roster.cohort_ranges]
         version = next(
             (key for key in versions if state.rosters[key].cohort_ranges[name][1] <= max_cohort_number), None
         )

@@ -278,6 +278,9 @@ class SetSchedule(Command, frozen=True):
             is_changed = previous is None or previous.schedule != self.schedule
             if self.schedule.settings.kind == "official" and state.format_version > 1:
                 self._record_settings(state, self.schedule.settings)
+                # A schedule follows a search's change of the settings, so repeating it confirms nothing.
+                if is_changed or self.changes_official or state.format_version < 5:
+                    state.fallback_settings.clear()
             if is_changed:
                 state.schedules[self.name] = ScheduleState(self.schedule, state.clock, self.set_by)
 
@@ -291,7 +294,6 @@ class SetSchedule(Command, frozen=True):
                 "exploratory, or change the official settings with --change-official (changes_official)"
             )
         record_official_settings(state, settings, self.set_by)
-        state.fallback_settings.clear()
 
 
 class RewindSchedule(Command, frozen=True):
