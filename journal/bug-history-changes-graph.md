@@ -29,7 +29,7 @@ No design is both steady and independent of history, so the brief's promise wins
 **Fix.** Every search starts anew. Stored graphs keep their `baseline`, and log entries of formats 3 and 4 replay as before.
 
 **Cost.** K37 is much worse: a release changes a third of the marks. With seed 6002, four marks were reversed 11 times in 52 releases; that is K6, which the baseline hid and did not
-prevent (8.5% of arrowheads were wrong with it, and 6.8% without). Nightly searches use up the official quota in about a month, and the pairs of skipped tests are then `unresolved`.
+prevent (8.5% of arrowheads were wrong with it, and 6.8% without). Nightly searches use up the official quota in about a month, and the pairs of skipped tests are then `unresolved`. That also prevented merges: see `bug-search-prevents-merge.md`.
 
 **Open.** Once a quota is used up, which tests are skipped depends on earlier searches. The graph lists them. This cannot be removed while queries follow the data: each roster selects other
 queries, a cohort stays in any number of rosters, and its budget is finite. So a search must at some point skip a query, wait for a refresh, or exceed the budget.

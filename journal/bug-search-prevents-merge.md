@@ -15,4 +15,10 @@ growth of 35%. The case is still open after exploratory searches have used their
 **Failed or rejected.** Taking the rho from later snapshots would break the promise that no query uses their part.
 Reserving it within the snapshot does not fit: one official search (0.125), the exploratory quota (0.05) and a merge at 9/16 (0.070) need 0.245 of 0.2.
 
-**Test.** `tests/site/test_release_schedule.py`, with the open case as an expected failure.
+**A regression.** Without baselines (`bug-history-changes-graph.md`), nightly searches use the whole official quota, and 9 of 10 doubling sites never merged. Now a site whose pools would
+reach a third within 98 nights at their present rate lowers its quotas by the merge's 0.070. That also covers exploratory searches from then on. Cost: until its merge, such a site has a
+quota for little more than one search's row-level queries, and a tenth of the exploratory one. Reserving at every site was rejected, since most never grow by a third.
+
+**Open.** Searches can use the quota before the first pool is released, or before the growth begins.
+
+**Tests.** `test_searches_that_use_every_quota_prevent_no_merge`, and `tests/site/test_release_schedule.py`, with the open case as an expected failure.

@@ -24,7 +24,7 @@ def test_search_of_another_test_code_version_is_no_input_error(monkeypatch):
 
 def test_task_of_another_release_is_no_crash():
     task = msgspec.to_builtins(messages.RunSearch(messages.RosterView("digest", ()), (), SearchSettings()))
-    content = msgspec.msgpack.encode(task | {"previous": {"search_id": "official"}})
+    content = msgspec.msgpack.encode(task | {"roster": {"search_id": "official"}})
     replica_socket, worker_socket = socket.socketpair()
     descriptor = worker_socket.fileno()
     command = [sys.executable, "-m", "fedcausal.coordinator.workers.main", str(descriptor), "1", "0"]

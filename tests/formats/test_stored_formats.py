@@ -164,7 +164,8 @@ def test_altered_bundle_of_an_earlier_release_fails(tmp_path, release, alter_mem
     assert set(get_problems(path)) == {"files", check}
     manifest["digests"] |= {name: compute_digest(content) for name, content in changes.items()}
     rewrite_members(path, {"manifest.json": json.dumps(manifest)})
-    assert list(get_problems(path)) == [check] and run_command("verify", path).exit_code == 1
+    expected = ["origin", check] if manifest.get("origin") else [check]
+    assert list(get_problems(path)) == expected and run_command("verify", path).exit_code == 1
 
 
 @pytest.mark.parametrize(("release", "commit"), EARLIER_COMMITS.items())

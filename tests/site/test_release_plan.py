@@ -104,3 +104,13 @@ def test_pool_that_the_ledger_lists_with_a_repeated_member_counts_as_a_release()
         plan = plan_night(keys, row_counts[: night + 1], accountant)
         charge_quotas(plan, accountant, 1.0)
     assert accountant.get_spending().rho <= 0.2 + 1e-12 and plan.waiting.addition_count <= 14
+
+
+@pytest.mark.parametrize(("nightly_count", "is_merged"), [(4500, True), (20_000, True), (1000, False)])
+def test_searches_that_use_every_quota_prevent_no_merge(nightly_count, is_merged):
+    keys, accountant, row_counts = SiteKeys(bytes(32)), Accountant(), [1_000_000] + [nightly_count] * 100
+    for night in range(15, len(row_counts), 5):
+        plan = plan_night(keys, row_counts[: night + 1], accountant)
+        charge_quotas(plan, accountant, 1.0)
+    assert bool(plan.offered[0].member_ids) == is_merged
+    assert accountant.get_spending().rho == pytest.approx(0.2, abs=1e-9)

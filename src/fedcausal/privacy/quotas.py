@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from fedcausal.privacy.accounting import Budget, EarlierSpending
+from fedcausal.privacy.accounting import ROUNDING_FACTOR, Budget, EarlierSpending
 from fedcausal.protocol.queries import SUMMARY_RHO_SHARE
 from fedcausal.protocol.site_messages import CohortQuota
 
@@ -18,6 +18,13 @@ class SnapshotBudget:
 
     def covers_summaries(self, search_rho: float) -> bool:
         return self.rho >= SUMMARY_RHO_SHARE * search_rho
+
+    def reserve_merge(self, search_rho: float, merge_share: float) -> "SnapshotBudget":
+        """Return the part for the releases before a merge. One official search comes first."""
+        rho = self.rho - merge_share * search_rho * ROUNDING_FACTOR
+        if rho < search_rho:
+            return self
+        return SnapshotBudget(rho, min(self.exploratory_rho, rho - search_rho), self.reserved_refresh_count)
 
     def create_quota(self, cohort_id: str, release_count: int = 1, paid_rho: float = 0.0) -> CohortQuota:
         """Return the quota of one of `release_count` releases of patients who also pay `paid_rho`."""

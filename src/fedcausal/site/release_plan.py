@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Literal, get_args
 
 from fedcausal.privacy.accounting import ROUNDING_FACTOR, Accountant, get_charged_rho, get_gate_delta
@@ -22,6 +23,7 @@ from fedcausal.site.queries.executor import add_count_noise, get_query_rho
 from fedcausal.site.release_schedule import (
     DAY,
     POLICY,
+    RESERVED_MERGE_SHARE,
     FrozenCohort,
     History,
     Policy,
@@ -195,7 +197,8 @@ class _Planner:
         releases = [*schedule.releases, *schedule.superseded]
         answerable, offered_count = list(map(self._describe_release, releases)), len(schedule.releases)
         replaced = self._list_replaced_cohorts(schedule)
-        quotas = (*map(self._create_quota, releases, answerable), *map(self._create_paid_quota, replaced))
+        create_quota = partial(self._create_quota, expects_merge=schedule.expects_merge)
+        quotas = (*map(create_quota, releases, answerable), *map(self._create_paid_quota, replaced))
         waiting = WaitingRecords()
         if indices := schedule.waiting:
             # The count gate, on a sum of noisy counts. Their own gates leave half of their delta.
@@ -249,12 +252,16 @@ class _Planner:
         release_plan = merge_plan if release.kind == "merge" else get_pool_plan(plan, self._policy)
         return combine_cohorts(members, self._snapshot.dictionary, self._keys, release_plan)
 
-    def _create_quota(self, release: Release, item: PlannedCohort) -> CohortQuota:
-        cohort_id = item.cohort.cohort_id
+    def _create_quota(
+        self, release: Release, item: PlannedCohort, expects_merge: bool = False
+    ) -> CohortQuota:
+        cohort_id, budget = item.cohort.cohort_id, self._budget
+        if expects_merge:
+            budget = budget.reserve_merge(self._approval.noise_plan.search_rho, RESERVED_MERGE_SHARE)
         if release.kind == "single":
-            return self._budget.create_quota(cohort_id)
+            return budget.create_quota(cohort_id)
         if release.kind == "pool":
-            return self._budget.create_quota(cohort_id, self._policy.release_count, self._count_rho)
+            return budget.create_quota(cohort_id, self._policy.release_count, self._count_rho)
         # The counts are charged after the plan is made.
         paid_rhos = (
             max(self._find_other_rho(item, "official"), self._count_rho),

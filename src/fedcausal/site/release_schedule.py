@@ -28,6 +28,8 @@ _GATE_MARGIN = 8
 # grown by _MERGE_GROWTH, the added records' full weight is gain enough, and the variance only must not rise.
 _MIN_MERGE_GAIN = 1.5
 _MERGE_GROWTH = 1 / 3
+# The share of `search_rho` that a merge needs at that growth.
+RESERVED_MERGE_SHARE = 9 / 16
 
 
 @dataclass(frozen=True)
@@ -74,6 +76,8 @@ class Schedule:
     missing_record_count: int
     missing_addition_count: int
     due_at: float
+    # The pools grow fast enough for a first merge within one interval of `merge_age`.
+    expects_merge: bool
 
 
 def get_pool_plan(plan: NoisePlan, policy: Policy = POLICY) -> NoisePlan:
@@ -162,6 +166,9 @@ def build_schedule(
         else:
             pools.append([tuple(waiting)])
         waiting, due_at = [], math.inf
+    pooled_count = sum(counts[index] for index in range(1, len(counts)) if index not in singles)
+    age = max(len(counts) - 1, (now - times[1]) / DAY) if pools else math.inf
+    expected_count = counts[0] + pooled_count * max((policy.merge_age + policy.interval) / age, 1)
     return Schedule(
         releases=tuple(sorted(list_releases(), key=lambda release: release.members)),
         superseded=tuple(
@@ -174,6 +181,9 @@ def build_schedule(
         missing_record_count=count_missing_records(),
         missing_addition_count=backlog_count - recent_count,
         due_at=due_at,
+        expects_merge=bool(pools)
+        and first.kind != "merge"
+        and min(history.merge_share, RESERVED_MERGE_SHARE) * expected_count**2 > counts[0] ** 2,
     )
 
 
