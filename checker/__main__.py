@@ -17,7 +17,7 @@ from checker.campaign import format_summary, read_verdicts, run_and_check
 from checker.history import Condition, ConditionKind, Fault, Recorder, read_history
 from checker.local_run import Profile, RunOptions
 from checker.plan import RunDirectory
-from checker.probes import Probes
+from checker.probes import Probes, record_final_status
 from checker.study import StudySize, prepare_run
 from checker.verdict import Verdict, check_history
 from checker.workload import Workload
@@ -127,6 +127,7 @@ def apply_load(
             stop_requested.wait(duration)
             probes.finish()
             workload.finish()
+            record_final_status(directory, recorder)
         finally:
             workload.abort()
 

@@ -38,6 +38,8 @@ class Analyst:
         self, url: str, method: str, path: str, body: object = None, timeout: float = READ_TIMEOUT
     ) -> Any:
         """Make one attempt. Return the decoded body of a 2xx response ({} for none), or else None."""
+        if url in self._recorder.unreachable_urls:
+            return None
         content = None if body is None else msgspec.json.encode(body)
         request = self._client.build_request(method, url + path, content=content, timeout=timeout)
         try:

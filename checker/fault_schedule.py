@@ -251,10 +251,7 @@ class FaultSchedule:
             )
             self._recorder.record_event(Fault(time.time(), "replacement", name, was_leader=name == leader))
             operations.create_spare_replica(self._directory)
-            supervisor.remove_node(name)
-            del supervisor.members[name]
-            supervisor.start_node(self._plan.spare_replica)
-            supervisor.members[self._plan.spare_replica] = self._plan.spare_address.url
+            supervisor.swap_in_spare(name)
             self._restart_allowance = len(supervisor.members) // 2 - 1
             executor = ThreadPoolExecutor(1)
             self._replacement = executor.submit(

@@ -91,6 +91,8 @@ ConditionKind = Literal[
     "full_restart",
     # From the start of a backup until the cluster was restored from it.
     "rolled_back",
+    # The replica was asked to remove all others by force. They are healthy, and have elected a leader.
+    "minority_override",
 ]
 
 
@@ -106,9 +108,19 @@ class Condition(_Event, frozen=True):
 
 
 class Report(_Event, frozen=True):
-    """The output of `cluster status`, or the live segments that a replica lacked when it voted."""
+    """What the operator saw, other than in a recorded exchange."""
 
-    kind: Literal["cluster_status", "absent_segments"]
+    kind: Literal[
+        # The output of `cluster status`: during faults, and once all nodes are back.
+        "cluster_status",
+        "final_status",
+        # The live segments that the replica lacked when it voted.
+        "absent_segments",
+        # The archive has had a bundle of the search `node` since `start`.
+        "archived_copy",
+        # `remove-replica --force` confirmed the removal of `node`.
+        "forced_removal",
+    ]
     node: str
     start: float
     end: float
@@ -129,6 +141,8 @@ class Recorder:
         self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
         if is_relayed:
             self._descriptor = _start_relay(self._descriptor)
+        # Replicas that this process is cut off from. Requests to them are neither sent nor recorded.
+        self.unreachable_urls: set[str] = set()
         self._lock = threading.RLock()
         self._request_ids = itertools.count()
         self._body_ids: dict[bytes, int] = {}

@@ -29,6 +29,7 @@ class Impairment(msgspec.Struct, frozen=True):
     link_bytes_per_second: int = 0
     # Nothing passes between this replica and the others. Sites and analysts still reach it.
     is_partitioned: bool = False
+    is_cut_off_from_sites: bool = False
     clock_offset: float = 0.0
 
 

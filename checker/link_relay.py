@@ -92,6 +92,11 @@ class _Relay:
         get_impairment = self._monitor.get_impairment
         is_between_replicas = names[0] in self._replica_ids.values()
 
+        def is_blocked() -> bool:
+            if is_between_replicas:
+                return any(get_impairment(name).is_partitioned for name in names)
+            return get_impairment(names[1]).is_cut_off_from_sites
+
         async def read_chunks() -> None:
             with contextlib.suppress(OSError):
                 while True:
@@ -112,7 +117,7 @@ class _Relay:
             while (item := await chunks.get())[1]:
                 if (delay := item[0] - time.monotonic()) > 0:
                     await asyncio.sleep(delay)
-                while is_between_replicas and any(get_impairment(name).is_partitioned for name in names):
+                while is_blocked():
                     await asyncio.sleep(_PARTITION_POLL_INTERVAL)
                 writer.write(item[1])
                 await writer.drain()

@@ -12,12 +12,13 @@ from unittest import mock
 import msgspec
 from msgspec.structs import replace
 
+from checker import archiving
 from checker.analyst import Analyst
 from checker.fault_schedule import SITE_TIMEOUT, FaultSchedule
 from checker.history import Recorder
 from checker.impairments import Impairments
 from checker.plan import RunDirectory
-from checker.probes import Probes
+from checker.probes import Probes, record_final_status
 from checker.scenarios import Scenarios
 from checker.study import StudySize, prepare_run
 from checker.supervisor import Supervisor
@@ -38,6 +39,9 @@ Profile = Literal[
     "upgrade",
     "nightly",
     "combined",
+    "archive",
+    "forced_removal",
+    "minority_override",
 ]
 _SCENARIOS = {
     "slow_parts": Scenarios.slow_down_parts,
@@ -46,8 +50,19 @@ _SCENARIOS = {
     "restore": Scenarios.restore_backup,
     "upgrade": Scenarios.upgrade_nodes,
     "nightly": Scenarios.add_nights,
+    "forced_removal": Scenarios.force_removal,
+    "minority_override": Scenarios.override_from_minority,
 }
-_IMPAIRED_PROFILES = ("impaired", "slow_parts", "clock_jumps", "disk_wipes", "nightly", "combined")
+_IMPAIRED_PROFILES = (
+    "impaired",
+    "slow_parts",
+    "clock_jumps",
+    "disk_wipes",
+    "nightly",
+    "combined",
+    "forced_removal",
+    "minority_override",
+)
 # Two releases of a pool, and some additions that still wait.
 _NIGHT_COUNT = 34
 
@@ -123,6 +138,7 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
         if probes:
             supervisor.run_concurrently(probes.finish)
         supervisor.run_concurrently(workload.finish)
+        supervisor.run_concurrently(partial(record_final_status, directory, recorder))
 
 
 def _inject_random_faults(workload: Workload, supervisor: Supervisor, options: RunOptions) -> None:
@@ -134,6 +150,9 @@ def _inject_random_faults(workload: Workload, supervisor: Supervisor, options: R
 
     if options.profile == "mixed":
         FaultSchedule(supervisor).inject_mixed_faults(should_stop)
+    elif options.profile == "archive":
+        with archiving.archive_continuously(supervisor):
+            FaultSchedule(supervisor).inject_mixed_faults(lambda: time.time() > deadline)
     elif options.profile == "impaired":
         FaultSchedule(supervisor).inject_mixed_faults(
             should_stop, Impairments(supervisor).inject_random_fault

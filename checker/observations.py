@@ -80,6 +80,26 @@ class Observations:
         histories = [dataclasses.replace(self.history, exchanges=exchanges) for exchanges in (earlier, later)]
         return [Observations(self.directory, history) for history in histories]
 
+    @cached_property
+    def archive_times(self) -> dict[str, float]:
+        """By search id, when the archive first had its bundle."""
+        return {item.node: item.start for item in self.history.reports if item.kind == "archived_copy"}
+
+    def is_archived(self, search_id: str, exchange: Exchange) -> bool:
+        """Whether the search had a copy before the response, and so may have left the cluster."""
+        return self.archive_times.get(search_id, math.inf) < exchange.end
+
+    def is_roster_archived(self, roster_version: str, exchange: Exchange) -> bool:
+        """Whether that holds for a search of the roster, and for all that had it before the request."""
+        read_times = {
+            search_id: read.end
+            for search_id, reads in self.statuses.items()
+            for read, status in reversed(reads)
+            if roster_version in status["roster_versions"]
+        }
+        kept_times = [time for key, time in read_times.items() if not self.is_archived(key, exchange)]
+        return len(kept_times) < len(read_times) and all(time > exchange.start for time in kept_times)
+
     def get_submission_interval(self, search_id: str) -> tuple[float, float]:
         """Return the earliest and the latest possible time. They differ if the leader's clock was wrong."""
         earliest, latest = self.attempt_times.get(search_id, 0.0), self.statuses[search_id][0][0].end
@@ -239,6 +259,16 @@ class Observations:
     def list_cohort_ids(self, roster_version: str) -> list[str]:
         sites = self.rosters.get(roster_version, {}).get("sites", ())
         return [cohort["cohort_id"] for site in sites for cohort in site["cohorts"]]
+
+    @cached_property
+    def work_batches(self) -> dict[str, Json]:
+        """Each batch that a site received, by id."""
+        return {
+            batch["batch_id"]: batch
+            for exchange in self.site_exchanges
+            if exchange.path == messages.WORK_PATH and exchange.is_success
+            for batch in msgspec.msgpack.decode(exchange.response).get("batches", ())
+        }
 
     @cached_property
     def submissions(self) -> list[tuple[Exchange, messages.Submission]]:

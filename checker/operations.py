@@ -8,13 +8,18 @@ from collections.abc import Sequence
 from contextlib import closing
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from checker.analyst import Analyst
 from checker.history import Fault, Recorder
 from checker.plan import RunDirectory
+from fedcausal.coordinator.cluster_report import connect_to_replica
 from fedcausal.coordinator.operations import create_joining_replica
+from fedcausal.coordinator.setup import read_authority
 from fedcausal.coordinator.state.machine import decode_state
 from fedcausal.protocol import api
 from fedcausal.protocol.connection import Connection, read_credential
+from fedcausal.protocol.credentials import sign_as_authority
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.site.data.source import open_source
 from fedcausal.site.snapshots import add_cohort
@@ -29,13 +34,16 @@ def run_command(
     python: str | None = None,
     should_check: bool = True,
     is_relayed: bool = False,
+    timeout: float | None = None,
 ) -> str:
     """Run `fedcausal` as the admin, with the release that `python` has, and return its output."""
     module = ["checker.command_main", str(directory.path)] if is_relayed else ["fedcausal.cli.main"]
     command = [python or sys.executable, "-P", "-m", *module, *map(str, arguments)]
     credential_path = directory.path / "credentials" / "admin.json"
     environment = os.environ | {"FEDCAUSAL_CREDENTIAL": str(credential_path), "COLUMNS": "2000"}
-    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+    result = subprocess.run(
+        command, env=environment, capture_output=True, text=True, check=False, timeout=timeout
+    )
     if should_check and result.returncode:
         raise RuntimeError(f"{command} exited with {result.returncode}: {result.stderr[-2000:]}")
     return result.stdout + result.stderr
@@ -67,6 +75,16 @@ def reinstate_identities(directory: RunDirectory) -> None:
         for identity in api.LIST_IDENTITIES.call(connection):
             if identity.is_suspended:
                 api.REINSTATE_IDENTITY.call(connection, name=identity.name)
+
+
+def send_override(directory: RunDirectory, replica_id: str, removed_ids: Sequence[str]) -> None:
+    """What `remove-replica --force` sends from a machine that reaches only `replica_id`."""
+    url = directory.read_plan().replica_urls[replica_id]
+    with closing(connect_to_replica(directory.read_credential("admin"), url)) as connection:
+        request = api.ForcedRemovalRequest(tuple(removed_ids), api.GET_CLUSTER.call(connection).applied_slot)
+        key_pair = read_authority(directory.path).key_pair
+        signature = sign_as_authority(key_pair, request.encode_statement(replica_id))
+        api.FORCE_REMOVAL.call(connection, replace(request, signature=signature.hex()), _REPLACEMENT_TIMEOUT)
 
 
 def _list_replica_options(directory: RunDirectory) -> list[str]:

@@ -92,8 +92,15 @@ class RunDirectory:
         return self.path / "history"
 
     @property
+    def archive_directory(self) -> Path:
+        return self.path / "archive"
+
+    @property
     def impairments_path(self) -> Path:
         return self.path / "impairments.json"
+
+    def get_archived_bundle_path(self, search_id: str) -> Path:
+        return self.archive_directory / search_id / "evidence.zip"
 
     def get_export_path(self, site: str) -> Path:
         return self.study_directory / "sites" / f"{site}.parquet"

@@ -29,6 +29,30 @@ MAX_WRITE_GAP = 5.0
 _WRITE_INTERVAL = 0.25
 _STATUS_INTERVAL = 1.0
 _REVOCATION_INTERVAL = 1.0
+_HEALTH_TIMEOUT = 60.0
+
+
+def is_reported_healthy(status_output: str) -> bool:
+    return status_output.partition("\n")[0].endswith(" is healthy")
+
+
+def record_final_status(directory: RunDirectory, recorder: Recorder) -> None:
+    """With all nodes back, run `cluster status` and then a write, until the status is healthy."""
+    deadline, output = time.time() + _HEALTH_TIMEOUT, ""
+    # The spare may lead by now.
+    urls = tuple(directory.read_plan().all_replica_urls.values())
+    admin = replace(directory.read_credential("admin"), urls=urls)
+    with closing(Analyst(PROBER_NAME, admin, recorder, 0)) as prober:
+        while not is_reported_healthy(output) and (start := time.time()) < deadline:
+            output = operations.run_command(directory, "cluster", "status", should_check=False)
+            recorder.record_event(Report("final_status", "", start, time.time(), output))
+            prober.retry_request("PUT", *_create_probe_write(), deadline=time.time() + MAX_WRITE_GAP)
+
+
+def _create_probe_write() -> tuple[str, dict[str, str]]:
+    """Return the path and the body."""
+    body = {"role": "analyst", "token_hash": secrets.token_hex(32)}
+    return f"/v1/identities/probe-{secrets.token_hex(6)}", body
 
 
 class Probes:
@@ -65,8 +89,7 @@ class Probes:
         for url in itertools.cycle(self._prober.urls):
             if self._stop_requested.wait(_WRITE_INTERVAL):
                 return
-            path = f"/v1/identities/probe-{secrets.token_hex(6)}"
-            body = {"role": "analyst", "token_hash": secrets.token_hex(32)}
+            path, body = _create_probe_write()
             self._executor.submit(self._prober.send_request, url, "PUT", path, body, MAX_WRITE_GAP)
 
     def _revoke_tokens(self) -> None:

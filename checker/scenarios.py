@@ -3,10 +3,12 @@
 import shutil
 import time
 from collections.abc import Callable
+from contextlib import closing
 
 import msgspec
 
 from checker import operations
+from checker.analyst import READ_TIMEOUT, Analyst
 from checker.fault_schedule import FaultSchedule
 from checker.history import Condition, ConditionKind, Fault, Report
 from checker.impairments import CLOCK_OFFSETS, DAY, Impairments
@@ -36,6 +38,8 @@ _RELEASE_DELAY = 15.0
 _RESTART_TIMEOUT = 30.0
 _LATE_RESTART_DELAY = 15.0
 _PENDING_SEARCH_ID = "pending"
+# Long enough for an election, and for a replica that is cut off to miss writes and lose its leader.
+_PARTITION_DURATION = 6.0
 
 
 class Scenarios:
@@ -203,6 +207,74 @@ class Scenarios:
                     supervisor.fault_node(leader, "pause", 2.5, True)
                     self._wait_for_vote(leader)
         supervisor.wait_and_recover(25.0)
+
+    def force_removal(self) -> None:
+        """Lose the quorum while a survivor holds every confirmed write, and remove the lost replicas."""
+        supervisor = self._supervisor
+        self._wait_for_health()
+        # The command addresses the first replica. It survives, and may lag.
+        first_id, *other_ids = sorted(supervisor.members, key=supervisor.members.__getitem__)
+        self._random.shuffle(other_ids)
+        lost_ids = other_ids[: len(supervisor.members) // 2]
+        loses_majority = self._plan.seed % 4 >= 2
+        if loses_majority:
+            self._destroy_replicas(lost_ids)
+        else:
+            self._impairments.set_fields(first_id, is_partitioned=True)
+        self._faults.add_cohorts()
+        supervisor.wait_and_recover(_PARTITION_DURATION + self._random.uniform(0, 4))
+        if loses_majority:
+            # This write needs every remaining replica, so each then has all the earlier ones too.
+            self._workload.set_schedule()
+            self._destroy_replicas(other_ids[-1:])
+            lost_ids.append(other_ids[-1])
+        else:
+            self._destroy_replicas(lost_ids)
+            for name in supervisor.members.keys() - {first_id}:
+                supervisor.fault_node(name, "kill", 0.0)
+            self._impairments.set_fields(first_id, is_partitioned=False)
+        supervisor.wait_and_recover(_PARTITION_DURATION)
+        self._wait_until(lambda: supervisor.get_health().keys() == supervisor.members.keys(), "the survivors")
+        start, arguments = time.time(), ("cluster", "remove-replica", "--force", *lost_ids)
+        supervisor.run_concurrently(lambda: operations.run_command(self._directory, *arguments))
+        for name in lost_ids:
+            self._recorder.record_event(Report("forced_removal", name, start, time.time(), ""))
+        self._faults.refresh_snapshot()
+        supervisor.wait_and_recover(10.0)
+
+    def _destroy_replicas(self, names: list[str]) -> None:
+        for name in names:
+            self._recorder.record_event(Fault(time.time(), "destruction", name))
+            self._supervisor.remove_node(name)
+            del self._supervisor.members[name]
+
+    def override_from_minority(self) -> None:
+        """A replica that is cut off removes the others by force, and then reaches them again.
+
+        Only the operator reaches it meanwhile, because writes to both parts of a split cannot all be kept.
+        """
+        supervisor, leader = self._supervisor, self._wait_for_health()
+        name = self._random.choice([leader, self._random.choice(sorted(supervisor.members))])
+        url, other_ids = supervisor.members[name], sorted(supervisor.members.keys() - {name})
+        self._recorder.record_event(Fault(time.time(), "minority_override", name, was_leader=name == leader))
+        self._impairments.set_fields(name, is_partitioned=True, is_cut_off_from_sites=True)
+        supervisor.wait_and_recover(_PARTITION_DURATION)
+        start, admin = time.time(), self._directory.read_credential("admin")
+        with closing(Analyst(operations.OPERATOR_NAME, admin, self._recorder, 0)) as operator:
+            operator.send_request(url, "POST", "/v1/cluster/forced-removals", {"replica_ids": other_ids})
+        self._recorder.unreachable_urls.add(url)
+        self._faults.add_cohorts()
+        # Requests that the replica has already received time out.
+        supervisor.wait_and_recover(READ_TIMEOUT)
+        supervisor.run_concurrently(lambda: operations.send_override(self._directory, name, other_ids))
+        self._impairments.set_fields(name, is_partitioned=False)
+        supervisor.wait_and_recover(2 * MAX_WRITE_GAP)
+        self._recorder.record_event(Condition("minority_override", name, start, time.time()))
+        supervisor.nodes[name].kill()
+        operations.create_spare_replica(self._directory)
+        supervisor.swap_in_spare(name)
+        self._impairments.set_fields(name, is_cut_off_from_sites=False)
+        supervisor.run_concurrently(lambda: operations.replace_replica(self._directory, self._recorder, name))
 
     def _wait_for_vote(self, name: str) -> None:
         def is_voter() -> bool:

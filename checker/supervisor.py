@@ -60,6 +60,13 @@ class Supervisor:
         node.kill()
         shutil.rmtree(node.directory)
 
+    def swap_in_spare(self, name: str) -> None:
+        """Delete the member `name` and start the spare, whose directory must exist."""
+        self.remove_node(name)
+        del self.members[name]
+        self.start_node(self.plan.spare_replica)
+        self.members[self.plan.spare_replica] = self.plan.spare_address.url
+
     def wait_and_recover(self, duration: float) -> None:
         deadline = time.time() + duration
         while True:

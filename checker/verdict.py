@@ -13,6 +13,7 @@ from checker.plan import RunDirectory
 from checker.probes import REVOKED_NAME
 from checker.promises import (
     accuracy,
+    archives,
     availability,
     budget,
     cluster,
@@ -64,6 +65,7 @@ def list_checks(observations: Observations, job_count: int = 1) -> dict[str, Ite
             check_timelines(graphs.check_graphs, exports),
             check_timelines(stored_only.check_stored_rosters),
             restores.check_restored_graphs(observations),
+            archives.check_archives(observations),
             consent.check_withdrawals(observations),
         ),
         "P3": disclosure.check_disclosure(observations, exports),
@@ -71,6 +73,7 @@ def list_checks(observations: Observations, job_count: int = 1) -> dict[str, Ite
         "P5": chain(
             check_timelines(availability.check_availability),
             check_timelines(quorum.check_quorums, exports),
+            availability.check_final_status(observations),
             stored_only.check_stored_progress(observations),
         ),
         "P6": chain(
@@ -134,6 +137,7 @@ def _count_events(observations: Observations) -> dict[str, int]:
         )
         counts.update(f"exclusion/{site['reason']}" for site in status["excluded_sites"])
     counts["latest_read/labelled"] = sum(read[2]["possibly_not_latest"] for read in observations.graph_reads)
+    counts["search/archived"] = len(archives.list_moved_searches(observations))
     counts["exchanges"] = len(observations.history.exchanges)
     counts["test_reads"] = len(observations.test_reads)
     for release in observations.distinct_releases:

@@ -15,12 +15,16 @@ from checker.plan import RunDirectory
 from checker.wire import FINAL_STATES, Json, list_graph_tests
 
 FIRST_SEARCH_ID = "official-0"
+# Submitted once all nodes are back.
+FINAL_SEARCH_ID = "final"
 AUDITOR_NAME = "auditor"
 WATCHER_NAME = "watcher"
 SCHEDULE_NAME = "daily"
 # After the last fault, every search must finish within this many seconds.
 RECOVERY_TIMEOUT = 120.0
 _START_TIMEOUT = 90.0
+# Covers the start of a site that was down until the end of the faults.
+_FINAL_SITE_TIMEOUT = 60.0
 _AUDIT_TIMEOUT = 60.0
 _MEAN_READ_INTERVAL = 0.4
 _WATCH_INTERVAL = 0.05
@@ -40,7 +44,7 @@ class Workload:
     ) -> None:
         self._first_search_index = first_search_index
         self._credential = directory.read_credential("analyst")
-        self._plan = directory.read_plan()
+        self._directory, self._plan = directory, directory.read_plan()
         self._recorder = recorder
         self._reader_count = reader_count
         self._site_timeout = site_timeout
@@ -100,7 +104,7 @@ class Workload:
         self._writers.append(self._start_analyst("stored_only", submit_after_first_graph))
 
     def finish(self, is_site_withdrawn: bool = False) -> None:
-        """Wait for the unfinished searches, and then read everything again from every replica."""
+        """Wait for the unfinished searches, run one more, and read everything again from every replica."""
         self._lasting_reasons = {"over_budget", "withdrawn"} if is_site_withdrawn else {"over_budget"}
         self._deadline = time.time() + RECOVERY_TIMEOUT
         self._stop_writing.set()
@@ -113,6 +117,13 @@ class Workload:
                     if status["state"] not in FINAL_STATES:
                         self.wait_for_search(analyst, status["search_id"])
                 self._learn_members(analyst)
+                if not is_site_withdrawn and time.time() < self._deadline:
+                    settings = self._draw_settings(analyst, "official", is_first=True)
+                    self._deadline = time.time() + RECOVERY_TIMEOUT
+                    self.submit_search(
+                        analyst, FINAL_SEARCH_ID, settings | {"site_timeout": _FINAL_SITE_TIMEOUT}
+                    )
+                    self.wait_for_search(analyst, FINAL_SEARCH_ID)
             for audit in [self._start_analyst(AUDITOR_NAME, self._audit, url) for url in self._member_urls]:
                 audit.result()
         finally:
@@ -166,15 +177,20 @@ class Workload:
 
     def wait_for_search(self, analyst: Analyst, search_id: str) -> None:
         path = f"/v1/searches/{search_id}"
-        while status := self._call_cluster(analyst, "GET", f"{path}?wait=0.2"):
+        is_archived = self._directory.get_archived_bundle_path(search_id).exists
+        while status := self._call_cluster(analyst, "GET", f"{path}?wait=0.2", should_stop=is_archived):
             self._learn_status(status)
             if status["state"] in FINAL_STATES:
                 return
             reasons = {site["reason"] for site in status["excluded_sites"]} - {"too_few_records"}
             if status["state"] == "paused" and "over_budget" in reasons and reasons <= self._lasting_reasons:
-                self._call_cluster(analyst, "POST", f"{path}/cancel")
+                self._cancel_search(analyst, search_id)
                 if self._plan.has_short_retention:
                     return
+
+    def _cancel_search(self, analyst: Analyst, search_id: str) -> None:
+        is_archived = self._directory.get_archived_bundle_path(search_id).exists
+        self._call_cluster(analyst, "POST", f"/v1/searches/{search_id}/cancel", should_stop=is_archived)
 
     def _start_analyst(self, name: str, run_analyst: Callable[..., None], *arguments: object) -> Future[None]:
         def run_and_close() -> None:
@@ -183,11 +199,20 @@ class Workload:
 
         return self._executor.submit(run_and_close)
 
-    def _call_cluster(self, analyst: Analyst, method: str, path: str, body: object = None) -> Any:
+    def _call_cluster(
+        self,
+        analyst: Analyst,
+        method: str,
+        path: str,
+        body: object = None,
+        should_stop: Callable[[], bool] = lambda: False,
+    ) -> Any:
         while time.time() < self._deadline:
             # A leader's URL must be reached within one call, so each call covers several timeouts.
             if (result := analyst.retry_request(method, path, body, deadline=time.time() + 15)) is not None:
                 return result
+            if should_stop():
+                break
         return None
 
     def _submit(self, analyst: Analyst, kind: str) -> None:
@@ -199,7 +224,7 @@ class Workload:
             self.submit_search(analyst, search_id, self._draw_settings(analyst, kind, is_first))
             if not is_first and analyst.random.random() < 0.2:
                 time.sleep(analyst.random.uniform(0, 0.5))
-                self._call_cluster(analyst, "POST", f"/v1/searches/{search_id}/cancel")
+                self._cancel_search(analyst, search_id)
                 if self._plan.has_short_retention:
                     continue
             self.wait_for_search(analyst, search_id)
@@ -234,10 +259,10 @@ class Workload:
             self._learn_members(analyst)
 
     def _learn_members(self, analyst: Analyst) -> None:
-        """A run has at most one replacement, so a view without the spare is never the newer one."""
+        """A run changes its members at most once, so a view of the founders is never the newer one."""
         if cluster := analyst.retry_request("GET", "/v1/cluster", deadline=time.time() + READ_TIMEOUT):
             urls = [member["url"] for member in cluster["members"]]
-            if self._plan.spare_address.url in urls:
+            if set(urls) != set(self._credential.urls):
                 self._member_urls = urls
 
     def _watch_search(self, analyst: Analyst, index: int) -> None:
@@ -306,7 +331,9 @@ class Workload:
         published = [status for status in statuses if status["state"] == "published"]
         published.sort(key=lambda status: status["finished_at"])
         paths = [f"/v1/graphs/{status['search_id']}" for status in published]
-        versions = sorted({version for status in statuses for version in self._list_lasting_versions(status)})
+        listed_versions = {version for status in statuses for version in self._list_lasting_versions(status)}
+        # The rosters of archived searches are not listed, but have not expired yet.
+        versions = sorted(listed_versions.union(self._test_keys))
         paths += [f"/v1/rosters/{version}" for version in versions]
         paths += [f"/v1/sites/{site}/ledger" for site in self._plan.lifetime_rhos]
         paths.append("/v1/cluster")

@@ -7,9 +7,10 @@ from dataclasses import dataclass
 
 from checker.history import Exchange, Fault
 from checker.observations import CLOCK_TOLERANCE, Observations
+from checker.probes import is_reported_healthy
 from checker.promises.cluster import list_final_members
 from checker.wire import Json
-from checker.workload import AUDITOR_NAME
+from checker.workload import AUDITOR_NAME, FINAL_SEARCH_ID
 
 # A process without a heartbeat for this many seconds was paused.
 _MAX_HEARTBEAT_GAP = 1.0
@@ -29,9 +30,11 @@ class _Uptime:
 
 def check_availability(observations: Observations) -> Iterator[str]:
     for search_id, status in observations.last_statuses.items():
-        if status["state"] not in ("published", "cancelled") and not _was_in_backup(observations, status):
+        is_finished = status["state"] in ("published", "cancelled") or search_id in observations.archive_times
+        if not is_finished and not _was_in_backup(observations, status):
             causes = f"{status['error']} {status['pause_reason']} {status['progress']}"
             yield f"search {search_id} is {status['state']} after every fault has ended: {causes}"
+    yield from _check_final_search(observations)
     yield from _check_schedules(observations)
     yield from _check_restarts(observations)
     audited_urls = {
@@ -50,6 +53,26 @@ def check_availability(observations: Observations) -> Iterator[str]:
     for exchange, outcome in classify_latest_reads(observations):
         if outcome == "failed":
             yield f"a running replica did not serve the latest graph: {exchange} {exchange.response[:200]!r}"
+
+
+def check_final_status(observations: Observations) -> Iterator[str]:
+    """Once all nodes are back, a write succeeds and `cluster status` says that the cluster is healthy."""
+    reports = [report for report in observations.history.reports if report.kind == "final_status"]
+    if not reports:
+        yield "the history has no `cluster status` after the faults"
+        return
+    report, writes = reports[-1], observations.find_exchanges(r"/v1/identities/([^/]+)")
+    is_writable = any(write.is_success and write.start >= report.end for write, _ in writes)
+    if not (is_writable and is_reported_healthy(report.content)):
+        outcome = "succeeded" if is_writable else "failed"
+        yield f"with all nodes back, a write {outcome} after the status: {report.content[:300]}"
+
+
+def _check_final_search(observations: Observations) -> Iterator[str]:
+    """Every site runs, so none may be left out for a fault that has ended."""
+    for site in observations.last_statuses.get(FINAL_SEARCH_ID, {}).get("excluded_sites", ()):
+        if site["reason"] not in ("over_budget", "too_few_records"):
+            yield f"with all nodes back, a new search excluded {site}"
 
 
 def _was_in_backup(observations: Observations, status: Json) -> bool:

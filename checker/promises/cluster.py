@@ -4,7 +4,8 @@ from collections.abc import Iterator
 
 from checker.history import Exchange
 from checker.observations import Observations
-from checker.probes import DELAYED_NAME, REVOKED_NAME
+from checker.probes import DELAYED_NAME, MAX_WRITE_GAP, REVOKED_NAME
+from checker.promises.slow_parts import measure_write_gap
 from checker.workload import AUDITOR_NAME
 from fedcausal.protocol import site_messages as messages
 
@@ -12,6 +13,7 @@ from fedcausal.protocol import site_messages as messages
 def check_cluster(observations: Observations) -> Iterator[str]:
     yield from _check_full_disks(observations)
     yield from _check_probe_writes(observations)
+    yield from _check_overrides(observations)
     for exchange in observations.history.exchanges:
         if exchange.actor == REVOKED_NAME and exchange.is_success:
             yield f"{exchange} was served after the revocation of its token was confirmed"
@@ -28,14 +30,34 @@ def check_cluster(observations: Observations) -> Iterator[str]:
 
 
 def list_final_members(observations: Observations) -> dict[str, str]:
-    """Return the URL of each member, by replica id, after every confirmed replacement."""
+    """Return the URL of each member, by replica id, after every confirmed replacement and removal."""
     members = dict(observations.plan.replica_urls)
     for exchange, replica_id in observations.find_exchanges(r"/v1/cluster/members/([^/]+)"):
         if exchange.is_success:
             request = observations.decode_json(exchange.request)
             members.pop(request["replaces"], None)
             members[replica_id] = request["url"]
+    for report in observations.history.reports:
+        if report.kind == "forced_removal":
+            del members[report.node]
     return members
+
+
+def _check_overrides(observations: Observations) -> Iterator[str]:
+    """A token alone forces no removal, and a healthy majority ignores one that a minority has accepted."""
+    for exchange, _ in observations.find_exchanges(r"/v1/cluster/(forced-removals)"):
+        if exchange.is_success and not observations.decode_json(exchange.request).get("signature"):
+            yield f"{exchange} forced a removal without the authority's signature"
+    for condition in observations.history.conditions:
+        if condition.kind != "minority_override":
+            continue
+        if (gap := measure_write_gap(observations, condition)) > MAX_WRITE_GAP:
+            yield f"the majority confirmed no write for {gap:.1f} s during {condition}"
+        minority_url = observations.plan.all_replica_urls[condition.node]
+        for exchange, _, cluster in observations.find_responses(r"/v1/(cluster)"):
+            has_obeyed = cluster["role"] == "removed" or cluster.get("forced_removals")
+            if has_obeyed and exchange.replica_url != minority_url:
+                yield f"{exchange} shows that the majority obeyed the override of {condition.node}"
 
 
 def _check_probe_writes(observations: Observations) -> Iterator[str]:

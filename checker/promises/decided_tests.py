@@ -52,7 +52,9 @@ def _check_pages(observations: Observations) -> Iterator[str]:
         counts[version].append((exchange, page["total_count"]))
     for exchange, version in observations.find_exchanges(r"/v1/rosters/(\w+).*"):
         # Analysts ask only for versions that a replica has named to them.
-        if exchange.status == 404:
+        if exchange.status == 404 and not (
+            exchange.path.endswith("/decide") and observations.is_roster_archived(version, exchange)
+        ):
             yield f"roster {version} was not found in {exchange}"
 
 

@@ -61,10 +61,12 @@ def _check_statuses(observations: Observations) -> Iterator[str]:
     }
     for exchange, search_id in observations.find_exchanges(r"/v1/searches/([^/]+).*"):
         reads = lasting_statuses.get(search_id, [])
-        if exchange.status == 404 and reads and reads[0][0].end < exchange.start:
+        is_missing = exchange.status == 404 and not observations.is_archived(search_id, exchange)
+        if is_missing and reads and reads[0][0].end < exchange.start:
             yield f"search {search_id} was confirmed in {reads[0][0]} but not found in {exchange}"
     for exchange, _, listing in observations.find_responses(r"/v1/searches()"):
         confirmed = {key for key, reads in lasting_statuses.items() if reads[0][0].end < exchange.start}
+        confirmed = {key for key in confirmed if not observations.is_archived(key, exchange)}
         if lost_ids := confirmed - {status["search_id"] for status in listing}:
             yield f"confirmed searches {sorted(lost_ids)} are not in {exchange}"
 
@@ -87,6 +89,7 @@ def _check_graph_reads(observations: Observations) -> Iterator[str]:
     for exchange, search_id in observations.find_exchanges(r"/v1/graphs/([^/]+)"):
         if (
             exchange.status == 404
+            and not observations.is_archived(search_id, exchange)
             and search_id in first_reads
             and first_reads[search_id].end < exchange.start
         ):

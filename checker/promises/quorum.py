@@ -8,8 +8,8 @@ from checker.observations import Observations
 from checker.wire import Json
 from fedcausal.protocol.site_messages import Offer
 
-# A site refuses a leader of the earlier release, and its upgrade changes its cohorts' ids.
-_UPGRADE_REASONS = ("other_release", "site_error", "snapshot_changed")
+# An upgrade to another answer version changes the ids of a site's cohorts.
+_UPGRADE_REASONS = ("other_release", "snapshot_changed")
 # In seconds: a site can refuse a cohort just before it sends the offer without it.
 _OFFER_DELAY = 1.0
 # The quorum is measured on noisy counts.
@@ -132,7 +132,13 @@ def _check_exclusions(observations: Observations) -> Iterator[str]:
     }
     if observations.rollback:
         causes |= {(site, "unconfirmed") for site in _list_faulted_nodes(observations, "offline")}
-    upgraded_nodes = _list_faulted_nodes(observations, "upgrade")
+    upgraded_nodes = _list_faulted_nodes(observations, "upgrade") & set(observations.earlier_cohorts.values())
+    causes |= {
+        (exchange.actor, "site_error")
+        for exchange, submission in observations.submissions
+        for refusal in submission.refusals
+        if exchange.actor in upgraded_nodes and refusal.reason == "site_error" and "version" in refusal.detail
+    }
     causes |= {(site, reason) for site in upgraded_nodes for reason in _UPGRADE_REASONS}
     # A wiped site, or a clone, does not have the cohorts that were added.
     reverted_sites = _list_faulted_nodes(observations, "wipe") | _list_faulted_nodes(observations, "clone")

@@ -1,10 +1,18 @@
 """P4 and P6 for quotas: no query uses a later snapshot's budget, and only a spent quota skips a test."""
 
+import hashlib
+import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
+import msgspec
+
 from checker.observations import Observations
-from fedcausal.protocol.site_messages import LedgerEntry
+from fedcausal.method.rowlevel.engine import create_query
+from fedcausal.protocol.graph_document import TestKey
+from fedcausal.protocol.queries import compute_query_id
+from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.site_messages import LEDGER_PATH, LedgerEntry, SignedLedgerEntry
 
 # The defaults in docs/privacy.md.
 _SEARCH_RHO = 0.125
@@ -21,14 +29,20 @@ def check_reserves(observations: Observations, site: str, entries: Sequence[Ledg
     # By snapshot index and frozen cohort.
     totals: dict[int, dict[str, float]] = defaultdict(lambda: defaultdict(float))
     exploratory_totals: dict[int, dict[str, float]] = defaultdict(lambda: defaultdict(float))
+    first_release_ids = {
+        cohort.cohort_id
+        for _, offer in observations.offers
+        if offer.answer_code_version == 1
+        for cohort in offer.cohorts
+    }
     for entry in entries:
         index, is_exploratory = entry.snapshot_index, entry.kind == "exploratory"
         for charge in entry.charges:
             for member_id in entry.member_ids or (charge.cohort_id,):
                 totals[index][member_id] += charge.rho
                 exploratory_totals[index][member_id] += charge.rho * is_exploratory
-        # An earlier release's charges count, but 0.1.0 did not promise these limits.
-        if any(charge.cohort_id in observations.earlier_cohorts for charge in entry.charges):
+        # The charges of release 0.1.0 count, but it did not promise these limits.
+        if any(charge.cohort_id in first_release_ids for charge in entry.charges):
             continue
         other_rhos = [max(rhos.values(), default=0) for key, rhos in totals.items() if key != index]
         part_count = 1 + max(_PLANNED_REFRESH_COUNT - len(other_rhos), 0)
@@ -43,48 +57,78 @@ def check_reserves(observations: Observations, site: str, entries: Sequence[Ledg
 
 def check_skipped_tests(observations: Observations) -> Iterator[str]:
     """Otherwise a failure could change a graph, and the reference would skip the same tests."""
-    exhausted_ids = _list_exhausted_cohorts(observations)
     for search_id, graph in observations.current_graphs.items():
-        kind, cohort_ids = graph["settings"]["kind"], observations.list_cohort_ids(graph["roster_version"])
-        if (
-            kind != "stored_only"
-            and graph.get("skipped_tests")
-            and exhausted_ids[kind].isdisjoint(cohort_ids)
-        ):
-            yield f"graph {search_id} skips tests, but no cohort of its roster has spent its {kind} quota"
+        kind, roster = graph["settings"]["kind"], observations.rosters.get(graph["roster_version"])
+        if kind == "stored_only" or not graph.get("skipped_tests") or roster is None:
+            continue
+        start = observations.attempt_times.get(search_id, 0.0)
+        end = next(
+            (item.end for item, status in observations.statuses[search_id] if status["state"] == "published"),
+            math.inf,
+        )
+        refusals = _list_refused_queries(observations, kind, end)
+        refusals |= {(key, None) for key in _list_exhausted_cohorts(observations, kind, end)}
+        stored_answers = {
+            (release.cohort_id, hashlib.sha256(release.key[2]).hexdigest())
+            for release in observations.releases
+            if release.exchange.is_success and release.exchange.end < start
+        }
+        dictionary = msgspec.convert(roster, Roster).dictionary
+        for key in graph["skipped_tests"]:
+            query_id = compute_query_id(create_query(dictionary, msgspec.convert(key, TestKey)))
+            if not any(
+                not refusals.isdisjoint({(cohort["cohort_id"], None), (cohort["cohort_id"], query_id)})
+                for site in roster["sites"]
+                for cohort in site["cohorts"]
+                if {key["x"], key["y"], *key.get("given", ())} <= set(cohort["variable_names"])
+                and (cohort["cohort_id"], query_id) not in stored_answers
+            ):
+                yield (
+                    f"graph {search_id} skips tests, but no cohort that has to answer {key} "
+                    f"had refused it or spent its {kind} quota"
+                )
 
 
-def _list_exhausted_cohorts(observations: Observations) -> dict[str, set[str]]:
-    """Return, by kind of search, the cohorts that could not pay for a further query at some time."""
+def _list_exhausted_cohorts(observations: Observations, kind: str, end: float) -> set[str]:
+    """Return the cohorts that could not pay for a further query of a `kind` search before the time `end`."""
+    appends = observations.find_site_requests("POST", LEDGER_PATH, SignedLedgerEntry)
+    contents = dict.fromkeys(entry.content for exchange, entry in appends if exchange.start < end)
     charges = {
         (charge.cohort_id, charge.query_id): (entry.kind, charge.rho)
-        for _, entry in observations.ledger_entries
+        for entry in (msgspec.msgpack.decode(content, type=LedgerEntry) for content in contents)
         for charge in entry.charges
     }
     spent_rhos: dict[tuple[str, str], float] = defaultdict(float)
-    for (cohort_id, _), (kind, rho) in charges.items():
-        spent_rhos[cohort_id, kind] += rho
-    offers = [offer for _, offer in observations.offers]
+    for (cohort_id, _), (charged_kind, rho) in charges.items():
+        spent_rhos[cohort_id, charged_kind] += rho
+    offers = [offer for exchange, offer in observations.offers if exchange.start < end]
     query_rhos = {
         cohort.cohort_id: _MAX_QUERY_SHARE * cohort.noise_plan.search_rho + _RHO_TOLERANCE
         for offer in offers
         for cohort in offer.cohorts
     }
-    official_ids, exploratory_ids = _list_refusing_cohorts(observations), set()
+    exhausted_ids = set()
     for quota in {quota for offer in offers for quota in offer.quotas}:
-        key, query_rho = quota.cohort_id, query_rhos.get(quota.cohort_id, 0.0)
-        if spent_rhos[key, "official"] + spent_rhos[key, "exploratory"] + query_rho > quota.rho:
-            official_ids.add(key)
-        if spent_rhos[key, "exploratory"] + query_rho > quota.exploratory_rho:
-            exploratory_ids.add(key)
-    return {"official": official_ids, "exploratory": official_ids | exploratory_ids}
+        key = quota.cohort_id
+        rho = spent_rhos[key, "exploratory"] + query_rhos.get(key, 0.0)
+        if spent_rhos[key, "official"] + rho > quota.rho or (
+            kind == "exploratory" and rho > quota.exploratory_rho
+        ):
+            exhausted_ids.add(key)
+    return exhausted_ids
 
 
-def _list_refusing_cohorts(observations: Observations) -> set[str]:
-    """A batch is refused whole, so a refusal can leave more than the cost of one query."""
-    sites = {
-        exchange.actor
+def _list_refused_queries(observations: Observations, kind: str, end: float) -> set[tuple[str, str | None]]:
+    """Return cohort and query ids. The noise floor refuses single queries; None is for a refused batch."""
+    refusals = [
+        refusal
         for exchange, submission in observations.submissions
-        if any(refusal.reason == "quota_exhausted" for refusal in submission.refusals)
+        for refusal in submission.refusals
+        if refusal.reason == "quota_exhausted" and exchange.start < end
+    ]
+    return {
+        (batch["cohort_id"], query_id)
+        for refusal in refusals
+        if (batch := observations.work_batches[refusal.batch_id])["kind"] in ("official", kind)
+        for query_id in refusal.query_ids or (None,)
     }
-    return {key for item, offer in observations.offers if item.actor in sites for key in offer.answerable_ids}

@@ -29,13 +29,17 @@ def check_slow_parts(observations: Observations) -> Iterator[str]:
 
 def measure_write_gaps(observations: Observations) -> Iterator[tuple[Condition, float]]:
     """Yield each isolated condition with its longest interval without a confirmed write, in seconds."""
-    writes = observations.find_exchanges(r"/v1/identities/([^/]+)")
-    confirmation_times = sorted(exchange.end for exchange, _ in writes if exchange.is_success)
     for condition in observations.history.conditions:
         if condition.is_isolated:
-            times = [time for time in confirmation_times if condition.start < time < condition.end]
-            intervals = pairwise([condition.start, *times, condition.end])
-            yield condition, max(end - start for start, end in intervals)
+            yield condition, measure_write_gap(observations, condition)
+
+
+def measure_write_gap(observations: Observations, condition: Condition) -> float:
+    writes = observations.find_exchanges(r"/v1/identities/([^/]+)")
+    times = sorted(
+        item.end for item, _ in writes if item.is_success and condition.start < item.end < condition.end
+    )
+    return max(end - start for start, end in pairwise([condition.start, *times, condition.end]))
 
 
 def _check_status_reports(observations: Observations, condition: Condition) -> Iterator[str]:
