@@ -98,9 +98,16 @@ def _is_protocol_message(method: str, path: str, content: bytes) -> bool:
     fields = msgspec.msgpack.decode(
         msgspec.msgpack.encode(msgspec.msgpack.decode(content, type=message_type))
     )
-    # An earlier release omits the newer fields.
-    sent_names = msgspec.msgpack.decode(content).keys()
-    return msgspec.msgpack.encode({name: fields[name] for name in fields if name in sent_names}) == content
+    return msgspec.msgpack.encode(_select_sent_fields(fields, msgspec.msgpack.decode(content))) == content
+
+
+def _select_sent_fields(value: object, sent: object) -> object:
+    """An earlier release omits the newer fields, at any depth."""
+    if isinstance(value, dict) and isinstance(sent, dict):
+        return {name: _select_sent_fields(item, sent[name]) for name, item in value.items() if name in sent}
+    if isinstance(value, list) and isinstance(sent, list):
+        return list(map(_select_sent_fields, value, sent))
+    return value
 
 
 def _list_raw_patterns(exports: Exports, columns: Columns) -> Iterator[bytes]:

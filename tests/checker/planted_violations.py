@@ -18,7 +18,7 @@ from checker.probes import DELAYED_NAME, REVOKED_NAME
 from checker.promises.cluster import list_final_members
 from checker.study import CANARY_IDENTIFIER_PREFIX, CANARY_VALUES
 from checker.wire import decode_arrays
-from checker.workload import AUDITOR_NAME, FIRST_SEARCH_ID
+from checker.workload import AUDITOR_NAME, FINAL_SEARCH_ID, FIRST_SEARCH_ID
 from fedcausal.evidence.bundle import TEST_PREFIX
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.protocol import site_messages as messages
@@ -740,10 +740,14 @@ def exceed_exploratory_quota_of_snapshot(editor):
 
 @register_violation("P6", "skips tests, but no cohort")
 def skip_test_without_a_spent_quota(editor):
-    roster = {"sites": [{"cohorts": [{"cohort_id": "never charged"}]}]}
+    roster = copy.deepcopy(editor.observations.rosters[editor.graph["roster_version"]])
+    for site in roster["sites"]:
+        for cohort in site["cohorts"]:
+            cohort["cohort_id"] = cohort["cohort_id"][::-1]
     editor.append_read("/v1/rosters/planted", roster)
     editor.append_search(
-        editor.graph | {"roster_version": "planted", "skipped_tests": [{"x": "a", "y": "b"}]}
+        editor.graph
+        | {"roster_version": "planted", "skipped_tests": [{"x": "planted_gain", "y": "planted_offset"}]}
     )
 
 
@@ -792,3 +796,115 @@ def exclude_site_that_dropped_an_unused_pool(editor):
 def continue_from_a_graph_that_was_never_published(editor):
     baseline = {"roster_version": editor.graph["roster_version"], "edges": [], "arrows": [], "tails": []}
     editor.append_search(editor.graph | {"baseline": baseline})
+
+
+def append_archival(editor, edit_bundle=lambda content: content):
+    """Move the search whose bundle the auditor read, and list no search afterwards."""
+    bundles = editor.observations.find_exchanges(r"/v1/graphs/([^/]+)/evidence\.zip")
+    exchange, search_id = next(item for item in bundles if item[0].is_success)
+    path = editor.directory.get_archived_bundle_path(search_id)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(edit_bundle(exchange.response))
+    editor.history.reports.append(Report("archived_copy", search_id, editor.time, editor.time, ""))
+    editor.append_read("/v1/searches", [])
+    return search_id
+
+
+@register_violation("P2", "without a readable bundle")
+def archive_truncated_bundle(editor):
+    append_archival(editor, lambda content: content[: len(content) // 2])
+
+
+@register_violation("P2", "decided tests of roster")
+def archive_without_last_test(editor):
+    version = editor.observations.graphs[append_archival(editor)]["roster_version"]
+    page = {"tests": [editor.get_test()], "total_count": 1_000_001}
+    editor.append_read(f"/v1/rosters/{version}/tests", page, query="offset=1000000")
+
+
+@register_violation("P2", "but not found in")
+def delete_graph_before_its_copy(editor):
+    editor.append_read(f"/v1/graphs/{editor.search_id}", {}, status=404)
+    copy_time = editor.time + 1
+    editor.history.reports.append(Report("archived_copy", editor.search_id, copy_time, copy_time, ""))
+
+
+@register_violation("P1", "confirmed writes are not in")
+def lose_write_in_forced_removal(editor):
+    editor.append_probe()
+    *_, removed_id = list_final_members(editor.observations)
+    editor.history.reports.append(Report("forced_removal", removed_id, editor.time, editor.time, ""))
+    editor.append_read("/v1/identities", [])
+
+
+@register_violation("P1", "without the authority's signature")
+def force_removal_with_token_only(editor):
+    editor.append_exchange("operator", "POST", "/v1/cluster/forced-removals", b'{"replica_ids":["a"]}', 204)
+
+
+@register_violation("P1", "the majority obeyed the override")
+def obey_override_of_minority(editor):
+    *_, minority_id = list_final_members(editor.observations)
+    editor.begin_condition("minority_override", minority_id)
+    editor.append_read("/v1/cluster", {"role": "removed", "members": []})
+
+
+@register_violation("P1", "the majority confirmed no write")
+def stop_writes_after_override_of_minority(editor):
+    editor.begin_condition("minority_override", editor.replica_id)
+
+
+@register_violation("P5", "search planted is queued after every fault")
+def leave_search_queued(editor):
+    editor.append_search(state="queued")
+
+
+@register_violation("P5", "search planted is paused after every fault")
+def leave_search_paused(editor):
+    editor.append_search(state="paused")
+
+
+@register_violation("P5", "a new search excluded")
+def exclude_site_that_is_back(editor):
+    excluded = [{"name": editor.graph["sites"][0], "reason": "timeout", "detail": ""}]
+    status = editor.observations.last_statuses[FINAL_SEARCH_ID] | {"excluded_sites": excluded}
+    editor.append_read(f"/v1/searches/{FINAL_SEARCH_ID}", status)
+
+
+@register_violation("P5", "a write failed after the status")
+def report_health_without_writes(editor):
+    editor.history.reports.append(
+        Report("final_status", "", editor.time, editor.time, "Cluster c is healthy")
+    )
+    editor.append_probe(503)
+
+
+@register_violation("P5", "a write succeeded after the status")
+def report_lost_quorum_despite_writes(editor):
+    output = "Cluster c is degraded: no quorum"
+    editor.history.reports.append(Report("final_status", "", editor.time, editor.time, output))
+    editor.append_probe()
+
+
+@register_violation("P5", "excluded as site_error without such a cause")
+def exclude_upgraded_site_for_an_error(editor):
+    editor.history.faults.append(Fault(editor.time, "upgrade", "tiny"))
+    editor.append_search(excluded_sites=[{"name": "tiny", "reason": "site_error", "detail": ""}])
+
+
+@register_violation("P4", "uses the budget of a planned refresh")
+def spend_reserved_budget_under_answer_version_2(editor):
+    entry = editor.append_entry(query_id="new", rho=0.25)
+    for exchange, offer in editor.observations.offers:
+        if exchange.actor == entry.site:
+            content = messages.encode_message(replace(offer, answer_code_version=2))
+            editor.append_exchange(entry.site, "PUT", messages.OFFER_PATH, content, 204)
+
+
+@register_violation("P6", "graph planted skips tests")
+def skip_test_whose_answers_are_stored(editor):
+    reads = editor.observations.test_reads
+    version, test = next((key[0], test) for _, key, test in reads if test and key[1][4] == "row_level")
+    editor.append_search(
+        editor.graph | {"roster_version": version, "skipped_tests": [test["summary"]["key"]]}
+    )
