@@ -74,12 +74,10 @@ def test_cause_that_is_missing_by_its_own_value_gives_no_false_edge():
     assert "false" not in find_errors(case, search_case(case, MEDIUM).graph)
 
 
-@mark_open("no set that the search proposes separates the pair in a graph that fits all sites")
 def test_overlap_gives_no_adjacent_edge_that_a_consistent_graph_lacks():
     assert not compare_with_iod(400291, 6)["adjacent_not_common"]
 
 
-@mark_open("support measures the power to show an edge, not the probability that it exists")
 def test_true_edge_is_not_graded_doubtful():
     case = CASES["strong_chain_0.999"]
     true_pairs = set(map(frozenset, case.list_edges()))

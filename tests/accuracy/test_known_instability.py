@@ -18,7 +18,6 @@ def get_claims(graph):
     return claims | get_marks(graph.edges)
 
 
-@mark_open("replicates start from the order and the separating sets that the released noise selected")
 @pytest.mark.parametrize(
     ("network_seed", "noise_seeds", "opposites"),
     [(19, (0, 1), {"adjacent", "separated"}), (16, (0, 2), {"tail", "arrow"})],

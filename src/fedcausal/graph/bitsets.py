@@ -55,3 +55,11 @@ def find_reachable(successors: Sequence[int], start: int) -> int:
 def unpack_words(words: NDArray[np.uint64], column_count: int) -> NDArray[np.bool_]:
     """The inverse of `pack_words`."""
     return np.unpackbits(words.view(np.uint8), axis=1, count=column_count, bitorder="little") == 1
+
+
+def compute_closure(is_edge: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return the reflexive transitive closure of a square matrix, by Warshall's algorithm."""
+    is_reachable = is_edge | np.eye(len(is_edge), dtype=np.bool_)
+    for node in range(len(is_edge)):
+        is_reachable[np.flatnonzero(is_reachable[:, node])] |= is_reachable[node]
+    return is_reachable

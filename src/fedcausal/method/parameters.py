@@ -80,6 +80,8 @@ PROPOSAL_Z = 8.0
 MAX_PROPOSED_BOUND = 0.12
 # The expected number of conditioning sets that may cancel an edge by chance, among those tried for it.
 MAX_CHANCE_CANCELLATION = 0.15
+# The same for an edge of a rival order. It is lower, because the order search selects for cancellations.
+MAX_RIVAL_CANCELLATION = 0.03
 # A member of a separator that correlates this much with an end may only have taken that end's variance.
 MIN_SUBSTITUTE_CORRELATION = 0.3
 # With this correlation it is a near copy of that end.

@@ -129,11 +129,6 @@ def test_edge_that_only_a_cancelled_parent_separates_is_removed():
     assert {statuses[pair] for pair in ("ac", "bc", "bd", "ce")} == {"adjacent"}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="two graphs fit equally, and every start of the order search finds one",
-)
 def test_edge_that_only_one_of_two_equal_graphs_has_is_not_adjacent():
     effects = {pair: weight for pair, weight in CANCELLED_PARENT_EFFECTS.items() if pair != "fc"}
     edges = search_linear_model("abcde", effects).edges

@@ -136,3 +136,10 @@ def test_iod_refuses_too_many_variables():
     oracle, names = create_oracle("a b c d e f g")
     with pytest.raises(InputError, match="at most 6 variables, not 7"):
         run_search(oracle, names, algorithm="iod")
+
+
+def test_edge_whose_separator_needs_an_unobserved_parent_of_a_spouse_is_unresolved():
+    """Only m and w together separate x from y, and no site holds both."""
+    edges = run_search(*create_oracle("w>m L>m L>y m>x w>x p>y", "mxyp wxyp")).edges
+
+    assert [edge.status for edge in edges if edge.source + edge.target == "xy"] == ["unresolved"]

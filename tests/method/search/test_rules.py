@@ -168,14 +168,11 @@ def test_rule_10():
 def test_ancestry_rule():
     assert apply_rule("ancestry", "a-->b b-->c c-->d ao-od") == {"d-a"}
     assert apply_rule("ancestry", "eo->a a-->b b-->c c-->d ao-od") == {"d-a", "a>d"}
-    assert apply_rule("ancestry", "eo->a a-->b b<->c c-->d ao-od") == set()
+    assert apply_rule("ancestry", "eo->a a-->b b<->c c-->d ao-od") == {"a>d"}
+    assert apply_rule("ancestry", "eo->a a-->b b<->c c<->d ao-od") == set()
+    assert apply_rule("ancestry", "eo->a a-->b b<-oc c-->d ao-od") == set()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the ancestry rule does not follow a bidirected edge between two paths",
-)
 def test_ancestry_rule_across_a_bidirected_edge():
     assert apply_rule("ancestry", "a-->b b<->c c-->d ao-od") == {"a>d"}
 

@@ -1,5 +1,6 @@
 """Decides colliders and non-colliders, each by two tests that differ in the middle variable."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -86,6 +87,46 @@ def decide_triples(skeleton: Skeleton, triples: Indices) -> Steps[Facts]:
     strengths = lower * _compute_null_densities(separations) * np.where(is_expected, 1, UNEXPECTED_FACT_ODDS)
     is_decided &= strengths > CONFLICT_RATIO
     return Facts(triples, is_collider, np.where(is_decided, strengths, 0.0))
+
+
+def discount_facts(skeleton: Skeleton, facts: Facts, rivals: Sequence[Skeleton]) -> Facts:
+    """Lower the odds of each fact whose ends another local optimum joins by an edge."""
+    x, _, y = facts.triples.T
+    is_disputed = np.any([rival.is_proposed[x, y] for rival in rivals], axis=0) & ~skeleton.is_proposed[x, y]
+    strengths = facts.strengths * np.where(is_disputed, UNEXPECTED_FACT_ODDS, 1)
+    return facts._replace(strengths=np.where(strengths > CONFLICT_RATIO, strengths, 0.0))
+
+
+def find_ambiguous_facts(
+    skeleton: Skeleton, facts: Facts, rivals: Sequence[Skeleton]
+) -> Steps[NDArray[np.bool_]]:
+    """Return the facts whose opposite two other tests show, like conservative PC (Ramsey et al., UAI 2006).
+
+    Apart from the middle, their set is empty, or the separator with one common neighbour added or removed.
+    """
+    problem, (x, middle, y) = skeleton.problem, np.ascontiguousarray(facts.triples.T)
+    rows, neighbors = np.nonzero(skeleton.is_edge[x] & skeleton.is_edge[y])
+    rows, neighbors = (column[neighbors != middle[rows]] for column in (rows, neighbors))
+    sets = skeleton.weakest.sets[x[rows], y[rows]] ^ create_singletons(neighbors, problem.word_count)
+    rows, sets = np.append(rows, np.arange(len(x))), np.pad(sets, ((0, len(x)), (0, 0)))
+    x, y, middles = x[rows], y[rows], create_singletons(middle[rows], problem.word_count)
+    sets |= middles
+    is_tested = (problem.coverage.count_holders(x, y, sets) > 0) & (count_members(sets) <= problem.max_depth)
+    sets = np.where(facts.is_collider[rows, None], sets, sets ^ middles)
+    is_tested &= ~(skeleton.find_determined(x, sets) | skeleton.find_determined(y, sets))
+    tested = np.flatnonzero(is_tested)
+    separations = yield request_tests(x[tested], y[tested], sets[tested], "colliders")
+    is_independent = separations.verdict == Verdict.INDEPENDENT
+    tested, separations = tested[is_independent], separations.select_rows(is_independent)
+    outcomes = yield request_tests(x[tested], y[tested], (sets ^ middles)[tested], "colliders")
+    lower = outcomes.effect_lower * (outcomes.verdict == Verdict.DEPENDENT)
+    positions = np.array([item.positions for item in (skeleton, *rivals)])[:, facts.triples]
+    is_last = positions.argmax(axis=2) == 1
+    odds = np.where((is_last != facts.is_collider).any(axis=0), 1, UNEXPECTED_FACT_ODDS)
+    strengths = lower * _compute_null_densities(separations) * odds[rows[tested]]
+    is_opposed = (lower > separations.effect_upper) & (strengths > CONFLICT_RATIO)
+    is_opposed &= CONFLICT_RATIO * strengths > facts.strengths[rows[tested]]
+    return np.isin(np.arange(len(facts.triples)), rows[tested[is_opposed]])
 
 
 def _compute_null_densities(outcomes: TestOutcomes) -> Floats:

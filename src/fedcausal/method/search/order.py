@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.method.covariances import Indices
+from fedcausal.method.covariances import Floats, Indices
 from fedcausal.method.parameters import MIN_PROPOSED_EFFECT, MIN_RESIDUAL_VARIANCE, PROPOSAL_Z
 from fedcausal.method.search.stepwise import PARENT, USEFUL, Fits, Model, copy_fit, create_fits, fit_feature
 from fedcausal.protocol.tester import Correlations
@@ -30,17 +30,25 @@ class Proposal(NamedTuple):
     is_parent: NDArray[np.bool_]
 
 
+class Optimum(NamedTuple):
+    """The result of one local search."""
+
+    order: Indices
+    # [effect, cause]
+    is_parent: NDArray[np.bool_]
+    # By variable.
+    costs: Floats
+
+
 def propose_order(
     correlations: Correlations, orders: Sequence[Indices], must_precede: NDArray[np.bool_], is_near_best: bool
 ) -> Proposal:
     """Improve each of `orders`, which list the variables and obey `must_precede`. Return the best."""
-    return list_proposals(correlations, orders, must_precede, is_near_best)[0]
+    best = list_optima(create_model(correlations), orders, must_precede, is_near_best)[0]
+    return Proposal(best.order, best.is_parent)
 
 
-def list_proposals(
-    correlations: Correlations, orders: Sequence[Indices], must_precede: NDArray[np.bool_], is_near_best: bool
-) -> list[Proposal]:
-    """Like `propose_order`, with the result of every order. The best is first."""
+def create_model(correlations: Correlations) -> Model:
     starts, matrix, errors = correlations
     variances = np.where(errors < np.inf, errors, 1.0) ** 2
     # A ridge keeps noisy and nearly singular correlations positive definite on small sets.
@@ -54,10 +62,17 @@ def list_proposals(
     )
     gains = 1 / np.sqrt(np.maximum(1 - squares.max(axis=1), MIN_RESIDUAL_VARIANCE))
     penalties = MIN_PROPOSED_EFFECT**2 + PROPOSAL_Z**2 * variances * np.outer(gains, gains)
+    return Model(starts, matrix + np.diag(ridges), penalties, ridges / 2)
+
+
+def list_optima(
+    model: Model, orders: Sequence[Indices], must_precede: NDArray[np.bool_], is_near_best: bool
+) -> list[Optimum]:
+    """Like `propose_order`, with the result of every order. The best is first."""
+    starts, matrix, penalties, _ = model
     is_ordered = must_precede | must_precede.T
     owners = np.repeat(np.arange(len(starts) - 1), np.diff(starts))
-    model = Model(starts, matrix + np.diag(ridges), penalties, ridges / 2)
-    least_cost, proposals = math.inf, list[Proposal]()
+    least_cost, optima = math.inf, list[Optimum]()
     for trial in map(np.copy, orders):
         # A poor order needs many weak edges. Strong ones alone come close to the best at a tenth of the cost.
         for factor in () if is_near_best else (4, 2):
@@ -69,11 +84,12 @@ def list_proposals(
         features, parents = np.nonzero(trial_fits.roles[: len(matrix)] == PARENT)
         is_parent[owners[features], owners[parents]] = True
         np.fill_diagonal(is_parent, False)
-        position = len(proposals)
+        position = len(optima)
         if (cost := math.fsum(trial_fits.costs[: len(matrix)])) < least_cost - MIN_PROPOSED_EFFECT**2 / 4:
             least_cost, position = cost, 0
-        proposals.insert(position, Proposal(trial, is_parent))
-    return proposals
+        costs = np.bincount(owners, trial_fits.costs[: len(matrix)], len(is_parent)).astype(np.float64)
+        optima.insert(position, Optimum(trial, is_parent, costs))
+    return optima
 
 
 @compile_subroutine

@@ -84,6 +84,7 @@ def test_parents(skeleton: Skeleton, proposal: Proposal) -> Steps[NDArray[np.boo
     y, x = np.nonzero(is_candidate)
     skeleton.record_tests(x, y, *tests.get_tests(x, y))
     yield from _test_subsets(skeleton, is_parent)
+    skeleton.is_confirmed = is_parent & skeleton.is_proposed
     return is_parent
 
 

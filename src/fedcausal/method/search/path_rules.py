@@ -133,6 +133,36 @@ def apply_ancestry_rule(
                         ):
                             weakest = entry >> 2
                     discard_fact(reasons, reasons.weakest_facts[weakest], NO_FACT, weakest)
+    _apply_arrowhead_rule(graph, reasons, log)
+
+
+@compile_shared_subroutine
+def _apply_arrowhead_rule(graph: Graph, reasons: Reasons, log: Evidence) -> None:
+    """A --* ... --* B *-> C --* ... --* D with A *-o D: if D caused A, then C would cause B."""
+    evidence, marks, walks = [0], graph.marks, _allocate_walks(graph)
+    is_ancestor = np.zeros(marks.shape, np.bool_)
+    for a in range(len(marks)):
+        _search_walks(graph, reasons, a, -1, _TAIL_STEPS, walks)
+        for b in range(len(marks)):
+            is_ancestor[a, b] = a == b or walks.arrivals[b] >= 0
+    circles = [
+        end for end in range(len(graph.heads)) if marks[graph.sources[end], graph.heads[end]] == CIRCLE
+    ]
+    for middle_end in range(len(graph.heads)):
+        b, c = graph.sources[middle_end], graph.heads[middle_end]
+        if marks[b, c] != ARROW or marks[c, b] == TAIL:
+            continue
+        for end in circles:
+            a, d = graph.sources[end], graph.heads[end]
+            if is_ancestor[a, b] and is_ancestor[c, d] and marks[a, d] == CIRCLE:
+                evidence.clear()
+                for first, last in ((a, b), (c, d)):
+                    evidence.append(4 * first + VARIABLE)
+                    if first != last:
+                        _search_walks(graph, reasons, first, -1, _TAIL_STEPS, walks)
+                        _add_walk(graph, walks, walks.arrivals[last], evidence, True)
+                add_premise(graph, evidence, b, c)
+                set_mark(graph, reasons, log, ANCESTRY, a, d, ARROW, evidence)
 
 
 @compile_shared_subroutine

@@ -1,5 +1,7 @@
 """Repeats at row level the tests on which additive, pairwise moments are most likely wrong."""
 
+from itertools import compress
+
 import numpy as np
 
 from fedcausal.method.search.allowance import Allowance
@@ -26,6 +28,7 @@ def refine_draft(draft: Draft, dictionary: Dictionary, tester: Tester, allowance
         was_edge = skeleton.is_edge.copy()
         keys = yield from regressions.plan_keys(skeleton, draft.is_parent, draft.graph, allowance, share)
         trials = tables.plan_trials(skeleton, draft.graph, allowance, share)
+        trials = yield from _drop_confounded_trials(skeleton, trials)
         keys = yield from _search_tables(skeleton, trials, keys)
         outcomes = yield request_keys(keys, len(was_edge), Method.ROW_LEVEL)
         apply_row_level_tests(skeleton, keys, outcomes)
@@ -34,6 +37,15 @@ def refine_draft(draft: Draft, dictionary: Dictionary, tester: Tester, allowance
             facts, graph = yield from remove_edges(skeleton, draft.is_parent)
             draft = draft._replace(facts=facts, graph=graph)
     return draft
+
+
+def _drop_confounded_trials(skeleton: Skeleton, trials: list[Trial]) -> Steps[list[Trial]]:
+    """A table lacks a separator's continuous members. If moments need those, it refutes no separation."""
+    checks = [trial for trial in trials if not skeleton.is_edge[trial.x, trial.y]]
+    keys = [RowLevelKey(trial.x, trial.y, trial.members) for trial in checks]
+    outcomes = yield request_keys(keys, len(skeleton.is_edge), Method.MOMENT)
+    confounded = set(compress(checks, outcomes.verdict == Verdict.DEPENDENT))
+    return [trial for trial in trials if trial not in confounded]
 
 
 def _search_tables(

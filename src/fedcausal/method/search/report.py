@@ -163,9 +163,9 @@ class Reporter:
             reason, doubtful_test = "too many replicates find no dependence", weakest_test
         elif self._is_borderline[x, y]:
             reason, doubtful_test = "another draw of the privacy noise could separate the pair", weakest_test
-        grade: Grade = (
-            "probable" if support >= MIN_SUPPORT else "possible" if 1 - support < MIN_SUPPORT else "doubtful"
-        )
+        # A replicate without a verdict is no evidence against the edge.
+        is_refuted = 1 - self._support.listed[x, y] >= MIN_SUPPORT
+        grade: Grade = "probable" if support >= MIN_SUPPORT else "doubtful" if is_refuted else "possible"
         if skeleton.doubts[x, y]:
             # Replicates repeat the mistake that the pair's other tests revealed.
             grade = "possible"

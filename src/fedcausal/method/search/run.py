@@ -11,22 +11,26 @@ from fedcausal.method.randomness import draw_keys
 from fedcausal.method.search.facts import (
     Facts,
     decide_triples,
+    discount_facts,
+    find_ambiguous_facts,
     list_remote_triples,
     minimize_separators,
     plan_comparisons,
 )
-from fedcausal.method.search.marks import CIRCLE, Graph
-from fedcausal.method.search.order import Proposal, list_proposals, propose_order
+from fedcausal.method.search.marks import CIRCLE, FACT, Graph
+from fedcausal.method.search.order import Proposal, propose_order
 from fedcausal.method.search.orientation import Orientation, complete_orientation
 from fedcausal.method.search.parents import repeat_precise_separations, repeat_separations, test_parents
+from fedcausal.method.search.recombination import list_proposals
 from fedcausal.method.search.row_level import repeat_row_level_tests
 from fedcausal.method.search.separators import NO_OBSTACLE, find_obstacles, remove_edges
 from fedcausal.method.search.skeleton import Doubt, Problem, Skeleton, Steps
-from fedcausal.method.search.withdrawals import withdraw_claims
+from fedcausal.method.search.withdrawals import replace_imprecise_separators, withdraw_claims
 from fedcausal.protocol.tester import Correlations
 
 # One start of the order search can end in a local optimum, which another draw of the noise would not reach.
 _START_COUNT = 4
+_MAX_RIVAL_COUNT = 3
 
 
 class Draft(NamedTuple):
@@ -48,11 +52,11 @@ class Run(NamedTuple):
 
 
 def search_orders(problem: Problem) -> list[Proposal]:
-    """Return the result of each start of the order search. The best is first."""
+    """Return the best order, and then those of the rivals."""
     ranks = problem.ranks[problem.variables]
     keys = [ranks, -ranks, *(draw_keys(start, ranks) for start in range(2, _START_COUNT))]
     orders = [problem.knowledge.sort_variables(problem.variables[np.argsort(key)]) for key in keys]
-    return list_proposals(problem.correlations, orders, problem.knowledge.must_precede, is_near_best=False)
+    return list_proposals(problem.correlations, orders, problem.knowledge.must_precede, problem.ranks)
 
 
 def draft_graph(problem: Problem, proposal: Proposal) -> Steps[Draft]:
@@ -79,6 +83,8 @@ def draft_rivals(original: Draft, proposals: Sequence[Proposal]) -> Steps[list[D
     """Draft the graphs of the other local optima, one of which another draw of the noise might select."""
     problem, rivals, seen = original.skeleton.problem, [], [original.skeleton.is_proposed]
     for proposal in proposals:
+        if len(rivals) == _MAX_RIVAL_COUNT:
+            break
         skeleton = Skeleton(problem, proposal)
         if not any(np.array_equal(skeleton.is_proposed, other) for other in seen):
             seen.append(skeleton.is_proposed)
@@ -115,6 +121,8 @@ def finish_graph(draft: Draft, rivals: Sequence[Draft] | None = None) -> Steps[R
     remote_triples = list_remote_triples(skeleton, draft.graph.marks == CIRCLE)
     facts = facts.extend((yield from decide_triples(skeleton, remote_triples)))
     if rivals is not None:
+        is_replaced = yield from replace_imprecise_separators(skeleton, draft.is_parent)
+        facts = facts.select_rows(~is_replaced[facts.triples[:, 0], facts.triples[:, 2]])
         yield from withdraw_claims(
             skeleton, draft.is_parent, draft.graph, [rival.skeleton for rival in rivals]
         )
@@ -127,6 +135,28 @@ def finish_graph(draft: Draft, rivals: Sequence[Draft] | None = None) -> Steps[R
         is_proxy = (is_affected[:, x] & is_affected[:, middle] & is_affected[:, y]).any(axis=0)
         facts = facts.select_rows(~is_proxy & (legs != Doubt.SUBSTITUTE).all(axis=0))
         is_certain &= doubts == Doubt.NONE
-    return Run(
-        skeleton, (yield from complete_orientation(skeleton, facts, is_certain)), obstacles, is_certain
-    )
+        facts = discount_facts(skeleton, facts, [rival.skeleton for rival in rivals])
+    orientation = yield from complete_orientation(skeleton, facts, is_certain)
+    if rivals is not None:
+        orientation = yield from _remove_ambiguous_facts(skeleton, facts, is_certain, orientation, rivals)
+    return Run(skeleton, orientation, obstacles, is_certain)
+
+
+def _remove_ambiguous_facts(
+    skeleton: Skeleton,
+    facts: Facts,
+    is_certain: NDArray[np.bool_],
+    orientation: Orientation,
+    rivals: Sequence[Draft],
+) -> Steps[Orientation]:
+    """Orient the edges again until no mark uses an ambiguous row of `facts`. Most rows are never used."""
+    is_unchecked, others = np.ones(len(facts.triples), np.bool_), [rival.skeleton for rival in rivals]
+    while True:
+        used = orientation.log[orientation.log & 3 == FACT] >> 2
+        rows = np.intersect1d(used, np.flatnonzero(is_unchecked))
+        is_unchecked[rows] = False
+        rows = rows[(yield from find_ambiguous_facts(skeleton, facts.select_rows(rows), others))]
+        if not len(rows):
+            return orientation
+        facts.strengths[rows] = 0
+        orientation = yield from complete_orientation(skeleton, facts, is_certain)

@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.graph.bitsets import compute_closure
 from fedcausal.method.covariances import Indices
 from fedcausal.method.search.candidates import (
     Ancestry,
@@ -78,9 +79,14 @@ def find_obstacles(skeleton: Skeleton, graph: Graph) -> NDArray[np.int16]:
     is_active = problem.is_observed.any(axis=1)
     is_unobserved = np.outer(is_active, is_active) & ~problem.is_observed & ~skeleton.is_edge
     np.fill_diagonal(is_unobserved, False)
+    ancestry = find_ancestry(graph, problem.knowledge.may_precede)
+    may_cause = is_unobserved & problem.knowledge.may_precede & ~ancestry.is_known.T
+    if may_cause.any():
+        # A directed path may include pairs that are never observed.
+        ancestry = ancestry._replace(is_possible=compute_closure(ancestry.is_possible | may_cause))
     return _find_obstacles(
         graph,
-        find_ancestry(graph, problem.knowledge.may_precede),
+        ancestry,
         is_unobserved & problem.knowledge.may_precede.T,
         np.where(problem.is_observed, problem.marginals.effect_upper, np.float32(1)),
         effects + effects.T,
@@ -150,6 +156,21 @@ def _find_obstacles(
                     ):
                         obstacle = other
                         break
+                # A separator with a collider on a path to y also needs that collider's parents.
+                for member in needed[: len(needed) * (has_spouses and allows_confounding)]:
+                    is_collider = TAIL not in (
+                        marks[member, previous[member]],
+                        marks[previous[member], member],
+                    )
+                    for other in range(size if is_collider and obstacle == NO_OBSTACLE else 0):
+                        if (
+                            is_unobserved[member, other]
+                            and other not in (x, y)
+                            and not ancestry.is_known[member, other]
+                            and _may_explain(graph, associations, effects[x, y] / links[member], other, x, y)
+                        ):
+                            obstacle = other
+                            break
                 for site in range(len(site_variables) if obstacle == NO_OBSTACLE else 0):
                     if site_variables[site, x] and site_variables[site, y]:
                         absent = NO_OBSTACLE

@@ -161,6 +161,8 @@ class Doubt(IntEnum):
 class Skeleton:
     def __init__(self, problem: Problem, proposal: Proposal) -> None:
         self.problem, self.is_proposed = problem, proposal.is_parent | proposal.is_parent.T
+        # [effect, cause]: the proposed parents that `test_parents` keeps.
+        self.is_confirmed = proposal.is_parent
         # Each variable's index in the proposed order.
         self.positions = np.zeros(len(problem.is_observed), np.int64)
         self.positions[proposal.order] = np.arange(len(proposal.order))

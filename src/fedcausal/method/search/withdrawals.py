@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.graph.bitsets import pack_words
+from fedcausal.graph.bitsets import pack_words, unpack_words
 from fedcausal.method.covariances import Indices
 from fedcausal.method.parameters import (
     CREDIBLE_Z,
@@ -17,6 +17,7 @@ from fedcausal.method.parameters import (
     MAX_CHANCE_CANCELLATION,
     MAX_EXCUSED_LOG_ODDS,
     MAX_PROPOSED_BOUND,
+    MAX_RIVAL_CANCELLATION,
     MAX_UNDETECTED_LOG_ODDS,
     MIN_COPY_CORRELATION,
     MIN_SUBSTITUTE_CORRELATION,
@@ -43,8 +44,11 @@ from fedcausal.method.search.skeleton import (
     list_pairs,
     order_pairs,
     request_tests,
+    select_least,
 )
 from fedcausal.protocol.tester import Method, TestOutcomes, Verdict, create_batch
+
+_MAX_REPLACEMENT_COUNT = 3
 
 
 def withdraw_claims(
@@ -69,15 +73,54 @@ def withdraw_claims(
     yield from check_interactions(skeleton)
     _check_undeclared_subgroups(skeleton)
     _check_subgroup_conditioners(skeleton, graph)
-    _check_rivals(skeleton, rivals)
+    yield from _check_rivals(skeleton, graph, rivals)
     skeleton.restore_doubted_pairs()
+
+
+def replace_imprecise_separators(
+    skeleton: Skeleton, is_parent: NDArray[np.bool_]
+) -> Steps[NDArray[np.bool_]]:
+    """Look for a tighter test of each pair whose separation would be withdrawn for a lack of power.
+
+    A member that the pair does not need can cost sites, records or variance. Return the changed pairs x < y.
+    """
+    x, y = list_pairs(skeleton.is_separated & (skeleton.weakest.methods == Method.MOMENT))
+    yield from _check_substitutes(skeleton, np.append(x, y), np.append(y, x))
+    yield from _check_lost_sites(skeleton, x, y)
+    _check_bounds(skeleton, x, y)
+    x, y = np.nonzero(skeleton.is_separated & (skeleton.doubts != Doubt.NONE))
+    skeleton.doubts[:] = Doubt.NONE
+    parents, is_replaced = pack_words(is_parent), np.zeros_like(skeleton.is_edge)
+    for _ in range(_MAX_REPLACEMENT_COUNT):
+        separators, separations = skeleton.weakest.get_tests(x, y)
+        rows, members = np.nonzero(unpack_words(separators, len(is_parent)))
+        sets = separators[rows] ^ create_singletons(members, skeleton.problem.word_count)
+        sets = np.vstack((sets, parents[x], parents[y], parents[x] | parents[y]))
+        rows = np.append(rows, np.tile(np.arange(len(x)), 3))
+        x, y, limits = x[rows], y[rows], separations.effect_upper[rows]
+        sets = _restrict_sets(skeleton, x, y, sets)
+        outcomes = yield from _run_tests(skeleton, x, y, sets)
+        is_tighter = (outcomes.verdict == Verdict.INDEPENDENT) & (outcomes.effect_upper < limits)
+        is_tighter &= ~(skeleton.find_determined(x, sets) | skeleton.find_determined(y, sets))
+        is_tighter &= outcomes.effect < NOTABLE_Z * outcomes.error
+        rows = np.flatnonzero(is_tighter & ~outcomes.site_specific)
+        rows = rows[select_least(x[rows], y[rows], outcomes.effect_upper[rows])]
+        x, y = x[rows], y[rows]
+        skeleton.weakest.store_tests(x, y, sets[rows], outcomes.select_rows(rows))
+        is_replaced[x, y] = True
+    return is_replaced
+
+
+def _restrict_sets(skeleton: Skeleton, x: Indices, y: Indices, sets: Sets) -> Sets:
+    problem = skeleton.problem
+    ends = create_singletons(x, problem.word_count) | create_singletons(y, problem.word_count)
+    return problem.coverage.restrict_sets(x, y, sets & ~ends)
 
 
 def _run_tests(skeleton: Skeleton, x: Indices, y: Indices, sets: Sets) -> Steps[TestOutcomes]:
     """Test each pair given the part of its set that a site holds. A set past `max_depth` is untestable."""
     problem, outcomes = skeleton.problem, create_outcomes(len(x))
-    ends = create_singletons(x, problem.word_count) | create_singletons(y, problem.word_count)
-    sets = problem.coverage.restrict_sets(x, y, sets & ~ends)
+    sets = _restrict_sets(skeleton, x, y, sets)
     rows = np.flatnonzero(count_members(sets) <= problem.max_depth)
     outcomes.store_rows((rows,), (yield request_tests(x[rows], y[rows], sets[rows], "separators")))
     return outcomes
@@ -176,10 +219,12 @@ def _check_substitutes(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None
     is_derived = problem.knowledge.is_declared[x, members] & np.isin(members, list(problem.knowledge.inputs))
     is_derived &= ~problem.is_discrete[members] & (associations[x, members] > MIN_COPY_CORRELATION)
     is_derived &= uppers > MAX_CHANCE_CANCELLATION / 2 * without.effect[rows]
-    exchanged = yield from _run_tests(
-        skeleton, members, y, sets[rows] | create_singletons(x, problem.word_count)
-    )
+    sets, effects = sets[rows] | create_singletons(x, problem.word_count), without.effect[rows]
+    exchanged = yield from _run_tests(skeleton, members, y, sets)
     rows = (exchanged.verdict != Verdict.DEPENDENT) & ((exchanged.effect < limits[rows]) | is_imprecise)
+    # A threshold flag is constant given its inputs, so only the separation's precision tells them apart.
+    is_flag = problem.is_discrete[members] & skeleton.find_determined(members, sets)
+    rows &= ~is_flag | (uppers > effects / 4)
     rows |= is_derived
     skeleton.add_doubts(x[rows], y[rows], Doubt.SUBSTITUTE, members[rows])
     rows &= skeleton.is_edge[members, y]
@@ -219,7 +264,8 @@ def _check_parents(skeleton: Skeleton, parents: Sets) -> Steps[None]:
     is_table = (skeleton.problem.is_discrete[x] & skeleton.problem.is_discrete[y])[:, None]
     causes = np.where(is_table, neighbors[x] & neighbors[y], neighbors[x] | neighbors[y]) & sets
     lacks_cause = (causes & ~separators).any(axis=1)
-    rows &= is_moment | lacks_cause & (outcomes.effect_lower > separations.effect_upper)
+    is_larger = is_table[:, 0] & (outcomes.effect > separations.effect + 2 * separations.error)
+    rows &= is_moment | lacks_cause & (is_larger | (outcomes.effect_lower > separations.effect_upper))
     skeleton.add_doubts(x[rows], y[rows], Doubt.PARENTS)
     rows = is_moment & _find_notable_remainders(skeleton, x, y, outcomes)
     skeleton.add_doubts(x[rows], y[rows], Doubt.PARENTS)
@@ -241,22 +287,41 @@ def _check_bounds(skeleton: Skeleton, x: Indices, y: Indices) -> None:
     """Additive regressions miss the products in logistic risks, which can cancel a binary pair's edge."""
     problem, outcomes = skeleton.problem, skeleton.weakest.get_tests(x, y)[1]
     first, second = problem.deviations[x], problem.deviations[y]
-    rows = (first < 1) & (second < 1) & (problem.marginals.verdict[x, y] == Verdict.DEPENDENT)
+    is_dependent = problem.marginals.verdict[x, y] == Verdict.DEPENDENT
+    rows = (first < 1) & (second < 1) & is_dependent
     rows &= outcomes.bias > np.maximum(NEGLIGIBLE_CORRELATION, CREDIBLE_Z * outcomes.error)
     rows &= outcomes.bias > MAX_BIAS_LOG_ODDS * first * second
     rows |= _find_notable_remainders(skeleton, x, y, outcomes)
+    # A set with a common effect can shrink an edge into the bias bound.
+    limits = np.maximum(problem.marginals.effect[x, y] / 10, MAX_EXCUSED_LOG_ODDS * first * second)
+    rows |= is_dependent & outcomes.is_significant & (outcomes.effect > limits)
     skeleton.add_doubts(x[rows], y[rows], Doubt.BOUND)
 
 
-def _check_rivals(skeleton: Skeleton, rivals: Sequence[Skeleton]) -> None:
+def _check_rivals(skeleton: Skeleton, graph: Graph, rivals: Sequence[Skeleton]) -> Steps[None]:
     """Two orders can explain the correlations with different edges, each by a cancellation of the other's."""
     own, objections = skeleton.weakest.outcomes, []
-    is_gained = np.zeros_like(skeleton.is_edge)
+    is_gained, is_arrow = np.zeros_like(skeleton.is_edge), graph.marks == ARROW
     for rival in rivals:
         other = rival.weakest.outcomes
         is_shown = rival.is_edge & (other.verdict == Verdict.DEPENDENT) & ~rival.doubtful.is_set
-        objections.append(is_shown & (own.effect_upper > MAX_CHANCE_CANCELLATION * other.effect))
-        is_gained |= skeleton.is_edge & rival.is_separated & (own.effect < MAX_PROPOSED_BOUND)
+        is_shown &= own.effect_upper > MAX_CHANCE_CANCELLATION * other.effect
+        # One cancellation saves one edge, so a rival with one more edge may be the true graph.
+        is_tied = rival.is_confirmed.sum() <= skeleton.is_confirmed.sum() + 1
+        x, y = list_pairs(rival.is_proposed & ~skeleton.is_proposed & skeleton.is_separated)
+        children = np.where(rival.positions[x] > rival.positions[y], x, y)
+        outcomes = yield from _run_tests(skeleton, x, y, pack_words(rival.is_confirmed)[children])
+        rows = (outcomes.verdict == Verdict.DEPENDENT) & (is_tied | (own.effect > 2 * own.error)[x, y])
+        # An order represents X --> M <-> Y by an extra edge between X and Y.
+        rows &= ~(is_arrow[x] & is_arrow[y] & is_arrow.T[children]).any(axis=1)
+        is_shown[x, y] |= rows & (own.effect_upper[x, y] > MAX_RIVAL_CANCELLATION * outcomes.effect)
+        objections.append(is_shown)
+        # A poor order can cancel a strong edge, so only a rival with as few edges disputes one.
+        is_gained |= (
+            skeleton.is_edge
+            & rival.is_separated
+            & ((own.effect < MAX_PROPOSED_BOUND) | is_tied & ~rival.is_proposed)
+        )
     is_lost = skeleton.is_separated & np.any(objections, axis=0)
     skeleton.add_doubts(*list_pairs(is_lost | is_gained), Doubt.RIVAL)
 
@@ -314,6 +379,11 @@ def _check_undeclared_subgroups(skeleton: Skeleton) -> None:
         is_member = is_confined | problem.knowledge.is_declared[selector]
         is_undeclared = is_confined & ~problem.knowledge.is_declared[selector]
         is_pair = np.outer(is_undeclared, is_member)
+        # A declared subgroup's variable that depends on `selector` has a product of both selectors.
+        for other, is_inside in problem.knowledge.subgroups:
+            is_pair |= np.outer(
+                is_undeclared & skeleton.is_edge[other], is_inside & skeleton.is_edge[selector]
+            )
         skeleton.add_doubts(*list_pairs(is_weak & (is_pair | is_pair.T)), Doubt.SUBGROUP, selector)
 
 

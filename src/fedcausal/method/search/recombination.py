@@ -1,0 +1,83 @@
+"""Improves the local optima of the order search by iterated local search with partition crossover.
+
+An order's cost is a sum over the variables. So each strongly connected component of the union of two graphs
+can take its parents from the cheaper graph, and the result is acyclic.
+See journal/bug-local-optimum-gives-wrong-marks.md.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.graph.bitsets import compute_closure
+from fedcausal.method.covariances import Indices
+from fedcausal.method.parameters import MIN_PROPOSED_EFFECT
+from fedcausal.method.randomness import draw_keys
+from fedcausal.method.search.order import Optimum, Proposal, create_model, list_optima
+from fedcausal.method.search.stepwise import Model
+from fedcausal.protocol.tester import Correlations
+
+# The number of perturbations is the lesser of this count and this budget over edges times features.
+_MAX_PERTURBATION_COUNT = 24
+_PERTURBATION_BUDGET = 2_000_000
+# A perturbation moves one in this many variables.
+_PERTURBATION_PERIOD = 4
+# Graphs whose costs differ by less than this for each exchanged edge fit equally well.
+_TIE_COST = MIN_PROPOSED_EFFECT**2 / 2
+
+
+def list_proposals(
+    correlations: Correlations, orders: Sequence[Indices], must_precede: NDArray[np.bool_], ranks: Indices
+) -> list[Proposal]:
+    """Return the best order, one of equal cost with as many other edges as possible, and each start's."""
+    model = create_model(correlations)
+    starts = list_optima(model, orders, must_precede, is_near_best=False)
+    best, optima = starts[0], starts.copy()
+    for optimum in starts[1:]:
+        best = _combine_optima(best, optimum, must_precede)
+    size = (1 + int(best.is_parent.sum())) * len(model.matrix)
+    for index in range(min(_MAX_PERTURBATION_COUNT, _PERTURBATION_BUDGET // size)):
+        keys = draw_keys(len(orders) + index, ranks)
+        is_kept = keys % np.uint64(_PERTURBATION_PERIOD) > 0
+        # The moved variables may precede their parents in odd rounds, and follow their children in even ones.
+        is_parent = best.is_parent & (is_kept[:, None] if index % 2 else is_kept)
+        order = _sort_topologically(best.order[np.argsort(keys[best.order])], is_parent | must_precede.T)
+        optima += list_optima(model, [order], must_precede, is_near_best=True)
+        best = _combine_optima(best, optima[-1], must_precede)
+    is_edge = best.is_parent | best.is_parent.T
+    optima.append(_search_other_edges(model, best.order, is_edge, must_precede))
+    tied, *others = (
+        item._replace(costs=item.costs + _TIE_COST * (item.is_parent & is_edge).sum(axis=1))
+        for item in (best, *optima)
+    )
+    for optimum in others:
+        tied = _combine_optima(tied, optimum, must_precede)
+    return [Proposal(item.order, item.is_parent) for item in (best, tied, *starts)]
+
+
+def _search_other_edges(
+    model: Model, order: Indices, is_edge: NDArray[np.bool_], must_precede: NDArray[np.bool_]
+) -> Optimum:
+    """Search with a penalty on `is_edge`: a graph of nearly equal cost need not be a local optimum."""
+    counts = np.diff(model.starts)
+    penalties = model.penalties + _TIE_COST * is_edge.repeat(counts, axis=0).repeat(counts, axis=1)
+    (found,) = list_optima(model._replace(penalties=penalties), [order], must_precede, is_near_best=True)
+    # No pair may swap, so this only fits the parents without that penalty.
+    return list_optima(model, [found.order], np.ones_like(must_precede), is_near_best=True)[0]
+
+
+def _combine_optima(first: Optimum, second: Optimum, must_precede: NDArray[np.bool_]) -> Optimum:
+    """Take from `second` the components in which it is cheaper."""
+    is_reachable = compute_closure(first.is_parent | second.is_parent | must_precede.T)
+    components = (is_reachable & is_reachable.T).argmax(axis=1)
+    is_taken = np.bincount(components, second.costs - first.costs)[components] < -_TIE_COST / 4
+    is_parent = np.where(is_taken[:, None], second.is_parent, first.is_parent)
+    order = _sort_topologically(first.order, is_parent | must_precede.T)
+    return Optimum(order, is_parent, np.where(is_taken, second.costs, first.costs))
+
+
+def _sort_topologically(order: Indices, is_parent: NDArray[np.bool_]) -> Indices:
+    """Move each variable of `order` before the first of its descendants."""
+    is_ancestor = compute_closure(is_parent)[np.ix_(order, order)]
+    return order[np.lexsort((is_ancestor.sum(axis=1), is_ancestor.argmax(axis=0)))]
