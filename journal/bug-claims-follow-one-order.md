@@ -15,7 +15,7 @@ A withdrawn pair has the grade `possible`, whatever its support.
 separates the useful ones. New rivals every night changed up to 24% of the marks overnight, so a baseline now keeps their orders.
 `bug-rival-removes-nightly-marks.md` has the rest of that cost. Letting rivals withdraw strong edges left 10 of a dense graph's 83 edges unresolved.
 
-**Open.** Each has an expected failure in `tests/accuracy/test_known_errors.py` or `tests/method/search/test_imperfect_tests.py`.
+**Open at 0.4.0.** `bug-local-optimum-gives-wrong-marks.md`, `bug-overlap-gives-false-adjacent-edge.md` and `bug-true-edges-graded-doubtful.md` have the later fixes. Each had an expected failure in `tests/accuracy/test_known_errors.py` or `tests/method/search/test_imperfect_tests.py`.
 - K6: `test_another_noise_draw_reverses_no_claim` in `tests/accuracy/test_known_instability.py` shows it. Among five draws, 5 of about 60 random networks of 15 variables and 75,000 rows had a reversal.
 - K7: a near cancellation on three variables has the distribution of a collider, so no method can tell them apart.
 - K42: two graphs fit equally, and no rival disputes the published one.

@@ -34,9 +34,17 @@ def test_another_noise_draw_reverses_no_claim(network_seed, noise_seeds, opposit
     assert [key for key, claim in first.items() if {claim, second.get(key)} == opposites] == []
 
 
-@mark_open("each night decides the withdrawals and the support of every mark again")
-def test_addition_from_the_same_model_changes_at_most_one_percent_of_marks():
-    case = create_random_network("linear", 15, 19)
+@pytest.mark.parametrize(
+    "network_seed",
+    [
+        19,
+        pytest.param(
+            15, marks=mark_open("each night decides the withdrawals and the support of every mark again")
+        ),
+    ],
+)
+def test_addition_from_the_same_model_changes_at_most_one_percent_of_marks(network_seed):
+    case = create_random_network("linear", 15, network_seed)
     cohorts = [
         case.generate(np.random.default_rng(seed), row_count, 0)
         for seed, row_count in enumerate((100_000, 25_000))

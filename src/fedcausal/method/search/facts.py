@@ -89,10 +89,24 @@ def decide_triples(skeleton: Skeleton, triples: Indices) -> Steps[Facts]:
     return Facts(triples, is_collider, np.where(is_decided, strengths, 0.0))
 
 
+def find_rival_edges(skeleton: Skeleton, rival: Skeleton) -> NDArray[np.bool_]:
+    """Return the separated pairs that only `rival` proposes as edges.
+
+    Each order represents a hidden confounder by an extra edge. So a pair does not count if the order of
+    `skeleton` has such an edge into a common neighbour instead.
+    """
+    is_pair = rival.is_proposed & ~skeleton.is_proposed & skeleton.is_separated
+    is_refuted = skeleton.weakest.outcomes.verdict == Verdict.INDEPENDENT
+    has_extra_edge = (skeleton.is_confirmed & (is_refuted | is_refuted.T) & ~rival.is_proposed).any(axis=1)
+    x, y = np.nonzero(is_pair)
+    is_pair[x, y] = ~(skeleton.is_edge[x] & skeleton.is_edge[y] & has_extra_edge).any(axis=1)
+    return is_pair
+
+
 def discount_facts(skeleton: Skeleton, facts: Facts, rivals: Sequence[Skeleton]) -> Facts:
     """Lower the odds of each fact whose ends another local optimum joins by an edge."""
     x, _, y = facts.triples.T
-    is_disputed = np.any([rival.is_proposed[x, y] for rival in rivals], axis=0) & ~skeleton.is_proposed[x, y]
+    is_disputed = np.any([find_rival_edges(skeleton, rival)[x, y] for rival in rivals], axis=0)
     strengths = facts.strengths * np.where(is_disputed, UNEXPECTED_FACT_ODDS, 1)
     return facts._replace(strengths=np.where(strengths > CONFLICT_RATIO, strengths, 0.0))
 

@@ -25,6 +25,7 @@ from fedcausal.method.parameters import (
     NOTABLE_Z,
     POWER_LOSS_RATIO,
 )
+from fedcausal.method.search.facts import find_rival_edges
 from fedcausal.method.search.interactions import check_interactions
 from fedcausal.method.search.marks import ARROW, TAIL, Graph
 from fedcausal.method.search.omissions import check_omissions
@@ -308,7 +309,7 @@ def _check_rivals(skeleton: Skeleton, graph: Graph, rivals: Sequence[Skeleton]) 
         is_shown &= own.effect_upper > MAX_CHANCE_CANCELLATION * other.effect
         # One cancellation saves one edge, so a rival with one more edge may be the true graph.
         is_tied = rival.is_confirmed.sum() <= skeleton.is_confirmed.sum() + 1
-        x, y = list_pairs(rival.is_proposed & ~skeleton.is_proposed & skeleton.is_separated)
+        x, y = list_pairs(find_rival_edges(skeleton, rival))
         children = np.where(rival.positions[x] > rival.positions[y], x, y)
         outcomes = yield from _run_tests(skeleton, x, y, pack_words(rival.is_confirmed)[children])
         rows = (outcomes.verdict == Verdict.DEPENDENT) & (is_tied | (own.effect > 2 * own.error)[x, y])

@@ -1,0 +1,9 @@
+# True edges were graded `doubtful`
+
+Known (K17). On twelve registries at 0.4.0, 33 of the 37 `doubtful` pairs of a study were true edges.
+
+**Cause.** A replicate without a verdict counted against the edge.
+
+**Fix.** `doubtful` needs 80% of the replicates to separate the pair. `support` is unchanged, and is still no probability.
+
+**Test.** `test_true_edge_is_not_graded_doubtful`.
