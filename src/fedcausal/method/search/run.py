@@ -81,7 +81,7 @@ def replicate_draft(original: Draft, correlations: Correlations) -> Steps[Draft]
 
 def draft_rivals(original: Draft, proposals: Sequence[Proposal]) -> Steps[list[Draft]]:
     """Draft the graphs of the other local optima, one of which another draw of the noise might select."""
-    problem, rivals, seen = original.skeleton.problem, [], [original.skeleton.is_proposed]
+    problem, rivals, seen = original.skeleton.problem, list[Draft](), [original.skeleton.is_proposed]
     for proposal in proposals:
         if len(rivals) == _MAX_RIVAL_COUNT:
             break
