@@ -26,3 +26,7 @@ The first two were found by an independent test that checked clients' records, b
 | After a restore, a site that had no roster yet and never reconnected took its variables with it | Its unconfirmed offer was ignored | That offer stands in until the site sends one |
 
 **Cost.** If a variable is empty or constant at every available site, a search pauses while a site that offers it in an unanswered cohort is missing, even if it is empty there too.
+
+**A regression,** found by the fault checker. With a column that is unusable everywhere, a site that was over budget before its first answer paused every search for good.
+Such a site now counts with what its last roster measured. **Open:** a site that is down before its first answer still pauses the search until it returns. The coordinator has the same
+offers and answers whether that site measures the variable or not, and publishing can give a false edge. Test: `test_column_that_is_constant_everywhere_pauses_no_search`.

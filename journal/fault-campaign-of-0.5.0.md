@@ -15,7 +15,7 @@ A small campaign on one machine, with up to two runs at a time on 4 cores. `upgr
 
 | Finding | Outcome |
 |---|---|
-| 40014, 50001, 50016, 50018: searches paused with "no available site holds planted_sparse". Two runs had no graph | **Open.** Every site offers that variable with 9 values. Since 53c612a, a site that is absent before its first answer is taken to measure all that it offers, which prevents a false edge. So a column that is unusable everywhere pauses each search of that variable until the site answers. The rule is unchanged, and reports it |
+| 40014, 50001, 50016, 50018: searches paused with "no available site holds planted_sparse". Two runs had no graph | **Open,** except for a site that is over budget (`bug-quorum-undercounts-a-missing-site.md`). Every site offers that variable with 9 values. Since 53c612a, a site that is absent before its first answer is taken to measure all that it offers, which prevents a false edge. So a column that is unusable everywhere pauses each search of that variable until the site answers. The rule is unchanged, and reports it |
 | `upgrade` 50002: a refusal was "not exactly a message of the protocol" (P3) | The checker's error. It let an earlier release omit only top-level fields, and `Refusal` has a new one. An unknown field is still reported at any depth |
 | `mixed` 40012, [the late exit](fault-campaign-of-0.4.0.md) | Did not recur in one run. Still not traced. The recorded time is when the single-threaded supervisor noticed the exit, which can be later than the exit |
 | `slow_parts` 40014, the unnamed link | Still not traced: the pause above ended the run before any fault |

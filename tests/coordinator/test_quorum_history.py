@@ -122,3 +122,24 @@ def test_missing_site_counts_as_in_its_last_roster_after_that_search_is_archived
     replace_cohorts_and_fail(sites[1], create_table(0, 30_000))
     status = cluster.wait_for_state(cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.6)), "paused")
     assert re.match(r"the available sites hold (39|40)\.\d% of the records", status.pause_reason)
+
+
+@pytest.mark.parametrize(
+    "reason",
+    [
+        "over_budget",
+        pytest.param(
+            "site_error",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only its answer can show that a column is empty"
+            ),
+        ),
+    ],
+)
+def test_column_that_is_constant_everywhere_pauses_no_search(cluster, create_site, reason):
+    sites = [create_site(create_table_with_constant(seed)) for seed in range(2)]
+    sites[1].choose_action = lambda batch: reason
+    start_sites(sites)
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1))
+    wait_until(lambda: cluster.get_status(search_id).state in ("paused", "published"))
+    assert cluster.get_status(search_id).state == "published"

@@ -155,7 +155,9 @@ class Enrolment:
         )
         return site
 
-    async def find_quorum_failure(self, sites: Sequence[RosterSite], dictionary: Dictionary) -> str | None:
+    async def find_quorum_failure(
+        self, sites: Sequence[RosterSite], excluded: Sequence[ExcludedSite], dictionary: Dictionary
+    ) -> str | None:
         """An offer as submitted may hold variables that `dictionary` has dropped since. They are no loss."""
         search = self._store.state.get_search(self._search_id)
         remaining = {site.name: SiteShare(site.noisy_record_count, site.variable_names) for site in sites}
@@ -170,8 +172,11 @@ class Enrolment:
             return failure
         # Sites can have a column without usable values, so the offered names do not show every loss.
         lost_names: set[str] = set()
+        # No wait shows what a cohort measures whose budget cannot cover an answer.
+        unaffordable = {site.name for site in excluded if site.reason == "over_budget"}
         for name in submitted.keys() - remaining.keys():
-            measured_names = await self._find_measured_names(name, offers[name])
+            offer = None if name in unaffordable else offers[name]
+            measured_names = await self._find_measured_names(name, offer)
             lost_names |= measured_names & submitted[name].variable_names
         lost_names.intersection_update(settings.variables or dictionary.names)
         for site in sites:

@@ -123,7 +123,8 @@ class SearchRun:
             phase = "pause" if is_paused else "site_summaries"
             self._tracker.update_progress(phase=phase, depth=None, pending_sites=tuple(assessment.pending))
             if not assessment.pending:
-                if failure := await self._enrolment.find_quorum_failure(assessment.ready, dictionary):
+                ready, excluded = assessment.ready, assessment.excluded
+                if failure := await self._enrolment.find_quorum_failure(ready, excluded, dictionary):
                     resume_at = None
                     await self.pause_search(failure, self._enrolment.list_unavailable_sites(assessment))
                     await asyncio.sleep(_RETRY_INTERVAL)
@@ -143,18 +144,17 @@ class SearchRun:
         )
         sites = tuple(outcome for outcome in outcomes if isinstance(outcome, RosterSite))
         failures = [outcome for outcome in outcomes if isinstance(outcome, ExcludedSite)]
+        excluded = [*self._status.excluded_sites, *failures]
         is_stored_only = self._status.settings.kind == "stored_only"
         if (
             not sites
             if is_stored_only
-            else await self._enrolment.find_quorum_failure(sites, roster.dictionary)
+            else await self._enrolment.find_quorum_failure(sites, excluded, roster.dictionary)
         ):
             # Sites that were excluded earlier may have returned since.
             await self._enroll_sites()
         else:
-            await self._commit_roster(
-                Roster(roster.dictionary, sites), [*self._status.excluded_sites, *failures]
-            )
+            await self._commit_roster(Roster(roster.dictionary, sites), excluded)
 
     async def _resolve_failure(
         self, roster: Roster, site: RosterSite, failure: ExcludedSite | None
