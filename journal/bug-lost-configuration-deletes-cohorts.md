@@ -16,3 +16,7 @@ so does an outdated `site.json`. A failed command deletes no earlier cohort unle
 **Not covered.** If `cohorts/` is lost too, additions that were not yet released wait up to 14 nights again, and one that gains an approved column costs a refresh.
 
 **Test.** `tests/site/test_repeated_additions.py`.
+
+**Two gaps,** found by an independent test of this fix, by a model. Repeating the export in service after a loss of `site.json` deleted a waiting refresh, because only `site.json` named it as waiting.
+A newer copy is now kept as the waiting one (`test_recovery_of_the_configuration_keeps_the_waiting_refresh`). **Open, with no attempt:** the service does not read the copies, so a search after an old
+`site.json` is restored charges a smaller pool again.

@@ -17,7 +17,8 @@ Reserving it within the snapshot does not fit: one official search (0.125), the 
 
 **A regression.** Without baselines (`bug-history-changes-graph.md`), nightly searches use the whole official quota, and 9 of 10 doubling sites never merged. Now a site whose pools would
 reach a third within 98 nights at their present rate lowers its quotas by the merge's 0.070. That also covers exploratory searches from then on. Cost: until its merge, such a site has a
-quota for little more than one search's row-level queries, and a tenth of the exploratory one. Reserving at every site was rejected, since most never grow by a third.
+quota for little more than one search's row-level queries, and a tenth of the exploratory one. Reserving at every site was rejected, since most never grow by a third. With seed 6002 all 10 sites now merge. The first test is skipped on night 8 instead of 22, 6.1 instead of 1.4 of 310 pairs differ from a search without
+quotas, and the mean recall of `adjacent` edges over 120 nights is unchanged (0.38).
 
 **Open.** Searches can use the quota before the first pool is released, or before the growth begins.
 

@@ -49,3 +49,6 @@ A stricter site's tables are noisier at the same charge. After an upgrade, a coh
 - Knowledge of the other patients, or that two variables are copies, is not covered. Against all knowledge the deviation is 1 / sqrt(2 rho), and 10 would need a lifetime rho of 0.005.
 
 **Tests.** `tests/site/test_noise_floor.py`; `tests/privacy/test_count_precision.py` compares the formula with least squares; `test_equivalent_spellings_of_a_query_are_refused`.
+
+**Open, with no attempt.** An independent test of this fix, by a model, got a deviation of 4.75 from 121 tables alone. The floor takes the larger of two estimators' precisions, one from margins
+and one from omitted rare levels, and the two can be combined.

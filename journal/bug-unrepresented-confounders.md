@@ -29,3 +29,5 @@ Looking for the mask's shifts after the screen of polynomials left 110 false edg
 A mediator that no site can release (`missing_mediator_99` at small sites) is a hidden variable, and its neighbours stay `adjacent`.
 
 **Tests.** `tests/accuracy/test_clinical_shapes.py`.
+
+**Open, not traced.** On another seed, a confounder at its detection limit leaves 4 of 21 false edges, also in 0.4.0 (`test_confounder_at_a_detection_limit_gives_no_false_edge`).

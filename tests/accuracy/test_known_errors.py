@@ -64,6 +64,17 @@ def test_weak_season_at_small_sites_gives_no_false_claim():
     assert list_false_claims(case, search_case(case, (100_000,) * 3).graph) == {}
 
 
+@mark_open("a confounder at its detection limit leaves a dependence that no check withdraws")
+def test_confounder_at_a_detection_limit_gives_no_false_edge():
+    def generate_columns(rng, row_count, site_index):
+        z = np.maximum(np.exp(rng.normal(-5.5, 1, row_count) + 5 * (rng.random(row_count) < 0.03)), 0.01)
+        return {"z": z} | {f"y{index}": rng.normal(0.7 * np.log(z)) for index in range(7)}
+
+    case = Case(generate_columns, " ".join(f"z>y{index}" for index in range(7)))
+    for seed in range(1, 9):
+        assert "false" not in find_errors(case, search_case(case, (1_000_000,) * 3, seed=seed).graph)
+
+
 def test_cause_that_is_missing_by_its_own_value_gives_no_false_edge():
     def generate_columns(rng, row_count, site_index):
         z = rng.normal(size=row_count)

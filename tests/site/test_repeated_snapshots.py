@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from fedcausal.protocol.errors import InputError
+from fedcausal.site.enrolment import enrol_site
 from fedcausal.site.snapshots import take_snapshot
 from tests.site import test_steward_commands
 from tests.site.harness import DICTIONARY, SCREENING_QUERIES, generate_columns, generate_table
@@ -62,6 +63,20 @@ def test_repeated_export_in_service_keeps_the_waiting_refresh(network, coordinat
     assert [site.directory.open_cohort(entry).row_count for entry in expected.cohorts] == [20_000, 1000]
     take_snapshot(site.path, generate_table(), DICTIONARY, may_shrink=True, is_trial=False)
     assert site.directory.read_config().waiting_snapshot is None
+
+
+def test_recovery_of_the_configuration_keeps_the_waiting_refresh(network, coordinator):
+    site, options = network.create_site(lifetime_rho=0.13), {"may_shrink": False, "is_trial": False}
+    pay_for_offer(site, coordinator)
+    site.stop()
+    take_snapshot(site.path, generate_table(1), DICTIONARY, **options)
+    add_tables(site, generate_table(2, 1000))
+    expected = site.directory.read_config().waiting_snapshot
+    site.directory.config_path.unlink()
+    enrol_site(site.path, coordinator.invitation)
+    take_snapshot(site.path, generate_table(), DICTIONARY, **options)
+    assert site.directory.read_config().waiting_snapshot == expected
+    assert [site.directory.open_cohort(entry).row_count for entry in expected.cohorts] == [20_000, 1000]
 
 
 def test_default_approval_omits_a_column_that_only_an_addition_has(approved_site, tmp_path):

@@ -94,6 +94,10 @@ def take_snapshot(
                 snapshot = _keep_additions(directory, table, config, snapshot, repeated)
                 if config.snapshot in repeated and config.waiting_snapshot not in repeated:
                     kept_waiting = config.waiting_snapshot
+                elif repeated and not config.snapshot:
+                    # site.json was lost. A waiting refresh gets the additions, so its copy is the newest.
+                    newest = max(earlier, key=lambda item: (item.cohorts[-1].frozen_at, item not in repeated))
+                    kept_waiting = None if newest in repeated else newest
                 if len(snapshot.cohorts) == 1:
                     _check_record_count(directory.open_cohort(entry), replaced)
                     for item in repeated or earlier:
