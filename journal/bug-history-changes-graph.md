@@ -36,3 +36,5 @@ queries, a cohort stays in any number of rosters, and its budget is finite. So a
 
 **Tests.** `test_graph_after_an_addition_does_not_depend_on_earlier_searches`. Expected failures: `test_graph_does_not_depend_on_the_queries_of_earlier_searches`,
 `test_searches_together_ask_for_at_most_one_allowance` and `test_addition_from_the_same_model_changes_at_most_one_percent_of_marks`.
+
+**A regression,** found by `test_graph_states_the_records_that_count_and_those_that_wait`. A stored-only search called a pair `adjacent` whose test the official search had skipped. Both now withhold it.

@@ -42,3 +42,5 @@ Neither changed an unused full registry. On random linear networks of 10 variabl
 
 **Unused seeds.** The gain is smaller than in tuning: 120 random networks have 37 wrong marks of 2,531, against 47 of 2,717. Five registries have 1.2 wrong marks each and no reversal.
 `independent_accuracy` has 30 wrong marks, against 28 recorded earlier. Neither set of errors is traced.
+
+**A regression,** found by `test_null_and_constant_columns_add_no_edge`. Constant columns shifted the ranks that seed the perturbations, and so changed the graph. They now rank last.

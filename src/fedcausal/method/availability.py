@@ -77,8 +77,8 @@ class SkippingDecider:
 def withhold_edges(
     edges: Sequence[Edge], settings: SearchSettings, skipped_tests: Sequence[TestKey]
 ) -> tuple[Edge, ...]:
-    """An official graph calls no pair adjacent that a skipped test could have separated."""
-    pairs = {(key.x, key.y) for key in skipped_tests if settings.kind == "official"}
+    """An official or stored-only graph calls no pair adjacent that a skipped test could have separated."""
+    pairs = {(key.x, key.y) for key in skipped_tests if settings.kind != "exploratory"}
     reason = "a site's quota does not cover a row-level test of the pair"
     return tuple(
         replace(edge, status="unresolved", status_reason=reason, grade="probable")

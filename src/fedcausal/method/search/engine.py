@@ -71,7 +71,8 @@ def define_problem(tester: Tester, dictionary: Dictionary, settings: SearchSetti
     order = np.argsort(np.sort(marginals.effect).cumsum(axis=1, dtype=np.float64)[:, -1], kind="stable")
     return Problem(
         variables=variables,
-        ranks=np.argsort(order),
+        # Ranks seed the order search, so a variable without a test must not shift the others' ranks.
+        ranks=(np.argsort(order) - (marginals.verdict == Verdict.UNTESTABLE).all(axis=1).sum()) % size,
         coverage=SiteCoverage(tester.site_variables[np.lexsort(tester.site_variables.T[order])]),
         knowledge=IndexedKnowledge(settings.knowledge, dictionary),
         correlations=tester.pool_correlations(0),
