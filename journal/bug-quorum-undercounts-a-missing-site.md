@@ -30,3 +30,11 @@ The first two were found by an independent test that checked clients' records, b
 **A regression,** found by the fault checker. With a column that is unusable everywhere, a site that was over budget before its first answer paused every search for good.
 Such a site now counts with what its last roster measured. **Open:** a site that is down before its first answer still pauses the search until it returns. The coordinator has the same
 offers and answers whether that site measures the variable or not, and publishing can give a false edge. Test: `test_column_that_is_constant_everywhere_pauses_no_search`.
+
+The same pause followed every unanswered addition or merge, as an independent test of this fix, by a model, found. The snapshot's answered cohorts now decide.
+The cost: if a site begins to measure a variable in an addition and fails before it answers, the graph lacks that variable, as the previous one did.
+Test: `test_unanswered_addition_or_merge_does_not_make_a_constant_column_count_as_lost`.
+
+The checker's study has such a column, so its run in CI failed whenever a fault hit a site before its first moments. That pause is the documented quorum,
+and the alternative is the false edge above. The checker now accepts it only if no other site has enough values of the named variables, and no moments of the absent
+site's snapshot were stored before the submission. `pause_for_a_column_that_the_absent_site_has_shown_to_be_empty` plants the other case.

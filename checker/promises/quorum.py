@@ -1,11 +1,15 @@
 """P5 for rosters: a search pauses only below its quorum, and excludes a site only for a cause."""
 
+import re
 from collections.abc import Iterator
 from itertools import pairwise
+
+import numpy as np
 
 from checker.exports import Exports
 from checker.observations import Observations
 from checker.wire import Json
+from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.site_messages import Offer
 
 # An upgrade to another answer version changes the ids of a site's cohorts.
@@ -27,16 +31,52 @@ def check_quorums(observations: Observations, exports: Exports) -> Iterator[str]
 def _check_pauses(observations: Observations, exports: Exports) -> Iterator[str]:
     """The analysts cancel a search that is paused for lack of budget, so such a pause must be justified."""
     pauses = {
-        (search_id, _list_absent_sites(status)): status["settings"]
+        (search_id, _list_absent_sites(status), status["pause_reason"]): status["settings"]
         for search_id, reads in observations.statuses.items()
         for _, status in reads
         if status["state"] == "paused" and status["excluded_sites"]
     }
-    for (search_id, absent), settings in pauses.items():
+    for (search_id, absent, reason), settings in pauses.items():
+        if _may_have_lost_variables(observations, exports, search_id, absent, reason or ""):
+            continue
         sites = absent.union(observations.plan.eligible_sites)
         baselines = sites, sites - {observations.plan.withdrawing_site}
         if all(_is_certain_quorum(observations, exports, settings, item, absent) for item in baselines):
             yield f"search {search_id} paused, but the sites other than {sorted(absent)} are a quorum"
+
+
+def _may_have_lost_variables(
+    observations: Observations, exports: Exports, search_id: str, absent: frozenset[str], reason: str
+) -> bool:
+    """Whether `reason` names only columns that no other site measures, and that an absent site may measure.
+
+    The coordinator learns what a snapshot measures from its moments, and from nothing else.
+    """
+    if not (match := re.match(r"no available site holds (\w+(, \w+)*)\.", reason)):
+        return False
+    names = set(match[1].split(", "))
+    for site in set(observations.plan.eligible_sites) - absent:
+        columns = exports.read_columns(observations.directory.get_export_path(site))
+        value_counts = [np.count_nonzero(~np.isnan(columns[name])) for name in names & columns.keys()]
+        if max(value_counts, default=0) >= NoisePlan().min_record_count:
+            return False
+    submitted_at, rollback = observations.get_submission_interval(search_id)[0], observations.rollback
+    answered_ids = {
+        release.cohort_id
+        for release in observations.releases
+        if release.query["type"] == "moment"
+        and release.exchange.is_success
+        and release.exchange.end < submitted_at
+        and not (rollback and rollback.start < release.exchange.end and release.exchange.start < rollback.end)
+    }
+    return names <= {
+        name
+        for site in absent
+        for offer in observations.list_valid_offers(search_id, site)
+        if answered_ids.isdisjoint(cohort.cohort_id for cohort in offer.cohorts + offer.frozen_cohorts)
+        for cohort in offer.cohorts
+        for name in cohort.variable_names
+    }
 
 
 def _list_absent_sites(status: Json) -> frozenset[str]:

@@ -758,6 +758,14 @@ def pause_for_one_site(editor):
     editor.append_search(state="paused", settings=settings, excluded_sites=excluded)
 
 
+@register_violation("P5", "search planted paused")
+def pause_for_a_column_that_the_absent_site_has_shown_to_be_empty(editor):
+    settings = editor.status["settings"] | {"quorum": {"site_fraction": 0.5, "record_fraction": 0.3}}
+    excluded = [{"name": editor.graph["sites"][-1], "reason": "timeout", "detail": ""}]
+    reason = "no available site holds planted_sparse. Unavailable"
+    editor.append_search(state="paused", settings=settings, excluded_sites=excluded, pause_reason=reason)
+
+
 @register_violation("P5", "stored-only search planted waits for a site")
 def ask_site_in_stored_only_search(editor):
     settings = editor.status["settings"] | {"kind": "stored_only"}

@@ -4,9 +4,11 @@ import re
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedcausal.coordinator.state.commands.searches import DeleteSearch
 from fedcausal.protocol.settings import Quorum
+from fedcausal.protocol.site_messages import OFFER_PATH
 from fedcausal.site.table import MemoryTable
 from tests.coordinator.harness import wait_until
 from tests.coordinator.scripted_site import DICTIONARY, create_table
@@ -143,3 +145,36 @@ def test_column_that_is_constant_everywhere_pauses_no_search(cluster, create_sit
     search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1))
     wait_until(lambda: cluster.get_status(search_id).state in ("paused", "published"))
     assert cluster.get_status(search_id).state == "published"
+
+
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_unanswered_addition_or_merge_does_not_make_a_constant_column_count_as_lost(
+    cluster, create_site, is_merged
+):
+    sites = [create_site(create_table_with_constant(seed)) for seed in range(2)]
+    start_sites(sites)
+    cluster.wait_for_graph(cluster.submit_search(max_depth=0))
+    site = sites[1]
+    site.choose_action = lambda batch: "site_error"
+    site.set_tables(*site.tables, create_table_with_constant(2))
+    offer = site.build_offer()
+    if is_merged:
+        site.set_tables(create_table_with_constant(3))
+        offer = replace(site.build_offer(), frozen_cohorts=offer.cohorts)
+    site.send_message("PUT", OFFER_PATH, offer)
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1))
+    wait_until(lambda: cluster.get_status(search_id).state in ("paused", "published"))
+    assert cluster.get_status(search_id).state == "published"
+
+
+def test_unanswered_merge_of_cohorts_that_were_never_offered_may_measure_a_constant_column(
+    cluster, create_site
+):
+    sites = [create_site(create_table_with_constant(seed)) for seed in range(2)]
+    site = sites[1]
+    site.choose_action = lambda batch: "site_error"
+    start_sites(sites)
+    frozen_cohort = replace(site.build_offer().cohorts[0], cohort_id="never-offered")
+    site.send_message("PUT", OFFER_PATH, replace(site.build_offer(), frozen_cohorts=(frozen_cohort,)))
+    status = cluster.wait_for_state(cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1)), "paused")
+    assert status.pause_reason.startswith(f"no available site holds {DICTIONARY.names[0]}.")

@@ -12,7 +12,12 @@ from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.replication import segments
 from fedcausal.replication.database import DATABASE_NAME, LogDatabase
-from fedcausal.replication.interface import SegmentUnavailableError, StorageError, UnknownOutcomeError
+from fedcausal.replication.interface import (
+    NotLeaderError,
+    SegmentUnavailableError,
+    StorageError,
+    UnknownOutcomeError,
+)
 from tests.replication.cluster import Cluster, run_async, run_cluster, wait_until
 
 
@@ -129,7 +134,9 @@ async def test_leader_with_a_full_disk_hands_over_serves_reads_and_recovers(tmp_
         digest = await cluster.append_segment(b"published graph")
         leader_id, *_ = await cluster.wait_until_healthy()
         full = cluster.replicas[leader_id]
-        term = full.get_leadership().term
+        term, log = full.get_leadership().term, full._driver.core.log
+        # A pending write of the log could fail before the entries are proposed, as in the next test.
+        await wait_until(lambda: log.durable_chosen_slot == log.last_slot)
         with fill_disk(tmp_path / leader_id):
             results = [full.append(b"first", [b"segment"], term=term), full.append(b"after", term=term)]
             outcomes = await asyncio.gather(*results, return_exceptions=True)
@@ -144,6 +151,31 @@ async def test_leader_with_a_full_disk_hands_over_serves_reads_and_recovers(tmp_
         assert last == b"next" and unconfirmed == [b"first", b"after"][: len(unconfirmed)]
         if unconfirmed:
             assert await full.read_segment(compute_digest(b"segment"), local_only=True) == b"segment"
+
+
+@run_async
+async def test_append_that_waits_for_its_segment_when_the_disk_fills_is_refused_and_never_applied(
+    tmp_path, monkeypatch
+):
+    async with run_cluster(tmp_path) as cluster:
+        leader_id, *_ = await cluster.wait_until_healthy()
+        full = cluster.replicas[leader_id]
+        driver, term = full._driver, full.get_leadership().term
+        compute_store_digest = driver.store.compute_digest
+
+        async def compute_digest_after_failure(content):
+            await wait_until(lambda: driver.storage_error is not None)
+            return await compute_store_digest(content)
+
+        with fill_disk(tmp_path / leader_id), monkeypatch.context() as patch:
+            patch.setattr(driver.store, "compute_digest", compute_digest_after_failure)
+            appends = [(b"pending", []), (b"first", [b"segment"]), (b"after", [])]
+            results = [full.append(*append, term=term) for append in appends]
+            _, *outcomes = await asyncio.gather(*results, return_exceptions=True)
+            assert [type(outcome) for outcome in outcomes] == [NotLeaderError, NotLeaderError]
+            await cluster.append(b"next")
+        await cluster.wait_until_healthy()
+        assert await cluster.read_payloads(leader_id) in ([b"next"], [b"pending", b"next"])
 
 
 @run_async

@@ -193,9 +193,12 @@ class Enrolment:
 
     async def _find_measured_names(self, name: str, offer_state: OfferState | None) -> set[str]:
         """If the site offers no usable cohort, its last roster stands in."""
-        cohorts = (await self._store.read_offer(offer_state.digest)).cohorts if offer_state else ()
-        if names := await self._history.find_measured_names(name, self._list_usable_cohorts(name, cohorts)):
-            return names
+        if offer_state:
+            offer = await self._store.read_offer(offer_state.digest)
+            cohorts = self._list_usable_cohorts(name, offer.cohorts)
+            # The other frozen cohorts can be listed without their variables.
+            if names := await self._history.find_measured_names(name, cohorts, offer.frozen_cohorts[:1]):
+                return names
         last = await self._history.find_last_roster_site(name)
         return await self._history.find_measured_names(name, last.cohorts if last else ())
 

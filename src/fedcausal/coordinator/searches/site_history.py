@@ -45,19 +45,33 @@ class SiteHistory:
             self._roster_sites[version, name] = next(site for site in sites if site.name == name)
         return self._roster_sites[version, name]
 
-    async def find_measured_names(self, name: str, cohorts: Iterable[Cohort]) -> set[str]:
+    async def find_measured_names(
+        self, name: str, cohorts: Iterable[Cohort], frozen_cohorts: Iterable[Cohort] = ()
+    ) -> set[str]:
         """Return the variables that have features in a stored answer. An empty or constant one has none.
 
-        A cohort without a stored answer may measure every variable that it offers.
+        A cohort without a stored answer may measure each of its variables, except those that an answered
+        cohort of the same snapshot offers. After a merge, that one is among `frozen_cohorts`.
         """
-        return {item for cohort in cohorts for item in await self._read_measured_names(name, cohort)}
+        cohorts = list(cohorts)
+        offered_names = {item for cohort in cohorts for item in cohort.variable_names}
+        measured_names: set[str] = set()
+        answered_names: set[str] = set()
+        for cohort in dict.fromkeys([*cohorts, *frozen_cohorts]):
+            if (names := await self._read_measured_names(name, cohort)) is not None:
+                measured_names |= names
+                answered_names.update(cohort.variable_names)
+        return offered_names - (answered_names - measured_names)
 
-    async def _read_measured_names(self, name: str, cohort: Cohort) -> frozenset[str]:
+    async def _read_measured_names(self, name: str, cohort: Cohort) -> frozenset[str] | None:
+        """Return None if the cohort has no stored answer."""
         key = name, cohort.cohort_id
         if key not in self._measured_names:
+            if cohort.cohort_id not in self._store.state.sites[name].cohorts:
+                return None
             digests, _ = await self._answer_index.find_answers(name, cohort.cohort_id, [_MOMENT_QUERY_ID])
             if not digests:
-                return frozenset(cohort.variable_names)
+                return None
             segment = await self._store.log.read_segment(digests[0])
             self._measured_names[key] = await asyncio.to_thread(_decode_measured_names, segment, cohort)
         return self._measured_names[key]
