@@ -2,8 +2,7 @@
 
 import pytest
 
-from fedcausal.coordinator.state.commands import administration, searches
-from fedcausal.coordinator.storage.backup import mark_restored
+from fedcausal.coordinator.state.commands import searches
 from fedcausal.protocol.settings import SearchSettings
 from tests.coordinator.test_state_machine import Replica
 
@@ -18,14 +17,3 @@ def test_first_confirmed_offer_counts_as_submitted(format_version, expected_dige
     replica.offer_cohort("new")
     replica.offer_cohort("later")
     assert replica.state.searches["search"].baseline["site"].digest == expected_digest
-
-
-def test_offer_of_a_site_that_was_revoked_in_the_backup_stays_confirmed_until_its_readmission():
-    replica = Replica()
-    replica.offer_cohort("old")
-    replica.commit(administration.SetToken("site", None))
-    mark_restored(replica.state, replica.time)
-    assert not replica.state.sites["site"].is_offer_unconfirmed
-    for token_hash in ("new hash", None):
-        replica.commit(administration.SetToken("site", token_hash))
-        assert replica.state.sites["site"].is_offer_unconfirmed

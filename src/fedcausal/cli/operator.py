@@ -205,6 +205,25 @@ def reinstate_command(
         print_line(f"Reinstated {name}.")
 
 
+@cluster_app.command("confirm-consent")
+def confirm_consent_command(
+    names: Annotated[
+        list[str],
+        typer.Argument(
+            help="Withdrawn or revoked sites that have not withheld their evidence since the backup."
+        ),
+    ],
+    credential: AdminCredential,
+) -> None:
+    """After a restore, serve the evidence of a site that has left, if its consent in the backup allows it."""
+    from fedcausal.protocol import api
+
+    connection = _connect(credential)
+    for name in names:
+        api.CONFIRM_CONSENT.call(connection, name=name)
+        print_line(f"The evidence of {name} follows its last recorded consent.")
+
+
 @cluster_app.command("set-dictionary")
 def set_dictionary_command(
     dictionary_path: Annotated[Path, typer.Argument(help="The new variables.csv.")],
@@ -351,6 +370,7 @@ def restore_command(
         "With it, `cluster reinstate` each identity whose token was not revoked or rotated after the backup."
     )
     print_line("A site takes part again once it has connected. Searches that were unfinished have failed.")
+    print_line("The evidence of a site that has left is concealed until `cluster confirm-consent`.")
 
 
 @cluster_app.command("archive")

@@ -151,7 +151,8 @@ def _check_bundle(path: Path) -> None:
         if sites := bundle.manifest.withheld_sites:
             raise InputError(
                 f"its bundle lacks the answers of {join_names(sites)}, whose consent to evidence bundles is "
-                "withdrawn, or not confirmed since a restore or a recovery of the site"
+                "withdrawn, or not confirmed since a restore or a recovery of the site. For a site that has "
+                "left, see `fedcausal cluster confirm-consent`"
             )
         # A site adds these signatures when it is upgraded. An unsigned bundle never gets them.
         keys = bundle.read_json(KEYS_NAME, list[CohortKey]) if bundle.manifest.origin else []

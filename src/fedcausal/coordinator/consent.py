@@ -18,7 +18,7 @@ async def allows_evidence(store: Store, site_name: str) -> bool:
     After a restore, the steward may have withheld the evidence since the backup.
     """
     site = store.state.sites[site_name]
-    if site.offer is None or site.is_offer_unconfirmed:
+    if site.offer is None or (site.is_offer_unconfirmed and not site.is_consent_confirmed_by_admin):
         return False
     return (await store.read_offer(site.offer.digest)).allows_evidence_bundles
 

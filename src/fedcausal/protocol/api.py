@@ -466,6 +466,14 @@ REVOKE_IDENTITY: Endpoint[None, None] = Endpoint(
 REINSTATE_IDENTITY: Endpoint[None, None] = Endpoint(
     "POST", "/v1/identities/{name}/reinstate", "Accept a token that a restore suspended", None, None, "admin"
 )
+CONFIRM_CONSENT: Endpoint[None, None] = Endpoint(
+    "POST",
+    "/v1/sites/{name}/confirm-consent",
+    "After a restore, confirm the backup's consent of a site that has left",
+    None,
+    None,
+    "admin",
+)
 GET_HEALTH: Endpoint[None, Health] = Endpoint(
     "GET", "/health", "Check that the replica is running", None, Health, None
 )

@@ -149,6 +149,12 @@ async def reinstate_identity(context: Context) -> None:
     _log_action(context, "identity reinstated")
 
 
+@router.serve(api.CONFIRM_CONSENT, Consistency.LEADER)
+async def confirm_consent(context: Context) -> None:
+    await context.commit(commands.ConfirmConsent(context.path["name"]))
+    _log_action(context, "consent confirmed")
+
+
 @router.serve(api.SET_DICTIONARY, Consistency.LEADER, _MAX_DICTIONARY_BYTES)
 async def set_dictionary(context: Context, dictionary: Dictionary) -> None:
     _check_dictionary(dictionary)

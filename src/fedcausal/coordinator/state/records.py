@@ -89,6 +89,8 @@ class SiteState(msgspec.Struct):
     unoffered_spending: dict[str, CohortSpending] = {}
     # Changes with each offer. Empty until the site has sent one with `expected_tag`.
     offer_tag: str = ""
+    # The evidence of a site that has left follows its unconfirmed offer. A restore clears it.
+    is_consent_confirmed_by_admin: bool = False
 
     @property
     def ledger_entry_count(self) -> int:

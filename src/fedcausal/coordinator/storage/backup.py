@@ -132,11 +132,10 @@ def mark_restored(state: State, now: float) -> None:
     """Distrust whatever the lost cluster may have changed after the backup."""
     state.clock = now
     UpgradeFormat(STATE_FORMAT_VERSION).apply(state)
-    for name, site in state.sites.items():
-        # A revoked site can send no offer. Its readmission, which the operator repeats, sets the flag.
-        site.is_offer_unconfirmed |= not state.is_revoked(name)
-        site.is_ledger_unconfirmed = True
-        site.is_online = False
+    for site in state.sites.values():
+        # This includes a revoked site, which the lost cluster may have readmitted.
+        site.is_offer_unconfirmed = site.is_ledger_unconfirmed = True
+        site.is_consent_confirmed_by_admin = site.is_online = False
     for search in state.iterate_active_searches():
         search_id = search.status.search_id
         FailSearch(search_id, _UNFINISHED_ERROR).apply(state)

@@ -47,14 +47,9 @@ class SetToken(Command, frozen=True):
             _check_token_is_unused(state, self.token_hash)
         elif admins == [self.name]:
             raise InputError(f"identity {self.name!r} is the last admin; invite another before revoking it")
-        was_revoked = identity.token_hash is None
         identity.token_hash, identity.is_suspended = self.token_hash, False
         if identity.role == "site":
-            site = state.sites[self.name]
-            site.public_key = None
-            if state.format_version >= 5 and was_revoked and site.offer:
-                # The lost cluster may have readmitted the site too, and received a later offer.
-                site.is_offer_unconfirmed |= site.is_ledger_unconfirmed
+            state.sites[self.name].public_key = None
 
 
 class ReinstateIdentity(Command, frozen=True):
@@ -70,6 +65,23 @@ class ReinstateIdentity(Command, frozen=True):
         if state.is_revoked(self.name):
             raise InputError(f"identity {self.name!r} is revoked; rotate its token to readmit it")
         state.identities[self.name].is_suspended = False
+
+
+class ConfirmConsent(Command, frozen=True):
+    """After a restore, an admin states that the steward has not withheld the evidence since the backup."""
+
+    site: str
+
+    needs_upgrade: ClassVar[bool] = True
+
+    def apply(self, state: State) -> None:
+        site = state.get_site(self.site)
+        if not state.has_left(self.site):
+            raise InputError(
+                f"site {self.site!r} has neither withdrawn nor been revoked, so it confirms its own consent "
+                "when it connects; revoke it first if it has left"
+            )
+        site.is_consent_confirmed_by_admin = True
 
 
 def _check_token_is_unused(state: State, token_hash: str) -> None:

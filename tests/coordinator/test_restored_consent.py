@@ -1,0 +1,78 @@
+"""After a restore, a site's evidence is concealed until the site or an admin confirms its consent."""
+
+import io
+import zipfile
+
+import msgspec
+import pytest
+
+from fedcausal.protocol import api
+from fedcausal.protocol.connection import read_credential
+from fedcausal.protocol.errors import InputError
+from tests.coordinator.harness import Cluster
+from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+from tests.coordinator.test_replicas import run_command
+from tests.coordinator.test_revoked_access import restore_cluster
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path / "cluster", DICTIONARY) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture
+def site(cluster):
+    """A stopped site whose answers are in the official graph."""
+    site = ScriptedSite(cluster.invite("north"), create_table(0)).start()
+    try:
+        cluster.wait_for_graph(cluster.submit_search(max_depth=0))
+    finally:
+        site.stop()
+    yield site
+    site.connection.close()
+
+
+def download_bundle(cluster):
+    return api.GET_EVIDENCE_BUNDLE.call(cluster.analyst, None, 300, search_id=api.LATEST)
+
+
+def list_withheld_sites(cluster):
+    with zipfile.ZipFile(io.BytesIO(download_bundle(cluster))) as bundle:
+        return msgspec.json.decode(bundle.read("manifest.json")).get("withheld_sites", [])
+
+
+def back_up_and_restore(cluster, backup_directory):
+    run_command(cluster, "backup", backup_directory)
+    _, credential_path = restore_cluster(cluster, backup_directory)
+    connection = cluster.connect(read_credential(credential_path))
+    for identity in api.LIST_IDENTITIES.call(connection):
+        if identity.is_suspended:
+            api.REINSTATE_IDENTITY.call(connection, name=identity.name)
+
+
+@pytest.mark.parametrize("departure", ["revoked", "withdrawn"])
+def test_departed_site_is_concealed_after_each_restore_until_an_admin_confirms(
+    cluster, site, tmp_path, departure
+):
+    if departure == "revoked":
+        run_command(cluster, "revoke", site.name)
+    else:
+        site.send_offer(status="withdrawn")
+    expected_bundle = download_bundle(cluster)
+    assert not list_withheld_sites(cluster)
+    for backup_name in ("first", "second"):
+        back_up_and_restore(cluster, tmp_path / backup_name)
+        assert list_withheld_sites(cluster) == [site.name]
+        run_command(cluster, "confirm-consent", site.name)
+        assert download_bundle(cluster) == expected_bundle
+
+
+def test_admin_overrides_neither_a_member_nor_withheld_evidence(cluster, site, tmp_path):
+    site.send_offer(allows_evidence_bundles=False)
+    back_up_and_restore(cluster, tmp_path / "backup")
+    with pytest.raises(InputError, match="neither withdrawn nor been revoked"):
+        run_command(cluster, "confirm-consent", site.name)
+    run_command(cluster, "revoke", site.name)
+    run_command(cluster, "confirm-consent", site.name)
+    assert list_withheld_sites(cluster) == [site.name]
