@@ -14,6 +14,7 @@ from fedcausal.protocol.encoding import encode_arrays
 from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.queries import CountQuery, MomentQuery
 from fedcausal.protocol.settings import Quorum, Thresholds
+from fedcausal.protocol.site_messages import CohortQuota
 from tests.coordinator.harness import wait_until
 from tests.coordinator.scripted_site import DICTIONARY, compute_reference, create_table, is_row_level
 
@@ -187,6 +188,25 @@ def test_site_whose_schedule_replaced_a_release_stays_in_the_search(cluster, sit
     site.send_message("PUT", "/v1/site/offer", replace(site.build_offer(), frozen_cohorts=(first,)))
     check_graph(cluster, search_id, sites, {})
     assert len(cluster.get_status(search_id).roster_versions) == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the merge has taken the replaced cohort's quota"
+)
+def test_search_that_outlives_a_merge_skips_no_test(cluster, sites):
+    site = sites[0]
+    script_row_level_work(site, "hold")
+    start_sites(sites)
+    search_id = cluster.submit_search()
+    wait_for_row_level_work(site)
+    (first,) = site.build_offer().cohorts
+    site.set_tables(create_table(0, 14_000))
+    quotas = (CohortQuota(first.cohort_id, 1.0, 0.0),)
+    site.send_message(
+        "PUT", "/v1/site/offer", replace(site.build_offer(), frozen_cohorts=(first,), quotas=quotas)
+    )
+    site.choose_action = lambda batch: "quota_exhausted" if batch.cohort_id == first.cohort_id else "answer"
+    assert not cluster.wait_for_graph(search_id).skipped_tests
 
 
 def test_site_that_joins_is_part_of_the_next_search(cluster, create_site):

@@ -1,0 +1,38 @@
+"""The Changes page calls two graphs' inputs the same only if they are."""
+
+from playwright.sync_api import expect
+
+from tests.client.commands import run_command
+from tests.web.app_session import start_app
+
+
+def compare_graphs(app, old_id, new_id):
+    app.page.get_by_label("Published graph").select_option(new_id)
+    app.open_tab("changes")
+    app.page.get_by_label("Compare this graph with").select_option(old_id)
+    expect(app.page.locator("main")).to_contain_text(f"From {old_id} to {new_id}")
+    expect(app.page.locator("main")).to_contain_text("What differs in the inputs")
+
+
+def test_skipped_tests_are_a_difference_and_the_order_of_variables_is_none(tmp_path):
+    with start_app(tmp_path, replica_count=1) as app:
+        client, main = app.client, app.page.locator("main")
+        site_directory = app.cluster.directory / "sites" / "site_01"
+        assert (
+            run_command("site", "approve", site_directory, "--exploratory-fraction", 0, "-y").exit_code == 0
+        )
+        skipping = client.run_search(search_id="skipping", kind="exploratory").document
+        complete = client.run_search(search_id="complete").document
+        assert skipping.skipped_tests and not complete.skipped_tests
+        assert skipping.roster_version == complete.roster_version
+        names = list(complete.variables[:3])
+        client.run_search(search_id="ascending", kind="stored_only", variables=names)
+        client.run_search(search_id="descending", kind="stored_only", variables=names[::-1])
+        app.sign_in()
+
+        compare_graphs(app, "skipping", "complete")
+        expect(main).to_contain_text(f"{len(skipping.skipped_tests)} before, 0 now")
+        expect(main).not_to_contain_text("are the same")
+
+        compare_graphs(app, "ascending", "descending")
+        expect(main).to_contain_text("The data, the roster and the settings are the same.")
