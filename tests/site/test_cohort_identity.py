@@ -166,7 +166,10 @@ def test_recovery_in_any_order_and_between_searches_restores_the_offer(network, 
         shutil.rmtree(site.directory.cohorts_directory)
     else:
         # Without their copies, which release 0.4.0 did not write, the additions return one at a time.
-        for path in (site.directory.config_path, *site.directory.cohorts_directory.glob("*/snapshot.json")):
+        for path in (
+            site.directory.config_path,
+            *site.directory.cohorts_directory.glob("*/configuration.json"),
+        ):
             path.unlink()
         enrol_site(site.path, coordinator.invitation)
     take_snapshot(site.path, generate_table(), DICTIONARY, may_shrink=False)

@@ -73,8 +73,10 @@ def enrol_site(
         )
     if is_new and not checkpoint:
         print_line("To detect a shortened ledger after a disk loss, enrol with --checkpoint on another disk.")
-    if directory.read_config().snapshot is None:
+    if (config := directory.read_config()).snapshot is None:
         print_line(f"Next: fedcausal site snapshot {site_directory} DATA")
+    elif config.approval is None:
+        print_line(f"Next: fedcausal site approve {site_directory}")
 
 
 @site_app.command("check")
@@ -214,7 +216,8 @@ def approve_study(
 
     directory = SiteDirectory(site_directory)
     config = directory.read_config()
-    is_spending_known = config.approval is None or _fetch_ledger(directory, _LEDGER_TIMEOUT)
+    needs_ledger = config.approval or config.waiting_snapshot
+    is_spending_known = not needs_ledger or _fetch_ledger(directory, _LEDGER_TIMEOUT)
     while True:
         current = config.approval or enrolment.get_default_approval(site_directory)
         approval = _override_fields(
@@ -345,6 +348,8 @@ def _print_snapshot(directory: "SiteDirectory") -> None:
     if config.waiting_snapshot and approval:
         print_line(f"Frozen, but NOT IN SERVICE: {table.row_count:,} records.")
         return site_output.warn_about_waiting_refresh(build_outlook(directory.path, approval, snapshot))
+    if config.waiting_snapshot:
+        print_line("A refresh is waiting. It goes into service at an approval whose budget covers it.")
     print_line(
         f"Cohorts in the snapshot: {len(snapshot.cohorts)}. "
         f"The newest has {table.row_count:,} records of {len(table.variable_names)} variables."

@@ -3,7 +3,7 @@
 import fcntl
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated
@@ -24,6 +24,8 @@ from fedcausal.protocol.roster import NoisePlan
 from fedcausal.site.data.cohort import FrozenTable, open_cohort
 
 SITE_FORMAT_VERSION = 2
+# A copy of site.json, in the directory of each snapshot's first cohort.
+_CONFIG_COPY_NAME = "configuration.json"
 
 # A steward can raise a plan's `min_record_count`, but never lower it below this value.
 MIN_RECORD_COUNT = 10
@@ -95,6 +97,8 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     waiting_snapshot: Snapshot | None = None
     # The approved variables as they were defined at the approval.
     approved_variables: tuple[Variable, ...] = ()
+    # Orders site.json and its copies. Each write increments it, and `read_config` returns 0.
+    revision: int = 0
 
     def apply_approval(self, approval: Approval) -> "SiteConfig":
         """Approve the variables as `snapshot` defines them, and end a withdrawal."""
@@ -181,6 +185,22 @@ class SiteDirectory:
             raise InputError(f"cannot read {self.config_path}: {error.strerror}") from error
 
     def read_config(self) -> SiteConfig:
+        """A copy with a higher revision takes precedence, so a restored site.json undoes no command."""
+        return replace(self._read_newest_config(), revision=0)
+
+    def read_config_copy(self) -> SiteConfig | None:
+        """Return the newest copy of site.json. A damaged copy counts as a lost one."""
+        copies = []
+        for path in self.cohorts_directory.glob(f"*/{_CONFIG_COPY_NAME}"):
+            with suppress(OSError, InputError, msgspec.DecodeError, UnicodeDecodeError):
+                copies.append(msgspec.json.decode(path.read_bytes(), type=SiteConfig))
+        return max(copies, key=lambda copy: copy.revision, default=None)
+
+    def _read_newest_config(self) -> SiteConfig:
+        config, copy = self._read_config_file(), self.read_config_copy()
+        return copy if copy and copy.revision > config.revision else config
+
+    def _read_config_file(self) -> SiteConfig:
         content = self.read_config_content()
         try:
             version = msgspec.json.decode(content, type=_VersionedFile).format_version
@@ -203,7 +223,19 @@ class SiteDirectory:
         return self.read_config().waiting_snapshot or self.read_snapshot()
 
     def write_config(self, config: SiteConfig) -> None:
-        write_atomically(self.config_path, msgspec.json.format(msgspec.json.encode(config)), mode=0o600)
+        """The caller holds the lock "config"."""
+        try:
+            previous: SiteConfig | None = self._read_newest_config()
+        except InputError:
+            previous = self.read_config_copy()
+        config = replace(config, revision=(previous.revision if previous else 0) + 1)
+        content = msgspec.json.format(msgspec.json.encode(config))
+        write_atomically(self.config_path, content, mode=0o600)
+        for snapshot in filter(None, (config.snapshot, config.waiting_snapshot)):
+            # The command has taken effect, so no error fails it.
+            with suppress(OSError):
+                path = self.get_cohort_path(snapshot.cohorts[0]) / _CONFIG_COPY_NAME
+                write_atomically(path, content, mode=0o400)
 
     def swap_config(self, expected: SiteConfig, config: SiteConfig) -> bool:
         """Write `config` only if site.json still holds `expected`. Return whether it did."""

@@ -66,6 +66,7 @@ def enrol_site(
             _check_checkpoint_path(checkpoint_path)
         if is_enrolled and config is None:
             write_atomically(site_directory / "site.json.damaged", directory.read_config_content(), 0o600)
+        config = config or _recover_snapshots(directory, invitation.name)
         if new_secret:
             if config:
                 directory.write_config(config := _record_earlier_key(directory, config))
@@ -137,6 +138,14 @@ def withdraw_site(site_directory: Path, retry_timeout: float = 30.0) -> None:
             "new graphs may still use the answers that it holds. Repeat this command, or ask the operator "
             f"to run `fedcausal cluster revoke` for {config.site_name!r}. Cause: {error}"
         ) from error
+
+
+def _recover_snapshots(directory: SiteDirectory, site_name: str) -> SiteConfig | None:
+    """Omit the approval: cohorts/ may be from a backup, and its copy of site.json then outdated."""
+    copy = directory.read_config_copy()
+    if copy is None or copy.site_name != site_name:
+        return None
+    return SiteConfig(site_name=site_name, snapshot=copy.snapshot, waiting_snapshot=copy.waiting_snapshot)
 
 
 def _read_generation(directory: SiteDirectory) -> int:

@@ -109,13 +109,14 @@ class _Planner:
     def find_recovery_deadline(self, now: float) -> float:
         """Until then, a new pool would charge patients whose paid pool may be about to return.
 
-        Charged additions that site.json does not list are awaited for one interval after the last --add.
+        Charged additions that site.json does not list are awaited for one interval after the last freeze.
         """
         if self._lost_count:
             return math.inf
         if self._positions.keys() >= set(self._accountant.list_frozen_ids(self._index)):
             return -math.inf
-        times = (entry.frozen_at for entry in self._snapshot.cohorts[1:] if entry.frozen_at <= now + DAY)
+        entries = self._snapshot.cohorts[1:] or self._snapshot.cohorts
+        times = (entry.frozen_at for entry in entries if entry.frozen_at <= now + DAY)
         return max(times, default=-math.inf) + self._policy.interval * DAY
 
     def limit_overlapping_quotas(self, plan: ReleasePlan) -> ReleasePlan:
@@ -174,11 +175,11 @@ class _Planner:
         waiting = WaitingRecords(reason, waiting_count, None) if waiting_count else WaitingRecords()
         plan = ReleasePlan(self._budget, self._frozen, offered, (), quotas, waiting)
         if (
-            self._lost_count
+            reason == "next_release"
             and any(0 in item for item in self._history.pools)
             and not self._was_searched(offered[0])
         ):
-            # Only a merge was paid for, and it returns with the lost additions.
+            # Only a merge was paid for, and it returns with the absent additions.
             quota = self._create_paid_quota(offered[0])
             return replace(plan, quotas=(quota, *quotas[1:]), replaced_ids=frozenset([quota.cohort_id]))
         return plan

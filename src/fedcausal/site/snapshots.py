@@ -41,7 +41,6 @@ from fedcausal.site.equal_cohorts import (
 )
 from fedcausal.site.replicated_ledger import fetch_lost_ledger
 from fedcausal.site.reports import build_outlook
-from fedcausal.site.snapshot_copies import read_snapshot_copies, restore_additions, write_snapshot_copy
 from fedcausal.site.table import CohortTable, ProjectedTable
 
 _STUDY_TIMEOUT = 30.0
@@ -83,9 +82,9 @@ def take_snapshot(
             check_one_row_per_patient(table, directory.open_cohort(entry))
         while True:
             config, snapshot = directory.read_config(), Snapshot(dictionary, (entry,))
-            kept_waiting = None
+            kept_waiting, should_wait = None, False
             if not may_shrink:
-                earlier = _list_earlier_snapshots(directory, config)
+                earlier = list(filter(None, (config.snapshot, config.waiting_snapshot)))
                 repeated = [
                     item
                     for item in earlier
@@ -94,15 +93,13 @@ def take_snapshot(
                 snapshot = _keep_additions(directory, table, config, snapshot, repeated)
                 if config.snapshot in repeated and config.waiting_snapshot not in repeated:
                     kept_waiting = config.waiting_snapshot
-                elif repeated and not config.snapshot:
-                    # site.json was lost. A waiting refresh gets the additions, so its copy is the newest.
-                    newest = max(earlier, key=lambda item: (item.cohorts[-1].frozen_at, item not in repeated))
-                    kept_waiting = None if newest in repeated else newest
+                # After a loss of site.json, the next approval decides whether the budget covers the refresh.
+                should_wait = not config.approval and repeated == [config.waiting_snapshot]
                 if len(snapshot.cohorts) == 1:
                     _check_record_count(directory.open_cohort(entry), replaced)
                     for item in repeated or earlier:
                         _check_added_patients(directory, entry, item, bool(repeated))
-            if (
+            if (replaced and should_wait) or (
                 replaced
                 and not is_trial
                 and config.approval
@@ -333,11 +330,6 @@ def _mark_lost_additions(directory: SiteDirectory, cohorts: Sequence[CohortEntry
     return cohorts[0], *(replace(cohort, is_lost=is_lost(cohort)) for cohort in cohorts[1:])
 
 
-def _list_earlier_snapshots(directory: SiteDirectory, config: SiteConfig) -> list[Snapshot]:
-    copies = () if _has_first_cohort(directory, config) else read_snapshot_copies(directory)
-    return list(filter(None, (*copies, config.snapshot, config.waiting_snapshot)))
-
-
 def _keep_additions(
     directory: SiteDirectory,
     table: CohortTable,
@@ -485,7 +477,6 @@ def _change_cohorts(directory: SiteDirectory) -> Iterator[None]:
     with directory.hold_lock("snapshot", should_wait=False):
         directory.cohorts_directory.mkdir(mode=0o700, exist_ok=True)
         directory.delete_check_directories()
-        restore_additions(directory)
         earlier_names = {path.name for path in directory.cohorts_directory.glob("[!.]*")}
         try:
             yield
@@ -493,7 +484,6 @@ def _change_cohorts(directory: SiteDirectory) -> Iterator[None]:
             config = directory.read_config()
             kept_names = set[str]()
             for snapshot in filter(None, (config.snapshot, config.waiting_snapshot)):
-                write_snapshot_copy(directory, snapshot)
                 kept_names.update(cohort.directory_name for cohort in snapshot.cohorts)
             # The command has failed, and site.json may be new or outdated, so nothing has replaced these.
             if not _has_first_cohort(directory, config):

@@ -1,0 +1,103 @@
+"""A lost or outdated site.json loses no records, causes no charge and undoes no decision."""
+
+import shutil
+
+import pytest
+
+from fedcausal.site.enrolment import enrol_site
+from fedcausal.site.snapshots import take_snapshot
+from tests.site import test_steward_commands
+from tests.site.harness import DICTIONARY, SCREENING_QUERIES, generate_table
+from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
+from tests.site.test_steward_commands import run_command, write_export
+
+site = test_steward_commands.site
+approved_site = test_steward_commands.approved_site
+
+
+def freeze_table(site, table):
+    take_snapshot(site.path, table, DICTIONARY, may_shrink=False, is_trial=False)
+
+
+def count_waiting_records(site):
+    entries = site.directory.read_config().waiting_snapshot.cohorts
+    return [site.directory.open_cohort(entry).row_count for entry in entries]
+
+
+def test_search_under_an_old_configuration_charges_no_pool_again(network, coordinator):
+    site = network.create_site()
+    add_tables(site, *(generate_table(seed, 1200) for seed in range(1, 4)))
+    set_addition_ages(site, [20] * 3)
+    old_content = site.directory.read_config_content()
+    add_tables(site, generate_table(4, 1200))
+    set_addition_ages(site, [20] * 4)
+    expected, charges = pay_for_offer(site, coordinator), coordinator.charges
+    site.directory.config_path.write_bytes(old_content)
+    assert pay_for_offer(site, coordinator).cohorts == expected.cohorts
+    assert coordinator.charges == charges
+
+
+@pytest.mark.parametrize(
+    "command", ["withdraw", "approve --yes --exclude crp", "approve --yes --no-evidence", "snapshot"]
+)
+def test_old_configuration_undoes_no_later_command(approved_site, tmp_path, command):
+    directory, (name, *options) = approved_site.directory, command.split()
+    old_content, old_config = directory.read_config_content(), directory.read_config()
+    if name == "snapshot":
+        options = [write_export(tmp_path / "refresh.csv", 1)]
+    run_command(name, approved_site.path, *options)
+    expected = directory.read_config()
+    directory.config_path.write_bytes(old_content)
+    assert directory.read_config() == expected != old_config
+
+
+def test_old_cohorts_directory_undoes_no_withdrawal(approved_site, tmp_path):
+    directory = approved_site.directory
+    shutil.copytree(directory.cohorts_directory, tmp_path / "backup")
+    run_command("withdraw", approved_site.path)
+    shutil.rmtree(directory.cohorts_directory)
+    shutil.copytree(tmp_path / "backup", directory.cohorts_directory)
+    assert directory.read_config().is_withdrawn
+
+
+def test_addition_under_an_old_configuration_keeps_the_waiting_refresh(network, coordinator):
+    site = network.create_site(lifetime_rho=0.13)
+    pay_for_offer(site, coordinator)
+    old_content = site.directory.read_config_content()
+    freeze_table(site, generate_table(1, 21_000))
+    site.directory.config_path.write_bytes(old_content)
+    add_tables(site, generate_table(2, 1000))
+    assert count_waiting_records(site) == [21_000, 1000]
+
+
+@pytest.mark.parametrize("repeated_seed", [0, 1], ids=["export_in_service", "waiting_export"])
+def test_recovery_keeps_both_snapshots_whichever_was_frozen_last(network, coordinator, repeated_seed):
+    site = network.create_site(lifetime_rho=0.13)
+    expected = pay_for_offer(site, coordinator)
+    freeze_table(site, generate_table(1))
+    with pytest.MonkeyPatch.context() as patch:
+        frozen_at = site.directory.read_newest_snapshot().cohorts[0].frozen_at
+        patch.setattr("fedcausal.site.snapshots.time.time", lambda: frozen_at + 60)
+        freeze_table(site, generate_table())
+    site.directory.config_path.unlink()
+    enrol_site(site.path, coordinator.invitation)
+    freeze_table(site, generate_table(repeated_seed))
+    shutil.rmtree(site.directory.state_directory)
+    run_command("approve", site.path, "--yes", "--lifetime-rho", 0.13)
+    assert count_waiting_records(site) == [20_000]
+    assert restart_site(site, coordinator).cohorts == expected.cohorts
+
+
+def test_search_during_the_recovery_of_a_merge_on_a_new_disk_is_not_charged(network, coordinator):
+    site, tables = network.create_site(), [generate_table(seed, 2300) for seed in range(1, 5)]
+    add_tables(site, *tables)
+    set_addition_ages(site, [130, 100, 70, 30])
+    expected, charges = pay_for_offer(site, coordinator), coordinator.charges
+    site = network.create_site()
+    for table in tables:
+        restart_site(site, coordinator)
+        coordinator.request_answers(SCREENING_QUERIES)
+        assert coordinator.charges == charges
+        add_tables(site, table)
+    offer = restart_site(site, coordinator)
+    assert (offer.cohorts, offer.quotas) == (expected.cohorts, expected.quotas)
