@@ -14,6 +14,7 @@ from fedcausal.coordinator.state.write_order import StaleWriteError, WriteReques
 from fedcausal.protocol import api
 from fedcausal.protocol.credentials import create_client_context, create_token, hash_token
 from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.errors import InputError, NotFoundError
 from tests.coordinator.harness import HOST, TIMEOUT, Cluster, wait_until
 from tests.coordinator.scripted_site import DICTIONARY
 
@@ -105,6 +106,39 @@ def test_delayed_attempt_does_not_undo_later_writes(cluster, kind, is_forwarded)
         assert read_state(cluster) == expected
         assert (response.status, response.headers["Retry-After"]) == (503, "0")
         assert send_request(cluster, connection, *delayed).status in (200, 204)
+
+
+@pytest.mark.parametrize("is_forwarded", [False, True])
+@pytest.mark.parametrize("kind", ["rotate", "revoke", "cancel"])
+def test_delayed_attempt_of_a_refused_request_has_no_effect(cluster, kind, is_forwarded):
+    """The retry is refused, and the write that the request needs follows."""
+    [creation], delayed, _ = build_writes(cluster, kind)
+    replica_id = find_follower_id(cluster) if is_forwarded else cluster.find_leader_id()
+    with open_connection(cluster, replica_id) as connection:
+        with pytest.raises(NotFoundError):
+            confirm_write(cluster, *delayed)
+        confirm_write(cluster, *creation)
+        response = send_request(cluster, connection, *delayed)
+        assert (response.status, response.headers["Retry-After"]) == (503, "0")
+        assert send_request(cluster, connection, *delayed).status in (200, 204)
+
+
+def test_delayed_attempt_of_a_refused_removal_removes_no_replica(tmp_path):
+    with Cluster(tmp_path, DICTIONARY, replica_count=3) as cluster:
+        wait_until(lambda: not api.GET_CLUSTER.call(cluster.admin).is_degraded)
+        leader_id = cluster.find_leader_id()
+        removed_id, stopped_id = sorted(cluster.nodes.keys() - {leader_id})
+        leader_log = cluster.nodes[leader_id].store.log
+        with open_connection(cluster, leader_id) as connection:
+            cluster.stop_replica(stopped_id)
+            wait_until(lambda: leader_log.get_status().unreachable_members)
+            with pytest.raises(InputError):
+                api.REMOVE_MEMBER.call(cluster.admin, replica_id=removed_id)
+            cluster.start_replica(stopped_id)
+            wait_until(lambda: not api.GET_CLUSTER.call(cluster.admin).is_degraded)
+            response = send_request(cluster, connection, "DELETE", f"/v1/cluster/members/{removed_id}")
+            assert (response.status, response.headers["Retry-After"]) == (503, "0")
+        assert removed_id in leader_log.get_status().members
 
 
 def test_delayed_attempt_is_refused_by_the_next_leader(cluster):

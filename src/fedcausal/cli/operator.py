@@ -367,7 +367,8 @@ def restore_command(
     print_table(["Replica directory", "URL"], rows)
     print_line(
         f"Start every replica. Only {layout.get_credential_path(RESTORE_ADMIN_NAME)} works at first. "
-        "With it, `cluster reinstate` each identity whose token was not revoked or rotated after the backup."
+        "With it, repeat any `cluster set-dictionary` that followed the backup. Then `cluster reinstate` "
+        "each identity whose token was not revoked or rotated after the backup."
     )
     print_line("A site takes part again once it has connected. Searches that were unfinished have failed.")
     print_line("The evidence of a site that has left is concealed until `cluster confirm-consent`.")

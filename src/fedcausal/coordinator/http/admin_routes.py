@@ -10,6 +10,7 @@ from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.state.commands import administration as commands
 from fedcausal.coordinator.state.machine import encode_state
 from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, State
+from fedcausal.coordinator.state.write_order import check_not_refused
 from fedcausal.coordinator.upgrade import UPGRADE_PENDING
 from fedcausal.protocol import api
 from fedcausal.protocol.credentials import verify_authority_signature
@@ -84,6 +85,12 @@ def _require_write_order(state: State) -> None:
     """Before format 4 nothing would keep a delayed copy of the request from undoing a later write."""
     if state.format_version < 4:
         raise UnavailableError("the replicas are being upgraded; repeat the request when all run one release")
+
+
+def _check_membership_request(context: Context) -> None:
+    """A membership change is not a command, so the state machine does not check it."""
+    assert context.write_request is not None
+    check_not_refused(context.state.writes, context.write_request)
 
 
 def _log_action(context: Context, action: str) -> None:
@@ -167,6 +174,7 @@ async def set_dictionary(context: Context, dictionary: Dictionary) -> None:
 @router.serve(api.ADD_MEMBER, Consistency.LEADER)
 async def add_member(context: Context, request: api.MemberRequest) -> None:
     log, replica_id = context.node.store.log, context.path["replica_id"]
+    _check_membership_request(context)
     if log.get_status().members.get(replica_id, request.peer_address) != request.peer_address:
         raise InputError(f"replica {replica_id!r} is already a member, at another address")
     # The URL comes first, so that clients can find the new member as soon as it can lead.
@@ -180,6 +188,7 @@ async def add_member(context: Context, request: api.MemberRequest) -> None:
 
 @router.serve(api.REMOVE_MEMBER, Consistency.LEADER)
 async def remove_member(context: Context) -> None:
+    _check_membership_request(context)
     await context.node.store.log.remove_member(context.path["replica_id"])
     _log_action(context, "member removed")
 

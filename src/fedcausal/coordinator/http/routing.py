@@ -22,6 +22,7 @@ from fedcausal.coordinator.http.bodies import (
     stream_body,
 )
 from fedcausal.coordinator.node import Node
+from fedcausal.coordinator.state.commands.administration import RecordRefusal
 from fedcausal.coordinator.state.commands.base import Command, ConflictError
 from fedcausal.coordinator.state.records import State
 from fedcausal.coordinator.state.write_order import StaleWriteError, WriteRequest
@@ -204,10 +205,12 @@ async def _call_handler(operation: Operation, context: Context, request: Request
         context.write_request = _build_write_request(context, request, arguments)
     try:
         return await operation.handler(context, *arguments)
-    except NotFoundError as error:
-        if context.has_quorum:
-            raise
-        raise UnavailableError(f"this replica has no quorum, and in its own state {error}") from error
+    except (InputError, NotFoundError, AuthorizationError) as error:
+        if isinstance(error, NotFoundError) and not context.has_quorum:
+            raise UnavailableError(f"this replica has no quorum, and in its own state {error}") from error
+        if context.write_request and context.state.is_upgraded:
+            await context.node.get_leader().writer.commit(RecordRefusal(context.write_request.digest))
+        raise
 
 
 def _is_client_write(operation: Operation) -> bool:

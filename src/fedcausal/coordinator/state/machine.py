@@ -11,7 +11,12 @@ import msgspec
 from fedcausal.coordinator.state.commands import administration, searches, signatures, sites
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.records import READABLE_FORMAT_VERSIONS, STATE_FORMAT_VERSION, State
-from fedcausal.coordinator.state.write_order import WriteRequest, check_write_order, record_write
+from fedcausal.coordinator.state.write_order import (
+    WriteRequest,
+    check_not_refused,
+    check_write_order,
+    record_write,
+)
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.replication.interface import LiveSegments
@@ -145,6 +150,8 @@ def _apply_command(state: State, command: Command, request: WriteRequest | None)
     elif request.key not in state.writes.request_keys:
         paths = (request.path, *command.list_affected_paths())
         check_write_order(state.writes, request, paths)
+        if state.format_version >= 5:
+            check_not_refused(state.writes, request)
         command.apply(state)
         record_write(state.writes, request, paths)
 

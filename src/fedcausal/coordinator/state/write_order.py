@@ -43,6 +43,25 @@ def check_write_order(history: WriteHistory, request: WriteRequest, paths: Seque
             )
 
 
+def check_not_refused(history: WriteHistory, request: WriteRequest) -> None:
+    """Raise StaleWriteError if an equal request may have been refused since this one was sent."""
+    refusal = history.last_writes.get(_build_refusal_path(request.digest))
+    if (refusal.number if refusal else history.forgotten_number) > request.preceding_write_number:
+        raise StaleWriteError(
+            "an equal request may have been refused after this one was sent; "
+            "this request had no effect, and can be sent again"
+        )
+
+
+def record_refusal(history: WriteHistory, request_digest: str) -> None:
+    path = _build_refusal_path(request_digest)
+    record_write(history, WriteRequest(path, request_digest, history.last_number), [path])
+
+
+def _build_refusal_path(request_digest: str) -> str:
+    return f"refused:{request_digest}"
+
+
 def record_write(history: WriteHistory, request: WriteRequest, paths: Sequence[str]) -> None:
     history.last_number += 1
     for path in paths:

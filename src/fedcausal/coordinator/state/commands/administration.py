@@ -6,6 +6,7 @@ from typing import ClassVar
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.official_settings import adopt_format_1_settings
 from fedcausal.coordinator.state.records import Identity, SiteState, State
+from fedcausal.coordinator.state.write_order import record_refusal
 from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.roles import Role
 
@@ -102,6 +103,17 @@ class SetReplicaUrl(Command, frozen=True):
 
     def apply(self, state: State) -> None:
         state.replica_urls[self.replica_id] = self.url
+
+
+class RecordRefusal(Command, frozen=True):
+    """Keeps a delayed attempt of a refused request from being applied once it has become valid."""
+
+    request_digest: str
+
+    needs_upgrade: ClassVar[bool] = True
+
+    def apply(self, state: State) -> None:
+        record_refusal(state.writes, self.request_digest)
 
 
 class UpgradeFormat(Command, frozen=True):
