@@ -30,7 +30,7 @@ DictionaryOption = Annotated[
 ]
 _DATA_HELP = "A Parquet, CSV, SAS or Stata file, or a directory of parts."
 _LEDGER_TIMEOUT = 10.0
-# For a command that has taken effect, and needs the ledger only for its output.
+# For a command that has taken effect, and succeeds without the coordinator.
 _OUTPUT_LEDGER_TIMEOUT = 2.0
 
 
@@ -234,7 +234,18 @@ def approve_study(
             ),
             allows_evidence_bundles=evidence,
         )
-        installs_waiting_snapshot = _review_approval(directory, config, approval, is_spending_known)
+        is_restriction = config.approval is not None and approval.restricts_consent(
+            current.variable_names, current.allows_evidence_bundles
+        )
+        _check_search_rho(approval)
+        try:
+            installs_waiting_snapshot = _review_approval(directory, config, approval, is_spending_known)
+            can_serve = True
+        except FedcausalError as error:
+            if not is_restriction:
+                raise
+            print_warning(f"the cost of this approval is unknown: {error}")
+            installs_waiting_snapshot = can_serve = False
         if not yes:
             typer.confirm("Approve?", abort=True)
         if commit_approval(directory, config, approval, installs_waiting_snapshot):
@@ -245,9 +256,13 @@ def approve_study(
                 f"another command has changed {directory.config_path} meanwhile, so nothing was approved; "
                 "repeat the command"
             )
-    print_line(
-        f"Approved. The coordinator learns of it only while `fedcausal site serve {site_directory}` runs."
-    )
+    serve_command = f"`fedcausal site serve {site_directory}`"
+    try:
+        if is_restriction and enrolment.retract_offer(directory, _OUTPUT_LEDGER_TIMEOUT, can_serve=can_serve):
+            return print_line(f"Approved. No new graph uses this site until {serve_command} runs.")
+    except FedcausalError as error:
+        print_warning(f"the coordinator still has the earlier approval: {error}")
+    print_line(f"Approved. The coordinator learns of it only while {serve_command} runs.")
 
 
 @site_app.command("serve")
@@ -305,10 +320,19 @@ def _fetch_ledger(directory: "SiteDirectory", timeout: float) -> bool:
     try:
         with directory.hold_lock("ledger"):
             fetch_lost_ledger(directory, timeout)
-    except FedcausalError as error:
+    except (FedcausalError, OSError) as error:
         print_warning(f"more rho may be spent than is shown, because the ledger is incomplete: {error}")
         return False
     return True
+
+
+def _check_search_rho(approval: "Approval") -> None:
+    if approval.noise_plan.search_rho > approval.budget.lifetime_rho:
+        raise InputError(
+            f"--search-rho {approval.noise_plan.search_rho:g} exceeds --lifetime-rho "
+            f"{approval.budget.lifetime_rho:g}, so a search could spend the budget and never finish; "
+            "lower --search-rho"
+        )
 
 
 def _review_approval(
@@ -317,12 +341,6 @@ def _review_approval(
     """Print what `approval` means. Return whether it puts the waiting snapshot into service."""
     from fedcausal.site.reports import build_outlook
 
-    if approval.noise_plan.search_rho > approval.budget.lifetime_rho:
-        raise InputError(
-            f"--search-rho {approval.noise_plan.search_rho:g} exceeds --lifetime-rho "
-            f"{approval.budget.lifetime_rho:g}, so a search could spend the budget and never finish; "
-            "lower --search-rho"
-        )
     site_output.print_approval(approval)
     site_output.print_outlook(build_outlook(directory.path, approval))
     waiting = config.waiting_snapshot

@@ -12,7 +12,13 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
+from fedcausal.protocol.errors import (
+    AuthorizationError,
+    FedcausalError,
+    InputError,
+    NotFoundError,
+    UnavailableError,
+)
 from fedcausal.protocol.site_messages import (
     MAX_REFUSAL_DETAIL_LENGTH,
     TARGET_PAGE_BYTES,
@@ -74,6 +80,8 @@ class SiteAgent:
         )
         self._upload_slots = threading.Semaphore(_MAX_PENDING_UPLOAD_COUNT)
         self._sent_offer: Offer | None = None
+        # Unlike `_sent_offer`, it outlasts a failed request.
+        self._last_committed_offer: Offer | None = None
         self._progress_count = 0
         self._next_offer_time = 0.0
         self._next_study_check = 0.0
@@ -102,6 +110,14 @@ class SiteAgent:
             deadline = time.monotonic() + stop_timeout
             for thread in threads:
                 thread.join(max(deadline - time.monotonic(), 0))
+            if self._failure:
+                self._retract_outdated_offer()
+
+    def _retract_outdated_offer(self) -> None:
+        """The failure, such as a full checkpoint disk, may have kept a restriction from the coordinator."""
+        with suppress(FedcausalError):
+            if self._last_committed_offer and self._loader.is_outdated_consent(self._last_committed_offer):
+                self._link.put_offer(self._loader.build_empty_offer)
 
     def _run_loop(self, loop: Callable[[], None]) -> None:
         try:
@@ -166,6 +182,7 @@ class SiteAgent:
                 build_offer = self._loader.build_empty_offer
                 self._sent_offer = self._link.put_offer(build_offer, repeated_offer=previous_offer)
                 raise
+            self._last_committed_offer = offer
             self._next_offer_time = time.monotonic() + _OFFER_INTERVAL
         if offer != previous_offer:
             _logger.info(

@@ -1,8 +1,9 @@
 """A site's directory: its secret, credential, configuration, frozen cohorts and state."""
 
 import fcntl
+import os
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,13 +20,15 @@ from fedcausal.protocol.credentials import get_public_key
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import check_format_version, compute_digest
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.files import read_input, write_atomically
+from fedcausal.protocol.files import read_input, sync_directory, write_atomically
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.site.data.cohort import FrozenTable, open_cohort
 
 SITE_FORMAT_VERSION = 2
 # A copy of site.json, in the directory of each snapshot's first cohort.
 _CONFIG_COPY_NAME = "configuration.json"
+# Followed by a revision. A file of that name means that the site has withdrawn since that revision.
+_WITHDRAWAL_PREFIX = "withdrawn-"
 
 # A steward can raise a plan's `min_record_count`, but never lower it below this value.
 MIN_RECORD_COUNT = 10
@@ -53,6 +56,11 @@ class Approval(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise InputError(f"exploratory_fraction must be 0 to 1, not {fraction}")
         if not 0 <= (refresh_count := self.budget.planned_refresh_count) <= 1000:
             raise InputError(f"planned_refresh_count must be 0 to 1000, not {refresh_count}")
+
+    def restricts_consent(self, variable_names: Iterable[str], allows_evidence_bundles: bool) -> bool:
+        """Return whether it withholds a variable or the evidence that the arguments permit."""
+        is_evidence_withheld = allows_evidence_bundles and not self.allows_evidence_bundles
+        return is_evidence_withheld or not set(variable_names).issubset(self.variable_names)
 
 
 class CohortEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -186,7 +194,26 @@ class SiteDirectory:
 
     def read_config(self) -> SiteConfig:
         """A copy with a higher revision takes precedence, so a restored site.json undoes no command."""
-        return replace(self._read_newest_config(), revision=0)
+        markers = self.list_withdrawal_markers()
+        config = self._read_newest_config()
+        is_withdrawn = config.is_withdrawn or self._get_withdrawal_path(config) in markers
+        return replace(config, revision=0, is_withdrawn=is_withdrawn)
+
+    def list_withdrawal_markers(self) -> list[Path]:
+        return sorted(self.path.glob(f"{_WITHDRAWAL_PREFIX}*"))
+
+    def record_withdrawal(self) -> None:
+        """A full disk takes no new site.json, but a hard link needs neither a block nor an inode."""
+        with self.hold_lock("config"):
+            try:
+                self.write_config(replace(self.read_config(), is_withdrawn=True))
+            except OSError:
+                with suppress(FileExistsError):
+                    os.link(self.config_path, self._get_withdrawal_path(self._read_newest_config()))
+                sync_directory(self.path)
+
+    def _get_withdrawal_path(self, config: SiteConfig) -> Path:
+        return self.path / f"{_WITHDRAWAL_PREFIX}{config.revision}"
 
     def read_config_copy(self) -> SiteConfig | None:
         """Return the newest copy of site.json. A damaged copy counts as a lost one."""
@@ -236,6 +263,9 @@ class SiteDirectory:
             with suppress(OSError):
                 path = self.get_cohort_path(snapshot.cohorts[0]) / _CONFIG_COPY_NAME
                 write_atomically(path, content, mode=0o400)
+        for path in self.list_withdrawal_markers():
+            with suppress(OSError):
+                path.unlink()
 
     def swap_config(self, expected: SiteConfig, config: SiteConfig) -> bool:
         """Write `config` only if site.json still holds `expected`. Return whether it did."""

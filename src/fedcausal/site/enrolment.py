@@ -1,7 +1,7 @@
 """The steward's changes that read no records: enrolment, approval and withdrawal."""
 
 import secrets
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ from fedcausal.site.coordinator_link import CoordinatorLink
 from fedcausal.site.directory import (
     Approval,
     DamagedConfigError,
+    LockedError,
     SiteConfig,
     SiteDirectory,
     Snapshot,
@@ -118,14 +119,23 @@ def withdraw_site(site_directory: Path, retry_timeout: float = 30.0) -> None:
     If the coordinator does not confirm it, raise an error that says what remains in use.
     """
     directory = SiteDirectory(site_directory)
-    with directory.hold_lock("config"):
-        config = replace(directory.read_config(), is_withdrawn=True)
-        directory.write_config(config)
+    config, write_error = directory.read_config(), None
+    try:
+        directory.record_withdrawal()
+    except OSError as error:
+        write_error = error
 
     def build_withdrawal() -> Offer:
-        if not (current := directory.read_config()).is_withdrawn:
+        if not ((current := directory.read_config()).is_withdrawn or write_error):
             raise _ApprovedAgainError("`fedcausal site approve` ended the withdrawal while it was being sent")
-        return build_empty_offer(current, directory.read_keys())
+        return build_empty_offer(replace(current, is_withdrawn=True), directory.read_keys())
+
+    local_status = "the site releases no further answer"
+    if write_error:
+        local_status = (
+            f"the withdrawal could not be recorded in {site_directory} ({write_error.strerror}), so the "
+            "service would undo it. Stop the service until the disk is writable"
+        )
 
     try:
         with closing(CoordinatorLink(directory.credential_path, retry_timeout)) as link:
@@ -134,10 +144,30 @@ def withdraw_site(site_directory: Path, retry_timeout: float = 30.0) -> None:
         raise
     except FedcausalError as error:
         raise type(error)(
-            "the site releases no further answer, but the coordinator has not confirmed the withdrawal, so "
-            "new graphs may still use the answers that it holds. Repeat this command, or ask the operator "
-            f"to run `fedcausal cluster revoke` for {config.site_name!r}. Cause: {error}"
+            f"{local_status}{'. The' if write_error else ', but the'} coordinator has not confirmed the "
+            "withdrawal, so new graphs may still use the answers that it holds. Repeat this command, or ask "
+            f"the operator to run `fedcausal cluster revoke` for {config.site_name!r}. Cause: {error}"
         ) from error
+    if write_error:
+        raise InputError(
+            f"{local_status}. Repeat this command after the stop, and before the next start"
+        ) from write_error
+
+
+def retract_offer(directory: SiteDirectory, retry_timeout: float, *, can_serve: bool) -> bool:
+    """Replace the coordinator's offer by an empty one, unless a service runs that can send the new one.
+
+    Return whether it did. New graphs would otherwise use stored answers that the approval now withholds.
+    """
+    with directory.hold_lock("ledger"), ExitStack() as stack:
+        try:
+            stack.enter_context(directory.hold_lock("serve", should_wait=False))
+        except LockedError:
+            if can_serve:
+                return False
+        with closing(CoordinatorLink(directory.credential_path, retry_timeout)) as link:
+            link.put_offer(lambda: build_empty_offer(directory.read_config(), directory.read_keys()))
+        return True
 
 
 def _recover_snapshots(directory: SiteDirectory, site_name: str) -> SiteConfig | None:

@@ -105,11 +105,11 @@ class SnapshotLoader:
         self._thread_count = thread_count
         self._stop_event = stop_event
         self._lock = threading.Lock()
-        self._loaded: tuple[bytes, OfferedSnapshot] | None = None
+        self._loaded: tuple[object, OfferedSnapshot] | None = None
 
     def get_snapshot(self) -> OfferedSnapshot:
         with self._lock:
-            content = self._directory.read_config_content()
+            content = self._read_watched_state()
             if (
                 self._loaded is None
                 or self._loaded[0] != content
@@ -118,7 +118,7 @@ class SnapshotLoader:
                 # While this lock is held, no refresh can replace and delete the cohorts.
                 with self._directory.hold_lock("config"):
                     self._loaded = (
-                        self._directory.read_config_content(),
+                        self._read_watched_state(),
                         self._load_snapshot(self._directory.read_config()),
                     )
             return self._loaded[1]
@@ -130,6 +130,15 @@ class SnapshotLoader:
 
     def build_empty_offer(self) -> Offer:
         return build_empty_offer(self._directory.read_config(), self._keys)
+
+    def is_outdated_consent(self, offer: Offer) -> bool:
+        """Return whether the current approval withholds something that `offer` permits."""
+        names = {name for cohort in offer.cohorts for name in cohort.variable_names}
+        approval = self._directory.read_config().approval
+        return approval is None or approval.restricts_consent(names, offer.allows_evidence_bundles)
+
+    def _read_watched_state(self) -> object:
+        return self._directory.list_withdrawal_markers(), self._directory.read_config_content()
 
     def _record_read(self) -> None:
         if self._stop_event.is_set():

@@ -1,0 +1,94 @@
+"""A steward can withdraw or restrict an approval although a disk is full or a cohort is lost."""
+
+import errno
+import os
+import shutil
+
+import pytest
+
+from fedcausal.protocol.errors import InputError
+from fedcausal.site import directory as directory_module
+from fedcausal.site import replicated_ledger
+from fedcausal.site.enrolment import withdraw_site
+from tests.site.fake_coordinator import get_refusal_reason
+from tests.site.harness import SCREENING_QUERIES, generate_table
+from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site
+from tests.site.test_interleaved_commands import run_with_kills
+from tests.site.test_steward_commands import run_command
+
+
+def raise_disk_full(*_, **__):
+    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+
+def test_withdrawal_on_a_full_disk_stops_the_running_service(network, coordinator, monkeypatch):
+    site = network.create_site().start()
+    cohort_id = coordinator.wait_for_offer().cohorts[0].cohort_id
+    with monkeypatch.context() as patch:
+        patch.setattr(directory_module, "write_atomically", raise_disk_full)
+        withdraw_site(site.path)
+        withdraw_site(site.path)
+        assert get_refusal_reason(coordinator.request_answers(SCREENING_QUERIES, cohort_id)) == "withdrawn"
+        with pytest.raises(OSError, match="space"):
+            site.approve()
+    site.stop()
+    add_tables(site, generate_table(1, 5000))
+    coordinator.offer = None
+    site.start()
+    assert coordinator.wait_for_offer(lambda offer: True).status == "withdrawn"
+    site.approve()
+    assert len(restart_site(site, coordinator).cohorts) == 2
+
+
+def test_killed_approval_after_a_withdrawal_on_a_full_disk_is_atomic(network, monkeypatch):
+    site = network.create_site()
+    with monkeypatch.context() as patch:
+        patch.setattr(directory_module, "write_atomically", raise_disk_full)
+        withdraw_site(site.path)
+    run_with_kills(site.directory, lambda: site.approve(lifetime_rho=2.0))
+    assert not site.directory.read_config().is_withdrawn
+
+
+def test_withdrawal_that_cannot_be_recorded_reaches_the_coordinator(network, coordinator, monkeypatch):
+    site = network.create_site()
+    pay_for_offer(site, coordinator)
+    monkeypatch.setattr(directory_module, "write_atomically", raise_disk_full)
+    monkeypatch.setattr(os, "link", raise_disk_full)
+    with pytest.raises(InputError, match=r"could not be recorded.*Stop the service"):
+        withdraw_site(site.path)
+    assert coordinator.offer.status == "withdrawn"
+
+
+@pytest.mark.parametrize("options", [("--no-evidence",), ("--exclude", "crp")])
+@pytest.mark.parametrize("fault", ["lost_cohort", "full_checkpoint_disk", "stopped_service"])
+def test_restriction_retracts_the_offer_of_a_site_that_cannot_serve(
+    network, coordinator, monkeypatch, fault, options
+):
+    site = network.create_site()
+    pay_for_offer(site, coordinator)
+    if fault == "lost_cohort":
+        restart_site(site, coordinator)
+        shutil.rmtree(site.directory.cohorts_directory)
+    elif fault == "full_checkpoint_disk":
+        shutil.rmtree(site.directory.state_directory)
+        monkeypatch.setattr(replicated_ledger, "write_checkpoint", raise_disk_full)
+    assert run_command("approve", site.path, "--yes", *options).exit_code == 0
+    assert (coordinator.offer.status, coordinator.offer.cohorts) == ("not_approved", ())
+    assert coordinator.offer.allows_evidence_bundles == ("--no-evidence" not in options)
+
+
+def test_other_approval_of_a_stopped_site_keeps_the_offer(network, coordinator):
+    site = network.create_site()
+    expected = pay_for_offer(site, coordinator)
+    run_command("approve", site.path, "--yes", "--lifetime-rho", 2)
+    assert coordinator.offer == expected
+
+
+def test_service_that_cannot_charge_for_an_exclusion_retracts_its_offer(network, coordinator, monkeypatch):
+    site = network.create_site()
+    add_tables(site, generate_table(1, 5000))
+    restart_site(site, coordinator)
+    monkeypatch.setattr(replicated_ledger, "write_checkpoint", raise_disk_full)
+    site.approve(variable_names=("age", "bmi"))
+    assert isinstance(site.wait_for_exit(), OSError)
+    assert (coordinator.offer.status, coordinator.offer.cohorts) == ("not_approved", ())
