@@ -6,4 +6,8 @@ Found by an independent test of the analyst's tools, by a model.
 
 **Fix.** A slope uses an upper bound instead. For a true 0.60, noise draws gave 0.54 to 0.66 with margins of 0.29 to 0.51, or else a refusal for clipped values. The messages name the privacy noise.
 
-**Test.** `test_outcome_whose_values_are_mostly_at_a_nonzero_detection_limit`.
+**Second fix,** after a review of that test, by a model. With 97% of the values at the limit, 0.23 was reported as 0.10 (0.09 to 0.11). One site's noisy quantiles missed the tail, so it seemed precise and unclipped,
+while the others' coefficients of up to 85 made them imprecise. The polynomials now have a ridge, and the clipped share is the mean over all records. Limits of 1.5 and 3 always gave an estimate
+in the tests; limits of 5 and 8 give a covering interval, or only the correlation with the reason.
+
+**Tests.** `test_outcome_whose_values_are_mostly_at_a_nonzero_detection_limit` and the next.

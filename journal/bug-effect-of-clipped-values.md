@@ -8,7 +8,10 @@ Report: method 12. Found by an independent test of the statistics, by a model.
 lie wholly in the clipped range.
 
 **Fix.** The clipped part of the value is regressed on the features, which gives its share s of the pair's covariance. The interval widens
-by 2 s² of the estimate. From s = 0.5 there is no estimate in units, and the correlation's sentence says why. The answers do not hold
+by 4 s² of the estimate, up to 70%. From s = 2/3 there is no estimate in units, and the correlation's sentence says why. The answers do not hold
 the size of those values, so only a new answer version could give the estimate.
 
-**Test.** `test_difference_that_comes_from_clipped_values_is_left_out` in `tests/evidence/effects/test_validity.py`.
+**A rare exposure that holds the highest values,** found in a sweep of this limit: 1.43 was reported as 1.03 (0.97 to 1.10). Values beyond the outermost quantile did not count as clipped. The outer 0.3% now do.
+Of 36 log-normal studies, 4 missed before. None misses on that seed and two others.
+
+**Tests.** `test_difference_that_comes_from_clipped_values_is_left_out` and `test_difference_for_a_rare_exposure_that_holds_the_highest_values` in `tests/evidence/effects/test_validity.py`.

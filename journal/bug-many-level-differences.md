@@ -13,4 +13,8 @@ Found by an independent test of effects, by a model. Release 0.3.0 has it too. A
 
 **Failed attempt.** For the last cause, adding the spread of the modelled levels' corrections to the allowance still covered 61 of 96: those corrections were all too small.
 
-**Tests.** The four tests of levels in `tests/evidence/effects/test_validity.py`.
+**Suppressed levels of a strong confounder** still missed in 9 of 12 studies (seed 7100), and could reverse the estimate. Their confounding is now extrapolated from the released levels and subtracted.
+With 200 levels at sites of 100,000 records, an error of 0.39 fell to 0.13, and to 0.07 and 0.02 on two unused seeds. All 36 intervals on those three seeds cover.
+Where half of the records have suppressed levels, the estimate can still have either sign, inside a margin of 1 to 3.
+
+**Tests.** The five tests of levels in `tests/evidence/effects/test_validity.py`.

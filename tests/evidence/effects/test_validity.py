@@ -2,6 +2,7 @@
 
 import math
 import re
+from statistics import NormalDist
 
 import numpy as np
 import pytest
@@ -332,19 +333,98 @@ def test_two_confounders_that_are_recorded_selectively_are_refused():
         is_missing = rng.random(ROW_COUNT) < np.where(columns["death"], 0.02, 0.7)
         return columns | {"troponin": np.ma.array(rng.normal(size=ROW_COUNT), mask=is_missing)}
 
-    with pytest.raises(InputError, match="whether the covariate 'lactate' is recorded depends on"):
+    with pytest.raises(InputError, match="the records that have lactate differ from the others"):
         create_estimator(draw_columns).estimate_effects("drug", "death", ["lactate", "troponin"])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a symmetric selection barely shifts binary ends"
-)
 def test_confounder_whose_extreme_values_are_missing():
     estimator = create_estimator(
         lambda rng: draw_lactate_study(rng, lambda columns: abs(columns["lactate"]) < 1)
     )
     effect = estimator.estimate_effects("drug", "death", ["lactate"])[-1]
     assert effect.combined.lower < math.exp(0.1) < effect.combined.upper
+
+
+@pytest.mark.parametrize(
+    "compute_missing_log_odds",
+    [lambda z: 3 * np.abs(z) - 3, lambda z: 1.5 - 2 * np.abs(z), lambda z: 50 * (z - 0.8)],
+    ids=["extreme_values", "central_values", "high_values"],
+)
+def test_confounder_that_is_missing_by_its_own_value(compute_missing_log_odds):
+    def draw_columns(rng):
+        lactate = rng.normal(size=ROW_COUNT)
+        drug, dose = draw_binary(rng, 1.5 * lactate - 1), rng.normal(0.9 * lactate)
+        return {
+            "lactate": np.ma.array(lactate, mask=draw_binary(rng, compute_missing_log_odds(lactate))),
+            "drug": drug,
+            "dose": dose,
+            "death": draw_binary(rng, 1.2 * lactate + 0.1 * drug - 2),
+            "stay": rng.normal(0.7 * lactate + 0.1 * dose),
+        }
+
+    estimator = create_estimator(draw_columns)
+    death, stay = (
+        estimator.estimate_effects(*pair, ["lactate"])[-1].combined
+        for pair in (("drug", "death"), ("dose", "stay"))
+    )
+    assert death.lower < math.exp(0.1) < death.upper and stay.lower < 0.1 < stay.upper
+
+
+@pytest.mark.parametrize(("missing_shares", "max_margin"), [((0.5, 0.05), 0.2), ((0.3, 0.3), 0.04)])
+def test_diagnosis_whose_absence_is_often_not_recorded(missing_shares, max_margin):
+    def draw_columns(rng):
+        diabetes = rng.random(ROW_COUNT) < 0.08
+        dose, is_missing = (
+            rng.normal(1.2 * diabetes),
+            rng.random(ROW_COUNT) < np.take(missing_shares, diabetes),
+        )
+        stay = rng.normal(1.2 * diabetes + 0.1 * dose)
+        return {"diabetes": np.ma.array(diabetes, mask=is_missing), "dose": dose, "stay": stay}
+
+    effect = create_estimator(draw_columns).estimate_effects("dose", "stay", ["diabetes"])[-1]
+    check_effect(effect, 0.1, max_error=0.06, max_margin=max_margin)
+
+
+def test_two_covariates_that_are_recorded_by_age():
+    def draw_columns(rng):
+        age = rng.normal(size=ROW_COUNT)
+        labs = dict(zip(("lactate", "urea"), 0.4 * age + rng.normal(size=(2, ROW_COUNT)), strict=True))
+        severity = 0.6 * age + 0.3 * sum(labs.values())
+        dose = rng.normal(severity)
+        columns = {
+            name: np.ma.array(values, mask=draw_binary(rng, -3 * age)) for name, values in labs.items()
+        }
+        return columns | {"age": age, "dose": dose, "stay": rng.normal(severity + 0.4 * dose)}
+
+    estimator = create_estimator(draw_columns)
+    effect = estimator.estimate_effects("dose", "stay", ["age", "lactate", "urea"])[-1]
+    check_effect(effect, 0.4, max_error=0.04, max_margin=0.35)
+    with pytest.raises(InputError, match=r"if a variable such as age decides what is recorded, add it"):
+        estimator.estimate_effects("dose", "stay", ["lactate", "urea"])
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_estimate_allows_for_the_suppressed_levels_of_a_confounder(seed):
+    severities = np.random.default_rng(seed).normal(size=200)
+
+    def draw_columns(rng):
+        ward = draw_wards(rng, 200, ROW_COUNT)
+        drug = draw_binary(rng, severities[ward])
+        others = {f"lab_{index}": rng.normal(size=ROW_COUNT) for index in range(40)}
+        return {"ward": ward, "drug": drug, "stay": rng.normal(severities[ward] - 0.1 * drug), **others}
+
+    effect = create_estimator(draw_columns, seed=seed).estimate_effects("drug", "stay", ["ward"])[-1]
+    check_effect(effect, -0.1, max_error=0.09, max_margin=0.5)
+
+
+def test_difference_for_a_rare_exposure_that_holds_the_highest_values():
+    def draw_columns(rng):
+        leukaemia = rng.random(ROW_COUNT) < 0.005
+        logarithms = rng.normal(0.6 * leukaemia, np.where(leukaemia, 0.8, 0.4))
+        return {"leukaemia": leukaemia, "leukocytes": np.exp(logarithms)}
+
+    effect = create_estimator(draw_columns).estimate_effects("leukaemia", "leukocytes")[-1]
+    check_effect(effect, math.exp(0.92) - math.exp(0.08), max_error=0.5, max_margin=0.8)
 
 
 @pytest.mark.parametrize("threshold", [50, 65, 80])
@@ -358,23 +438,41 @@ def test_confounding_by_a_threshold_of_age_is_covered(threshold):
     estimator = create_estimator(draw_columns, seed=7)
     for outcome in ("stay", "death"):
         effect = estimator.estimate_effects("drug", outcome, ["age"])[-1]
-        check_effect(effect, 0.1, max_error=0.12, max_margin=0.3)
+        check_effect(effect, 0.1, max_error=0.05, max_margin=0.3)
 
 
-def test_outcome_whose_values_are_mostly_at_a_nonzero_detection_limit():
+def estimate_troponin_effect(limit, seed):
+    """Return the last effect of the drug, and the true difference."""
+
     def draw_columns(rng):
         drug = rng.random(150_000) < 0.5
-        troponin = np.maximum(np.exp(rng.normal(0.5 * drug)), 3)
+        troponin = np.maximum(np.exp(rng.normal(0.5 * drug)), limit)
         others = {f"lab_{index}": rng.normal(size=len(drug)) for index in range(60)}
         return {"drug": drug, "troponin": troponin, **others}
 
-    effects = []
-    for seed in range(1, 5):
-        try:
-            effects.append(create_estimator(draw_columns, seed=seed).estimate_effects("drug", "troponin")[-1])
-        except InputError as error:
-            assert "extreme values of troponin" in str(error)
-    assert effects
-    for effect in effects:
-        assert len(effect.sites) == 4
-        check_effect(effect, 0.6, max_error=0.15, max_margin=0.6)
+    untreated, treated = (
+        limit * NormalDist(mean).cdf(math.log(limit))
+        + math.exp(mean + 0.5) * (1 - NormalDist(mean + 1).cdf(math.log(limit)))
+        for mean in (0, 0.5)
+    )
+    effect = create_estimator(draw_columns, seed=seed).estimate_effects("drug", "troponin")[-1]
+    assert len(effect.sites) == 4
+    return effect, treated - untreated
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+@pytest.mark.parametrize("limit", [1.5, 3])
+def test_outcome_whose_values_are_mostly_at_a_nonzero_detection_limit(limit, seed):
+    effect, expected = estimate_troponin_effect(limit, seed)
+    assert effect.measure == "slope" and effect.combined.lower > 0
+    check_effect(effect, expected, max_error=0.15 * expected, max_margin=0.9 * expected)
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+@pytest.mark.parametrize("limit", [5, 8])
+def test_outcome_whose_values_above_the_detection_limit_are_mostly_clipped(limit, seed):
+    effect, expected = estimate_troponin_effect(limit, seed)
+    if effect.measure == "slope":
+        check_effect(effect, expected, max_error=0.05, max_margin=0.4)
+    else:
+        assert "extreme values of troponin" in effect.sentence and effect.combined.lower > 0

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Collection, Iterator, Sequence
 from functools import cached_property
-from itertools import product
+from itertools import compress, product
 from typing import NamedTuple
 
 import numpy as np
@@ -14,7 +14,8 @@ from fedcausal.answers.features import build_feature_maps
 from fedcausal.answers.marginals import Marginal, decode_marginals
 from fedcausal.evidence.effects import wording
 from fedcausal.evidence.effects.meta_analysis import Array, Estimates, combine_sites, pool_cohorts
-from fedcausal.evidence.effects.moments import MIN_SIGNAL_TO_NOISE, MomentTable, Subgroups
+from fedcausal.evidence.effects.missingness import bound_variance_errors, discount_explained_shifts
+from fedcausal.evidence.effects.moments import MIN_SIGNAL_TO_NOISE, Moments, MomentTable, Subgroups
 from fedcausal.evidence.effects.odds_ratios import LogisticModel, estimate_log_odds_ratios
 from fedcausal.evidence.effects.regression import EXPOSURE, OUTCOME, Regression
 from fedcausal.evidence.effects.restriction import restrict_to_pair
@@ -36,7 +37,11 @@ from fedcausal.evidence.effects.scales import (
     is_numeric,
     select_cohorts,
 )
-from fedcausal.evidence.effects.shapes import COVARIATE_DEGREE, estimate_omitted_covariances
+from fedcausal.evidence.effects.shapes import (
+    COVARIATE_DEGREE,
+    OmittedCovariances,
+    estimate_omitted_covariances,
+)
 from fedcausal.method.strata import select_strata
 from fedcausal.method.subgroups import measure_subgroup_shares
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
@@ -50,7 +55,9 @@ MAX_CONTRAST_COUNT = 100
 _MAX_FEATURE_COUNT = 2000
 _MAX_LOG_ODDS_RATIO = 30.0
 # Where this share of a covariance comes from clipped values, their unknown size decides the effect.
-_MAX_CLIPPED_SHARE = 0.5
+_MAX_CLIPPED_SHARE = 2 / 3
+# The allowance, as a share of the estimate, is this multiple of the share's square, up to a limit.
+_CLIPPED_BIAS_RATIO, _MAX_CLIPPED_BIAS_SHARE = 4.0, 0.7
 # A variable exists only in its subgroup if it leaves this little of the selector's distance from that level.
 _MAX_OUTSIDE_SHARE = 0.1
 # Beyond this mean of `Moments.uncorrected_shifts`, the bias can exceed any useful interval.
@@ -107,12 +114,12 @@ class EffectEstimator:
         )
         scales = [select_cohorts(self._scales[name], cohorts) for name in all_names]
         moments = self._table.read_moments(cohorts, variables, widths, subgroups, scales)
-        excesses = moments.record_counts @ (moments.uncorrected_shifts - _MAX_UNCORRECTED_SHIFT)
-        if excesses.max() > 0:
-            raise EffectRefusedError(wording.describe_selective_covariate(all_names[excesses.argmax()]))
+        moments = discount_explained_shifts(moments)
+        _check_selective_covariates(moments, all_names)
         omitted_covariances = self._estimate_omitted_covariances(all_names, cohorts, subgroups, scales)
+        variance_errors = bound_variance_errors(moments, scales)
         moments, scales = restrict_to_pair(moments, scales)
-        regression = Regression(moments, scales, omitted_covariances)
+        regression = Regression(moments, scales, omitted_covariances, variance_errors)
         contrasts = list(self._list_contrasts(regression, exposure, outcome, scales, max_count))
         effects = (
             self._combine_cohorts(contrast, cohorts, moments.record_counts, names)
@@ -125,7 +132,7 @@ class EffectEstimator:
 
     def _estimate_omitted_covariances(
         self, names: Sequence[str], cohorts: NDArray[np.intp], subgroups: Subgroups, scales: Sequence[Scale]
-    ) -> Array | None:
+    ) -> OmittedCovariances | None:
         """Return None if no covariate is numeric."""
         dictionary, counts = self._roster.dictionary, self._get_feature_counts(names)
         max_degrees = counts[cohorts, 2:] * np.array([isinstance(s, NumericScale) for s in scales[2:]], bool)
@@ -289,8 +296,12 @@ class EffectEstimator:
             clipped_name = ""
             for side, name in enumerate((exposure, outcome)):
                 shares = regression.measure_clipped_shares(side, scales[side], *terms)
-                biases = biases + np.minimum(shares, 1) ** 2 / _MAX_CLIPPED_SHARE * np.abs(values)
-                if (shares - _MAX_CLIPPED_SHARE) @ (1 / variances) > 0:
+                # A cohort whose noisy quantiles miss the tail seems both precise and unclipped.
+                weights = regression.moments.record_counts * np.isfinite(variances)
+                mean_share = np.minimum(shares, 1) @ weights / max(weights.sum(), 1)
+                bias_shares = _CLIPPED_BIAS_RATIO * np.maximum(shares, mean_share) ** 2
+                biases = biases + np.minimum(bias_shares, _MAX_CLIPPED_BIAS_SHARE) * np.abs(values)
+                if mean_share > _MAX_CLIPPED_SHARE:
                     clipped_name = name
             title = wording.describe_contrast(x, x_contrast, step, y, y_contrast)
             estimates = Estimates(step * values, step**2 * variances, step * biases)
@@ -339,6 +350,14 @@ class EffectEstimator:
             if site not in present_sites:
                 lacking = [name for name in names if name not in held_names]
                 yield wording.describe_absence(site, lacking, names[:2], site in self._withheld_sites)
+
+
+def _check_selective_covariates(moments: Moments, names: Sequence[str]) -> None:
+    """Refuse if the cohorts' largest uncorrected shifts exceed the limit. Those can be of different names."""
+    shifts = moments.uncorrected_shifts
+    if moments.record_counts @ (shifts.max(axis=1) - _MAX_UNCORRECTED_SHIFT) > 0:
+        is_selective = shifts[moments.record_counts > 0].max(axis=0) > _MAX_UNCORRECTED_SHIFT
+        raise EffectRefusedError(wording.describe_selective_covariates(list(compress(names, is_selective))))
 
 
 def _count_contrasts(variable: Variable) -> int:

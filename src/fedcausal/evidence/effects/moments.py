@@ -20,8 +20,6 @@ _MIN_RELATIVE_EIGENVALUE = 1e-5
 _MIN_NESTED_SHARE = 0.9
 # `restrict_to_pair` corrects for most of the selection of the pair's records.
 _PAIR_SHIFT_WEIGHT = 0.6
-# It does not correct for a further covariate whose records shift the exposure or the outcome.
-_UNCORRECTED_SHIFT_WEIGHT = 4.0
 # A variable keeps its distribution if none of its first features' means moves by this many deviations.
 MIN_SHIFT = 0.02
 # The noise on the eigenvalues of a variable's own block grows with the root of its feature count. Beyond
@@ -52,6 +50,14 @@ class Moments(NamedTuple):
     uncorrected_shifts: Array
     # For each feature: whether its variable exists only in the records of `pair_means`.
     is_within_pair: NDArray[np.bool_]
+    # Shape (cohort, feature, variable): the change in the feature's mean among the variable's records, and
+    # the variance of that change if values are missing at random.
+    mask_shifts: Array
+    mask_shift_variances: Array
+    # For each covariate: the odds that a record of the pair lacks it, unless it has `applies_if`.
+    missing_odds: Array
+    # For each variable: whether nearly all records have it.
+    is_complete: NDArray[np.bool_]
     # The features of each variable.
     blocks: list[slice]
 
@@ -145,6 +151,9 @@ class MomentTable:
         partners = np.where((owners < 2) & ~is_selective[:, None], 1 - owners, bases[:, None])
         is_within_pair = pair_counts[cohort_rows, bases] > _MIN_NESTED_SHARE * own_counts
         remaining_shifts = end_shifts * ~is_within_pair
+        sampling_factors = np.maximum(1 / pair_counts - 1 / own_counts[:, :, None], 0)[:, owners]
+        missing_odds = np.maximum(pair_counts[:, :1, 1] / pair_counts[:, :2].min(axis=1) - 1, 0)
+        missing_odds *= (np.arange(len(variables)) >= 2) & (kinds != NO_MASK) & (subgroups.shares == 1)
         return Moments(
             covariances=np.where(has_both, covariances, np.eye(len(owners))),
             noise=deviations * inverse_counts * factors * has_both,
@@ -153,10 +162,14 @@ class MomentTable:
             own_means=own_means * is_present,
             own_variances=variances * is_present,
             record_counts=record_counts,
-            selection_shifts=shifts.max(axis=(1, 2))
-            + _UNCORRECTED_SHIFT_WEIGHT * remaining_shifts.max(axis=1),
+            selection_shifts=shifts.max(axis=(1, 2)),
             uncorrected_shifts=remaining_shifts,
             is_within_pair=(is_within_pair & (kinds != NO_MASK))[:, owners],
+            mask_shifts=(means - own_means[:, :, None]) * is_present[:, :, None],
+            mask_shift_variances=variances.clip(0)[:, :, None] * sampling_factors
+            + (deviations / pair_counts[:, owners]) ** 2,
+            missing_odds=missing_odds,
+            is_complete=own_counts > _MIN_NESTED_SHARE * totals[:, 0],
             blocks=_list_blocks(widths),
         )
 
@@ -183,6 +196,10 @@ def build_exact_moments(covariances: Array, means: Array, blocks: Sequence[slice
         selection_shifts=zeros,
         uncorrected_shifts=np.zeros((len(means), len(widths))),
         is_within_pair=np.zeros(means.shape, bool),
+        mask_shifts=np.zeros((*means.shape, len(widths))),
+        mask_shift_variances=np.zeros((*means.shape, len(widths))),
+        missing_odds=np.zeros((len(means), len(widths))),
+        is_complete=np.ones((len(means), len(widths)), bool),
         blocks=_list_blocks(widths),
     )
 

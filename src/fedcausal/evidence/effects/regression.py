@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from fedcausal.evidence.effects.meta_analysis import Array, Estimates
 from fedcausal.evidence.effects.moments import MIN_SIGNAL_TO_NOISE, Moments, invert_covariances
 from fedcausal.evidence.effects.scales import LevelScale, NumericScale, Scale
+from fedcausal.evidence.effects.shapes import OmittedCovariances, estimate_merged_covariances
 
 EXPOSURE, OUTCOME = 0, 1
 
@@ -18,8 +19,14 @@ _ESTIMATE_BIAS_SHARE = 0.01
 _ADJUSTMENT_BIAS_SHARE = 0.03
 # Added to both, for each standard deviation of `Moments.selection_shifts`.
 _SELECTION_BIAS_SHARE = 0.3
+# The weight of `Moments.uncorrected_shifts`, relative to those.
+_UNCORRECTED_SHIFT_WEIGHT = 4.0
 # Added to the second, times a covariate's `merged_odds`: no fit adjusts for its suppressed levels.
 _MERGED_BIAS_SHARE = 2.0
+# With larger `Moments.selection_shifts`, the covariances of high degrees are from too different records.
+_MAX_EXTRAPOLATED_SHIFT = 0.05
+# The omitted parts of the covariates are taken to explain at most this share of a remaining variance.
+_MAX_EXTRAPOLATED_SHARE = 0.6
 
 
 class Term(NamedTuple):
@@ -37,16 +44,33 @@ class Term(NamedTuple):
 
 class Regression:
     def __init__(
-        self, moments: Moments, scales: Sequence[Scale], omitted_covariances: Array | None = None
+        self,
+        moments: Moments,
+        scales: Sequence[Scale],
+        omitted_covariances: OmittedCovariances | None = None,
+        variance_errors: Array | None = None,
     ) -> None:
         """The first two variables of `moments` and of `scales` are the exposure and the outcome."""
         self.moments, self._omitted_covariances = moments, omitted_covariances
+        self._variance_errors = (
+            np.zeros_like(moments.missing_odds) if variance_errors is None else variance_errors
+        )
         covariances, size = moments.covariances, moments.blocks[OUTCOME].stop
         inverse = invert_covariances(covariances[:, size:, size:], moments.noise[:, size:, size:])
         identity = np.broadcast_to(np.eye(size), (len(covariances), size, size))
         # Column i is the residual of the pair's feature i, as a combination of all features.
         self._residuals = np.concatenate([identity, -inverse @ covariances[:, size:, :size]], axis=1)
         self.partial_covariances = self._residuals.mT @ covariances @ self._residuals
+        omitted = np.zeros_like(self.partial_covariances)
+        for scale, block in zip(scales[2:], moments.blocks[2:], strict=False):
+            if isinstance(scale, LevelScale):
+                omitted += estimate_merged_covariances(scale, self._residuals[:, block])
+        if omitted_covariances is not None:
+            omitted += (
+                omitted_covariances.expected
+                * (moments.selection_shifts < _MAX_EXTRAPOLATED_SHIFT)[:, None, None]
+            )
+        self.partial_covariances -= _limit_extrapolation(omitted, self.partial_covariances, moments.blocks)
         self._squared_noise = moments.noise**2
         # For each side with levels: the inverses of its features' adjusted and unadjusted covariances.
         self._inverses = {
@@ -155,18 +179,30 @@ class Regression:
         return np.abs(clipped) / np.hypot(covariances, MIN_SIGNAL_TO_NOISE * np.sqrt(variances))
 
     def compute_biases(self, values: Array, adjustments: Array, x: Term, y: Term) -> Array:
-        selection_shares = _SELECTION_BIAS_SHARE * self.moments.selection_shifts
+        uncorrected_shifts = _UNCORRECTED_SHIFT_WEIGHT * self.moments.uncorrected_shifts.max(axis=1)
+        selection_shares = _SELECTION_BIAS_SHARE * (self.moments.selection_shifts + uncorrected_shifts)
         shares = _ESTIMATE_BIAS_SHARE + x.residual_share + y.residual_share + selection_shares
         adjustment_shares = _ADJUSTMENT_BIAS_SHARE + selection_shares + _MERGED_BIAS_SHARE * self._merged_odds
         return shares * np.abs(values) + adjustment_shares * np.abs(adjustments)
 
     def bound_omitted_covariances(self, x: Term, y: Term) -> Array:
+        """Bound the confounding by the parts of the covariates that the fit lacks."""
+        bounds = self._bound_higher_degrees(x, y)
+        for index in np.flatnonzero(self._variance_errors.any(axis=0)).tolist():
+            block = self.moments.blocks[index]
+            path = _apply_form(
+                self.moments.covariances[:, block, block], x.residual[:, block], y.residual[:, block]
+            )
+            bounds += self._variance_errors[:, index] * np.abs(path)
+        return bounds
+
+    def _bound_higher_degrees(self, x: Term, y: Term) -> Array:
         """Bound the confounding beyond the covariates' polynomials. Pooling cohorts removes most noise."""
         weights = self.moments.record_counts * (x.is_usable & y.is_usable)
         if self._omitted_covariances is None or not weights.any():
             return np.zeros(len(weights))
         size, scales = self.moments.blocks[OUTCOME].stop, np.sqrt(x.variances * y.variances)
-        covariances = _apply_form(self._omitted_covariances, x.residual[:, :size], y.residual[:, :size])
+        covariances = _apply_form(self._omitted_covariances.bound, x.residual[:, :size], y.residual[:, :size])
         return scales * abs(float(np.average(covariances / scales, weights=weights**2)))
 
     def condition_on_other_levels(self, x: Term, y: Term) -> tuple[Array, Array, Array]:
@@ -183,6 +219,18 @@ class Regression:
             variance = _apply_form(matrix, first, first) - _apply_form(inverse, products, products)
             results += [covariance, variance + covariance**2 / (_apply_form(matrix, second, second) + 1e-300)]
         return results[0], results[1], results[3]
+
+
+def _limit_extrapolation(omitted: Array, partial: Array, blocks: Sequence[slice]) -> Array:
+    """Scale each cohort's `omitted` covariances so that they leave both ends a variance."""
+    shares = [
+        np.einsum("cii->c", omitted[:, block, block])
+        / np.einsum("cii->c", partial[:, block, block]).clip(1e-12)
+        for block in blocks[:2]
+    ]
+    return np.asarray(
+        omitted / np.maximum(np.max(shares, axis=0) / _MAX_EXTRAPOLATED_SHARE, 1)[:, None, None]
+    )
 
 
 def _isolate_level(inverses: Array, scale: LevelScale, level: int) -> Array:

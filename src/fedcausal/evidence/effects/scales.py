@@ -20,8 +20,13 @@ _PROBABILITIES = np.array([NormalDist().cdf(score) for score in _NORMAL_SCORES])
 _POINT_WEIGHTS = np.exp(-(_NORMAL_SCORES**2) / 2)
 # Quantiles with fewer records beyond them than this many deviations of a count are mostly noise.
 _MIN_TAIL_TO_NOISE, _MAX_TRIMMED_SHARE = 5.0, 0.05
+_MIN_FITTED_TAIL_SHARE = 0.003
 # A level has no estimate in a cohort where suppressed levels add more than this share to its records.
 _MAX_MERGED_SHARE = 0.02
+# The ridge keeps a fit off directions that only the rounding of the features spans.
+_MIN_RIDGE = 1e-6
+# With many tied values, polynomials have little variance, and would fit the noise of the outer quantiles.
+_POLYNOMIAL_RIDGE = 1e-3
 
 
 class CohortVariable(NamedTuple):
@@ -109,9 +114,12 @@ def _build_numeric_scale(
             is_clipped[row] = np.isin(
                 first_feature[codes], first_feature[[0, feature_map.grid.cell_count - 1]]
             )
+            # The outermost quantiles bound the fit, and a rare exposure can hold most values beyond them.
+            is_clipped[row] |= np.minimum(_PROBABILITIES, 1 - _PROBABILITIES) < _MIN_FITTED_TAIL_SHARE
         features[row] = _look_up_features(feature_map, codes, width)
     weights /= weights.sum(axis=1, keepdims=True)
-    coefficients = _fit_features(features, weights, trimmed_values[:, :, None])[1]
+    ridges = np.where(np.arange(width) > 0, _POLYNOMIAL_RIDGE, _MIN_RIDGE)
+    coefficients = _fit_features(features, weights, trimmed_values[:, :, None], ridges)[1]
     fitted, values = (
         part - (part * weights).sum(axis=1, keepdims=True)
         for part in ((features @ coefficients.mT)[:, :, 0], values)
@@ -119,7 +127,7 @@ def _build_numeric_scale(
     fitted_variances, variances, products = (
         np.maximum((part * weights).sum(axis=1), 1e-150) for part in (fitted**2, values**2, fitted * values)
     )
-    clipped_coefficients = _fit_features(features, weights, (fitted * is_clipped)[:, :, None])[1]
+    clipped_coefficients = _fit_features(features, weights, (fitted * is_clipped)[:, :, None], ridges)[1]
     is_held = [cohort is not None for cohort in cohorts]
     return NumericScale(
         coefficients=coefficients[:, 0],
@@ -175,11 +183,12 @@ def _look_up_features(feature_map: FeatureMap, codes: NDArray[np.int64], width: 
     return features
 
 
-def _fit_features(features: Array, weights: Array, targets: Array) -> tuple[Array, Array]:
+def _fit_features(
+    features: Array, weights: Array, targets: Array, ridges: Array | float = _MIN_RIDGE
+) -> tuple[Array, Array]:
     """Return the intercepts (cohort, target) and coefficients (cohort, target, feature) of least squares."""
     means = weights[:, None, :] @ features
     weighted = ((features - means) * weights[:, :, None]).mT
-    # The ridge keeps the fit off directions that only the rounding of the features spans.
-    gram = weighted @ (features - means) + 1e-6 * np.eye(features.shape[2])
+    gram = weighted @ (features - means) + ridges * np.eye(features.shape[2])
     coefficients = np.asarray(np.linalg.solve(gram, weighted @ targets), float)
     return (weights[:, None, :] @ targets - means @ coefficients)[:, 0], coefficients.mT

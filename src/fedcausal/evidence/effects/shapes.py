@@ -1,10 +1,13 @@
-"""The confounding that polynomial covariates leave, such as that by a threshold of age."""
+"""The confounding that covariates' features leave: by a threshold of age, or by suppressed levels."""
+
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.evidence.effects.meta_analysis import Array
 from fedcausal.evidence.effects.moments import Moments, invert_covariances
+from fedcausal.evidence.effects.scales import LevelScale
 
 # A continuous or ordinal covariate enters with its first features: a polynomial of this degree.
 COVARIATE_DEGREE = 4
@@ -12,13 +15,19 @@ COVARIATE_DEGREE = 4
 _MAX_SMOOTH_DEGREE = 2
 # Degree d leaves about 1 / d of a step. This bounds that, relative to what degrees over d / 2 explain.
 _REMAINDER_RATIO = 2.5
+# The same ratio for the expected remainder: a step leaves about 1.5, and a smooth curve 0.
+_EXPECTED_REMAINDER_RATIO = 1.0
 
 
-def estimate_omitted_covariances(moments: Moments, max_degrees: NDArray[np.intp]) -> Array:
-    """Return the covariances of the pair's features that degrees over COVARIATE_DEGREE may explain.
+class OmittedCovariances(NamedTuple):
+    """Of the pair's features, by cohort: what degrees over COVARIATE_DEGREE explain."""
 
-    `moments` has all features. `max_degrees` is by cohort and covariate, and 0 for a categorical one.
-    """
+    expected: Array
+    bound: Array
+
+
+def estimate_omitted_covariances(moments: Moments, max_degrees: NDArray[np.intp]) -> OmittedCovariances:
+    """`moments` has all features. `max_degrees` is by cohort and covariate, and 0 for a categorical one."""
     size = moments.blocks[1].stop
     widths = [block.stop - block.start for block in moments.blocks[2:]]
     max_degrees = np.repeat(max_degrees, widths, axis=1)
@@ -33,8 +42,38 @@ def estimate_omitted_covariances(moments: Moments, max_degrees: NDArray[np.intp]
         covariances = moments.covariances[:, size:, :size] * is_used[:, :, None]
         return covariances.mT @ inverse @ covariances
 
-    total, adjusted, lower_half = (
+    # A step can lack a cubic term, so without a quartic the quadratic also counts for the bound.
+    halves = np.maximum(max_degrees // 2, 1)
+    total, adjusted, lower_half, smooth = (
         compute_explained_covariances(degrees <= limit)
-        for limit in (max_degrees, COVARIATE_DEGREE, np.maximum(max_degrees // 2, _MAX_SMOOTH_DEGREE))
+        for limit in (max_degrees, COVARIATE_DEGREE, halves, np.maximum(halves, _MAX_SMOOTH_DEGREE))
     )
-    return total - adjusted + _REMAINDER_RATIO * (total - lower_half)
+    return OmittedCovariances(
+        total - adjusted + _EXPECTED_REMAINDER_RATIO * (total - smooth),
+        total - adjusted + _REMAINDER_RATIO * (total - lower_half),
+    )
+
+
+def estimate_merged_covariances(scale: LevelScale, slopes: Array) -> Array:
+    """Return the covariances of the pair's features among the levels that share the commonest one's features.
+
+    `slopes` has the axes cohort, the covariate's feature and the pair's feature. The effects of suppressed
+    levels are taken to have the mean and the covariance of those of the other released levels.
+    """
+    rows, modes = np.arange(len(slopes)), scale.weights.argmax(axis=1)
+    effects, weights = scale.features[:, :, : slopes.shape[1]] @ slopes, scale.weights.copy()
+    weights[rows, modes] = 0
+    # Suppressed levels are rare, so the commonest released ones must not dominate.
+    weights = np.sqrt(weights)
+    weights /= np.maximum(weights.sum(axis=1, keepdims=True), 1e-12)
+    effects -= weights[:, None, :] @ effects
+    own_shares = np.maximum(scale.weights[rows, modes], 1e-12)
+    # The commonest level's fitted effect is diluted by the suppressed levels' records.
+    differences = effects[rows, modes] * weights.any(axis=1, keepdims=True)
+    between = (
+        differences[:, :, None]
+        * differences[:, None, :]
+        * (1 + scale.merged_odds / own_shares)[:, None, None]
+    )
+    within = (effects * weights[:, :, None]).mT @ effects
+    return np.asarray((within + between) * (scale.merged_odds / (1 + scale.merged_odds))[:, None, None])

@@ -65,10 +65,12 @@ def describe_fixed_selector(subgroup: Subgroup) -> str:
     )
 
 
-def describe_selective_covariate(name: str) -> str:
+def describe_selective_covariates(names: Sequence[str]) -> str:
     return (
-        f"whether the covariate {name!r} is recorded depends on the exposure or outcome, and another "
-        "variable is also recorded selectively, so the sites' moments do not determine the adjusted effect"
+        f"the records that have {join_some_names(names)} differ from the others in the exposure or outcome, "
+        "and a second variable of the question is also recorded selectively, so the sites' moments do not "
+        "determine the adjusted effect; if a variable such as age decides what is recorded, add it as a "
+        "covariate"
     )
 
 
