@@ -11,6 +11,12 @@ their median, and 20 distinct other values (40 if a third of the rows are 0). Va
 rows, it is found in 220 of 365 positive NHANES columns and 12 of 15 of BRFSS. The others have small or few values, as a real amount has.
 Cost: a real 0 of that kind needs `valid = [0]`. `bug-several-missing-codes.md` has the false alarms.
 
+**Fixed: a code of 0 in the same rows of two variables.** That is what gives a false edge, also beside small values. It is refused if 0 fills at least 50 rows and at most a third of each, the indicators correlate at 0.9,
+and the other values do not, as they would for two units. Derived variables, those with `applies_if`, and an addition whose snapshot has the same pair are exempt. With 0 in a shared tenth of the rows, it is found in 109 of 110
+random pairs of NHANES, and 8 of 80 of BRFSS, whose counts are mostly 0 already. None of their 19 sites, nor of 52 simulated ones, is refused. Cost: real shared zeros need `valid = [0]` in one of the variables.
+
+**Open: 0 beside small values, in one variable.** A cost with 10% of zeros and a laboratory value with 10% of codes can be the same bytes. An expected failure shows it, in `tests/site/data/test_ambiguous_exports.py`.
+
 **Open: a cut text file.** A file that is cut at a line end is a valid shorter file. One that is cut in its last field equals a valid
 file without a final line break, which editors and many tools write. No fix is possible from the bytes. Compressed files, Parquet and
 `sqlcmd`'s footer show a cut, and a refresh with under half the records is refused.

@@ -13,7 +13,7 @@ replaces the offer by an empty one. So does a service that fails before it has s
 
 **Rejected, not built.** A reserved file that is deleted to make room: whatever filled the disk takes that room too.
 
-**Cost.** A site that restricts its approval while its service is stopped leaves new graphs until it serves again.
+**Cost.** A site that restricts its approval while its service is stopped leaves new graphs until it serves again, and a search pauses if the quorum needs it.
 
 **Not covered.** `approve` still needs room for `site.json`, and fails without a change. A hung service, or one that is just starting and then fails, holds the lock that `approve` takes as a sign of life.
 

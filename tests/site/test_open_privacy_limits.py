@@ -25,10 +25,18 @@ def mark_open_limit(reason, raises=PrivacyLimitError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
 
 
-@mark_open_limit("without an identifier, such rows can be those of distinct patients", pytest.fail.Exception)
 @pytest.mark.parametrize(
     ("patient_count", "varying_names"),
-    [(5, ("age", "bmi", "crp")), (2000, ("crp",))],
+    [
+        pytest.param(
+            5,
+            ("age", "bmi", "crp"),
+            marks=mark_open_limit(
+                "without an identifier, such rows can be those of distinct patients", pytest.fail.Exception
+            ),
+        ),
+        (2000, ("crp",)),
+    ],
     ids=["all_measurements_vary", "many_patients"],
 )
 def test_differing_rows_of_one_patient_are_refused(tmp_path, patient_count, varying_names):

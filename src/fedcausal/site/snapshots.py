@@ -26,6 +26,7 @@ from fedcausal.site.data.identifiers import (
     write_identifier_hashes,
 )
 from fedcausal.site.data.missing_codes import check_missing_codes
+from fedcausal.site.data.repeated_visits import check_repeated_visits
 from fedcausal.site.data.repeats import check_patient_count, check_repeated_records
 from fedcausal.site.data.source import Source
 from fedcausal.site.data.totals import check_totals
@@ -99,6 +100,7 @@ def take_snapshot(
                     _check_record_count(directory.open_cohort(entry), replaced)
                     for item in repeated or earlier:
                         _check_added_patients(directory, entry, item, bool(repeated))
+                _check_not_empty(directory, entry, config.snapshot)
             if (replaced and should_wait) or (
                 replaced
                 and not is_trial
@@ -226,6 +228,7 @@ def check_one_row_per_patient(
         check_repeated_records(records, holders)
     if isinstance(table, Source) and not table.has_identifiers:
         check_patient_count(records)
+        check_repeated_visits(records)
 
 
 def check_renamed_columns(directory: SiteDirectory, source: Source) -> None:
@@ -416,6 +419,15 @@ def _check_added_patients(
             f"the export lacks the snapshot's {added_count:,} added records, which cannot be kept because "
             "values or definitions have changed since they were frozen. Export all patients, or pass "
             "--replace to delete the additions and then repeat each --add"
+        )
+
+
+def _check_not_empty(directory: SiteDirectory, entry: CohortEntry, earlier: Snapshot | None) -> None:
+    """An empty first cohort of an earlier release can be repeated, as in a recovery."""
+    is_repeated = earlier is not None and earlier.cohorts[0].content_digest == entry.content_digest
+    if not (directory.open_cohort(entry).row_count or is_repeated):
+        raise InputError(
+            f"{entry.export_path or 'the export'} has no records; only --add and --replace accept that"
         )
 
 

@@ -6,9 +6,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedcausal.site.data.errors import DataError
+from fedcausal.site.data.repeated_visits import check_repeated_visits
 from fedcausal.site.data.source import open_source
 from fedcausal.site.snapshots import check_one_row_per_patient
-from fedcausal.site.table import load_table
+from fedcausal.site.table import MemoryTable, load_table
 from tests.site import test_steward_commands
 from tests.site.harness import DICTIONARY, generate_columns
 from tests.site.test_steward_commands import run_command
@@ -81,3 +82,58 @@ def test_coarse_records_of_distinct_patients_are_accepted(tmp_path, kind):
         "rare_panel": {name: np.where(is_tested, columns[name], 0) for name in columns if name != "female"},
     }
     check_export(tmp_path, columns | replacements[kind])
+
+
+def generate_rounded_patients(row_count, seed):
+    generator = np.random.default_rng(seed)
+    female = generator.integers(2, size=row_count, dtype=np.uint8)
+    height = generator.normal(177 - 13.0 * female, 7).round()
+    columns = {
+        "age": generator.normal(55, 15, row_count).round(),
+        "height": height,
+        "weight": generator.normal(height - 95, 12).round(),
+    }
+    columns = {name: column.astype(np.float32) for name, column in columns.items()} | {"female": female}
+    return columns | {
+        f"code{index}": generator.integers(3, size=row_count, dtype=np.uint8) for index in range(4)
+    }
+
+
+@pytest.mark.parametrize("patient_count", [15, 400, 1500])
+def test_visits_with_rounded_attributes_are_refused(patient_count):
+    generator, patients = np.random.default_rng(1), generate_rounded_patients(patient_count, 2)
+    rows = generator.integers(patient_count, size=ROW_COUNT)
+    visits = {f"lab{index}": generator.normal(size=ROW_COUNT).astype(np.float32) for index in range(4)}
+    with pytest.raises(DataError, match="several rows for each patient"):
+        check_repeated_visits(MemoryTable(visits | {name: item[rows] for name, item in patients.items()}))
+
+
+@pytest.mark.parametrize("row_count", [300, 5000, 60_000])
+@pytest.mark.parametrize("kind", ["derived", "one_hot", "omitted_panel", "sorted", "districts"])
+def test_dependent_variables_of_distinct_patients_are_accepted(kind, row_count):
+    columns, generator = generate_rounded_patients(row_count, 3), np.random.default_rng(4)
+    age, height, weight = columns["age"], columns["height"], columns["weight"]
+    bmi, reason = weight / (height / 100) ** 2, generator.integers(6, size=row_count)
+    order, districts = np.lexsort(list(columns.values())), generator.integers(100, size=row_count)
+    extra_columns = {
+        "derived": [
+            bmi,
+            bmi > 25,
+            bmi > 30,
+            bmi // 5,
+            height * weight,
+            height / 2.54,
+            weight * 2.2,
+            age // 10,
+        ],
+        "one_hot": [reason, *(reason == level for level in range(6)), reason < 2, reason < 4, reason % 2],
+        "omitted_panel": [
+            np.select([reason == 0, reason == 1], [0, np.nan], generator.normal(size=row_count))
+            for _ in range(12)
+        ],
+        "sorted": [],
+        "districts": list(generator.normal(size=(5, 100))[:, districts]),
+    }[kind]
+    columns |= {f"extra{index}": column.astype(np.float32) for index, column in enumerate(extra_columns)}
+    rows = order if kind == "sorted" else slice(None)
+    check_repeated_visits(MemoryTable({name: column[rows] for name, column in columns.items()}))

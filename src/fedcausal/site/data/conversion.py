@@ -392,6 +392,8 @@ def needs_parsing(converter: Converter, array: pa.Array) -> bool:
 
 
 def create_converter(variable: Variable, mapping: VariableMapping, number_format: NumberFormat) -> Converter:
+    if mapping.decimal_mark is not None:
+        number_format = NumberFormat(mapping.decimal_mark, is_declared=True)
     if variable.is_discrete:
         return LevelConverter(variable, mapping, number_format)
     return NumberConverter(variable, mapping, number_format)

@@ -42,6 +42,8 @@ class VariableMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Continuous: real values, in the site's unit, that would be taken for undeclared codes.
     valid: tuple[float, ...] = ()
     out_of_bounds: OutOfBoundsPolicy | None = None
+    # Overrides that of the file.
+    decimal_mark: DecimalMark | None = None
 
     @property
     def is_recoded(self) -> bool:

@@ -4,7 +4,7 @@ journal/missing-codes.md has the measurements behind the thresholds.
 """
 
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -39,6 +39,9 @@ _MAX_CONSECUTIVE_CODE_COUNT = 3
 _MAX_LOW_VALUE_SHARE = 0.02
 # Doses have fewer distinct values. Where zero exceeds the share, as for a drug, twice as many are needed.
 _MIN_POSITIVE_VALUE_COUNT, _COMMON_ZERO_SHARE = 20, 1 / 3
+# Two variables share their zeros at this correlation of the indicators, unless their other values reach it.
+_MIN_SHARED_ZERO_CORRELATION = 0.9
+_MIN_SHARED_ZERO_VALUE_COUNT = 4
 _MAX_REPORTED_VARIABLE_COUNT = 20
 
 
@@ -70,6 +73,13 @@ def check_missing_codes(
         earlier_column = earlier_columns.get(name, column[:0])
         if finding := _describe_spikes(mappings[name], column, earlier_column, name in subgroup_names):
             findings[name] = finding
+    exempt_names = subgroup_names | {derivation.name for derivation in source.dictionary.derivations}
+    zero_mappings = {name: mapping for name, mapping in mappings.items() if name not in exempt_names}
+    if pairs := _find_shared_zeros(zero_mappings, columns):
+        # The steward has frozen such records before, and a refusal would stop a nightly job.
+        pairs -= _find_shared_zeros(zero_mappings, earlier_columns)
+        for name, other_name in sorted(pairs):
+            findings.setdefault(name, f"0 in the same rows as {other_name!r}")
     if findings:
         lines = [f"  {name!r} has {finding}" for name, finding in findings.items()]
         raise DataError(
@@ -160,6 +170,42 @@ def _find_isolated_zero(values: NDArray[np.float64], counts: NDArray[np.intp]) -
     is_frequent = counts[0] >= max(_MIN_ROW_COUNT, _MIN_ROW_SHARE * counts.sum())
     is_isolated = low_count <= min(_MAX_LOW_VALUE_SHARE * cumulative[-1], _MAX_STRAY_SHARE * counts[0])
     return [0] if is_frequent and is_isolated else []
+
+
+def _find_shared_zeros(
+    mappings: Mapping[str, VariableMapping], columns: Mapping[str, Column]
+) -> set[tuple[str, str]]:
+    """Return the ordered pairs of variables that are 0 in the same minority of rows, as for an omitted test.
+
+    Such zeros give an edge even where each could be a real amount.
+    """
+    indicators = {}
+    for name in sorted(mappings.keys() & columns.keys()):
+        mapping, column = mappings[name], columns[name]
+        is_zero = column == np.float32(mapping.offset)
+        min_count = max(_MIN_COUNT_CODE_ROW_COUNT, _MIN_ROW_SHARE * len(column))
+        if (
+            0 not in (*mapping.valid, *mapping.codes.values())
+            and min_count <= is_zero.sum() <= _COMMON_ZERO_SHARE * np.isfinite(column).sum()
+            and len(np.unique(column[np.isfinite(column)])) >= _MIN_SHARED_ZERO_VALUE_COUNT
+        ):
+            indicators[name] = is_zero
+    if len(indicators) < 2:
+        return set()
+    names = list(indicators)
+    correlations = np.corrcoef(list(indicators.values()), dtype=np.float32)
+    pairs = set()
+    for indices in np.argwhere(np.triu(correlations >= _MIN_SHARED_ZERO_CORRELATION, 1)):
+        first, second = (names[index] for index in indices)
+        values = np.stack([columns[first], columns[second]])
+        values = values[:, np.isfinite(values).all(axis=0) & ~indicators[first] & ~indicators[second]]
+        if (
+            values.size
+            and values.std(axis=1).all()
+            and np.corrcoef(values)[0, 1] < _MIN_SHARED_ZERO_CORRELATION
+        ):
+            pairs |= {(first, second), (second, first)}
+    return pairs
 
 
 def _find_codes_below_counts(values: NDArray[np.float64], counts: NDArray[np.intp]) -> list[int]:

@@ -300,7 +300,9 @@ def _match_part(
         continuous_indices = [
             index
             for name, index in variable_columns.items()
-            if index < len(part.column_names) and not dictionary.get_variable(name).is_discrete
+            if index < len(part.column_names)
+            and not dictionary.get_variable(name).is_discrete
+            and not (name in mapping.variables and mapping.variables[name].decimal_mark)
         ]
         number_format = infer_number_format(part.sample_texts(continuous_indices), part.delimiter)
     identifier_column = matcher.match_patient_id(column_names, path)

@@ -18,6 +18,7 @@ from fedcausal.site.data.mapping import SiteMapping
 _UNDERLINE = re.compile(rf"-+([{DELIMITERS}] ?-+)*\s*")
 _FIXED_WIDTH_UNDERLINE = re.compile(r"-+( -+)+\s*")
 _MAX_UNDERLINE_INDEX = 21
+_MIN_NUMBERED_ROW_COUNT = 10
 _FIXED_WIDTH_DELIMITER = "\t"
 
 
@@ -104,7 +105,9 @@ def find_layout(
         header.line + bool(is_underlined),
         _compile_escape_pattern(header.delimiter, mapping.backslash_escapes),
     )
-    if not mapping.columns and _has_row_names(layout, lines):
+    variable_columns = set(expected_names or ()) - {mapping.patient_id}
+    starts_with_variable = fold_column_name(header.cells[0]) in map(fold_column_name, variable_columns)
+    if not mapping.columns and _has_row_names(layout, lines, starts_with_variable):
         return replace(layout, column_names=["", *header.cells])
     return layout
 
@@ -120,11 +123,17 @@ def _declare_header(path: Path, lines: Sequence[str], names: Sequence[str]) -> H
     raise DataError(f"the first row of {path} does not have the {len(names)} `columns` of the mapping file")
 
 
-def _has_row_names(layout: TextLayout, lines: Sequence[str]) -> bool:
+def _has_row_names(layout: TextLayout, lines: Sequence[str], starts_with_variable: bool) -> bool:
     """R's write.table starts each row with a distinct, quoted name, which has no field in the header."""
     rows = layout.parse_rows(lines)
     # The last row of the sample may be cut off.
     rows = rows[:-1] or rows
+    # An identifier can count the rows, but a variable does not.
+    has_row_numbers = (
+        starts_with_variable
+        and len(rows) >= _MIN_NUMBERED_ROW_COUNT
+        and all(row[0] == str(number) for number, row in enumerate(rows, 1))
+    )
     unquoted_field = re.compile(rf'"{re.escape(layout.delimiter)}[^"]')
     return (
         all(line.startswith('"') for line in lines[layout.skipped_line_count - 1 :][:2])
@@ -133,7 +142,11 @@ def _has_row_names(layout: TextLayout, lines: Sequence[str]) -> bool:
         # Rows that end with a delimiter have an extra field too.
         and any(row[-1] for row in rows)
         # R leaves numbers unquoted. Where every field is quoted, the extra one can be any.
-        and (layout.delimiter == " " or any(map(unquoted_field.search, lines[layout.skipped_line_count :])))
+        and (
+            layout.delimiter == " "
+            or has_row_numbers
+            or any(map(unquoted_field.search, lines[layout.skipped_line_count :]))
+        )
     )
 
 
