@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from fedcausal.protocol.site_messages import verify_ledger_entry
 from fedcausal.site.enrolment import enrol_site
 from fedcausal.site.snapshots import take_snapshot
 from tests.site import test_steward_commands
@@ -101,3 +102,29 @@ def test_search_during_the_recovery_of_a_merge_on_a_new_disk_is_not_charged(netw
         add_tables(site, table)
     offer = restart_site(site, coordinator)
     assert (offer.cohorts, offer.quotas) == (expected.cohorts, expected.quotas)
+
+
+@pytest.mark.parametrize("row_count", [0, 5000])
+def test_new_addition_during_a_recovery_costs_no_refresh(network, coordinator, row_count):
+    site, tables = network.create_site(), [generate_table(seed, 2300) for seed in range(1, 4)]
+    add_tables(site, *tables)
+    set_addition_ages(site, [15] * 3)
+    expected = pay_for_offer(site, coordinator)
+    site = network.create_site()
+    for table in (tables[0], generate_table(9, row_count), *tables[1:]):
+        add_tables(site, table)
+        offer = pay_for_offer(site, coordinator)
+    assert {verify_ledger_entry(entry).snapshot_index for entry in coordinator.entries} == {0}
+    assert set(expected.cohorts) <= set(offer.cohorts)
+    assert len(offer.frozen_cohorts) == 5
+
+
+def test_nightly_additions_do_not_prolong_the_wait_for_absent_ones(network, coordinator):
+    site, tables = network.create_site(), [generate_table(seed, 5000) for seed in range(1, 4)]
+    add_tables(site, *tables[:2])
+    pay_for_offer(site, coordinator)
+    site = network.create_site()
+    add_tables(site, tables[0], tables[2])
+    assert restart_site(site, coordinator).waiting.addition_count == 1
+    set_addition_ages(site, [15, 0])
+    assert len(restart_site(site, coordinator).cohorts) == 3

@@ -133,7 +133,7 @@ def print_release_plan(plan: "ReleasePlan") -> None:
     if schedule is None and plan.waiting.reason != "budget":
         return print_warning(
             "the added records wait until --add is repeated for each addition in the ledger, or until "
-            f"{format_time(plan.expires_at)}. While one is absent, adding new patients costs a refresh"
+            f"{format_time(plan.expires_at)}. If one is still absent then, new patients cost a refresh"
         )
     if schedule is None:
         return print_warning(

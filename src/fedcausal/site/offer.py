@@ -162,7 +162,7 @@ class SnapshotLoader:
         listed = {frozen[0].cohort, *cohorts}
         frozen_cohorts = tuple(
             item.cohort if item.cohort in listed else replace(item.cohort, variable_names=())
-            for item in frozen
+            for item in plan.frozen
         )
         waiting = replace(plan.waiting, has_waiting_refresh=config.waiting_snapshot is not None)
         offer = replace(
@@ -193,7 +193,7 @@ class SnapshotLoader:
             answerers={cohort_id: create_answerer(item) for cohort_id, item in answerable.items()},
             frozen_ids=tuple(cohort.cohort_id for cohort in frozen_cohorts),
             member_ids={cohort_id: item.member_ids for cohort_id, item in answerable.items()},
-            counted_answerers=list(map(create_answerer, frozen)) if plan.depends_on_counts else (),
+            counted_answerers=list(map(create_answerer, plan.frozen)) if plan.depends_on_counts else (),
             replaced_ids=plan.replaced_ids,
             valid_from=now - DAY,
             expires_at=plan.expires_at,

@@ -44,7 +44,7 @@ _STATED_COUNT_MARGIN = 40
 @dataclass(frozen=True)
 class ReleasePlan:
     budget: SnapshotBudget
-    # The snapshot as the steward froze it, without lost additions.
+    # The snapshot as the steward froze it, without lost additions, and without new ones during a recovery.
     frozen: Sequence[PlannedCohort]
     offered: Sequence[PlannedCohort]
     superseded: Sequence[PlannedCohort]
@@ -74,6 +74,10 @@ def plan_releases(
     """`frozen` has the cohorts of the first entries of `snapshot`, as from `open_frozen_cohorts`."""
     if policy.offset is None:
         policy = replace(policy, offset=keys.schedule_number % policy.interval)
+    if recovery_plan := _plan_without_new_additions(
+        frozen, snapshot, keys, approval, accountant, now, policy
+    ):
+        return recovery_plan
     planner = _Planner(frozen, snapshot, keys, approval, accountant, policy)
     if now < (recovery_deadline := planner.find_recovery_deadline(now)):
         return replace(planner.plan_paid_releases("next_release"), expires_at=recovery_deadline)
@@ -84,6 +88,34 @@ def plan_releases(
         plan if planner.can_pay_summaries(plan) else planner.plan_paid_releases("budget"),
         depends_on_counts=True,
     )
+
+
+def _plan_without_new_additions(
+    frozen: Sequence[PlannedCohort],
+    snapshot: Snapshot,
+    keys: SiteKeys,
+    approval: Approval,
+    accountant: Accountant,
+    now: float,
+    policy: Policy,
+) -> ReleasePlan | None:
+    """While charged additions are awaited, any charge to a new one would start another snapshot."""
+    ids = [item.cohort.cohort_id for item in frozen]
+    new_positions = {
+        position for position in range(1, len(ids)) if not accountant.get_cohort_rho(ids[position])
+    }
+    charged = [item for position, item in enumerate(frozen) if position not in new_positions]
+    charged_ids = {item.cohort.cohort_id for item in charged}
+    awaited_ids = set(accountant.list_frozen_ids(accountant.choose_snapshot_index(charged_ids))) - charged_ids
+    if not (new_positions and awaited_ids):
+        return None
+    entries = tuple(entry for position, entry in enumerate(snapshot.cohorts) if position not in new_positions)
+    planner = _Planner(charged, Snapshot(snapshot.dictionary, entries), keys, approval, accountant, policy)
+    if now >= (recovery_deadline := planner.find_recovery_deadline(now)):
+        return None
+    plan = planner.plan_paid_releases("next_release")
+    waiting = WaitingRecords("next_release", plan.waiting.addition_count + len(new_positions), None)
+    return replace(plan, waiting=waiting, expires_at=recovery_deadline)
 
 
 class _Planner:
