@@ -11,9 +11,13 @@ The unadjusted test was often weaker than the one called weakest, and "None sepa
 unresolved. This covers the weakest, the adjusted and the unadjusted test. Required edges are not assessed. An edge's `weakest_test` is the unadjusted one if that is
 weaker; `adjusted_test` then names the other, from which the effects still take their set. No state or mark changes.
 
-**Limit.** The search is not repeated for each site, which would take 40 searches for the first user. So the sentence speaks of the edge's tests.
-
 **Tests.** `tests/evidence/test_stability.py` compares the claims with real searches on fewer sites.
 
-**Open.** Stability does not repeat the search's withdrawals. In 1 of 6 studies with a near copy of a cause, an edge became `unresolved` without a site that was not named as critical.
-Another site was critical, so the edge was not called stable. No fix was tried. The strict xfail in the same test file shows it.
+**The edge's tests were not enough.** An edge also needs support in the replicates, and a search without a site weighs other sets. In 300 random studies of
+3 to 8 variables and 3 to 6 sites, two thirds with a near copy, 27 of 6,613 claims that a site is not critical were wrong, by comparison with a new study without it.
+`graph stability` now repeats the search without a site, from the bundle's answers. That found 26 of the 27, and named no site wrongly.
+
+**Cost.** Up to 8 more searches for each graph, within 300,000 tests, when its stability is first requested.
+
+**Open.** A larger search is repeated for fewer sites or none: 40 repeats of the first user's search, at 15 s each, would outlast a request. Reports and explanations
+speak of the edge's tests alone. A rule without a repeat, that every site is critical if the support is below 1, found only 7 of the 27. The strict xfail shows the limit.

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from fedcausal.evidence import site_omission
 from fedcausal.evidence.explanation import PairExplainer
 from fedcausal.evidence.stability import assess_edges
 from fedcausal.protocol.dictionary import Variable, build_dictionary
@@ -13,7 +14,8 @@ from fedcausal.site.table import MemoryTable
 
 
 def run_search(sites, **settings):
-    dictionary = build_dictionary([Variable(name, "continuous") for name in next(iter(sites.values()))])
+    names = dict.fromkeys(name for columns in sites.values() for name in columns)
+    dictionary = build_dictionary([Variable(name, "continuous") for name in names])
     tables = {
         site: MemoryTable({name: column.astype(np.float32) for name, column in sorted(columns.items())})
         for site, columns in sites.items()
@@ -89,8 +91,22 @@ def test_weakest_test_is_the_unadjusted_one_where_paths_partly_cancel(min_effect
     assert titles["Weakest adjusted test"].given == explanation.effects[0].given == ("dose",)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-stability-overstated.md")
-def test_edge_beside_a_near_copy_stays_adjacent_without_a_site_that_is_not_critical():
+@pytest.mark.parametrize(
+    "max_test_count",
+    [
+        site_omission.MAX_REPEATED_TEST_COUNT,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a large search is not repeated for each site"
+            ),
+        ),
+    ],
+)
+def test_edge_beside_a_near_copy_stays_adjacent_without_a_site_that_is_not_critical(
+    monkeypatch, max_test_count
+):
+    monkeypatch.setattr(site_omission, "MAX_REPEATED_TEST_COUNT", max_test_count)
     generator, sites = np.random.default_rng(3), {}
     for name, row_count in {"a": 300_000, "b": 8000, "c": 8000}.items():
         cause, marker_noise, noise = generator.normal(size=(3, row_count))
@@ -100,3 +116,15 @@ def test_edge_beside_a_near_copy_stays_adjacent_without_a_site_that_is_not_criti
     graph = run_search({name: sites[name] for name in "ac"}).graph
     adjacent = {(edge.source, edge.target) for edge in graph.edges if edge.status == "adjacent"}
     assert {(entry.test.x, entry.test.y) for entry in entries if "b" not in entry.critical_sites} <= adjacent
+
+
+@pytest.mark.parametrize("algorithm", ["fci", "pc"])
+def test_search_is_repeated_without_the_only_site_of_a_variable(algorithm):
+    generator = np.random.default_rng(7)
+    sites = {"a": generate_pairs(generator, 20_000, [0.3] * 3), "b": generate_pairs(generator, 20_000, [0.3])}
+    knowledge = Knowledge(required=(("x02", "y02"),))
+    result = run_search(sites, algorithm=algorithm, variables=tuple(sites["a"]), knowledge=knowledge)
+    decided_count = len(result.inspector.decided_tests)
+    entries = assess_edges(result.graph, result.inspector)
+    assert {entry.test.x: entry.critical_sites for entry in entries} == {"x00": (), "x01": ("a",)}
+    assert len(result.inspector.decided_tests) == decided_count

@@ -229,7 +229,10 @@ def set_dictionary_command(
     dictionary_path: Annotated[Path, typer.Argument(help="The new variables.csv.")],
     credential: AdminCredential,
 ) -> None:
-    """Replace the variable dictionary. A site takes part again once its steward has approved it."""
+    """Replace the variable dictionary. Unless only declarations change, every site repeats `site snapshot`.
+
+    Only new and changed variables need a steward's approval. Only a change of approved ones is charged.
+    """
     from fedcausal.protocol import api
     from fedcausal.protocol.dictionary_file import read_dictionary
 

@@ -1,11 +1,11 @@
 """Whether an edge survives leaving out one site, or other thresholds.
 
 Each edge's weakest, adjusted and unadjusted tests are combined and judged again, by the search's own rules.
-The search is not repeated, so marks are not assessed.
+`assess_edges` also repeats the search without the largest sites. Marks are not assessed.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -32,13 +32,16 @@ class ThresholdVerdict(msgspec.Struct, frozen=True):
 class EdgeStability(msgspec.Struct, frozen=True):
     test: TestKey
     site_count: int
-    # Without any one of these sites, the effect is no longer credibly above `min_effect`.
+    # Without any one of these sites, the effect is no longer credibly above `min_effect`, or a repeated
+    # search does not call the pair adjacent.
     critical_sites: tuple[str, ...]
     # The smallest lower bound of the effect when one site is left out. None without site effects.
     lowest_bound_without_site: float | None
     threshold_verdicts: tuple[ThresholdVerdict, ...]
     # Whether the test is dependent with all sites, under the graph's thresholds.
     is_dependent: bool = True
+    # The critical sites that only a repeated search shows.
+    search_critical_sites: tuple[str, ...] = ()
 
     @property
     def failed_thresholds(self) -> list[ThresholdVerdict]:
@@ -67,8 +70,25 @@ def list_adjacency_keys(edges: Sequence[Edge]) -> list[TestKey]:
 
 def assess_edges(graph: GraphDocument, inspector: "Inspector") -> list[EdgeStability]:
     """A graph of another test code version has no entries."""
+    from fedcausal.evidence.site_omission import find_adjacent_pairs, select_omitted_sites
+
     edges = graph.edges if is_recomputable(inspector.roster) else ()
-    return assess_adjacencies(edges, graph.settings.thresholds, inspector, {})
+    entries = assess_adjacencies(edges, graph.settings.thresholds, inspector, {})
+    sites = select_omitted_sites(graph, inspector.roster) if entries else []
+    adjacent_pairs = {site: find_adjacent_pairs(graph, inspector, site) for site in sites}
+    return [_add_search_results(entry, adjacent_pairs) for entry in entries]
+
+
+def _add_search_results(
+    entry: EdgeStability, adjacent_pairs: Mapping[str, Collection[tuple[str, str]]]
+) -> EdgeStability:
+    """`adjacent_pairs` is by omitted site."""
+    sites = {site for site, pairs in adjacent_pairs.items() if (entry.test.x, entry.test.y) not in pairs}
+    return replace(
+        entry,
+        critical_sites=tuple(sorted(sites.union(entry.critical_sites))),
+        search_critical_sites=tuple(sorted(sites.difference(entry.critical_sites))),
+    )
 
 
 def assess_adjacencies(
@@ -141,21 +161,29 @@ def assess_tests(
     return entries
 
 
+def _name_any_site(sites: Sequence[str]) -> str:
+    return join_names(sites) if len(sites) == 1 else f"any one of {join_names(sites)}"
+
+
 def describe_stability(stability: EdgeStability) -> list[str]:
     if not stability.is_dependent:
         return ["The weakest test shows no dependence even with all sites. The edge rests on other tests."]
     sentences = []
     if stability.site_count <= 1:
         sentences.append("The weakest test rests on one site, so no site can be left out of it.")
-    elif sites := stability.critical_sites:
-        names = join_names(sites) if len(sites) == 1 else f"any one of {join_names(sites)}"
-        sentences.append(f"Without {names}, the effect is no longer credibly above the minimum.")
+    elif sites := [site for site in stability.critical_sites if site not in stability.search_critical_sites]:
+        sentences.append(
+            f"Without {_name_any_site(sites)}, the effect is no longer credibly above the minimum."
+        )
     else:
         bound = math.floor(1000 * (stability.lowest_bound_without_site or 0)) / 1000
         sentences.append(
             f"The edge's tests stay dependent without any one of their {stability.site_count} sites: "
             f"its strength stays above {bound:.3f}."
         )
+    if stability.search_critical_sites:
+        names = _name_any_site(stability.search_critical_sites)
+        sentences.append(f"A search without {names} does not find the pair adjacent.")
     failed = stability.failed_thresholds
     entries = [f"alpha {e.alpha:g} with minimum effect {e.min_effect:g}" for e in failed]
     sentences.append(
