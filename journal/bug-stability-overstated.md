@@ -17,7 +17,7 @@ weaker; `adjusted_test` then names the other, from which the effects still take 
 3 to 8 variables and 3 to 6 sites, two thirds with a near copy, 27 of 6,613 claims that a site is not critical were wrong, by comparison with a new study without it.
 `graph stability` now repeats the search without a site, from the bundle's answers. That found 26 of the 27, and named no site wrongly.
 
-**Cost.** Up to 8 more searches for each graph, within 300,000 tests, when its stability is first requested.
+**Cost.** Up to 8 more searches for each graph, within 200,000 tests, when its stability is first requested: 12 and 38 s in all for two studies of 60 variables and 6 sites, on 3 busy cores.
 
 **Open.** A larger search is repeated for fewer sites or none: 40 repeats of the first user's search, at 15 s each, would outlast a request. Reports and explanations
 speak of the edge's tests alone. A rule without a repeat, that every site is critical if the support is below 1, found only 7 of the 27. The strict xfail shows the limit.

@@ -16,7 +16,7 @@ from fedcausal.protocol.roster import Roster
 
 # Together these bound the duration of a request.
 MAX_REPEAT_COUNT = 8
-MAX_REPEATED_TEST_COUNT = 300_000
+MAX_REPEATED_TEST_COUNT = 200_000
 
 
 def select_omitted_sites(graph: GraphDocument, roster: Roster) -> list[str]:
