@@ -24,6 +24,9 @@ forward their writes. Now a site lists the URLs that gave it no response in the 
 Letting sites depose the leader was rejected: one site with a bad link would move it for ever, and it cannot serve two sites that reach different replicas.
 The cost is a second hop for such a site, and one failed attempt at the leader every 2 minutes.
 
+**A leader that returns 503 to every request** kept leading, because any response satisfied a probe. A review, by a model, noted that no test covered it.
+A 5xx response now counts as none. No cause of such a leader is known, so the test injects it. Probes have no token, so a fault that only requests with a token meet is not seen.
+
 **Not covered.** Both remedies need the API port open between replicas, as the manual requires. A site that reaches the leader slowly, but in time, keeps using that link.
 
 **Tests.** `tests/coordinator/test_unresponsive_api.py`.

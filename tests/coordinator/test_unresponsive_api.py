@@ -8,9 +8,11 @@ import pytest
 
 from fedcausal.coordinator import listener, server
 from fedcausal.coordinator.api_monitor import ProbeHistory
+from fedcausal.coordinator.http import routing
 from fedcausal.protocol import api, site_messages
 from fedcausal.protocol.connection import write_credential
 from fedcausal.protocol.credentials import create_client_context
+from fedcausal.protocol.errors import UnavailableError
 from fedcausal.site.coordinator_link import CoordinatorLink
 from tests.coordinator.harness import HOST, Cluster, wait_until
 from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
@@ -42,6 +44,21 @@ def test_leader_without_its_api_port_is_replaced_and_named_until_it_recovers(clu
         assert leader_id in api.GET_HEALTH.call(cluster.admin).slow_replicas
         assert "its API port does not respond" in api.GET_CLUSTER.call(cluster.admin).detail
     wait_until(lambda: not api.GET_CLUSTER.call(cluster.admin).is_degraded)
+
+
+def test_leader_that_returns_503_to_every_request_is_replaced(cluster, monkeypatch):
+    leader, build_context = cluster.nodes[cluster.find_leader_id()], routing._build_context
+
+    async def refuse_request(node, role, consistency, request):
+        if node is leader:
+            raise UnavailableError("the replica serves no request")
+        return await build_context(node, role, consistency, request)
+
+    connection = cluster.connect(cluster.invite("site"))
+    monkeypatch.setattr(routing, "_build_context", refuse_request)
+    assert connection.send_request("GET", site_messages.LEADER_PATH).is_success
+    cluster.invite("other")
+    wait_until(lambda: not leader.is_leading)
 
 
 def test_status_is_degraded_if_only_the_operator_cannot_reach_a_replica(cluster, monkeypatch):

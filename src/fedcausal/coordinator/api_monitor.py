@@ -26,6 +26,7 @@ _PROBE_TIMEOUT = 10.0
 _CHECK_INTERVAL = 0.1
 # Without a token, the response is a 401 that needs no quorum.
 _PROBE_REQUEST = f"GET {api.GET_LINK_PROBE.path} HTTP/1.1\r\nHost: replica\r\n\r\n".encode()
+_SERVER_ERROR_PREFIX = b"HTTP/1.1 5"
 
 
 class ProbeHistory:
@@ -105,6 +106,7 @@ async def _send_probe(url: httpx.URL, context: ssl.SSLContext) -> None:
         reader, writer = await asyncio.open_connection(url.host, url.port or 443, ssl=context)
         try:
             writer.write(_PROBE_REQUEST)
-            await reader.readexactly(1)
+            if await reader.readexactly(len(_SERVER_ERROR_PREFIX)) == _SERVER_ERROR_PREFIX:
+                raise ConnectionError("the peer responded with a server error")
         finally:
             writer.transport.abort()
