@@ -9,9 +9,11 @@ Found by an independent test of untried leads, by a model (leads 10).
 **Fix.** A new credential lists the removed replicas and the generation, and the TLS handshake fails before any request is sent. A forwarding replica
 checks the log's removed ids in the same way. A list of the current members instead would lock out every credential at each replacement.
 
-**Still open.** A credential from before the removal trusts that key until `cluster rotate` replaces it. Its token has to be rotated anyway, since the key's holder may
+`remove-replica` and `replace-replica` write the removal into the credential file that they run with, so the admin's token is protected at once.
+
+**Still open.** Any other credential from before the removal trusts that key until `cluster rotate` replaces it. Its token has to be rotated anyway, since the key's holder may
 already have received it. Learning removals from responses was rejected: the leaked key could then declare the real members removed.
 No client-side rule closes the case: a client whose first connection after the removal reaches that key is in the same state as without a removal, when it must send its token
 even to a replica without a quorum. An expiring proof of membership would end the last graph's availability in a long outage.
 
-**Tests.** `test_new_credential_sends_no_token_to_a_removed_key`; the open case is `test_earlier_credential_sends_no_token_to_a_removed_key`.
+**Tests.** `test_new_credential_sends_no_token_to_a_removed_key` and `test_operator_sends_no_token_to_the_key_that_it_has_removed`; the open case is `test_earlier_credential_sends_no_token_to_a_removed_key`.

@@ -133,6 +133,22 @@ def test_new_credential_sends_no_token_to_a_removed_key(cluster, tmp_path):
     assert not receive_request(cluster, credential, directories["replica-3"])
 
 
+@pytest.mark.parametrize("command", ["remove-replica", "replace-replica"])
+def test_operator_sends_no_token_to_the_key_that_it_has_removed(cluster, command):
+    cluster.stop_replica("replica-3")
+    if command == "replace-replica":
+        address = format_address(cluster.reserve_address())
+        run_command(cluster, "create-replica", cluster.directory, "replica-4", address)
+        cluster.start_replica("replica-4")
+        run_command(cluster, command, cluster.directory, "replica-3", "replica-4")
+    else:
+        run_command(cluster, command, "replica-3")
+    credential = read_credential(cluster.layout.get_credential_path("admin"))
+    directories = cluster.layout.replica_directories
+    assert credential.token.encode() in receive_request(cluster, credential, directories["replica-2"])
+    assert not receive_request(cluster, credential, directories["replica-3"])
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

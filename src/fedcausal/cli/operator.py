@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 
 from fedcausal.cli.analyst_options import JsonOption
-from fedcausal.cli.analyst_output import print_json, print_line, print_table
+from fedcausal.cli.analyst_output import print_json, print_line, print_table, print_warning
 
 if TYPE_CHECKING:
     from fedcausal.protocol.connection import Connection
@@ -261,8 +261,25 @@ def _add_member(directory: Path, replica_id: str, removed_id: str | None, creden
 
     address = read_replica_settings(get_replica_directory(directory, replica_id)).address
     request = api.MemberRequest(address.url, address.peer_address, removed_id)
-    api.ADD_MEMBER.call(_connect(credential), request, replica_id=replica_id)
+    connection = _connect(credential)
+    api.ADD_MEMBER.call(connection, request, replica_id=replica_id)
     print_line(f"{replica_id} is a member. `fedcausal cluster status` shows when it has all the data.")
+    if removed_id:
+        _distrust_removed_keys(connection, credential)
+
+
+def _distrust_removed_keys(connection: "Connection", credential: Path) -> None:
+    from fedcausal.coordinator.operations import record_removed_replicas
+    from fedcausal.protocol.errors import UnavailableError
+
+    try:
+        record_removed_replicas(connection, credential)
+    except (OSError, UnavailableError) as error:
+        # The removal has succeeded.
+        print_warning(f"{credential} still trusts the removed key, because it was not updated: {error}")
+    print_line(
+        "If a removed key may have leaked, `cluster rotate` every identity: earlier files may trust it."
+    )
 
 
 @cluster_app.command("replace-replica")
@@ -321,6 +338,7 @@ def remove_replica_command(
         for replica_id in replica_ids:
             api.REMOVE_MEMBER.call(connection, replica_id=replica_id)
     print_line(f"Removed {', '.join(replica_ids)}.")
+    _distrust_removed_keys(connection, credential)
 
 
 @cluster_app.command("renew-certificate")

@@ -60,15 +60,28 @@ def _is_credential_of(path: Path, name: str, cluster_id: str) -> bool:
     return (credential.name, credential.cluster_id) == (name, cluster_id)
 
 
+def _fetch_confirmed_status(connection: Connection) -> api.ClusterStatus:
+    # Moves the connection to a replica with a quorum, whose status lists every confirmed removal.
+    api.LIST_IDENTITIES.call(connection)
+    return api.GET_CLUSTER.call(connection)
+
+
+def record_removed_replicas(connection: Connection, credential_path: Path) -> None:
+    """Make the connection's credential file refuse the keys of all removed replicas."""
+    status = _fetch_confirmed_status(connection)
+    credential = replace(
+        connection.credential, generation=status.generation, removed_replicas=status.removed_replicas
+    )
+    write_credential(credential_path.resolve(), credential)
+
+
 def _issue_credential(
     connection: Connection, name: str, role: Role, output_path: Path, register_token: Callable[[str], None]
 ) -> None:
     """The token is on disk before the cluster accepts it, so no failure can lose a valid token."""
     if not output_path.parent.is_dir():
         raise InputError(f"the directory of {output_path} does not exist")
-    # Moves the connection to a replica with a quorum, whose status lists every confirmed removal.
-    api.LIST_IDENTITIES.call(connection)
-    status = api.GET_CLUSTER.call(connection)
+    status = _fetch_confirmed_status(connection)
     urls = tuple(member.url for member in status.members if member.url)
     credential = replace(
         connection.credential,
