@@ -16,7 +16,7 @@ the authority's public key. The authority issued a replica's certificate, and th
 | The leader, at publication | A bundle changes with the stewards' consent, so the signature could not cover its bytes |
 | The authority itself | It is not on the replicas, and an upgrade would need a step by the operator |
 
-**Cost.** Bundle format 3, a longer line from each steward, 64 bytes for each cohort. The bundle key is in backups, and cannot be revoked: an admin or a removed replica can sign what
+**Cost.** Bundle format 3, a longer line from each steward, 64 bytes for each cohort. The bundle key cannot be revoked: a removed replica, and [formerly any admin](bug-bundle-key-in-backups.md), can sign what
 is the cluster's word, though nothing of a site's. Bundles of two searches or two clusters differ even for equal graphs. Graphs of earlier releases stay unsigned, so that their release can recompute them.
 
 **Tests.** `tests/evidence/test_forgeries.py` alters every field in turn, and repeats the search on forged inputs. `tests/coordinator/test_bundles.py` covers the running cluster.

@@ -9,7 +9,7 @@ Known bug K20 (b), from a reading of the [restore's design](restore.md). It stay
 **Fixed for a lost `state/`.** The [marker](bug-restore-refunds-charges.md) outside it exposes the prefix: `test_hidden_entries_are_detected_after_a_loss_of_the_state_directory`.
 
 **Why no fix is possible without other state.** The site has its secret, its records and a validly signed prefix. That is exactly its state after a disk loss at the time of that prefix,
-when it must resume. Refusing both would end a site's part in the study at any disk loss. A clone is in the same position. Only state that survives and that the coordinator does not control
+when it must resume. Refusing both would end a site's part in the study at any disk loss. A clone is in the same position, and so are two clones that serve two restores of one backup: each cluster shows a valid prefix. Only state that survives and that the coordinator does not control
 tells the histories apart. That is the checkpoint, and a site cannot choose another disk for it by default.
 
 **Failed attempt.** Summaries are deterministic, so repeating them releases nothing new. In a trial, the wiped site therefore refused every unpaid row-level query. The total above fell to 0.078.

@@ -76,3 +76,12 @@ def test_admin_overrides_neither_a_member_nor_withheld_evidence(cluster, site, t
     run_command(cluster, "revoke", site.name)
     run_command(cluster, "confirm-consent", site.name)
     assert list_withheld_sites(cluster) == [site.name]
+
+
+def test_backup_holds_the_bundle_key_only_for_the_authority(cluster, site, tmp_path):
+    key = cluster.nodes["replica-1"].store.state.bundle_key
+    back_up_and_restore(cluster, tmp_path / "backup")
+    assert key.signing_key not in api.GET_STATE.call(cluster.admin)
+    paths = [path for path in (tmp_path / "backup").rglob("*") if path.is_file()]
+    assert paths and not any(key.signing_key in path.read_bytes() for path in paths)
+    assert cluster.nodes["replica-1"].store.state.bundle_key == key

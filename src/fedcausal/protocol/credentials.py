@@ -8,9 +8,11 @@ from collections.abc import Callable, Collection
 
 import msgspec
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.exceptions import InvalidSignature, InvalidTag, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from fedcausal.protocol.encoding import compute_digest
@@ -24,6 +26,10 @@ _VALIDITY_START = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 _AUTHORITY_EXPIRY = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
 # No certificate begins with these bytes, so a signed statement is never a valid certificate.
 _STATEMENT_PREFIX = b"fedcausal statement\0"
+# A compressed P-256 point.
+_POINT_BYTES = 33
+# Each derived key encrypts one message.
+_NONCE = bytes(12)
 
 
 class KeyPair(msgspec.Struct, frozen=True):
@@ -116,6 +122,36 @@ def verify_authority_signature(authority_pem: str, signature: bytes, content: by
     except InvalidSignature:
         return False
     return True
+
+
+def encrypt_for_authority(authority_pem: str, content: bytes) -> bytes:
+    """Return an ephemeral public key, followed by the ciphertext."""
+    public_key = _load_certificate(authority_pem).public_key()
+    assert isinstance(public_key, ec.EllipticCurvePublicKey)
+    ephemeral_key = ec.generate_private_key(ec.SECP256R1())
+    point = ephemeral_key.public_key().public_bytes(
+        serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint
+    )
+    return point + _derive_cipher(ephemeral_key, public_key, point).encrypt(_NONCE, content, None)
+
+
+def decrypt_as_authority(authority: KeyPair, encrypted: bytes) -> bytes:
+    """Raises `ValueError`."""
+    point, ciphertext = encrypted[:_POINT_BYTES], encrypted[_POINT_BYTES:]
+    public_key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), point)
+    try:
+        return _derive_cipher(_load_private_key(authority), public_key, point).decrypt(
+            _NONCE, ciphertext, None
+        )
+    except InvalidTag as error:
+        raise ValueError("it is corrupt, or encrypted for another authority") from error
+
+
+def _derive_cipher(
+    private_key: ec.EllipticCurvePrivateKey, public_key: ec.EllipticCurvePublicKey, point: bytes
+) -> AESGCM:
+    derivation = HKDF(hashes.SHA256(), length=32, salt=None, info=b"fedcausal encryption\0" + point)
+    return AESGCM(derivation.derive(private_key.exchange(ec.ECDH(), public_key)))
 
 
 def get_replica_name(certificate_pem: str) -> ReplicaName:

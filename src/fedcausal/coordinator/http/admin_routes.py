@@ -8,9 +8,9 @@ from fedcausal.coordinator.cluster_report import PROBE_BYTES
 from fedcausal.coordinator.http.routing import Consistency, Context, Router, has_quorum
 from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.state.commands import administration as commands
-from fedcausal.coordinator.state.machine import encode_state
 from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, State
 from fedcausal.coordinator.state.write_order import check_not_refused
+from fedcausal.coordinator.storage.backup import encode_backup_state
 from fedcausal.coordinator.upgrade import UPGRADE_PENDING
 from fedcausal.protocol import api
 from fedcausal.protocol.credentials import verify_authority_signature
@@ -219,7 +219,7 @@ async def force_removal(context: Context, request: api.ForcedRemovalRequest) -> 
 
 @router.serve(api.GET_STATE, Consistency.QUORUM)
 async def get_state(context: Context) -> Response:
-    return Response(encode_state(context.state), media_type=_BINARY_TYPE)
+    return Response(encode_backup_state(context.state), media_type=_BINARY_TYPE)
 
 
 @router.serve(api.GET_SEGMENT, Consistency.QUORUM)

@@ -213,6 +213,8 @@ class State(msgspec.Struct):
     writes: WriteHistory = msgspec.field(default_factory=WriteHistory)
     # Signs evidence bundles. Recorded before the first roster.
     bundle_key: BundleKey | None = None
+    # Only in a backup, in place of `bundle_key.signing_key`. The authority can decrypt it.
+    encrypted_signing_key: bytes = b""
     format_version: int = STATE_FORMAT_VERSION
 
     @property

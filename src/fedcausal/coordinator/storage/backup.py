@@ -19,11 +19,16 @@ from fedcausal.coordinator.setup import (
 )
 from fedcausal.coordinator.state.commands.administration import UpgradeFormat
 from fedcausal.coordinator.state.commands.searches import FailSearch
-from fedcausal.coordinator.state.machine import decode_state
+from fedcausal.coordinator.state.machine import decode_state, encode_state
 from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, Identity, State
 from fedcausal.protocol import api
 from fedcausal.protocol.connection import Connection, Credential
-from fedcausal.protocol.credentials import create_token, hash_token
+from fedcausal.protocol.credentials import (
+    create_token,
+    decrypt_as_authority,
+    encrypt_for_authority,
+    hash_token,
+)
 from fedcausal.protocol.encoding import check_format_version, compute_digest
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.files import create_directory, write_atomically
@@ -45,6 +50,26 @@ class _Manifest(msgspec.Struct):
     state: bytes
     state_digest: str
     generation: int = 0
+
+
+def encode_backup_state(state: State) -> bytes:
+    """Encrypt the bundle key, which cannot be revoked. An earlier release restores only its own format."""
+    if (key := state.bundle_key) and state.format_version >= 5:
+        encrypted = encrypt_for_authority(key.endorsement.authority_pem, key.signing_key)
+        state = replace(state, bundle_key=replace(key, signing_key=b""), encrypted_signing_key=encrypted)
+    return encode_state(state)
+
+
+def _decrypt_bundle_key(state: State, authority: Authority) -> None:
+    if state.bundle_key and state.encrypted_signing_key:
+        try:
+            signing_key = decrypt_as_authority(authority.key_pair, state.encrypted_signing_key)
+        except ValueError as error:
+            raise InputError(f"cannot decrypt the backup's bundle key: {error}") from error
+        state.bundle_key, state.encrypted_signing_key = (
+            replace(state.bundle_key, signing_key=signing_key),
+            b"",
+        )
 
 
 def write_backup(connection: Connection, directory: Path) -> tuple[int, int]:
@@ -82,6 +107,7 @@ def restore_backup(
     if manifest.cluster_id != authority.cluster_id:
         raise InputError(f"the backup is of cluster {manifest.cluster_id}, not {authority.cluster_id}")
     state = decode_state(manifest.state)
+    _decrypt_bundle_key(state, authority)
     _check_cluster_is_stopped(authority, {*state.replica_urls.values(), *(item.url for item in replicas)})
     now, token = time.time(), create_token()
     mark_restored(state, now)
