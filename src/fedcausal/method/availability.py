@@ -8,12 +8,11 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
-from msgspec.structs import replace
 
 from fedcausal.method.inspection import Inspector
 from fedcausal.method.records import RECORD_DTYPE, Records
 from fedcausal.protocol.answers import AnswerKey
-from fedcausal.protocol.graph_document import Edge, GraphDocument, SiteRecords, TestKey
+from fedcausal.protocol.graph_document import GraphDocument, SiteRecords, TestKey
 from fedcausal.protocol.roster import Roster, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import list_keys
@@ -72,20 +71,6 @@ class SkippingDecider:
         if len(rows):
             records[rows] = self._inspector.decide_batch(batch.select_rows(rows))
         return records
-
-
-def withhold_edges(
-    edges: Sequence[Edge], settings: SearchSettings, skipped_tests: Sequence[TestKey]
-) -> tuple[Edge, ...]:
-    """An official or stored-only graph calls no pair adjacent that a skipped test could have separated."""
-    pairs = {(key.x, key.y) for key in skipped_tests if settings.kind != "exploratory"}
-    reason = "a site's quota does not cover a row-level test of the pair"
-    return tuple(
-        replace(edge, status="unresolved", status_reason=reason, grade="probable")
-        if edge.status == "adjacent" and (edge.source, edge.target) in pairs
-        else edge
-        for edge in edges
-    )
 
 
 def describe_availability(

@@ -7,12 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.method.availability import (
-    Availability,
-    SkippingDecider,
-    describe_availability,
-    withhold_edges,
-)
+from fedcausal.method.availability import Availability, SkippingDecider, describe_availability
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.inspection import Inspector
 from fedcausal.method.pooling import CorrelationPool
@@ -95,6 +90,7 @@ def build_graph(
         settings,
         report_progress,
         engine.pool if engine.thread_count > 1 else None,
+        lambda: decider.skipped_tests,
     )
     site_records, skipped_tests = availability.list_site_records(roster), decider.skipped_tests
     return GraphDocument(
@@ -103,7 +99,7 @@ def build_graph(
         excluded_sites=tuple(sorted(excluded_sites, key=lambda site: site.name)),
         variables=result.variables,
         settings=settings,
-        edges=withhold_edges(_attach_weakest_tests(result, inspector, settings), settings, skipped_tests),
+        edges=_attach_weakest_tests(result, inspector, settings),
         separated=result.separated,
         never_observed=result.never_observed,
         conflicts=result.conflicts,

@@ -1,5 +1,6 @@
 """The causal search: a deterministic function of its settings, the pooled correlations and its tests."""
 
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 
 import numpy as np
@@ -20,6 +21,7 @@ from fedcausal.method.search.skeleton import Problem, Steps, create_outcomes, re
 from fedcausal.method.search.support import dispute_marks, measure_support, select_marks
 from fedcausal.method.search.validation import check_settings, select_variables
 from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import MAX_GIVEN_COUNT
 from fedcausal.protocol.tester import Tester, Verdict
@@ -31,6 +33,7 @@ def search_graph(
     settings: SearchSettings,
     report_progress: ProgressCallback | None = None,
     pool: Executor | None = None,
+    list_skipped_tests: Callable[[], Sequence[TestKey]] = tuple,
 ) -> SearchResult:
     """Run the search. Replicates share the threads of `pool`, which have no effect on the result."""
     check_settings(settings, dictionary)
@@ -43,6 +46,9 @@ def search_graph(
     driver.edge_count = int(draft.skeleton.is_edge.sum()) // 2
     allowance = Allowance(tester.site_variables)
     draft = driver.run_steps(refine_draft(draft, dictionary, tester, allowance))
+    for key in list_skipped_tests() if settings.kind != "exploratory" else ():
+        x, y = dictionary.names.index(key.x), dictionary.names.index(key.y)
+        draft.skeleton.has_skipped_test[[x, y], [y, x]] = True
     rivals = driver.run_steps(draft_rivals(draft, proposals))
     run = driver.run_steps(finish_graph(draft, rivals))
     graphs = (

@@ -25,7 +25,7 @@ from fedcausal.method.search.marks import (
 )
 from fedcausal.method.search.result import SearchResult
 from fedcausal.method.search.run import Run
-from fedcausal.method.search.separators import NO_OBSTACLE
+from fedcausal.method.search.separators import DEPTH_OBSTACLE, NO_OBSTACLE
 from fedcausal.method.search.sets import Sets, convert_to_rows
 from fedcausal.method.search.skeleton import Doubt, PairTests, list_pairs
 from fedcausal.method.search.support import Support, select_marks
@@ -157,12 +157,16 @@ class Reporter:
         elif doubtful_test is not None:
             template = _DOUBT_TEMPLATES[Verdict(skeleton.doubtful.outcomes.verdict[x, y])]
             reason = template.format(", ".join(doubtful_test.given) or "no variable")
+        elif self._run.obstacles[x, y] == DEPTH_OBSTACLE:
+            reason = f"a separating set may need more than {skeleton.problem.max_depth} variables (max_depth)"
         elif self._run.obstacles[x, y] != NO_OBSTACLE:
             reason = f"no site holds the pair together with {self._names[self._run.obstacles[x, y]]}"
         elif support < MIN_SUPPORT:
             reason, doubtful_test = "too many replicates find no dependence", weakest_test
         elif self._is_borderline[x, y]:
             reason, doubtful_test = "another draw of the privacy noise could separate the pair", weakest_test
+        elif skeleton.has_skipped_test[x, y]:
+            reason = "a site's quota does not cover a row-level test of the pair"
         # A replicate without a verdict is no evidence against the edge.
         is_refuted = 1 - self._support.listed[x, y] >= MIN_SUPPORT
         grade: Grade = "probable" if support >= MIN_SUPPORT else "doubtful" if is_refuted else "possible"

@@ -104,6 +104,7 @@ def finish_graph(draft: Draft, rivals: Sequence[Draft] | None = None) -> Steps[R
     skeleton, facts = draft.skeleton, draft.facts
     obstacles = find_obstacles(skeleton, draft.graph)
     is_doubted = skeleton.doubtful.is_set | skeleton.doubtful.is_set.T | (obstacles != NO_OBSTACLE)
+    is_doubted |= skeleton.has_skipped_test
     is_certain = skeleton.is_edge & (~is_doubted | skeleton.is_required)
     # Without both edges, only a member of a minimal separator is known to be an ancestor of an end.
     x, middle, y = facts.triples.T

@@ -17,12 +17,15 @@ from fedcausal.method.search.marks import ARROW, TAIL, Graph
 from fedcausal.method.search.orientation import orient_edges
 from fedcausal.method.search.sets import Sets
 from fedcausal.method.search.skeleton import Skeleton, Steps, list_pairs, request_tests
+from fedcausal.protocol.test_keys import MAX_GIVEN_COUNT
 from fedcausal.protocol.tester import Verdict
 from fedcausal.runtime.compilation import compile_shared_subroutine
 from fedcausal.runtime.kernels import compile_cached
 
 _MAX_ROUND_COUNT = 8
 NO_OBSTACLE = -1
+# The possible members of a separator outnumber `max_depth`. No variable has this index.
+DEPTH_OBSTACLE = 2**15 - 1
 
 
 def remove_edges(skeleton: Skeleton, is_parent: NDArray[np.bool_]) -> Steps[tuple[Facts, Graph]]:
@@ -74,7 +77,7 @@ def remove_edges(skeleton: Skeleton, is_parent: NDArray[np.bool_]) -> Steps[tupl
 
 
 def find_obstacles(skeleton: Skeleton, graph: Graph) -> NDArray[np.int16]:
-    """Return for each edge a possible member of its separator that no site holds with it, or NO_OBSTACLE."""
+    """Return for each edge a possible member of its separator that no site holds with it, or a constant."""
     problem, effects = skeleton.problem, skeleton.weakest.outcomes.effect
     is_active = problem.is_observed.any(axis=1)
     is_unobserved = np.outer(is_active, is_active) & ~problem.is_observed & ~skeleton.is_edge
@@ -91,6 +94,8 @@ def find_obstacles(skeleton: Skeleton, graph: Graph) -> NDArray[np.int16]:
         np.where(problem.is_observed, problem.marginals.effect_upper, np.float32(1)),
         effects + effects.T,
         problem.coverage.site_variables,
+        # A hub has more possible parents than the default limit, but a step proposes few of them at once.
+        problem.max_depth if problem.max_depth < MAX_GIVEN_COUNT else len(effects),
         problem.allows_confounding,
     )
 
@@ -117,6 +122,7 @@ def _find_obstacles(
     associations: NDArray[np.float32],
     effects: NDArray[np.float32],
     site_variables: NDArray[np.bool_],
+    max_depth: int,
     allows_confounding: bool,
 ) -> NDArray[np.int16]:
     """If X is an ancestor of Y, the sites must hold Y's possible parents; if neither is, D-Sep at one end.
@@ -136,15 +142,16 @@ def _find_obstacles(
                 links[member] = max(links[member], min(induced, 1.0))
         for x in graph.heads[graph.starts[y] : graph.starts[y + 1]]:
             for has_spouses in range(2):
-                needed, obstacle = [0][:0], NO_OBSTACLE
+                needed, obstacle, candidate_count = [0][:0], NO_OBSTACLE, 0
                 for member in members:
                     is_parent = marks[y, member] != 0 and marks[y, member] != ARROW
                     is_spouse = marks[member, y] != TAIL and (
                         ancestry.is_possible[member, x] or ancestry.is_possible[member, y]
                     )
-                    if member == x or previous[member] == x:
+                    if member == x or not (is_parent or (has_spouses and allows_confounding and is_spouse)):
                         continue
-                    if (is_parent or (has_spouses and allows_confounding and is_spouse)) and _may_explain(
+                    candidate_count += 1
+                    if previous[member] != x and _may_explain(
                         graph, associations, effects[x, y] / links[member], member, x, y
                     ):
                         needed.append(member)
@@ -179,6 +186,8 @@ def _find_obstacles(
                         obstacle = absent if obstacle == NO_OBSTACLE or absent == NO_OBSTACLE else obstacle
                         if absent == NO_OBSTACLE:
                             break
+                if obstacle == NO_OBSTACLE and candidate_count > max_depth:
+                    obstacle = DEPTH_OBSTACLE
                 lacking[has_spouses, y, x] = obstacle
     obstacles = np.full((size, size), NO_OBSTACLE, np.int16)
     for end in range(len(graph.heads)):

@@ -176,6 +176,8 @@ class Skeleton:
         self.doubtful = PairTests(problem)
         # For x < y: a table shows a dependence that moments miss, so no moment test can refute it.
         self.is_restored = np.zeros_like(self.is_edge)
+        # A row-level test that could have separated the pair was skipped for lack of quota.
+        self.has_skipped_test = np.zeros_like(self.is_edge)
         # For x < y: the first reason to withdraw the pair's claim, and the variable that it names.
         self.doubts, self.doubt_variables = np.zeros((2, *self.is_edge.shape), np.int16)
         # For x < y: the members of the sets given which a row-level test shows a dependence.
