@@ -1,10 +1,13 @@
 """A site that keeps offering new cohorts does not hold a search."""
 
+import asyncio
 from itertools import count
 
+from fedcausal.coordinator.searches.collection import AnswerCollector
 from fedcausal.protocol.settings import Quorum
 from tests.coordinator.harness import Cluster
 from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+from tests.coordinator.test_roster_life_cycle import check_graph
 
 
 def test_site_that_answers_only_the_counts_of_new_cohorts_is_excluded(tmp_path):
@@ -30,3 +33,23 @@ def test_site_that_answers_only_the_counts_of_new_cohorts_is_excluded(tmp_path):
             honest.stop()
             changing.stop()
     assert [(site.name, site.reason) for site in graph.excluded_sites] == [("changing", "snapshot_changed")]
+
+
+def test_offer_that_arrives_while_its_site_is_assessed_excludes_no_site(cluster, create_site, monkeypatch):
+    sites = [create_site(create_table(seed, 5000)).start() for seed in range(2)]
+    settings = {"max_depth": 0, "quorum": Quorum(0.5, 0.1)}
+    cluster.wait_for_graph(cluster.submit_search(**settings))
+    site, request_answers = sites[0], AnswerCollector.request_answers
+    site.set_tables(create_table(2, 5000))
+    site.send_offer()
+    (replaced_id,) = site.answerers
+    site.choose_action = lambda batch: "hold" if batch.cohort_id == replaced_id else "answer"
+
+    async def replace_offer_during_request(collector, name, cohort_id, queries):
+        await request_answers(collector, name, cohort_id, queries)
+        if cohort_id == replaced_id:
+            site.set_tables(create_table(3, 5000))
+            await asyncio.to_thread(site.send_offer)
+
+    monkeypatch.setattr(AnswerCollector, "request_answers", replace_offer_during_request)
+    check_graph(cluster, cluster.submit_search(**settings), sites, {})

@@ -226,12 +226,15 @@ class Enrolment:
         # Row-level demands outlast a pause. A lack of quota skips their tests, and excludes no site.
         self._collector.close_exhausted_cohorts([name])
         readiness = self._collector.assess_site(name, counts)
-        if readiness is Readiness.PENDING:
-            if exclusion := self._check_cohort_changes(name, offer_state.cohort_ids):
-                return exclusion
+        # The site can send another offer during the requests above. The next check then takes that one.
+        if readiness is Readiness.PENDING or (
+            readiness is not Readiness.READY and self._store.state.sites[name].offer != offer_state
+        ):
             # A new cohort has new demands, but does not give the site a new timeout.
             since = self._pending_since.setdefault(name, time.monotonic())
-            return self._collector.check_timeout(name, since, "made no progress")
+            readiness = self._collector.check_timeout(name, since, "made no progress")
+            if readiness is Readiness.PENDING:
+                return self._check_cohort_changes(name, offer_state.cohort_ids) or readiness
         if readiness is not Readiness.READY:
             return readiness
         self._pending_since.pop(name, None)
