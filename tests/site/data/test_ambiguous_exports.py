@@ -3,7 +3,10 @@
 import numpy as np
 import pytest
 
+from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.errors import InputError
+from fedcausal.site.data.missing_codes import check_missing_codes
+from fedcausal.site.data.source import open_source
 from fedcausal.site.table import MemoryTable
 from tests.site import test_steward_commands
 from tests.site.data.test_misreads import FORMATS, read_export, write_files, write_frame
@@ -77,3 +80,46 @@ def test_export_without_records_is_no_snapshot(site, tmp_path):
     with pytest.raises(InputError, match="has no records"):
         run_command("snapshot", site.path, empty_export)
     assert site.directory.read_config().snapshot is None
+
+
+@pytest.mark.parametrize("suffix", FORMATS)
+def test_code_below_counts_is_refused_if_an_empty_field_means_zero(tmp_path, suffix):
+    counts = np.r_[np.random.default_rng(1).binomial(8, 0.25, 3000), [-1] * 300]
+    columns = {"age": 40.0, "dose": np.where(counts == 0, np.nan, counts)}
+    with pytest.raises(InputError, match="'dose' has -1 in"):
+        read_export(write_frame(tmp_path, suffix, columns, 'variables.dose.codes = { "" = 0 }'))
+
+
+def check_bounded_column(directory, values, lower, upper):
+    dictionary = build_dictionary([Variable("score", "continuous", lower=lower, upper=upper)])
+    source = open_source(write_frame(directory, "parquet", {"score": values}), dictionary)
+    check_missing_codes(source, source)
+
+
+def draw_scores():
+    generator = np.random.default_rng(2)
+    return {
+        "free_days": np.r_[(60 - generator.lognormal(1.7, 0.75, 9000)).round().clip(0), [0] * 2000],
+        "change": generator.poisson(2, 9000) - generator.binomial(2, 0.4, 9000),
+        "dilution": 2.0 ** np.r_[generator.integers(-6, 7, 3000), [7] * 500],
+        "saturation": np.r_[(100 - generator.gamma(1.5, 4, 9000)).round(), [0] * 500],
+        "pressure": np.r_[generator.normal(130, 15, 9000).round(), [11, 12, 13, 14], [0] * 500],
+        "years": np.r_[generator.integers(0, 30, 3000), [99] * 300],
+        "survey": np.r_[generator.poisson(4, 3000), [-9] * 300],
+    }
+
+
+@pytest.mark.parametrize(
+    ("name", "lower", "upper"), [("free_days", 0, 60), ("change", -9, 20), ("dilution", 0, 128)]
+)
+def test_end_of_a_declared_scale_is_no_code(tmp_path, name, lower, upper):
+    check_bounded_column(tmp_path, draw_scores()[name], lower, upper)
+
+
+@pytest.mark.parametrize(
+    ("name", "lower", "upper", "code"),
+    [("saturation", 0, 100, 0), ("pressure", 0, 300, 0), ("years", 0, 99, 99), ("survey", -9, 30, -9)],
+)
+def test_code_within_the_declared_bounds_is_refused(tmp_path, name, lower, upper, code):
+    with pytest.raises(InputError, match=f"'score' has {code} in"):
+        check_bounded_column(tmp_path, draw_scores()[name], lower, upper)

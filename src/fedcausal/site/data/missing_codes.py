@@ -42,6 +42,8 @@ _MIN_POSITIVE_VALUE_COUNT, _COMMON_ZERO_SHARE = 20, 1 / 3
 # Two variables share their zeros at this correlation of the indicators, unless their other values reach it.
 _MIN_SHARED_ZERO_CORRELATION = 0.9
 _MIN_SHARED_ZERO_VALUE_COUNT = 4
+# Distinct values in the lowest quarter of a declared scale, above 0.
+_MIN_TAIL_VALUE_COUNT = 5
 _MAX_REPORTED_VARIABLE_COUNT = 20
 
 
@@ -71,7 +73,8 @@ def check_missing_codes(
     findings = {}
     for name, column in columns.items():
         earlier_column = earlier_columns.get(name, column[:0])
-        if finding := _describe_spikes(mappings[name], column, earlier_column, name in subgroup_names):
+        variable, allows_zero = source.dictionary.get_variable(name), name in subgroup_names
+        if finding := _describe_spikes(variable, mappings[name], column, earlier_column, allows_zero):
             findings[name] = finding
     exempt_names = subgroup_names | {derivation.name for derivation in source.dictionary.derivations}
     zero_mappings = {name: mapping for name, mapping in mappings.items() if name not in exempt_names}
@@ -103,25 +106,34 @@ def _has_bound(variable: Variable, column: Column) -> bool:
 
 
 def _describe_spikes(
-    mapping: VariableMapping, column: Column, earlier_column: Column, allows_zero: bool
+    variable: Variable, mapping: VariableMapping, column: Column, earlier_column: Column, allows_zero: bool
 ) -> str:
     def find_codes(row_counts: NDArray[np.intp]) -> set[int]:
         present = np.flatnonzero(row_counts)
         codes = find_spikes(values[present], row_counts[present])
         if not allows_zero:
             codes += _find_isolated_zero(values[present], row_counts[present])
-        return set(present[codes].tolist())
+        real_indices = _find_scale_ends(variable, mapping, values[present], codes)
+        return set(present[list(set(codes) - real_indices)].tolist()) - declared_indices
 
-    declared = [
-        mapping.scale * float(value) + mapping.offset for value in (*mapping.valid, *mapping.codes.values())
-    ]
+    declared = np.array(
+        [
+            mapping.scale * float(value) + mapping.offset
+            for value in (*mapping.valid, *mapping.codes.values())
+        ],
+        np.float32,
+    )
+    both = np.r_[column, earlier_column]
+    others = both[np.isfinite(both) & ~np.isin(both, declared)]
+    if not len(others):
+        return ""
+    # A declared value between the others stays, since its removal would leave a gap.
     column, earlier_column = (
-        part[np.isfinite(part) & ~np.isin(part, np.array(declared, np.float32))]
-        for part in (column, earlier_column)
+        part[(part >= others.min()) & (part <= others.max())] for part in (column, earlier_column)
     )
-    values, indices = np.unique(
-        _convert_to_site_unit(mapping, np.r_[column, earlier_column]), return_inverse=True
-    )
+    both = np.r_[column, earlier_column]
+    values, indices = np.unique(_convert_to_site_unit(mapping, both), return_inverse=True)
+    declared_indices = set(np.unique(indices[np.isin(both, declared)]).tolist())
     counts, earlier_counts = (
         np.bincount(part, minlength=len(values)) for part in (indices[: len(column)], indices[len(column) :])
     )
@@ -139,12 +151,44 @@ def _describe_spikes(
         spikes |= {index for index in find_codes(pooled_counts) if not earlier_counts[index]}
     if not spikes:
         return ""
-    others = np.delete(values, list(spikes))
+    other_values = np.delete(values, list(spikes))
     return (
         f"{', '.join(_format_number(values[index]) for index in sorted(spikes))} in "
         f"{float(f'{100 * counts[list(spikes)].sum() / counts.sum():.2g}'):g}% of its values"
-        + (f"; the others are {others[0]:.6g} to {others[-1]:.6g}" if len(others) else "")
+        + (f"; the others are {other_values[0]:.6g} to {other_values[-1]:.6g}" if len(other_values) else "")
     )
+
+
+def _find_scale_ends(
+    variable: Variable, mapping: VariableMapping, values: NDArray[np.float64], spikes: list[int]
+) -> set[int]:
+    """Return the `spikes` that the dictionary's bounds show to be real. Both index the ascending `values`."""
+    if not spikes or mapping.scale < 0:
+        return set()
+    bounds = np.array([variable.lower, variable.upper], np.float32)
+    lower, upper = _convert_to_site_unit(mapping, bounds)
+
+    def has_conventional_code(indices: list[int]) -> bool:
+        return any(_CONVENTIONAL_CODE.fullmatch(_format_number(values[index])) for index in indices)
+
+    real_indices = []
+    # The negative tail of a signed score.
+    negatives = [index for index in spikes if values[index] < 0]
+    if negatives and values[0] > lower and values[0] >= -_MAX_CONSECUTIVE_CODE_COUNT and 0 in values:
+        real_indices += negatives
+    # The ceiling of a scale, such as 100% of oxygen, with the wide steps below it.
+    positives = [index for index in spikes if values[index] > 0]
+    if len(values) - 1 in positives and values[-1] == upper and not has_conventional_code(positives):
+        real_indices += positives
+    # A scale that is used from end to end, such as the days that a patient spent at home.
+    tail_count = values.searchsorted(upper / 4) - 1
+    if (
+        values[0] == lower == 0
+        and 0.95 * upper <= values[-1] <= upper
+        and tail_count >= _MIN_TAIL_VALUE_COUNT
+    ):
+        real_indices.append(0)
+    return set(real_indices)
 
 
 def _convert_to_site_unit(mapping: VariableMapping, column: Column) -> NDArray[np.float64]:
