@@ -78,6 +78,20 @@ def test_data_change_with_and_without_rosters():
 
 
 @pytest.mark.parametrize(
+    ("variable_names", "noise_plan", "expected_text"),
+    [
+        (("b",), NoisePlan(), "no longer releases a; now releases b."),
+        (("a",), NoisePlan(min_record_count=20), "changed min_record_count from 10 to 20."),
+    ],
+)
+def test_change_of_an_approval_is_not_called_a_new_snapshot(variable_names, noise_plan, expected_text):
+    graph, old = parse_document("a --> b"), build_roster("1")
+    site = replace(old.sites[0], cohorts=(RosterCohort("2", variable_names, noise_plan, 101),))
+    [change] = compare_graphs(graph, graph, old, replace(old, sites=(site,))).input_changes
+    assert expected_text in change.description and "snapshot" not in change.description
+
+
+@pytest.mark.parametrize(
     "declaration", [{"derivations": (Derivation("a", ("b",)),)}, {"subgroups": (Subgroup("a", "b", ("1",)),)}]
 )
 def test_changed_declaration_is_named(declaration):

@@ -152,11 +152,29 @@ def _list_entries(dictionary: Dictionary) -> set[Variable | Derivation | Subgrou
 def _describe_snapshot_change(old: RosterSite, new: RosterSite) -> str:
     # A pool of added patients is replaced as it grows, so only the first cohort identifies the snapshot.
     has_grown = old.cohorts[:1] == new.cohorts[:1] and old.noisy_record_count < new.noisy_record_count
-    change = "added patients" if has_grown else "has a new snapshot"
-    return (
-        f"Site {new.name} {change}: about {old.noisy_record_count:,} records before, "
-        f"{new.noisy_record_count:,} now."
-    )
+    counts = f"about {old.noisy_record_count:,} records before, {new.noisy_record_count:,} now"
+    if has_grown:
+        return f"Site {new.name} added patients: {counts}."
+    if old.cohorts and new.cohorts and (changes := _list_release_changes(old, new)):
+        return (
+            f"Site {new.name} {'; '.join(changes)}. That gives new noise even to the same records: {counts}."
+        )
+    return f"Site {new.name} has a new snapshot, or has pooled its additions anew: {counts}."
+
+
+def _list_release_changes(old: RosterSite, new: RosterSite) -> list[str]:
+    """Each of these changes a cohort's id, so a roster does not show whether the records changed too."""
+    changes = []
+    if names := sorted(old.variable_names - new.variable_names):
+        changes.append(f"no longer releases {join_names(names)}")
+    if names := sorted(new.variable_names - old.variable_names):
+        changes.append(f"now releases {join_names(names)}")
+    old_plan, new_plan = (msgspec.structs.asdict(site.cohorts[0].noise_plan) for site in (old, new))
+    return changes + [
+        f"changed {name} from {value} to {new_plan[name]}"
+        for name, value in old_plan.items()
+        if value != new_plan[name]
+    ]
 
 
 def _compare_availability(old: GraphDocument, new: GraphDocument) -> list[InputChange]:
