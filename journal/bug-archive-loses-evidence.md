@@ -18,4 +18,4 @@ bundle, and takes `graph.json` from it. A search that cannot be moved is named a
 Two later tests, by a model, delayed the command's `DELETE` until the id had a new graph. The state machine's refusal of overtaken writes covers that: both scripts pass.
 
 **Two more forms,** from leads of a review, by a model. `graph download` overwrote a complete bundle with a concealed one of the same roster, and now refuses (`tests/evidence/test_concealment.py`).
-`archive` moved a signed bundle without a site's cohort signatures, which could then never be verified. Such a search now stays until the site signs, or indefinitely if it never does (`test_search_stays_until_its_cohorts_are_signed`).
+`archive` moved a signed bundle without a site's cohort signatures, which could then never be verified. Such a search now stays while the site [can still sign](bug-unsigned-graph-never-archived.md) (`test_search_stays_until_its_cohorts_are_signed`).

@@ -16,6 +16,7 @@ weaker; `adjusted_test` then names the other, from which the effects still take 
 **The edge's tests were not enough.** An edge also needs support in the replicates, and a search without a site weighs other sets. In 300 random studies of
 3 to 8 variables and 3 to 6 sites, two thirds with a near copy, 27 of 6,613 claims that a site is not critical were wrong, by comparison with a new study without it.
 `graph stability` now repeats the search without a site, from the bundle's answers. That found 26 of the 27, and named no site wrongly.
+In a `registry` study of 60 variables and 6 sites, compared with runs without each of three sites, the tests alone missed 16 of 21 lost edges. The repeat found 15 of them, and named none wrongly.
 
 **Cost.** Up to 8 more searches for each graph, within 200,000 tests, when its stability is first requested: 12 and 38 s in all for two studies of 60 variables and 6 sites, on 3 busy cores.
 

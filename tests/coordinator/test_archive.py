@@ -209,3 +209,32 @@ def test_search_stays_until_its_cohorts_are_signed(tmp_path):
         site.send_offer()
         wait_until(lambda: api.GET_EVIDENCE_BUNDLE.call(cluster.admin, search_id="old") != content)
         assert run_archive(cluster, tmp_path / "archive") == ["old"]
+
+
+@pytest.mark.parametrize("change", ["superseded", "replaced", "revoked"])
+def test_search_of_an_earlier_roster_gets_its_signatures_or_moves_without_them(tmp_path, change):
+    """The site signs its offers only after the search "old". It still signs a superseded pool."""
+    with Cluster(tmp_path / "cluster", DICTIONARY) as cluster, ExitStack() as stack:
+        site = ScriptedSite(cluster.invite("north"), create_table(0))
+        build_offer, old_offer = site.build_offer, site.build_offer()
+        site.build_offer = lambda: replace(build_offer(), cohort_signatures={})
+        stack.callback(site.connection.close)
+        stack.callback(site.start().stop)
+        cluster.wait_for_graph(cluster.submit_search(max_depth=1))
+        publish_search(cluster, "old")
+        site.stop()
+        site.set_tables(create_table(1))
+        site.start()
+        cluster.wait_for_graph(cluster.submit_search(max_depth=1))
+        site.stop()
+        content = api.GET_EVIDENCE_BUNDLE.call(cluster.admin, search_id="old")
+        if change == "revoked":
+            api.REVOKE_IDENTITY.call(cluster.admin, name=site.name)
+        else:
+            earlier_signatures = old_offer.cohort_signatures if change == "superseded" else {}
+            signatures = build_offer().cohort_signatures | earlier_signatures
+            site.build_offer = lambda: replace(build_offer(), cohort_signatures=signatures)
+            site.send_offer()
+        if change == "superseded":
+            wait_until(lambda: api.GET_EVIDENCE_BUNDLE.call(cluster.admin, search_id="old") != content, 60)
+        assert "old" in run_archive(cluster, tmp_path / "archive")

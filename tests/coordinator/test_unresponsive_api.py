@@ -54,9 +54,10 @@ def test_leader_that_returns_503_to_every_request_is_replaced(cluster, monkeypat
             raise UnavailableError("the replica serves no request")
         return await build_context(node, role, consistency, request)
 
-    connection = cluster.connect(cluster.invite("site"))
+    site = ScriptedSite(cluster.invite("site"), create_table(0))
     monkeypatch.setattr(routing, "_build_context", refuse_request)
-    assert connection.send_request("GET", site_messages.LEADER_PATH).is_success
+    with contextlib.closing(site.connection):
+        site.send_offer()
     cluster.invite("other")
     wait_until(lambda: not leader.is_leading)
 

@@ -2,6 +2,7 @@
 
 import gzip
 import tempfile
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -122,11 +123,12 @@ def _copy_search(connection: Connection, search_id: str, directory: Path) -> Non
             for archived in _read_archived_graphs(directory)
         ):
             raise InputError(f"{directory} holds another graph; archive the search to another directory")
+        sites = {site.name: site for site in api.LIST_SITES.call(connection)}
         try:
-            _check_bundle(bundle_path)
+            _check_bundle(bundle_path, None)
             content = bundle_path.read_bytes()
         except InputError:
-            _check_bundle(download_path)
+            _check_bundle(download_path, sites)
     create_directory(directory)
     write_atomically(bundle_path, content)
     with BundleReader(bundle_path) as bundle:
@@ -146,17 +148,27 @@ def _read_archived_graphs(directory: Path) -> list[GraphDocument]:
     return graphs
 
 
-def _check_bundle(path: Path) -> None:
+def _may_be_signed_later(key: CohortKey, site: api.SiteStatus) -> bool:
+    """A site that signs other cohorts is upgraded already, and no longer has this one."""
+    if site.state in ("withdrawn", "revoked"):
+        return False
+    return not site.signed_cohort_ids or key.cohort_id in site.signed_cohort_ids
+
+
+def _check_bundle(path: Path, sites: Mapping[str, api.SiteStatus] | None) -> None:
+    """With `sites`, a cohort may lack a signature that its site will never send."""
     with BundleReader(path) as bundle:
-        if sites := bundle.manifest.withheld_sites:
+        if withheld_sites := bundle.manifest.withheld_sites:
             raise InputError(
-                f"its bundle lacks the answers of {join_names(sites)}, whose consent to evidence bundles is "
-                "withdrawn, or not confirmed since a restore or a recovery of the site. For a site that has "
-                "left, see `fedcausal cluster confirm-consent`"
+                f"its bundle lacks the answers of {join_names(withheld_sites)}, whose consent to evidence "
+                "bundles is withdrawn, or not confirmed since a restore or a recovery of the site. For a "
+                "site that has left, see `fedcausal cluster confirm-consent`"
             )
         # A site adds these signatures when it is upgraded. An unsigned bundle never gets them.
         keys = bundle.read_json(KEYS_NAME, list[CohortKey]) if bundle.manifest.origin else []
-        if unsigned_sites := sorted({key.site for key in keys if not key.signature}):
+        unsigned = [key for key in keys if not key.signature]
+        awaited = [key for key in unsigned if sites is None or _may_be_signed_later(key, sites[key.site])]
+        if unsigned_sites := sorted({key.site for key in awaited}):
             raise InputError(
                 f"its bundle lacks the cohort signatures of {join_names(unsigned_sites)}, which a site sends "
                 "once it runs release 0.4.0 or later"

@@ -7,7 +7,7 @@ import time
 from itertools import chain, count, islice
 
 from fedcausal.coordinator.duties import log_failure
-from fedcausal.coordinator.searches.signatures import complete_official_signatures
+from fedcausal.coordinator.searches.signatures import complete_signatures
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.sites.dispatch import OFFLINE_TIMEOUT
 from fedcausal.coordinator.sites.service import SiteService
@@ -59,6 +59,7 @@ class Maintenance:
         self._site_service = site_service
         self._started_at = self._sealed_at = self._expired_at = time.monotonic()
         self._next_expiry_at = self._started_at + EXPIRY_DELAY
+        self._checked_offers: dict[tuple[str, str], str] = {}
 
     async def seal_segments(self) -> None:
         state = self._store.state
@@ -115,8 +116,8 @@ class Maintenance:
             await self._writer.commit(SubmitScheduledSearch(name, search_id, due.timestamp()))
 
     async def compact_state(self) -> None:
-        with log_failure("complete_official_signatures"):
-            await complete_official_signatures(self._writer)
+        with log_failure("complete_signatures"):
+            await complete_signatures(self._writer, self._checked_offers)
         for name in list(self._store.state.sites):
             with log_failure("merge_segments", site=name):
                 await self._services.ledgers.merge_segments(self._writer, name)

@@ -207,6 +207,8 @@ class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
     spent_rho: float = 0.0
     budgets: tuple[CohortBudget, ...] = ()
     ledger_entry_count: int = 0
+    # The cohorts that its offer signs, which can include superseded pools. Empty before release 0.4.0.
+    signed_cohort_ids: tuple[str, ...] = ()
 
 
 class Schedule(_Request, frozen=True):

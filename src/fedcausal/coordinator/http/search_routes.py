@@ -229,6 +229,7 @@ async def _describe_site(context: Context, name: str) -> api.SiteStatus:
             noisy_record_count=sum(cohort.noisy_record_count or 0 for cohort in cohorts.values()) or None,
             lifetime_rho=offer.lifetime_rho,
             budgets=tuple(api.CohortBudget(key, cohort.spent_rho) for key, cohort in cohorts.items()),
+            signed_cohort_ids=tuple(offer.cohort_signatures),
         )
     return replace(status, state="revoked") if context.state.is_revoked(name) else status
 

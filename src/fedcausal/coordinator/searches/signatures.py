@@ -16,13 +16,25 @@ async def record_signatures(writer: Writer, roster: Roster, proposed_key: Bundle
         await writer.commit(RecordBundleKey(proposed_key))
 
 
-async def complete_official_signatures(writer: Writer) -> None:
-    """During an upgrade, a graph can rest on stored answers of a site that has not signed its cohorts yet."""
-    state = writer.store.state
-    official = next(state.iterate_official_searches(), None)
-    if state.bundle_key and official and official.status.roster_version:
-        roster = await writer.store.read_roster(official.status.roster_version)
-        await _record_cohort_signatures(writer, roster)
+async def complete_signatures(writer: Writer, checked_offers: dict[tuple[str, str], str]) -> None:
+    """During an upgrade, a graph can rest on stored answers of a site that has not signed its cohorts yet.
+
+    `checked_offers` keeps the last offer's digest by roster version and site, so that no check is repeated.
+    """
+    store = writer.store
+    for name, site in list(store.state.sites.items()):
+        if not (site.offer and store.state.bundle_key and store.state.is_upgraded):
+            continue
+        digest = site.offer.digest
+        cohorts = map(site.cohorts.get, (await store.read_offer(digest)).cohort_signatures)
+        numbers = [cohort.number for cohort in cohorts if cohort and not cohort.signature]
+        for version, roster in list(store.state.rosters.items()):
+            first, last = roster.cohort_ranges.get(name, (0, -1))
+            if checked_offers.get((version, name)) != digest and any(
+                first <= item <= last for item in numbers
+            ):
+                await _record_cohort_signatures(writer, await store.read_roster(version))
+                checked_offers[version, name] = digest
 
 
 async def _record_cohort_signatures(writer: Writer, roster: Roster) -> None:
