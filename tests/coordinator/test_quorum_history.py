@@ -178,3 +178,52 @@ def test_unanswered_merge_of_cohorts_that_were_never_offered_may_measure_a_const
     site.send_message("PUT", OFFER_PATH, replace(site.build_offer(), frozen_cohorts=(frozen_cohort,)))
     status = cluster.wait_for_state(cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1)), "paused")
     assert status.pause_reason.startswith(f"no available site holds {DICTIONARY.names[0]}.")
+
+
+def test_constant_column_does_not_replace_one_that_a_remaining_site_has_lost(cluster, create_site):
+    sites = [create_site(create_table_with_constant(0)), create_site(create_table(1, 8000))]
+    start_sites(sites)
+    cluster.wait_for_graph(cluster.submit_search(max_depth=0))
+    choose_action = sites[0].choose_action
+    replace_cohorts_and_fail(sites[0], create_table_with_constant(2))
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(1.0, 0.1))
+    assert cluster.wait_for_state(search_id, "paused").pause_reason.startswith("1 of 2 sites")
+    sites[1].set_tables(create_table_with_constant(3))
+    sites[1].send_offer()
+    sites[0].choose_action = choose_action
+    sites[0].send_offer()
+    wait_until(lambda: not re.match(r"\d of 2 sites", cluster.get_status(search_id).pause_reason or ""))
+    reason = cluster.get_status(search_id).pause_reason or ""
+    assert reason.startswith(f"no available site holds {DICTIONARY.names[0]}")
+
+
+@pytest.mark.parametrize("is_new_site", [False, True])
+@pytest.mark.parametrize("has_constant_column", [False, True])
+def test_variable_that_is_offered_after_the_submission_makes_up_for_no_loss(
+    cluster, create_site, is_new_site, has_constant_column
+):
+    narrow_table = create_table(0, variable_names=DICTIONARY.names[1:])
+    tables = (
+        create_table(1),
+        narrow_table,
+        create_table_with_constant(2) if has_constant_column else narrow_table,
+    )
+    holder, other, last = sites = list(map(create_site, tables))
+    for site in (holder, last):
+        site.choose_action = lambda batch: "site_error"
+    start_sites(sites)
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.6, 0.1))
+    assert cluster.wait_for_state(search_id, "paused").pause_reason.startswith("1 of 3 sites")
+    if is_new_site:
+        create_site(create_table(3)).start()
+    else:
+        other.set_tables(create_table(3))
+        other.send_offer()
+    last.choose_action = lambda batch: "answer"
+    last.send_offer()
+    wait_until(lambda: not re.match(r"\d of 3 sites", cluster.get_status(search_id).pause_reason or ""))
+    reason = cluster.get_status(search_id).pause_reason or ""
+    assert reason.startswith(f"no available site holds {DICTIONARY.names[0]}.")
+    holder.choose_action = lambda batch: "answer"
+    holder.send_offer()
+    assert holder.name in cluster.wait_for_graph(search_id).sites

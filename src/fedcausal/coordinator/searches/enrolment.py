@@ -10,7 +10,12 @@ import msgspec
 from msgspec.structs import replace
 
 from fedcausal.coordinator.searches.collection import AnswerCollector, Readiness, wait_for_next_check
-from fedcausal.coordinator.searches.quorum import SiteShare, describe_lost_variables, find_quorum_failure
+from fedcausal.coordinator.searches.quorum import (
+    SiteShare,
+    describe_lost_variables,
+    find_kept_variables,
+    find_quorum_failure,
+)
 from fedcausal.coordinator.searches.site_history import SiteHistory
 from fedcausal.coordinator.sites.dispatch import MAX_RENEWAL_COUNT, EncodedQueries
 from fedcausal.coordinator.state.records import OfferState, SiteState
@@ -178,12 +183,29 @@ class Enrolment:
             offer = None if name in unaffordable else offers[name]
             measured_names = await self._find_measured_names(name, offer)
             lost_names |= measured_names & submitted[name].variable_names
+        kept_names = find_kept_variables(submitted, remaining)
+        kept_sites = [site for site in sites if site.name in kept_names]
+        for site in kept_sites:
+            replaced_names = await self._find_replaced_names(site, offers[site.name])
+            lost_names |= replaced_names & submitted[site.name].variable_names
         lost_names.intersection_update(settings.variables or dictionary.names)
-        for site in sites:
+        for site in kept_sites:
             for cohort in site.cohorts:
                 if not lost_names.isdisjoint(cohort.variable_names):
-                    lost_names -= await self._history.find_measured_names(site.name, [cohort])
+                    measured_names = await self._history.find_measured_names(site.name, [cohort])
+                    lost_names -= measured_names & kept_names[site.name]
         return describe_lost_variables(lost_names)
+
+    async def _find_replaced_names(self, site: RosterSite, offer_state: OfferState | None) -> set[str]:
+        """Return the variables that answers show for the submitted cohorts that `site` no longer has."""
+        offered = (await self._store.read_offer(offer_state.digest)).cohorts if offer_state else ()
+        current_ids = {cohort.cohort_id for cohort in site.cohorts}
+        return {
+            name
+            for cohort in offered
+            if cohort.cohort_id not in current_ids
+            for name in await self._history.read_measured_names(site.name, cohort) or ()
+        }
 
     def _get_unconfirmed_offer(self, name: str) -> OfferState | None:
         """After a restore, the backup's offer stands in until the site sends one."""

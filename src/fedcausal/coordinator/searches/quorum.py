@@ -51,10 +51,21 @@ def find_quorum_failure(
             f"the quorum is {settings.quorum.record_fraction:.1%}"
         )
 
-    lost_names = _unite_variables(submitted) - _unite_variables(remaining)
+    lost_names = _unite_variables(submitted).difference(*find_kept_variables(submitted, remaining).values())
     if settings.variables is not None:
         lost_names &= set(settings.variables)
     return describe_lost_variables(lost_names)
+
+
+def find_kept_variables(
+    submitted: Mapping[str, SiteShare], remaining: Mapping[str, SiteShare]
+) -> dict[str, frozenset[str]]:
+    """Return by site the variables that it offered at the submission, or else first, and still offers."""
+    return {
+        name: share.variable_names & (submitted[name].variable_names or share.variable_names)
+        for name, share in remaining.items()
+        if name in submitted
+    }
 
 
 def describe_lost_variables(names: Collection[str]) -> str | None:

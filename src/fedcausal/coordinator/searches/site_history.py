@@ -58,12 +58,12 @@ class SiteHistory:
         measured_names: set[str] = set()
         answered_names: set[str] = set()
         for cohort in dict.fromkeys([*cohorts, *frozen_cohorts]):
-            if (names := await self._read_measured_names(name, cohort)) is not None:
+            if (names := await self.read_measured_names(name, cohort)) is not None:
                 measured_names |= names
                 answered_names.update(cohort.variable_names)
         return offered_names - (answered_names - measured_names)
 
-    async def _read_measured_names(self, name: str, cohort: Cohort) -> frozenset[str] | None:
+    async def read_measured_names(self, name: str, cohort: Cohort) -> frozenset[str] | None:
         """Return None if the cohort has no stored answer."""
         key = name, cohort.cohort_id
         if key not in self._measured_names:
