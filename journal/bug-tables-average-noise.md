@@ -38,17 +38,16 @@ Paid answers keep their bytes.
 | The bounds above, without dense sets | 50 studies skip nothing, with a least deviation of 11.9 to 39. Four, with two common causes of 18 or 38 rare conditions, keep 163 of 334 adjacent edges |
 | **With dense sets** | Those four skip 12 of 528 tables, and keep 323 edges. The other 11 are `unresolved` |
 
+The first two bounds were later [replaced by one](bug-estimators-compose.md), with other costs.
+
 **Cost.** Those skipped tables. A merge shares the floor with what it replaces, so a study whose least deviation is under 14 (12 of the 54, without dense sets) can skip tables after it.
 A stricter site's tables are noisier at the same charge. After an upgrade, a cohort gets no new table if it is already under the floor, or if the coordinator has lost many of its paid answers.
 
 **What remains.**
 
 - The count, the marginals and the moments each keep the floor alone. In 13 of the 54 studies the moments are exactly at it, so including them would refuse every table with that pair.
-  Moments and tables together can thus give a cell of two variables with 0.7 of the floor. More noise on the moments needs a new answer version.
+  Moments and tables together can thus give a cell of two variables with 0.7 of the floor. [Three attempts](bug-estimators-compose.md#the-moments-open) failed.
 - A merge and a refresh release the summaries again, and a refresh has a new floor.
 - Knowledge of the other patients, or that two variables are copies, is not covered. Against all knowledge the deviation is 1 / sqrt(2 rho), and 10 would need a lifetime rho of 0.005.
 
 **Tests.** `tests/site/test_noise_floor.py`; `tests/privacy/test_count_precision.py` compares the formula with least squares; `test_equivalent_spellings_of_a_query_are_refused`.
-
-**Open, with no attempt.** An independent test of this fix, by a model, got a deviation of 4.75 from 121 tables alone. The floor takes the larger of two estimators' precisions, one from margins
-and one from omitted rare levels, and the two can be combined.

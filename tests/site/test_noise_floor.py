@@ -106,7 +106,7 @@ def test_average_of_nested_tables_keeps_the_noise_floor(site, coordinator):
     exact = np.bincount(np.ravel_multi_index(generate_table().read_block(0, list("abcd")), (2,) * 4))
     assert exact.sum() == 40_000 and np.sqrt(np.mean((average - exact) ** 2)) > 7
     assert 10 <= compute_average_deviation(answers) < 11
-    assert len(request_permitted_answers(coordinator, NESTED_QUERIES)) == len(answers) == 14
+    assert len(request_permitted_answers(coordinator, NESTED_QUERIES)) == len(answers) == 13
 
 
 def test_rare_variables_and_regressions_do_not_evade_the_floor(site, coordinator):
@@ -121,6 +121,36 @@ def test_rare_variables_and_regressions_do_not_evade_the_floor(site, coordinator
         item["product_deviations"] * item["record_count"] * item["residual_units"].prod() for item in answers
     ]
     assert len(answers) >= 5 and np.sum(np.power(deviations, -2)) ** -0.5 >= 10
+
+
+def test_margins_and_rare_variables_together_do_not_evade_the_floor(site, coordinator):
+    """For each triple of rare variables, least squares on the slices without their rare levels."""
+    start_site(site, coordinator.invitation)
+    cells, precision = np.array(list(itertools.product((0, 1), repeat=4))), 0.0
+    subsets = [axes for size in (4, 3, 2) for axes in itertools.combinations(range(4), size)]
+    for rare_names in list(itertools.combinations("klmnopqr", 3))[::5][:11]:
+        information = 1e-9 * np.eye(16)
+        for axes in subsets:
+            x, y, *given = *("abcd"[axis] for axis in axes), *rare_names
+            for answer in request_permitted_answers(coordinator, [RowLevelQuery(x, y, tuple(given))]):
+                is_same_margin = (cells[:, None, axes] == cells[:, axes]).all(axis=2)
+                information += is_same_margin / answer["noise_deviation"][0] ** 2
+        # Omitting a rare level omits 2% of a cell, so the estimate is scaled up.
+        precision += 0.98**6 / np.linalg.inv(information)[-1, -1]
+    assert 10 <= precision**-0.5 < 14
+
+
+@mark_open_limit("the floor takes a cell's other variables as independent of the cell")
+def test_near_copies_of_a_variable_do_not_evade_the_floor(site, coordinator):
+    generator, names = np.random.default_rng(2), list("abcd")
+    columns = dict(zip(names, generate_table().read_block(0, names), strict=True))
+    columns |= {name: columns["a"] ^ (generator.random(40_000) < 0.02) for name in "klmnopqr"}
+    dictionary = build_dictionary(map(DICTIONARY.get_variable, columns))
+    start_site(site, coordinator.invitation, MemoryTable(columns), dictionary)
+    answers = request_permitted_answers(coordinator, list_nested_queries("cd", "klmnopqr"))
+    # Of the records with a = 1, a share of 0.98 has level 1 of each further variable.
+    if (deviation := compute_average_deviation(answers) / 0.98**3) < 10:
+        raise PrivacyLimitError(f"the cell a = b = c = d = 1 has a deviation of {deviation:.1f}")
 
 
 @mark_open_limit("the moments have their own floor, which the tables' floor does not include")
@@ -150,7 +180,7 @@ def test_refusal_depends_only_on_charged_answers(site, coordinator):
     refused_ids = coordinator.request_answers(NESTED_QUERIES).query_ids
     charges = verify_ledger_entry(coordinator.entries[0]).charges
     assert [charge.query_id for charge in charges] == list(SUMMARY_QUERIES)[:2]
-    assert len(refused_ids) == 79 and not {charge.query_id for charge in coordinator.charges} & {*refused_ids}
+    assert len(refused_ids) == 80 and not {charge.query_id for charge in coordinator.charges} & {*refused_ids}
 
 
 def test_two_common_causes_of_many_rare_conditions_get_all_tables(site, coordinator):
@@ -158,10 +188,27 @@ def test_two_common_causes_of_many_rare_conditions_get_all_tables(site, coordina
     assert len(request_permitted_answers(coordinator, list_nested_queries("", "klmnopqr")[:20])) == 20
 
 
+def test_tables_that_the_count_gate_empties_do_not_count(site, coordinator):
+    """A refusal by this small site would skip the test at every site."""
+    start_site(site, coordinator.invitation, generate_table(row_count=1200))
+    answers = request_permitted_answers(coordinator, NESTED_QUERIES)
+    assert len(answers) == 93 and not any(answer["counts"].any() for answer in answers)
+
+
+def test_gated_level_is_not_determined_by_subtraction(site, coordinator):
+    """The difference of a table of rare variables with and without `s` counts the gated level of `s`."""
+    start_site(site, coordinator.invitation)
+    queries = [
+        RowLevelQuery(*names[:2], (*names[2:], "s")) for names in itertools.combinations("klmnopqr", 2)
+    ]
+    answers = request_permitted_answers(coordinator, queries)
+    assert 10 <= compute_average_deviation(answers) / 0.98**2 < 11
+
+
 def test_exploratory_searches_leave_most_of_the_precision(site, coordinator):
     start_site(site, coordinator.invitation)
     assert len(request_permitted_answers(coordinator, NESTED_QUERIES[:40], kind="exploratory")) == 5
-    assert len(request_permitted_answers(coordinator, NESTED_QUERIES[40:])) == 9
+    assert len(request_permitted_answers(coordinator, NESTED_QUERIES[40:])) == 8
 
 
 def test_merge_shares_the_floor_with_the_releases_that_it_replaces(site, coordinator):
@@ -181,7 +228,7 @@ def test_merge_shares_the_floor_with_the_releases_that_it_replaces(site, coordin
 def test_other_plans_answer_as_many_tables(site, coordinator, plan):
     start_site(site, coordinator.invitation, **plan)
     answers = request_permitted_answers(coordinator, NESTED_QUERIES)
-    assert len(answers) == 14 and compute_average_deviation(answers) >= NoisePlan(**plan).min_record_count
+    assert len(answers) == 13 and compute_average_deviation(answers) >= NoisePlan(**plan).min_record_count
 
 
 def test_answers_of_an_earlier_release_keep_their_bytes_and_count_towards_the_floor(site, coordinator):

@@ -1,6 +1,6 @@
 """The precision (inverse variance) with which several noisy tables together determine a count.
 
-See journal/bug-tables-average-noise.md for the derivation.
+See journal/bug-tables-average-noise.md and journal/bug-estimators-compose.md for the derivation.
 """
 
 from collections import defaultdict
@@ -10,18 +10,28 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+# A new table must leave each of its cells room for this share of the precision that margins add to the cell.
+# Each later table with one of the cell's variables adds a little, so a cell at the limit excludes them all.
+_MARGIN_RESERVE = 0.3
+
 
 class NoisyTable(NamedTuple):
     # Ascending.
     variable_names: tuple[str, ...]
     # Of one cell's noise.
     precision: float
-    # A regression gives a cell of its two responses, but not their margins.
+    # A regression gives a cell of its two responses, but not their margins. If that cell may be small,
+    # the bound treats it as a table, which gives no less.
     has_margins: bool = True
 
 
 class CountPrecision:
     """Bounds what any subset of `tables` reveals about one count.
+
+    The bound holds for every estimate of a cell of the variables V that follows a change of V's cells,
+    if the changed records have the other variables in the shares of `level_counts`. So it includes
+    estimates that use margins, that omit rare levels, or both. If V is dense, it includes only those that
+    follow any change of the records.
 
     `level_counts` has each variable's released counts, with 0 for a gated level. A variable without any is
     treated as constant. `unknown_precision` is the total of further tables whose variables are unknown.
@@ -42,13 +52,13 @@ class CountPrecision:
             [indices.setdefault(subset, len(indices)) for subset in _list_subsets(table.variable_names)]
             for table in tables
         ]
-        rows_by_size = defaultdict(list)
-        for row in {row[-1]: row for row in rows}.values():
-            rows_by_size[len(row)].append(row)
-        self._subset_matrices = [np.array(group) for group in rows_by_size.values()]
         self._variable_counts = np.array([len(subset) for subset in indices])
         self._cell_counts, self._effective_cell_counts = _count_cells(indices, level_counts)
-        self._may_be_sparse = np.array([subset not in dense_sets for subset in indices])
+        gated_sets = {(name,) for name, counts in level_counts.items() if not counts.all()}
+        self._has_gated_level = np.array([subset in gated_sets for subset in indices])
+        is_dense = np.array([subset in dense_sets for subset in indices])
+        self._dense_matrices = _build_subset_matrices(rows, is_dense & (self._variable_counts > 1))
+        self._sparse_matrices = _build_subset_matrices(rows, ~is_dense & (self._variable_counts > 1))
         # One element for each subset of each table.
         self._subsets = np.array([index for row in rows for index in row], np.int64)
         self._tables = np.repeat(np.arange(len(tables)), [len(row) for row in rows])
@@ -56,42 +66,73 @@ class CountPrecision:
         precisions = np.array([table.precision for table in tables])
         table_precisions = precisions * [table.has_margins for table in tables]
         self._total_precisions = table_precisions / self._cell_counts[full_sets]
-        self._effective_precisions = table_precisions / self._effective_cell_counts[full_sets]
+        self._effective_precisions = precisions / self._effective_cell_counts[full_sets]
         self._regression_precisions = precisions - table_precisions
 
-    def compute_max_precision(self, is_released: NDArray[np.bool_]) -> float:
-        """Return the largest precision of a cell of several variables, or of a variable's complete cases."""
+    def compute_max_precision(
+        self, is_released: NDArray[np.bool_], is_new: NDArray[np.bool_] | None = None
+    ) -> float:
+        """Return the largest precision of a cell of several variables, or of a variable's complete cases.
+
+        With `is_new`, only counts that share a variable with one of those tables are considered, since the
+        others do not depend on them. The cells of those tables then include `_MARGIN_RESERVE`.
+        """
 
         def sum_supersets(precisions: NDArray[np.float64]) -> NDArray[np.float64]:
             weights = (precisions * is_released)[self._tables]
             return np.bincount(self._subsets, weights, len(self._cell_counts)).astype(np.float64)
 
-        interactions = sum_supersets(self._total_precisions) + self._unknown_precision / self._cell_counts
-        # This estimate omits the rare levels of other variables, which biases a small cell little.
-        averages = sum_supersets(self._effective_precisions) * self._effective_cell_counts
-        averages *= self._may_be_sparse
-        cells = np.maximum(
-            self._compute_unbiased_precisions(interactions), averages + self._unknown_precision
+        is_affected, reserve = np.ones(len(self._cell_counts), np.bool_), 0.0
+        if is_new is not None:
+            is_affected, reserve = sum_supersets(is_new.astype(np.float64)) > 0, _MARGIN_RESERVE
+        totals, effective_totals = map(sum_supersets, (self._total_precisions, self._effective_precisions))
+        regressions = sum_supersets(self._regression_precisions)
+        averages = effective_totals * self._effective_cell_counts + self._unknown_precision
+        # Other tables' complete cases minus these give a gated level, or the records that lack the variable.
+        complete_cases = np.where(
+            self._has_gated_level,
+            averages / self._cell_counts,
+            totals + self._unknown_precision / self._cell_counts,
         )
-        cells += sum_supersets(self._regression_precisions)
-        precisions = np.where(self._variable_counts > 1, cells, interactions)
-        return float(precisions[1:].max(initial=0.0))
+        precisions = [complete_cases[is_affected & (self._variable_counts == 1)]]
+        for matrix in self._dense_matrices:
+            subsets = matrix[is_affected[matrix[:, 1:]].any(axis=1)]
+            cells = self._compute_cell_precisions(subsets, totals, self._cell_counts)
+            precisions.append(cells + regressions[subsets[:, -1]])
+        for matrix in self._sparse_matrices:
+            subsets = matrix[is_affected[matrix[:, 1:]].any(axis=1)]
+            cells = self._compute_cell_precisions(subsets, effective_totals, self._effective_cell_counts)
+            margin_gains = cells - averages[subsets[:, -1]]
+            precisions.append(cells + reserve * is_affected[subsets[:, -1]] * margin_gains)
+        return float(np.concatenate(precisions).max(initial=0.0))
 
-    def _compute_unbiased_precisions(self, interactions: NDArray[np.float64]) -> NDArray[np.float64]:
-        """Return the precision of the best linear unbiased estimate of a cell, for each set of variables V.
+    def _compute_cell_precisions(
+        self, subsets: NDArray[np.int32], totals: NDArray[np.float64], divisors: NDArray[np.float64]
+    ) -> NDArray[np.float64]:
+        """Return the Cramer-Rao bound on the precision of a cell of V, for each row of `subsets`.
 
-        Its variance is the sum, over the subsets U of V, of prod(level_count - 1 for U) / interactions[U],
-        divided by the square of V's cell count.
+        A row lists the subsets U of one set of variables V. A table T counts as a table of the variables that
+        it shares with V, with its precision divided by `divisors` of its other variables. `totals[U]` is the
+        sum of precision / divisors[T] over the tables that contain U. The variance is the sum over U of
+        prod(level_count - 1 for U) / interactions[U], divided by the square of V's cell count. It omits
+        the empty U, which takes the number of records as known.
         """
-        variances = np.ones(len(interactions))
-        for subsets in self._subset_matrices:
-            terms = 1 / np.maximum(interactions[subsets], 1e-100)
-            for bit in range(subsets.shape[1].bit_length() - 1):
-                halves = terms.reshape(len(subsets), -1, 2, 1 << bit)
-                halves[:, :, 1] *= self._cell_counts[subsets[:, 1 << bit], None, None] - 1
-                halves[:, :, 1] += halves[:, :, 0]
-            variances[subsets] = terms
-        return self._cell_counts**2 / variances
+        interactions, weights = totals[subsets], np.ones(subsets.shape)
+        for bit in range(subsets.shape[1].bit_length() - 1):
+            variables, shape = (
+                subsets[:, 1 << bit, None, None],
+                (len(subsets), subsets.shape[1] >> (bit + 1), 2, 1 << bit),
+            )
+            # In the tables that contain this variable of V, its level count replaces its divisor.
+            halves, ratios = interactions.reshape(shape), divisors[variables] / self._cell_counts[variables]
+            halves[:, :, 0] += (ratios - 1) * halves[:, :, 1]
+            halves[:, :, 1] *= ratios
+            # A variable with one released level stands for its gated level, which a subtraction gives.
+            weights.reshape(shape)[:, :, 0] *= self._cell_counts[variables] > 1
+            weights.reshape(shape)[:, :, 1] *= np.maximum(self._cell_counts[variables] - 1, 1)
+        interactions += self._unknown_precision / self._cell_counts[subsets]
+        variances = (weights / np.maximum(interactions, 1e-100))[:, 1:].sum(axis=1)
+        return np.asarray(self._cell_counts[subsets[:, -1]] ** 2 / variances)
 
 
 def select_excess_tables(
@@ -102,7 +143,8 @@ def select_excess_tables(
 
     def accept_range(start: int, stop: int) -> list[int]:
         is_released[start:stop] = True
-        if start == stop or precision.compute_max_precision(is_released) <= max_precision:
+        is_new = np.arange(table_count) >= start
+        if start == stop or precision.compute_max_precision(is_released, is_new) <= max_precision:
             return []
         is_released[start:stop] = False
         middle = (start + stop) // 2
@@ -116,6 +158,21 @@ def _list_subsets(names: Sequence[str]) -> list[tuple[str, ...]]:
     for name in names:
         subsets += [(*subset, name) for subset in subsets]
     return subsets
+
+
+def _build_subset_matrices(
+    rows: Sequence[list[int]], is_selected: NDArray[np.bool_]
+) -> list[NDArray[np.int32]]:
+    """Return a row with the subsets of each selected set. `rows` has the subsets of each table."""
+    is_pending, parts = is_selected.copy(), defaultdict(list)
+    for size in {len(row) for row in rows}:
+        matrix, positions = np.array([row for row in rows if len(row) == size], np.int32), np.arange(size)
+        for position in range(size):
+            sets, first_rows = np.unique(matrix[:, position], return_index=True)
+            columns = np.flatnonzero(positions & position == positions)
+            parts[len(columns)].append(matrix[np.ix_(first_rows[is_pending[sets]], columns)])
+            is_pending[sets] = False
+    return [matrix for group in parts.values() if len(matrix := np.vstack(group))]
 
 
 def _count_cells(

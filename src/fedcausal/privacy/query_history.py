@@ -2,7 +2,7 @@
 
 import threading
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from fedcausal.protocol.queries import SUMMARY_QUERIES, compute_query_id
@@ -79,9 +79,22 @@ class QueryHistory:
         with self._lock:
             return {names for key, sets in self._dense_sets.items() if key <= members for names in sets}
 
-    def group_charges(self, frozen_ids: Iterable[str]) -> list[list[RowLevelCharge]]:
-        """Return the charges of each frozen cohort, except where another one has paid all of them too."""
+    def group_charges(
+        self, frozen_ids: Iterable[str], omitted_keys: Collection[tuple[str, str]] = ()
+    ) -> list[list[RowLevelCharge]]:
+        """Return the charges of each frozen cohort, except where another one has paid all of them too.
+
+        `omitted_keys` are pairs of the asked cohort's id and a query id.
+        """
         with self._lock:
             groups = {frozenset(self._release_ids.get(frozen_id, ())) for frozen_id in frozen_ids}
             largest = sorted(sorted(group) for group in groups if not any(group < other for other in groups))
-            return [[item for key in group for item in self._charges[key].values()] for group in largest]
+            return [
+                [
+                    item
+                    for key in group
+                    for item in self._charges[key].values()
+                    if (key, item.query_id) not in omitted_keys
+                ]
+                for group in largest
+            ]

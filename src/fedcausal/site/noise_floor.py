@@ -9,6 +9,7 @@ from fedcausal.answers.marginals import decode_marginals
 from fedcausal.privacy.count_precision import CountPrecision, NoisyTable, select_excess_tables
 from fedcausal.privacy.query_history import QueryHistory, RowLevelCharge
 from fedcausal.protocol.encoding import decode_arrays
+from fedcausal.protocol.queries import compute_query_id
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_cell_query, is_table_query
 from fedcausal.protocol.site_messages import SearchKind
 from fedcausal.site.answering import CohortAnswerer
@@ -53,13 +54,14 @@ def select_excess_queries(
     history: QueryHistory,
     frozen_ids: Iterable[str],
     dense_sets: Collection[tuple[str, ...]],
+    paid_tables: Mapping[RowLevelQuery, bytes],
     kind: SearchKind,
     rhos: Mapping[RowLevelQuery, float],
 ) -> list[RowLevelQuery]:
     """Return those of the unpaid cell queries in `rhos` that would take a count's noise under the floor.
 
     `frozen_ids` are the members of the answerer's cohort. The result depends on the records only through
-    `marginal_body` and `dense_sets`, which must come from charged answers.
+    `marginal_body`, `dense_sets` and the cohort's `paid_tables`, which must come from charged answers.
     """
     dictionary, cohort = answerer.dictionary, answerer.cohort
     variables = list(map(dictionary.get_variable, cohort.variable_names))
@@ -89,8 +91,14 @@ def select_excess_queries(
         excess = set(select_excess_tables(precision, len(tables), paid_count, limit))
         return [query for index, query in enumerate(accepted, paid_count) if index not in excess]
 
+    # The count gate empties most tables of a small cohort. They give no count.
+    empty_keys = {
+        (cohort.cohort_id, compute_query_id(query))
+        for query, body in paid_tables.items()
+        if not decode_arrays(body)["counts"].any()
+    }
     accepted = list(rhos)
-    for charges in history.group_charges(frozen_ids):
+    for charges in history.group_charges(frozen_ids, empty_keys):
         if kind == "exploratory":
             exploratory_charges = [charge for charge in charges if charge.kind == kind]
             accepted = remove_excess(exploratory_charges, _EXPLORATORY_SHARE * max_precision)

@@ -182,7 +182,7 @@ class Releaser:
     ) -> tuple[set[RowLevelQuery], tuple[tuple[str, ...], ...]]:
         """Return the excess among the unpaid cell queries, and the dense sets that the ledger lacks.
 
-        The batch is refused only if all are in excess: once paid, the others may show more dense sets.
+        The batch is refused only if all are in excess: once paid, the others may be empty or show dense sets.
         """
         history, plan = self._ledger.chain.query_history, answerer.cohort.noise_plan
         paid_tables = {
@@ -197,7 +197,9 @@ class Releaser:
         )
         dense_sets.update(new_sets)
         body, kind = computed.bodies[MarginalQuery()], computed.batch.kind
-        excess = select_excess_queries(answerer, body, history, frozen_ids, dense_sets, kind, rhos)
+        excess = select_excess_queries(
+            answerer, body, history, frozen_ids, dense_sets, paid_tables, kind, rhos
+        )
         if len(excess) == len(rhos):
             raise RefusalError(
                 "quota_exhausted",
