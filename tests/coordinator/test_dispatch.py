@@ -63,6 +63,17 @@ def test_site_that_crashes_in_every_pass_stops_counting_as_progressing():
     assert queue.last_progress_at == 101
 
 
+@pytest.mark.parametrize(("has_restarts", "expected_time"), [(False, 99), (True, 10 * MAX_RESTART_COUNT + 9)])
+def test_lower_progress_count_is_a_restart_only_under_another_boot_id(has_restarts, expected_time):
+    queue = SiteQueue(now=0)
+    add_batch(queue, "batch")
+    for now in range(1, 100):
+        boot_id = f"boot {now // 10 * has_restarts}"
+        progress_count = now % 10 if has_restarts or now % 10 == 0 else now
+        queue.record_poll(WorkPoll(("batch",), progress_count, boot_id), now)
+    assert queue.last_progress_at == expected_time
+
+
 def test_large_request_is_split_into_batches_with_distinct_ids():
     queries = dict.fromkeys(map(str, range(MAX_BATCH_QUERY_COUNT + 1)), QUERY)
     batches = dict(split_queries("official", "cohort", queries))

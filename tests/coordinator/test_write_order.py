@@ -11,10 +11,10 @@ from fedcausal.coordinator.state import write_order
 from fedcausal.coordinator.state.commands.administration import SetDictionary
 from fedcausal.coordinator.state.machine import CoordinatorStateMachine, encode_entry
 from fedcausal.coordinator.state.write_order import StaleWriteError, WriteRequest
-from fedcausal.protocol import api
+from fedcausal.protocol import api, site_messages
 from fedcausal.protocol.credentials import create_client_context, create_token, hash_token
 from fedcausal.protocol.dictionary import Dictionary
-from fedcausal.protocol.errors import InputError, NotFoundError
+from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
 from tests.coordinator.harness import HOST, TIMEOUT, Cluster, wait_until
 from tests.coordinator.scripted_site import DICTIONARY
 
@@ -139,6 +139,28 @@ def test_delayed_attempt_of_a_refused_removal_removes_no_replica(tmp_path):
             response = send_request(cluster, connection, "DELETE", f"/v1/cluster/members/{removed_id}")
             assert (response.status, response.headers["Retry-After"]) == (503, "0")
         assert removed_id in leader_log.get_status().members
+
+
+def test_leader_without_a_quorum_refuses_nothing_from_its_own_state(tmp_path, monkeypatch):
+    """A deposed leader's state lacks the writes that would make the request valid."""
+
+    def fail_request(*arguments, **options):
+        raise UnavailableError("no quorum")
+
+    with Cluster(tmp_path, DICTIONARY) as cluster:
+        site = cluster.connect(cluster.invite("site"), retry_timeout=0)
+        analyst, log = cluster.connect_to("replica-1"), cluster.nodes["replica-1"].store.log
+        poll = site_messages.encode_message(site_messages.WorkPoll((), 0))
+        for send_invalid_request in (
+            lambda: api.SUBMIT_SEARCH.call(analyst, api.SearchRequest(variables=("x", "y")), search_id="id"),
+            lambda: site.send_request("POST", site_messages.WORK_PATH, content=poll),
+        ):
+            with pytest.raises((InputError, AuthorizationError)):
+                send_invalid_request()
+            with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="no quorum"):
+                patch.setattr(log, "read_barrier", fail_request)
+                patch.setattr(log, "append", fail_request)
+                send_invalid_request()
 
 
 def test_delayed_attempt_is_refused_by_the_next_leader(cluster):

@@ -249,6 +249,8 @@ class WorkPoll(msgspec.Struct, frozen=True):
     held_batch_ids: Annotated[tuple[_Identifier, ...], Meta(max_length=MAX_HELD_BATCH_COUNT)]
     # Changes from one poll to the next while the site is making progress on held batches.
     progress_count: int
+    # Random for each start of the site, which resets `progress_count`. Empty before release 0.5.0.
+    boot_id: Annotated[str, Meta(max_length=64)] = ""
 
 
 class WorkBatch(msgspec.Struct, frozen=True):

@@ -2,6 +2,7 @@
 
 import logging
 import queue
+import secrets
 import threading
 import time
 import traceback
@@ -83,6 +84,7 @@ class SiteAgent:
         # Unlike `_sent_offer`, it outlasts a failed request.
         self._last_committed_offer: Offer | None = None
         self._progress_count = 0
+        self._boot_id = secrets.token_hex(8)
         self._next_offer_time = 0.0
         self._next_study_check = 0.0
         self._failure: BaseException | None = None
@@ -154,7 +156,7 @@ class SiteAgent:
             self._progress_count += 1
         try:
             self._publish_offer(snapshot)
-            poll = WorkPoll(self._held_batches.list_ids(), self._progress_count)
+            poll = WorkPoll(self._held_batches.list_ids(), self._progress_count, self._boot_id)
             update, refusals = self._link.poll_work(poll)
         except InputError as error:
             _logger.error("message_rejected", extra={"cause": str(error)})

@@ -210,6 +210,10 @@ async def _call_handler(operation: Operation, context: Context, request: Request
             raise UnavailableError(f"this replica has no quorum, and in its own state {error}") from error
         if context.write_request and context.state.is_upgraded:
             await context.node.get_leader().writer.commit(RecordRefusal(context.write_request.digest))
+        elif operation.consistency is Consistency.LEADER:
+            # A deposed leader may have refused the request from a stale state.
+            await context.confirm_quorum()
+            context.node.get_leader()
         raise
 
 

@@ -70,7 +70,7 @@ class SiteQueue:
         self.last_progress_at = float("-inf")
         self._created_at = now
         self._batches: dict[str, Batch] = {}
-        self._progress_count = 0
+        self._progress_count, self._boot_id = 0, ""
         self._restart_count = self._renewal_count = 0
         self._renewed_at = float("-inf")
         # When a wait first timed out, if the site has not polled since.
@@ -105,6 +105,10 @@ class SiteQueue:
             del self._batches[batch.batch_id]
 
     def record_poll(self, poll: WorkPoll, now: float) -> None:
+        if poll.boot_id and poll.boot_id == self._boot_id and poll.progress_count < self._progress_count:
+            # The site abandoned this poll, and its successor has arrived first.
+            return
+        self._boot_id = poll.boot_id
         has_restarted = poll.progress_count < self._progress_count
         self._restart_count += has_restarted
         if not self._batches:
