@@ -34,11 +34,11 @@ def test_zero_in_the_same_rows_of_two_variables_is_refused(tmp_path, suffix):
     assert 0 in read_export(write_frame(tmp_path, suffix, columns, "variables.dose.valid = [0]"))["age"]
 
 
-@pytest.mark.parametrize("kind", ["independent", "mostly_zero", "other_unit", "as_in_the_snapshot"])
+@pytest.mark.parametrize("kind", ["independent", "mostly_zero", "related", "as_in_the_snapshot"])
 def test_real_zeros_are_accepted(tmp_path, kind):
     columns = draw_zeroed_columns(0.7 if kind == "mostly_zero" else 0.1, kind != "independent")
-    if kind == "other_unit":
-        columns["dose"] = 2.2 * columns["age"]
+    if kind == "related":
+        columns["dose"] = columns["dose"] * columns["age"] ** 0.5
     earlier = MemoryTable({name: column.astype(np.float32) for name, column in columns.items()})
     path = write_frame(tmp_path, "csv", columns)
     assert 0 in read_export(path, earlier if kind == "as_in_the_snapshot" else None)["age"]
@@ -123,3 +123,11 @@ def test_end_of_a_declared_scale_is_no_code(tmp_path, name, lower, upper):
 def test_code_within_the_declared_bounds_is_refused(tmp_path, name, lower, upper, code):
     with pytest.raises(InputError, match=f"'score' has {code} in"):
         check_bounded_column(tmp_path, draw_scores()[name], lower, upper)
+
+
+def test_shared_zeros_of_declared_scales_are_accepted(tmp_path):
+    days = draw_scores()["free_days"]
+    columns = {"a": days, "b": np.r_[days[:9000][::-1], days[9000:]]}
+    dictionary = build_dictionary(Variable(name, "continuous", lower=0, upper=60) for name in columns)
+    source = open_source(write_frame(tmp_path, "parquet", columns), dictionary)
+    check_missing_codes(source, source)

@@ -39,8 +39,10 @@ _MAX_CONSECUTIVE_CODE_COUNT = 3
 _MAX_LOW_VALUE_SHARE = 0.02
 # Doses have fewer distinct values. Where zero exceeds the share, as for a drug, twice as many are needed.
 _MIN_POSITIVE_VALUE_COUNT, _COMMON_ZERO_SHARE = 20, 1 / 3
-# Two variables share their zeros at this correlation of the indicators, unless their other values reach it.
+# Two variables share their zeros at this correlation of the indicators.
 _MIN_SHARED_ZERO_CORRELATION = 0.9
+# Amounts whose other values correlate, such as drinks and days with a drink, are really 0 together.
+_MIN_RELATED_CORRELATION = 0.3
 _MIN_SHARED_ZERO_VALUE_COUNT = 4
 # Distinct values in the lowest quarter of a declared scale, above 0.
 _MIN_TAIL_VALUE_COUNT = 5
@@ -77,7 +79,11 @@ def check_missing_codes(
         if finding := _describe_spikes(variable, mappings[name], column, earlier_column, allows_zero):
             findings[name] = finding
     exempt_names = subgroup_names | {derivation.name for derivation in source.dictionary.derivations}
-    zero_mappings = {name: mapping for name, mapping in mappings.items() if name not in exempt_names}
+    zero_mappings = {
+        name: mapping
+        for name, mapping in mappings.items()
+        if name not in exempt_names and not _spans_scale(source.dictionary.get_variable(name), columns[name])
+    }
     if pairs := _find_shared_zeros(zero_mappings, columns):
         # The steward has frozen such records before, and a refusal would stop a nightly job.
         pairs -= _find_shared_zeros(zero_mappings, earlier_columns)
@@ -180,15 +186,19 @@ def _find_scale_ends(
     positives = [index for index in spikes if values[index] > 0]
     if len(values) - 1 in positives and values[-1] == upper and not has_conventional_code(positives):
         real_indices += positives
-    # A scale that is used from end to end, such as the days that a patient spent at home.
-    tail_count = values.searchsorted(upper / 4) - 1
-    if (
-        values[0] == lower == 0
-        and 0.95 * upper <= values[-1] <= upper
-        and tail_count >= _MIN_TAIL_VALUE_COUNT
-    ):
-        real_indices.append(0)
+    if _spans_scale(variable, values * mapping.scale + mapping.offset):
+        real_indices += np.flatnonzero(values == 0).tolist()
     return set(real_indices)
+
+
+def _spans_scale(variable: Variable, column: Column) -> bool:
+    """Return whether a declared scale from 0 is used from end to end, as for the days spent at home."""
+    if variable.lower != 0 or variable.upper is None:
+        return False
+    values = np.unique(column[column > 0])
+    return int(values.searchsorted(variable.upper / 4)) >= _MIN_TAIL_VALUE_COUNT and bool(
+        0.95 * variable.upper <= values[-1] <= np.float32(variable.upper)
+    )
 
 
 def _convert_to_site_unit(mapping: VariableMapping, column: Column) -> NDArray[np.float64]:
@@ -243,11 +253,7 @@ def _find_shared_zeros(
         first, second = (names[index] for index in indices)
         values = np.stack([columns[first], columns[second]])
         values = values[:, np.isfinite(values).all(axis=0) & ~indicators[first] & ~indicators[second]]
-        if (
-            values.size
-            and values.std(axis=1).all()
-            and np.corrcoef(values)[0, 1] < _MIN_SHARED_ZERO_CORRELATION
-        ):
+        if values.size and values.std(axis=1).all() and np.corrcoef(values)[0, 1] < _MIN_RELATED_CORRELATION:
             pairs |= {(first, second), (second, first)}
     return pairs
 
