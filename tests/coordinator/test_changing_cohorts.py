@@ -4,13 +4,16 @@ import asyncio
 from itertools import count
 
 from fedcausal.coordinator.searches.collection import AnswerCollector
+from fedcausal.coordinator.sites.dispatch import SiteQueue
 from fedcausal.protocol.settings import Quorum
 from tests.coordinator.harness import Cluster
 from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
 from tests.coordinator.test_roster_life_cycle import check_graph
 
 
-def test_site_that_answers_only_the_counts_of_new_cohorts_is_excluded(tmp_path):
+def test_site_that_answers_only_the_counts_of_new_cohorts_is_excluded(tmp_path, monkeypatch):
+    # Each answer renews the timeout. It could expire only on a stalled machine, and give another reason.
+    monkeypatch.setattr(SiteQueue, "check_overdue", lambda *arguments: False)
     row_counts = count(1001)
 
     def replace_cohort(batch):

@@ -170,5 +170,6 @@ def test_service_starts_while_a_command_fetches_the_ledger(approved_site, coordi
 
     monkeypatch.setattr(ReplicatedLedger, "catch_up", start_service_and_catch_up)
     add_export(approved_site, write_export(tmp_path / "night.csv", 10_000))
+    # The service can send an offer before the command has stored the addition.
+    coordinator.wait_for_offer(lambda offer: len(offer.cohorts) == 2)
     assert approved_site.error is None
-    assert len(coordinator.wait_for_offer().cohorts) == 2

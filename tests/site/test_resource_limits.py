@@ -48,6 +48,8 @@ def test_batches_that_wait_for_a_long_pass_take_bounded_memory(network, coordina
         )
         for index in range(20)
     ]
+    # Reference cycles of an earlier test can still hold batches.
+    gc.collect()
     network.create_site().start()
     coordinator.wait_until(lambda: not updates)
     held_count = sum(

@@ -3,6 +3,7 @@
 from playwright.sync_api import expect
 
 from tests.client.commands import run_command
+from tests.coordinator.harness import wait_until
 from tests.web.app_session import start_app
 
 
@@ -18,6 +19,8 @@ def test_skipped_tests_are_a_difference_and_the_order_of_variables_is_none(tmp_p
     with start_app(tmp_path, replica_count=1) as app:
         client, main = app.client, app.page.locator("main")
         site_directory = app.cluster.directory / "sites" / "site_01"
+        # Each site freezes and approves its snapshot after the cluster has started.
+        wait_until(lambda: all(site.cohorts for site in client.list_sites()))
         assert (
             run_command("site", "approve", site_directory, "--exploratory-fraction", 0, "-y").exit_code == 0
         )
