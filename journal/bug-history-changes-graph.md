@@ -34,7 +34,8 @@ prevent (8.5% of arrowheads were wrong with it, and 6.8% without). Nightly searc
 **Open.** Once a quota is used up, which tests are skipped depends on earlier searches. The graph lists them. This cannot be removed while queries follow the data: each roster selects other
 queries, a cohort stays in any number of rosters, and its budget is finite. So a search must at some point skip a query, wait for a refresh, or exceed the budget.
 
-**Tests.** `test_graph_after_an_addition_does_not_depend_on_earlier_searches`. Expected failures: `test_graph_does_not_depend_on_the_queries_of_earlier_searches`,
+**Tests.** `test_graph_after_an_addition_does_not_depend_on_earlier_searches` and `test_addition_from_the_same_model_changes_at_most_a_third_of_marks_and_reverses_none`.
+Expected failures: the first of these with a quota for one search, `test_graph_does_not_depend_on_the_queries_of_earlier_searches`,
 `test_searches_together_ask_for_at_most_one_allowance` and `test_addition_from_the_same_model_changes_at_most_one_percent_of_marks`.
 
 **A regression,** found by `test_graph_states_the_records_that_count_and_those_that_wait`. A stored-only search called a pair `adjacent` whose test the official search had skipped. Both now withhold it.

@@ -15,4 +15,4 @@ Replayed from the stored answers of 25 nights, night 14 changes 1.9% of the mark
 
 **Open.** Marks still change by more than 1% on 4 of those nights (K37). `test_addition_from_the_same_model_changes_at_most_one_percent_of_marks` in `tests/accuracy/test_known_instability.py` is an expected failure.
 
-**Test.** `test_mark_of_the_baseline_yields_only_to_most_rivals` in `tests/method/test_baseline.py`.
+**Later.** Baselines were removed, with this fix and its test: see `bug-history-changes-graph.md`.

@@ -1,5 +1,7 @@
 """Open bugs that show between two graphs of one model. The README's known issues describe each."""
 
+from functools import cache
+
 import numpy as np
 import pytest
 
@@ -34,6 +36,20 @@ def test_another_noise_draw_reverses_no_claim(network_seed, noise_seeds, opposit
     assert [key for key, claim in first.items() if {claim, second.get(key)} == opposites] == []
 
 
+@cache
+def compute_marks_around_addition(network_seed):
+    """Return the (end, mark) pairs other than circles, before and after the site grows by a quarter."""
+    case = create_random_network("linear", 15, network_seed)
+    cohorts = [
+        case.generate(np.random.default_rng(seed), row_count, 0)
+        for seed, row_count in enumerate((100_000, 25_000))
+    ]
+    return [
+        {item for item in get_marks(study.search_graph().edges).items() if item[1] != "circle"}
+        for study in (Study(cohorts[:1]), Study(cohorts, site_indices=[0, 0]))
+    ]
+
+
 @pytest.mark.parametrize(
     "network_seed",
     [
@@ -44,18 +60,13 @@ def test_another_noise_draw_reverses_no_claim(network_seed, noise_seeds, opposit
     ],
 )
 def test_addition_from_the_same_model_changes_at_most_one_percent_of_marks(network_seed):
-    case = create_random_network("linear", 15, network_seed)
-    cohorts = [
-        case.generate(np.random.default_rng(seed), row_count, 0)
-        for seed, row_count in enumerate((100_000, 25_000))
-    ]
-    first, grown = Study(cohorts[:1]), Study(cohorts, site_indices=[0, 0])
-    previous = first.search_graph()
-
-    graph = grown.search_graph()
-
-    before, after = (
-        {item for item in get_marks(edges).items() if item[1] != "circle"}
-        for edges in (previous.edges, graph.edges)
-    )
+    before, after = compute_marks_around_addition(network_seed)
     assert len(before ^ after) <= 0.01 * len(before)
+
+
+@pytest.mark.parametrize("network_seed", [15, 20, 21])
+def test_addition_from_the_same_model_changes_at_most_a_third_of_marks_and_reverses_none(network_seed):
+    """Bounds the expected failure above, on the networks of seeds 11 to 22 whose marks change."""
+    before, after = compute_marks_around_addition(network_seed)
+    assert len(before) >= 10 and len(before ^ after) <= len(before) / 3
+    assert dict(before - after).keys().isdisjoint(dict(after))

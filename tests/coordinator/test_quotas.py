@@ -16,6 +16,7 @@ from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.site.directory import Approval
 from fedcausal.site.enrolment import approve_study, enrol_site, withdraw_site
 from fedcausal.site.snapshots import add_cohort, take_snapshot
+from tests.accuracy.test_known_errors import mark_open
 from tests.coordinator.harness import Cluster, wait_until
 from tests.site.harness import Site
 
@@ -185,10 +186,16 @@ def test_graph_states_the_records_that_count_and_those_that_wait(consortium, mod
     assert consortium.client.run_search().document == graph.document
     assert consortium.client.run_search(kind="stored_only").document.edges == graph.document.edges
     withdraw_site(consortium.sites[model.site_names[1]].path)
-    assert not consortium.client.run_search(kind="stored_only").document.baseline
+    remaining = consortium.client.run_search(kind="stored_only").document
+    assert remaining.sites == (model.site_names[0],) and not remaining.baseline
+    assert remaining.site_records == graph.document.site_records[:1]
 
 
-def test_graph_after_an_addition_does_not_depend_on_earlier_searches(tmp_path):
+@pytest.mark.parametrize(
+    "lifetime_rho",
+    [1.0, pytest.param(0.625, marks=mark_open("the earlier search has used the first cohort's quota"))],
+)
+def test_graph_after_an_addition_does_not_depend_on_earlier_searches(tmp_path, lifetime_rho):
     scenario = get_scenario("registry", site_count=1, variable_count=20, total_row_count=150_000)
     model, graphs = generate_model(scenario, 1), []
     for has_earlier_search in (False, True):
@@ -200,7 +207,7 @@ def test_graph_after_an_addition_does_not_depend_on_earlier_searches(tmp_path):
             consortium = Consortium(cluster, client, model, directory)
             ((name, site),) = consortium.sites.items()
             try:
-                consortium.start_sites()
+                consortium.start_sites(lifetime_rho)
                 if has_earlier_search:
                     client.run_search()
                 add_cohort(site.path, model.get_table(name, 1, 50_000), is_known_disjoint=True)

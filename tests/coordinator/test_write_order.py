@@ -7,6 +7,7 @@ import json
 import msgspec
 import pytest
 
+from fedcausal.coordinator import server
 from fedcausal.coordinator.state import write_order
 from fedcausal.coordinator.state.commands.administration import SetDictionary
 from fedcausal.coordinator.state.machine import CoordinatorStateMachine, encode_entry
@@ -123,7 +124,9 @@ def test_delayed_attempt_of_a_refused_request_has_no_effect(cluster, kind, is_fo
         assert send_request(cluster, connection, *delayed).status in (200, 204)
 
 
-def test_delayed_attempt_of_a_refused_removal_removes_no_replica(tmp_path):
+def test_delayed_attempt_of_a_refused_removal_removes_no_replica(tmp_path, monkeypatch):
+    # The connection stays idle while a replica stops and catches up.
+    monkeypatch.setattr(server, "_KEEP_ALIVE_TIMEOUT", TIMEOUT)
     with Cluster(tmp_path, DICTIONARY, replica_count=3) as cluster:
         wait_until(lambda: not api.GET_CLUSTER.call(cluster.admin).is_degraded)
         leader_id = cluster.find_leader_id()
