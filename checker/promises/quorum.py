@@ -31,31 +31,31 @@ def check_quorums(observations: Observations, exports: Exports) -> Iterator[str]
 def _check_pauses(observations: Observations, exports: Exports) -> Iterator[str]:
     """The analysts cancel a search that is paused for lack of budget, so such a pause must be justified."""
     pauses = {
-        (search_id, _list_absent_sites(status), status["pause_reason"]): status["settings"]
+        (search_id, _list_absent_sites(status), _list_awaited_sites(status), status["pause_reason"]): status
         for search_id, reads in observations.statuses.items()
         for _, status in reads
         if status["state"] == "paused" and status["excluded_sites"]
     }
-    for (search_id, absent, reason), settings in pauses.items():
-        if _may_have_lost_variables(observations, exports, search_id, absent, reason or ""):
+    for (search_id, absent, _, _), status in pauses.items():
+        if _may_have_lost_variables(observations, exports, search_id, status):
             continue
-        sites = absent.union(observations.plan.eligible_sites)
+        sites, settings = absent.union(observations.plan.eligible_sites), status["settings"]
         baselines = sites, sites - {observations.plan.withdrawing_site}
         if all(_is_certain_quorum(observations, exports, settings, item, absent) for item in baselines):
             yield f"search {search_id} paused, but the sites other than {sorted(absent)} are a quorum"
 
 
 def _may_have_lost_variables(
-    observations: Observations, exports: Exports, search_id: str, absent: frozenset[str], reason: str
+    observations: Observations, exports: Exports, search_id: str, status: Json
 ) -> bool:
-    """Whether `reason` names only columns that no other site measures, and that an absent site may measure.
+    """Whether the pause names only columns that no other site measures, and an awaited site may measure.
 
     The coordinator learns what a snapshot measures from its moments, and from nothing else.
     """
-    if not (match := re.match(r"no available site holds (\w+(, \w+)*)\.", reason)):
+    if not (match := re.match(r"no available site holds (\w+(, \w+)*)\.", status["pause_reason"] or "")):
         return False
     names = set(match[1].split(", "))
-    for site in set(observations.plan.eligible_sites) - absent:
+    for site in set(observations.plan.eligible_sites) - _list_absent_sites(status):
         columns = exports.read_columns(observations.directory.get_export_path(site))
         value_counts = [np.count_nonzero(~np.isnan(columns[name])) for name in names & columns.keys()]
         if max(value_counts, default=0) >= NoisePlan().min_record_count:
@@ -71,7 +71,7 @@ def _may_have_lost_variables(
     }
     return names <= {
         name
-        for site in absent
+        for site in _list_awaited_sites(status)
         for offer in observations.list_valid_offers(search_id, site)
         if answered_ids.isdisjoint(cohort.cohort_id for cohort in offer.cohorts + offer.frozen_cohorts)
         for cohort in offer.cohorts
@@ -82,6 +82,13 @@ def _may_have_lost_variables(
 def _list_absent_sites(status: Json) -> frozenset[str]:
     """The tiny site counts against the quorum until it has said that it has too few records."""
     return frozenset(site["name"] for site in status["excluded_sites"] if site["reason"] != "too_few_records")
+
+
+def _list_awaited_sites(status: Json) -> frozenset[str]:
+    """No wait brings the moments of a site that is over its budget."""
+    return _list_absent_sites(status) - {
+        site["name"] for site in status["excluded_sites"] if site["reason"] == "over_budget"
+    }
 
 
 def _is_certain_quorum(

@@ -766,6 +766,14 @@ def pause_for_a_column_that_the_absent_site_has_shown_to_be_empty(editor):
     editor.append_search(state="paused", settings=settings, excluded_sites=excluded, pause_reason=reason)
 
 
+@register_violation("P5", "search planted paused")
+def pause_for_an_empty_column_of_a_site_that_cannot_pay_for_its_moments(editor):
+    settings = editor.status["settings"] | {"quorum": {"site_fraction": 0.5, "record_fraction": 0.3}}
+    excluded = [{"name": editor.plan.tiny_site, "reason": "over_budget", "detail": ""}]
+    reason = "no available site holds planted_sparse. Unavailable"
+    editor.append_search(state="paused", settings=settings, excluded_sites=excluded, pause_reason=reason)
+
+
 @register_violation("P5", "stored-only search planted waits for a site")
 def ask_site_in_stored_only_search(editor):
     settings = editor.status["settings"] | {"kind": "stored_only"}

@@ -34,10 +34,14 @@ def test_zero_in_the_same_rows_of_two_variables_is_refused(tmp_path, suffix):
     assert 0 in read_export(write_frame(tmp_path, suffix, columns, "variables.dose.valid = [0]"))["age"]
 
 
-@pytest.mark.parametrize("kind", ["independent", "mostly_zero", "related", "as_in_the_snapshot"])
+@pytest.mark.parametrize(
+    "kind", ["independent", "mostly_zero", "other_unit", "related", "as_in_the_snapshot"]
+)
 def test_real_zeros_are_accepted(tmp_path, kind):
     columns = draw_zeroed_columns(0.7 if kind == "mostly_zero" else 0.1, kind != "independent")
-    if kind == "related":
+    if kind == "other_unit":
+        columns["dose"] = 2.2 * columns["age"]
+    elif kind == "related":
         columns["dose"] = columns["dose"] * columns["age"] ** 0.5
     earlier = MemoryTable({name: column.astype(np.float32) for name, column in columns.items()})
     path = write_frame(tmp_path, "csv", columns)
