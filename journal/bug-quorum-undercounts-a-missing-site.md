@@ -33,7 +33,8 @@ offers and answers whether that site measures the variable or not, and publishin
 
 The same pause followed every unanswered addition or merge, as an independent test of this fix, by a model, found. The snapshot's answered cohorts now decide.
 The cost: if a site begins to measure a variable in an addition and fails before it answers, the graph lacks that variable, as the previous one did.
-Test: `test_unanswered_addition_or_merge_does_not_make_a_constant_column_count_as_lost`.
+Test: `test_unanswered_addition_or_merge_does_not_make_a_constant_column_count_as_lost`. A review, by a model, found that this first lost a variable that only a replaced pool
+had measured. So the last roster also counts while a cohort is unanswered: `test_variable_that_only_a_replaced_pool_measured_counts_as_lost`.
 
 The checker's study has such a column, so its run in CI failed whenever a fault hit a site before its first moments. That pause is the documented quorum,
 and the alternative is the false edge above. The checker now accepts it only if no other site has enough values of the named variables, and no moments of the absent

@@ -227,3 +227,19 @@ def test_variable_that_is_offered_after_the_submission_makes_up_for_no_loss(
     holder.choose_action = lambda batch: "answer"
     holder.send_offer()
     assert holder.name in cluster.wait_for_graph(search_id).sites
+
+
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_variable_that_only_a_replaced_pool_measured_counts_as_lost(cluster, create_site, is_merged):
+    first = create_table_with_constant(1)
+    sites = [create_site(create_table_with_constant(0)), create_site(first, create_table(2))]
+    start_sites(sites)
+    cluster.wait_for_graph(cluster.submit_search(max_depth=0))
+    site, frozen_cohorts = sites[1], sites[1].build_offer().cohorts
+    site.choose_action = lambda batch: "site_error"
+    site.set_tables(*([] if is_merged else [first]), create_table(2, 20_000))
+    site.send_message("PUT", OFFER_PATH, replace(site.build_offer(), frozen_cohorts=frozen_cohorts))
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1))
+    wait_until(lambda: cluster.get_status(search_id).state in ("paused", "published"))
+    reason = cluster.get_status(search_id).pause_reason
+    assert reason and reason.startswith(f"no available site holds {DICTIONARY.names[0]}.")

@@ -6,10 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.evidence.adjustment import AdjustmentFinder
-from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.dictionary import Derivation, Variable, build_dictionary
 from fedcausal.protocol.graph_document import MarkReason, Separation, TestKey, TestSummary
 from fedcausal.protocol.roster import NoisePlan, Roster, RosterCohort, RosterSite
-from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.settings import Knowledge, SearchSettings
 from tests.evidence.adjustment_cases import draw_case, is_right_in_dag, weaken_document
 from tests.graph.formats.documents import build_document, build_edge
 
@@ -125,3 +125,54 @@ def test_only_pc_states_that_it_assumes_no_hidden_confounder(algorithm, pair, st
     adjustment = find_adjustment(CONFOUNDED, pair=pair, settings=SearchSettings(algorithm=algorithm))
     assert adjustment.status == status
     assert ("unmeasured common cause" in adjustment.sentences[-1]) == (algorithm == "pc")
+
+
+@pytest.mark.parametrize(
+    "knowledge", [Knowledge(tiers=(("y", "absent*"), ("x*",))), Knowledge(forbidden=(("x", "y"),))]
+)
+def test_knowledge_applies_to_a_never_observed_pair(knowledge):
+    edges, fields = ["a o-> x", "b o-> y"], {"never_observed": [("x", "y")]}
+    assert find_adjustment(edges, **fields).status == "not_identified"
+    settings = SearchSettings(knowledge=knowledge)
+    assert find_adjustment(edges, settings=settings, **fields).status == "no_effect"
+    assert find_adjustment(edges, pair="yx", settings=settings, **fields).status == "not_identified"
+
+
+def test_no_path_ends_in_an_earlier_tier():
+    edges, settings = ["x o-o a", "a o-o y"], SearchSettings(knowledge=Knowledge(tiers=(("y",), ("x",))))
+    assert find_adjustment(edges).status == "not_identified"
+    assert find_adjustment(edges, settings=settings).status == "no_effect"
+
+
+@pytest.mark.parametrize(
+    ("edges", "expected"),
+    [
+        (["c --> a", "c --> b", "c --> y"], ("identified", ("c",))),
+        (["a --> y"], ("identified", ("a",))),
+        (["a --> y", "b --> y"], ("not_identified", ())),
+    ],
+)
+def test_no_set_fixes_a_derived_exposure(edges, expected):
+    edges = ["i o-> x", "a --> x", "b --> x", "x --> y", *edges]
+    document = build_document([build_edge(*edge.split()) for edge in edges])
+    variables = (Variable(name, "continuous") for name in document.variables)
+    # More records have the inputs than c.
+    sites = tuple(
+        RosterSite(names, (RosterCohort(names, tuple(names), NoisePlan(), 100),))
+        for names in ("abcxy", "abxy")
+    )
+    roster = Roster(build_dictionary(variables, [Derivation("x", ("a", "b"))]), sites)
+    adjustment = AdjustmentFinder(document, roster).find_adjustment("x", "y")
+    assert (adjustment.status, adjustment.given) == expected
+
+
+def test_obstacle_that_a_withheld_site_causes_is_named():
+    test = TestSummary(TestKey("x", "y"), "dependent", None, None, None, None, None, 4, None)
+    reason = MarkReason("knowledge", ("x", "y"))
+    edges = [
+        build_edge("i", "o->", "x", weakest_test=test),
+        build_edge("x", "-->", "y", weakest_test=test, source_reason=reason),
+    ]
+    document = replace(build_document(edges), separated=(Separation("i", "y", ("x",), effect_upper=1.0),))
+    adjustment = AdjustmentFinder(document).find_adjustment("x", "y")
+    assert adjustment.status == "not_identified" and "withholds" in adjustment.sentences[1]

@@ -35,7 +35,8 @@ class Adjustment(msgspec.Struct, frozen=True, kw_only=True):
 
 class AdjustmentFinder:
     def __init__(self, graph: GraphDocument, roster: Roster | None = None) -> None:
-        self._graph = PossibleGraph(graph)
+        self._graph = PossibleGraph(graph, roster.dictionary.names if roster else ())
+        self._inputs = {item.name: item.inputs for item in roster.dictionary.derivations} if roster else {}
         self._assumptions = _ASSUMPTIONS + ("" if self._graph.allows_confounding else _PC_ASSUMPTION)
         indices, sites = self._graph.indices, roster.sites if roster else ()
         self._site_variables = {
@@ -71,9 +72,13 @@ class AdjustmentFinder:
             return build_result("no_effect", sentence, *self._describe_bounds(x, y), self._assumptions)
         if reason := self._describe_obstacle(problem, x):
             return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
-        held_sets = self._rank_held_sets(problem, pair)
-        valid_set = next((given for given in held_sets if not problem.find_open_path(given)), None)
-        given = self._reduce_set(problem, problem.candidates if valid_set is None else valid_set, pair)
+        largest_sets = (*self._rank_held_sets(problem, pair), problem.candidates)
+        usable_sets = (item for given in largest_sets for item in self._list_usable_sets(given, exposure))
+        valid_set = next((given for given in usable_sets if not problem.find_open_path(given)), None)
+        if valid_set is None:
+            reason = f"Every valid set fixes {cause}, which the dictionary derives from variables of the set."
+            return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
+        given = self._reduce_set(problem, valid_set, pair)
         sentence = f"{subject} is identified " + (
             f"by adjusting for {join_some_names(self._list_names(given))}."
             if given
@@ -109,6 +114,11 @@ class AdjustmentFinder:
 
     def _describe_obstacle(self, problem: AdjustmentProblem, x: int) -> str:
         if steps := problem.list_invisible_steps():
+            if all(self._graph.is_visible(x, node, if_concealed=True) for node in steps):
+                return (
+                    f"Whether {self._format_path([x, steps[0]])} has an unmeasured common cause depends on "
+                    "statistics that are concealed, because a site withholds its evidence."
+                )
             step = max(steps, key=lambda node: self._graph.certain_neighbors[x] >> node & 1)
             return (
                 f"A causal path may start with {self._format_path([x, step])}, and the graph does not show "
@@ -117,6 +127,19 @@ class AdjustmentFinder:
         if path := problem.find_open_path(problem.candidates):
             return f"No permitted set is sure to block the non-causal path {self._format_path(path)}."
         return ""
+
+    def _list_usable_sets(self, given: int, exposure: str) -> list[int]:
+        """Return the largest subsets of `given` under which a derived exposure still varies."""
+        if not self._is_fixed(exposure, given):
+            return [given]
+        subsets = (given & ~(1 << node) for node in iterate_members(given))
+        return [subset for subset in subsets if not self._is_fixed(exposure, subset)]
+
+    def _is_fixed(self, name: str, given: int) -> bool:
+        names = self._list_names(given) if name in self._inputs else ()
+        return bool(names) and all(
+            item in names or self._is_fixed(item, given) for item in self._inputs[name]
+        )
 
     def _rank_held_sets(self, problem: AdjustmentProblem, pair: int) -> list[int]:
         """Return the candidates that each site holds. First come those that most records have."""

@@ -7,10 +7,13 @@ every ancestral graph that agrees with the published marks and separations. Sets
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from functools import cache, reduce
+from operator import or_
 
 from fedcausal.graph.formats.pairs import list_pairs
 from fedcausal.protocol.graph_document import GraphDocument
+from fedcausal.protocol.settings import Knowledge, match_knowledge_name
 
 
 def iterate_members(bitset: int) -> Iterator[int]:
@@ -34,7 +37,7 @@ def _find_reachable(starts: int, get_successors: Callable[[int], int]) -> int:
 class PossibleGraph:
     """The pairs that may have an edge. It assumes no selection bias, so a tail means an ancestor."""
 
-    def __init__(self, graph: GraphDocument) -> None:
+    def __init__(self, graph: GraphDocument, dictionary_names: Sequence[str] = ()) -> None:
         self.names = graph.variables
         self.indices = indices = {name: index for index, name in enumerate(graph.variables)}
         self.allows_confounding = graph.settings.algorithm != "pc"
@@ -56,6 +59,7 @@ class PossibleGraph:
                 self.certain_neighbors[node] |= (pair.status == "adjacent") << other
                 self.arrows[node] |= (mark == "arrow") << other
                 self.tails[node] |= (mark == "tail") << other
+        self._apply_knowledge(graph.settings.knowledge, dictionary_names or self.names)
         # For (a, b): each c such that b separates a from c, so that b is not a collider between them.
         self.noncolliders: dict[tuple[int, int], int] = defaultdict(int)
         for separation in graph.separated:
@@ -75,6 +79,28 @@ class PossibleGraph:
             self._select_neighbors(node, self._possible_children, False) for node in range(len(indices))
         ]
 
+    def _apply_knowledge(self, knowledge: Knowledge, dictionary_names: Sequence[str]) -> None:
+        """The graph has no marks for a never-observed pair, and none that say where a whole path can end."""
+
+        @cache
+        def find_nodes(name: str) -> int:
+            names = (dictionary_names[index] for index in match_knowledge_name(name, dictionary_names))
+            return sum(1 << self.indices[item] for item in names if item in self.indices)
+
+        # For each variable: those of earlier tiers.
+        self._earlier, earlier = [0] * len(self.names), 0
+        for tier in knowledge.tiers:
+            members = reduce(or_, map(find_nodes, tier), 0)
+            for node in iterate_members(members):
+                self._earlier[node] = earlier
+            earlier |= members
+        noneffects = list(self._earlier)
+        for cause, effect in set(knowledge.forbidden):
+            for node in iterate_members(find_nodes(cause)):
+                noneffects[node] |= find_nodes(effect)
+        for node, others in enumerate(noneffects):
+            self.arrows[node] |= others & self.neighbors[node] & ~self.tails[node]
+
     def find_possible_descendants(self, nodes: int, allowed: int = -1) -> int:
         return _find_reachable(nodes, lambda node: self._possible_children[node] & allowed)
 
@@ -82,14 +108,18 @@ class PossibleGraph:
         return _find_reachable(nodes, lambda node: self._possible_parents[node] & allowed)
 
     def find_nondescendants(self, node: int) -> int:
-        """Return the variables that an arrowhead at `node` rules out, and their ancestors."""
-        return self._find_ancestors(self.arrows[node] & self.certain_neighbors[node]) & ~(1 << node)
+        """Return the variables that the tiers or an arrowhead at `node` rule out, and their ancestors."""
+        excluded = self.arrows[node] & self.certain_neighbors[node] | self._earlier[node]
+        return self._find_ancestors(excluded) & ~(1 << node)
 
     def get_possible_children(self, node: int) -> int:
         return self._possible_children[node]
 
-    def is_visible(self, x: int, child: int) -> bool:
-        """Return whether the edge, if it exists, is x --> child with no unmeasured common cause."""
+    def is_visible(self, x: int, child: int, if_concealed: bool = False) -> bool:
+        """Return whether the edge, if it exists, is x --> child with no unmeasured common cause.
+
+        Return `if_concealed` if that depends on concealed statistics.
+        """
         if not (self.tails[x] >> child & 1 and self.arrows[child] >> x & 1):
             return False
         if not self.allows_confounding:
@@ -103,7 +133,7 @@ class PossibleGraph:
         )
         separated = ~self.neighbors[child] & ~(1 << child)
         return any(
-            self._excludes_confounding(witness, node, x, child)
+            self._excludes_confounding(witness, node, x, child, if_concealed)
             for node in iterate_members(colliders)
             for witness in iterate_members(self.arrows[node] & self.certain_neighbors[node] & separated)
         )
@@ -113,7 +143,7 @@ class PossibleGraph:
         pairs = (frozenset((a, b)) for a in iterate_members(firsts) for b in iterate_members(seconds))
         return max((self._separations[p].effect_upper for p in pairs if p in self._separations), default=None)
 
-    def _excludes_confounding(self, witness: int, node: int, x: int, child: int) -> bool:
+    def _excludes_confounding(self, witness: int, node: int, x: int, child: int, if_concealed: bool) -> bool:
         """Return whether separating `witness`, which enters `node`, from `child` had the power to.
 
         Confounding of x and `child` makes them dependent given x, by about the product of the two edges.
@@ -124,6 +154,8 @@ class PossibleGraph:
             # R1 rests on a decided dependence without x. A graph without reasons states no evidence.
             return True
         tests = self._edges[frozenset((witness, node))].weakest_test, edge.weakest_test
+        if separation.effect_upper >= 1 or any(test and test.effect is None for test in tests):
+            return if_concealed and self.names[x] in separation.given
         product = math.prod((test.effect or 0.0) if test else 0.0 for test in tests)
         return self.names[x] in separation.given and separation.effect_upper < product
 

@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 from fedcausal.graph.formats.pairs import Pair, format_marks, format_support, isolate_name, orient_pair
+from fedcausal.method.parameters import MIN_SUPPORT
 from fedcausal.protocol.graph_document import (
     Conflict,
     Edge,
@@ -130,6 +131,8 @@ def describe_test(test: TestSummary, thresholds: Thresholds) -> str:
         return "The test could not be run: too few records have all its variables, or the others fix one."
     if test.verdict == "concealed":
         return "A site withholds its evidence, so the verdict under these thresholds is concealed."
+    if test.verdict == "independent" and test.record_count == 0:
+        return "Nothing was measured: the dictionary derives one of the two variables from the adjusted ones."
     conclusion = {
         "dependent": "credibly above",
         "independent": "not credibly above",
@@ -218,6 +221,8 @@ def describe_mark_support(mark: MarkName, leaning: MarkName | None, support: flo
     if leaning == mark:
         return f"Support: {share}."
     consequence = ", too few to publish it" if mark == "circle" else ""
+    if consequence and support >= MIN_SUPPORT:
+        consequence = ", but no published marks and tests imply it, or a graph that fits equally disagrees"
     return f"It leans toward {_MARK_NOUNS[leaning]}, in {share}{consequence}."
 
 
@@ -240,7 +245,7 @@ def describe_mark_claim(variable: str, other: str, mark: MarkName) -> str:
 
 def describe_mark_reason(reason: MarkReason | None, leaning: MarkName | None) -> str:
     if reason is None:
-        return f"No orientation rule decides this end{' with enough support' if leaning else ''}."
+        return f"No orientation rule decides this end{' with enough evidence' if leaning else ''}."
     sentence = _RULE_REASONS.get(reason.rule, "")
     if "{" in sentence:
         return f"{sentence.format(*map(isolate_name, reason.variables))} (Rule {reason.rule}.)"

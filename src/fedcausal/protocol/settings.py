@@ -1,6 +1,9 @@
 """The settings that an analyst submits with a search."""
 
+import glob
 import math
+from collections.abc import Sequence
+from fnmatch import fnmatchcase
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -23,6 +26,14 @@ class Knowledge(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     forbidden: tuple[tuple[str, str], ...] = ()
     # (cause, effect): a directed edge.
     required: tuple[tuple[str, str], ...] = ()
+
+
+def match_knowledge_name(name: str, variable_names: Sequence[str]) -> list[int]:
+    """Return the indices of the variables that a name in `Knowledge` stands for."""
+    if name in variable_names:
+        return [variable_names.index(name)]
+    pattern = "*".join(map(glob.escape, name.split("*")))
+    return [index for index, other in enumerate(variable_names) if fnmatchcase(other, pattern)]
 
 
 class Thresholds(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

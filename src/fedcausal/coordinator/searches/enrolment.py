@@ -214,15 +214,19 @@ class Enrolment:
         return site.offer if site.is_offer_unconfirmed and is_approved else None
 
     async def _find_measured_names(self, name: str, offer_state: OfferState | None) -> set[str]:
-        """If the site offers no usable cohort, its last roster stands in."""
+        """The site's last roster also counts, unless it offers usable cohorts and has answered for all."""
+        names: set[str] = set()
         if offer_state:
             offer = await self._store.read_offer(offer_state.digest)
             cohorts = self._list_usable_cohorts(name, offer.cohorts)
             # The other frozen cohorts can be listed without their variables.
-            if names := await self._history.find_measured_names(name, cohorts, offer.frozen_cohorts[:1]):
+            names = await self._history.find_measured_names(name, cohorts, offer.frozen_cohorts[:1])
+            if names and None not in [
+                await self._history.read_measured_names(name, item) for item in cohorts
+            ]:
                 return names
         last = await self._history.find_last_roster_site(name)
-        return await self._history.find_measured_names(name, last.cohorts if last else ())
+        return names | await self._history.find_measured_names(name, last.cohorts if last else ())
 
     async def _assess_site(self, name: str, dictionary_digest: str) -> RosterSite | Readiness | ExcludedSite:
         if departure := self._collector.check_departure(name):

@@ -1,8 +1,6 @@
 """Background knowledge by variable index."""
 
-import glob
 from collections.abc import Iterable, Sequence
-from fnmatch import fnmatchcase
 from graphlib import CycleError, TopologicalSorter
 
 import numpy as np
@@ -12,7 +10,7 @@ from fedcausal.graph.bitsets import find_reachable, list_members, pack_rows
 from fedcausal.method.subgroup_tests import list_subgroups
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.settings import Knowledge
+from fedcausal.protocol.settings import Knowledge, match_knowledge_name
 
 # These bound the time that one request takes.
 MAX_PATTERN_COUNT = 1000
@@ -34,10 +32,7 @@ class _NameResolver:
                 raise InputError(f"{parameter} has a name of over {MAX_PATTERN_LENGTH} characters")
             if len(self._matches) >= len(self._names) + MAX_PATTERN_COUNT:
                 raise InputError(f"{parameter} has more than {MAX_PATTERN_COUNT} different names with '*'")
-            pattern = "*".join(map(glob.escape, name.split("*")))
-            self._matches[name] = [
-                index for index, other in enumerate(self._names) if fnmatchcase(other, pattern)
-            ]
+            self._matches[name] = match_knowledge_name(name, self._names)
         if not self._matches[name]:
             raise InputError(f"{parameter} names {name!r}, which matches no variable of the dictionary")
         return self._matches[name]

@@ -1,0 +1,15 @@
+# `adjust` ignored declarations, and explanations gave false reasons
+
+**Found by** an independent test of the clients, by a model.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The effect of a body mass index was "identified" given height and weight, which fix it | The criterion did not read `derived_from` | Such a set is never chosen. Without another, the status is `not_identified`, with that cause |
+| An effect on a gene of the first tier was possible, or "identified" | A never-observed pair had two circles, whatever the knowledge | Tiers and forbidden causes apply to every pair, and no path ends in an earlier tier |
+| After `--no-evidence`, an effect was no longer identified, and the sentence blamed the graph | The power of a separation is concealed | The sentence names the concealment. The status stays, since the other answer would reveal a comparison of concealed statistics |
+| 100% of the replicates were "too few" for a mark | Every unpublished leaning got that reason | With enough support, the other two reasons are stated |
+| A test "rests on about 0 records" | A separation by declaration was worded as a measurement | It is worded as a declaration |
+
+**Cost.** Fewer effects of derived variables are identified. Exports keep two circles on a never-observed pair, which claim nothing.
+
+**Tests.** The last four of `tests/evidence/test_adjustment.py`, and `tests/evidence/test_wording.py`.
