@@ -124,3 +124,34 @@ def test_added_records_have_the_precision_of_a_snapshot_within_the_interval():
         item.rho_share * sum(counts[index] for index in item.members) ** 2 for item in schedule.releases
     )
     assert precision >= sum(counts[: -POLICY.interval]) ** 2
+
+
+def plan_idle_site(batch_count, day, later_cohorts=()):
+    """Four batches arrive on nights 1 to 46, and their pool is paid."""
+    cohorts = [
+        FrozenCohort(1_000_000, 0),
+        *(FrozenCohort(batch_count, night * DAY) for night in (1, 16, 31, 46)),
+    ]
+    history = History([tuple(range(1, stop)) for stop in range(2, 6)], merge_share=9 / 16)
+    return build_schedule([*cohorts, *later_cohorts], history, 100, NoisePlan(), day * DAY)
+
+
+def test_site_that_stopped_growing_merges_on_a_release_day():
+    schedule = plan_idle_site(110_000, 97)
+    assert (len(schedule.releases), schedule.expires_at) == (2, 98 * DAY)
+    for day in (98, 365):
+        assert [(item.kind, len(item.members)) for item in plan_idle_site(110_000, day).releases] == [
+            ("merge", 5)
+        ]
+
+
+def test_merge_without_a_waiting_addition_leaves_later_additions_out():
+    schedule = plan_idle_site(110_000, 101, [FrozenCohort(500_000, 99 * DAY), FrozenCohort(100, 100 * DAY)])
+    assert [item.members for item in schedule.releases] == [(0, 1, 2, 3, 4), (5,)]
+    assert schedule.waiting == (6,)
+
+
+def test_idle_site_that_just_misses_a_merge_gets_its_quota_back():
+    assert plan_idle_site(84_000, 90).expects_merge
+    schedule = plan_idle_site(84_000, 98)
+    assert len(schedule.releases) == 2 and not schedule.expects_merge

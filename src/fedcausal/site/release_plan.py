@@ -260,7 +260,7 @@ class _Planner:
             schedule,
             replaced_ids,
             record_count,
-            expires_at=schedule.due_at,
+            expires_at=schedule.expires_at,
         )
 
     def _list_replaced_cohorts(self, schedule: Schedule) -> list[PlannedCohort]:

@@ -78,6 +78,8 @@ class Schedule:
     due_at: float
     # The pools grow fast enough for a first merge within one interval of `merge_age`.
     expects_merge: bool
+    # When the same cohorts and history can give another schedule.
+    expires_at: float
 
 
 def get_pool_plan(plan: NoisePlan, policy: Policy = POLICY) -> NoisePlan:
@@ -127,13 +129,14 @@ def build_schedule(
         pool_releases = (Release(releases[-1], "pool", 1 / policy.release_count) for releases in pools)
         return [first, *(Release((index,)) for index in singles), *pool_releases]
 
-    def is_merge_due(stop: int) -> bool:
+    def is_merge_due(stop: int, time: float) -> bool:
         """Whether to merge the cohorts before `stop`. Precision is the rho times the squared record count."""
         start = len(first.members)
-        age = max(stop - start, (times[stop - 1] - times[start]) / DAY)
+        age = max(stop - start, (time - times[start]) / DAY)
         precision = sum(
             release.rho_share * sum(counts[index] for index in release.members) ** 2
             for release in list_releases()
+            if max(release.members) < stop
         )
         has_grown = sum(counts[start:stop]) >= _MERGE_GROWTH * sum(counts[:start])
         return (
@@ -156,7 +159,7 @@ def build_schedule(
         if next_time < due_at and recent_count < backlog_count:
             continue
         recent_count = 0
-        if is_merge_due(index + 1):
+        if is_merge_due(index + 1, times[index]):
             first, singles, pools = Release(tuple(range(index + 1)), "merge", history.merge_share), [], []
         elif count_missing_records():
             due_at = _find_release_time(next_time, policy)
@@ -166,6 +169,22 @@ def build_schedule(
         else:
             pools.append([tuple(waiting)])
         waiting, due_at = [], math.inf
+    # A merge also becomes due with time alone. It has the cohorts from before the last release day.
+    next_release_time = _find_release_time(now, policy)
+    release_time = next_release_time - policy.interval * DAY
+    stop = next((index for index in range(1, len(times)) if times[index] >= release_time), len(times))
+    if (
+        stop > len(first.members)
+        and first is history.first
+        and all(max(releases[-1]) < stop for releases in pools)
+        and is_merge_due(stop, release_time)
+    ):
+        first, pools = Release(tuple(range(stop)), "merge", history.merge_share), []
+        singles, waiting = ([index for index in part if index >= stop] for part in (singles, waiting))
+        due_at = due_at if waiting else math.inf
+    has_missed_merge = bool(pools) and release_time > max(
+        times[1] + policy.merge_age * DAY, times[-1] + policy.interval * DAY
+    )
     pooled_count = sum(counts[index] for index in range(1, len(counts)) if index not in singles)
     age = max(len(counts) - 1, (now - times[1]) / DAY) if pools else math.inf
     expected_count = counts[0] + pooled_count * max((policy.merge_age + policy.interval) / age, 1)
@@ -183,7 +202,9 @@ def build_schedule(
         due_at=due_at,
         expects_merge=bool(pools)
         and first.kind != "merge"
+        and not has_missed_merge
         and min(history.merge_share, RESERVED_MERGE_SHARE) * expected_count**2 > counts[0] ** 2,
+        expires_at=min(due_at, next_release_time),
     )
 
 
