@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 from itertools import count
 
 import pytest
@@ -11,6 +12,7 @@ from fedcausal.coordinator.sites import dispatch
 from fedcausal.coordinator.workers import pool
 from fedcausal.protocol import api
 from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.settings import Quorum
 from fedcausal.protocol.site_messages import WORK_PATH, WorkPoll
 from tests.coordinator.harness import wait_until
 from tests.coordinator.scripted_site import DICTIONARY, create_table
@@ -20,6 +22,7 @@ from tests.coordinator.test_roster_life_cycle import (
     check_graph,
     script_row_level_work,
     start_sites,
+    wait_for_row_level_work,
 )
 
 
@@ -87,6 +90,28 @@ def test_site_that_keeps_offering_new_cohorts_times_out(cluster, sites):
     search_id = cluster.submit_search(site_timeout=SITE_TIMEOUT, max_depth=0)
     wait_until(offer_new_cohort)
     check_graph(cluster, search_id, sites, {sites[0].name: "timeout"})
+
+
+def test_site_that_returned_after_a_timeout_gets_a_new_one_in_the_next_enrolment(cluster, create_site):
+    failing, steady, late, unapproved = sites = [create_site(create_table(seed)) for seed in range(4)]
+    start_sites(sites)
+    cluster.wait_for_graph(cluster.submit_search(max_depth=0))
+    unapproved.send_offer("not_approved")
+    late.choose_action = lambda batch: "hold"
+    late.set_tables(create_table(4))
+    late.send_offer()
+    for site in (failing, steady):
+        script_row_level_work(site, "compute")
+    search_id = cluster.submit_search(site_timeout=SITE_TIMEOUT, quorum=Quorum(0.5, 0.1))
+    wait_for_row_level_work(failing)
+    assert cluster.get_status(search_id).sites == (failing.name, steady.name)
+    late.choose_action = lambda batch: "answer"
+    unapproved.send_offer()
+    wait_until(lambda: not late.held_batches)
+    time.sleep(SITE_TIMEOUT + 1)
+    script_row_level_work(failing, "site_error")
+    script_row_level_work(steady, "answer")
+    assert cluster.wait_for_graph(search_id).sites == (steady.name, late.name, unapproved.name)
 
 
 def test_killed_workers_pause_a_search_and_never_fail_it(cluster, create_site, monkeypatch):

@@ -88,6 +88,10 @@ class Enrolment:
             excluded=[outcome for outcome in outcomes if isinstance(outcome, ExcludedSite)],
         )
 
+    def reset_timeouts(self) -> None:
+        """No site is assessed while a roster is searched, so that time must not count against one."""
+        self._pending_since.clear()
+
     async def renew_site(self, site: RosterSite, dictionary: Dictionary) -> RosterSite | ExcludedSite | None:
         """Return a site with additions under its current releases, or why it cannot take part.
 
@@ -239,6 +243,7 @@ class Enrolment:
         if obstacle := _find_obstacle(name, self._store.state.sites[name], offer):
             since = self._waiting_since.setdefault(name, time.monotonic())
             return self._collector.wait_for_contact(obstacle, since)
+        self._waiting_since.pop(name, None)
         if offer.status != "approved" or not offer.cohorts:
             return ExcludedSite(name, "not_approved", "the steward has not approved the study")
         if not await self._store.has_approved(offer, dictionary_digest):

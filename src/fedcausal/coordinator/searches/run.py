@@ -183,6 +183,7 @@ class SearchRun:
             waiting={name: item for name, item in waiting.items() if item != WaitingRecords()},
         )
         await self._writer.commit(command, content, command.digest)
+        self._enrolment.reset_timeouts()
         self._tracker.update_progress(test_count=0, edge_count=None)
         reasons = {site.name: site.reason for site in excluded}
         self._log_event("roster committed", roster_version=roster.version, excluded_sites=reasons)
