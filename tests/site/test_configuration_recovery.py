@@ -128,3 +128,15 @@ def test_nightly_additions_do_not_prolong_the_wait_for_absent_ones(network, coor
     assert restart_site(site, coordinator).waiting.addition_count == 1
     set_addition_ages(site, [15, 0])
     assert len(restart_site(site, coordinator).cohorts) == 3
+
+
+def test_withdrawal_after_a_loss_of_the_approval_states_what_happens_to_the_evidence(
+    approved_site, coordinator, tmp_path
+):
+    approved_site.directory.config_path.unlink()
+    run_command("enrol", approved_site.path, tmp_path / "invitation.json")
+    assert "evidence is withheld" in run_command("withdraw", approved_site.path).output
+    assert not coordinator.offer.allows_evidence_bundles
+    run_command("approve", approved_site.path, "--yes")
+    assert "their evidence remain" in run_command("withdraw", approved_site.path).output
+    assert coordinator.offer.allows_evidence_bundles

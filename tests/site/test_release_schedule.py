@@ -155,3 +155,19 @@ def test_idle_site_that_just_misses_a_merge_gets_its_quota_back():
     assert plan_idle_site(84_000, 90).expects_merge
     schedule = plan_idle_site(84_000, 98)
     assert len(schedule.releases) == 2 and not schedule.expects_merge
+
+
+def test_reserve_for_a_merge_ends_when_the_schedule_expires():
+    """A running site plans again only at `expires_at`, and must agree with one that has just started."""
+    cohorts, history = (
+        [FrozenCohort(1_000_000, 0), FrozenCohort(60_000, DAY)],
+        History([(1,)], merge_share=1.0),
+    )
+    cached, reserves = None, set()
+    for hour in range(14 * 24, 40 * 24, 5):
+        fresh = build_schedule(cohorts, history, 100, NoisePlan(), hour * DAY / 24)
+        if cached is None or hour * DAY / 24 >= cached.expires_at:
+            cached = fresh
+        assert cached.expects_merge == fresh.expects_merge
+        reserves.add(fresh.expects_merge)
+    assert reserves == {True, False}

@@ -305,11 +305,16 @@ def show_ledger(
 def withdraw_site(site_directory: SiteArgument) -> None:
     """Stop releasing answers and leave new graphs, until the next approval. The service need not run."""
     from fedcausal.site import enrolment
+    from fedcausal.site.directory import SiteDirectory
 
     enrolment.withdraw_site(site_directory)
+    print_line("Withdrawn, and the coordinator has confirmed it. No new graph uses this site.")
+    approval = SiteDirectory(site_directory).read_config().approval
+    if approval and approval.allows_evidence_bundles:
+        return print_line("Published graphs and their evidence remain.")
     print_line(
-        "Withdrawn, and the coordinator has confirmed it. No new graph uses this site. "
-        "Published graphs and their evidence remain."
+        "Published graphs remain, but this site's evidence is withheld, because no approval allows it. "
+        "To allow it, run `fedcausal site approve` with --evidence, and then withdraw again."
     )
 
 

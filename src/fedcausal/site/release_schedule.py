@@ -186,8 +186,14 @@ def build_schedule(
         times[1] + policy.merge_age * DAY, times[-1] + policy.interval * DAY
     )
     pooled_count = sum(counts[index] for index in range(1, len(counts)) if index not in singles)
-    age = max(len(counts) - 1, (now - times[1]) / DAY) if pools else math.inf
+    age = max(len(counts) - 1, now // DAY - times[1] / DAY) if pools else math.inf
     expected_count = counts[0] + pooled_count * max((policy.merge_age + policy.interval) / age, 1)
+    expects_merge = (
+        bool(pools)
+        and first.kind != "merge"
+        and not has_missed_merge
+        and min(history.merge_share, RESERVED_MERGE_SHARE) * expected_count**2 > counts[0] ** 2
+    )
     return Schedule(
         releases=tuple(sorted(list_releases(), key=lambda release: release.members)),
         superseded=tuple(
@@ -200,11 +206,8 @@ def build_schedule(
         missing_record_count=count_missing_records(),
         missing_addition_count=backlog_count - recent_count,
         due_at=due_at,
-        expects_merge=bool(pools)
-        and first.kind != "merge"
-        and not has_missed_merge
-        and min(history.merge_share, RESERVED_MERGE_SHARE) * expected_count**2 > counts[0] ** 2,
-        expires_at=min(due_at, next_release_time),
+        expects_merge=expects_merge,
+        expires_at=min(due_at, (now // DAY + 1) * DAY if expects_merge else next_release_time),
     )
 
 
