@@ -21,4 +21,7 @@ The restored cluster is the same whether or not the id was used, so it could ref
 ids are safe. So are the ids of the backup's schedules: the restore retires each one that fell due since, which a schedule that was moved to a later hour had used again.
 Sites cannot supply the missing ids either, since a stored-only search reaches none.
 
+**Failed attempt.** A restored cluster accepted only generated ids. The open case then passed, but 8 of the 32 other passing tests of restores and replicas failed, since each chooses an unused id.
+Every program that repeats an id to retry safely would fail likewise, for the rest of the cluster's life. It was undone. The two graphs still differ in their signed time of publication.
+
 **Tests.** `tests/coordinator/test_revoked_access.py`; the open case is `test_id_of_a_search_after_the_backup_is_refused_after_a_restore`.
