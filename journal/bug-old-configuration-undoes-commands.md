@@ -7,13 +7,14 @@ a withdrawal, an exclusion or `--no-evidence` was undone. After a loss of the fi
 
 **Cause.** Only `snapshot` and `--add` read the copies, which held only cohorts, and nothing said which file was newer.
 
-**Fix.** `site.json` has a `revision`, and each write also puts a copy, `configuration.json`, into each snapshot's first cohort. Every reader takes the highest revision. After a loss,
+**Fix.** Each write appends a random id to the `history` of `site.json`, and also puts a copy, `configuration.json`, into each snapshot's first cohort. Every reader takes a copy whose history continues the file's. After a loss,
 `enrol` takes both snapshots from the copy. It takes no approval, since `cohorts/` may be from a backup.
 
 **Failed attempts.** Taking the copy with the newest `frozen_at` as the waiting refresh deleted it if the export in service had been repeated later. Restoring the additions when the service starts,
 with a marker file for the waiting refresh, missed a running service, an old file that predates the refresh, and every decision.
+A counter of writes caused a regression, which an independent test found: after a disk loss it began again, so `cohorts/` from a backup overrode a new withdrawal.
 
-**Cost.** One or two more synced files for each command. Release 0.4.0 cannot read a `site.json` with `revision`.
+**Cost.** One or two more synced files for each command. Release 0.4.0 cannot read a `site.json` with `history`, which grows by 12 bytes a command.
 
 **Not covered.** A directory of an earlier release has no copy until its next command. If `cohorts/` is restored too, or lost, nothing newer exists.
 

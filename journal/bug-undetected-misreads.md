@@ -12,7 +12,7 @@ rows, it is found in 220 of 365 positive NHANES columns and 12 of 15 of BRFSS. T
 Cost: a real 0 of that kind needs `valid = [0]`. `bug-several-missing-codes.md` has the false alarms.
 
 **Fixed: a code of 0 in the same rows of two variables.** That is what gives a false edge, also beside small values. It is refused if 0 fills at least 50 rows and at most a third of each, the indicators correlate at 0.9,
-and the other values below 0.3, unlike drinks and days with a drink. Declared scales that are used from end to end, derived variables, those with `applies_if`, and an addition whose snapshot has the same pair are exempt. With 0 in a shared tenth of the rows, it is found in 104 of 110
+and the other values below 0.3, unlike drinks and days with a drink. Declared scales that are used from end to end, derived variables, those with `applies_if`, and an addition whose snapshot mostly shares those zeros too are exempt. (Exempting only what the snapshot would be refused for refused 6 of 12 honest additions.) With 0 in a shared tenth of the rows, it is found in 104 of 110
 random pairs of NHANES, and 7 of 80 of BRFSS, whose counts are mostly 0 already. None of their 19 sites, nor of 52 simulated ones, is refused. Cost: real shared zeros need `valid = [0]` in one of the variables.
 
 **Open: 0 beside small values, in one variable.** A cost with 10% of zeros and a laboratory value with 10% of codes can be the same bytes. An expected failure shows it, in `tests/site/data/test_ambiguous_exports.py`.

@@ -7,7 +7,7 @@ and the ledger had to be fetched. If they succeeded and the service could not ru
 
 **Cause.** The withdrawal first wrote a new `site.json`. `approve` read every cohort to print its cost, and only the service told the coordinator.
 
-**Fix.** If the write fails, `withdraw` creates a hard link, `withdrawn-REVISION`, which needs neither a block nor an inode. The next write of `site.json` takes it over, so an approval is still one atomic change.
+**Fix.** If the write fails, `withdraw` creates a hard link, named after the last write of `site.json`, which needs neither a block nor an inode. The next write of `site.json` takes it over, so an approval is still one atomic change.
 If even that fails, the command tells the coordinator and says to stop the service. An approval that withholds something goes ahead without its cost. If no service can send it, the command
 replaces the offer by an empty one. So does a service that fails before it has sent such an approval.
 

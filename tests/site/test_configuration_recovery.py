@@ -140,3 +140,20 @@ def test_withdrawal_after_a_loss_of_the_approval_states_what_happens_to_the_evid
     run_command("approve", approved_site.path, "--yes")
     assert "their evidence remain" in run_command("withdraw", approved_site.path).output
     assert coordinator.offer.allows_evidence_bundles
+
+
+@pytest.mark.parametrize("loss", ["directory", "rollback"])
+def test_cohorts_from_a_backup_undo_no_withdrawal_that_followed_a_loss(approved_site, tmp_path, loss):
+    directory, old_content = approved_site.directory, approved_site.directory.read_config_content()
+    for _ in range(4):
+        approved_site.approve()
+    shutil.move(directory.cohorts_directory, tmp_path / "backup")
+    if loss == "directory":
+        shutil.rmtree(approved_site.path)
+        run_command("enrol", approved_site.path, tmp_path / "invitation.json")
+    else:
+        directory.config_path.write_bytes(old_content)
+    run_command("withdraw", approved_site.path)
+    expected = directory.read_config()
+    shutil.move(tmp_path / "backup", directory.cohorts_directory)
+    assert directory.read_config() == expected and expected.is_withdrawn

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import secrets
 import shutil
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -27,8 +28,9 @@ from fedcausal.site.data.cohort import FrozenTable, open_cohort
 SITE_FORMAT_VERSION = 2
 # A copy of site.json, in the directory of each snapshot's first cohort.
 _CONFIG_COPY_NAME = "configuration.json"
-# Followed by a revision. A file of that name means that the site has withdrawn since that revision.
+# Followed by the id of a write. A file of that name means that the site has withdrawn since that write.
 _WITHDRAWAL_PREFIX = "withdrawn-"
+_WRITE_ID_LENGTH = 12
 
 # A steward can raise a plan's `min_record_count`, but never lower it below this value.
 MIN_RECORD_COUNT = 10
@@ -105,8 +107,9 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     waiting_snapshot: Snapshot | None = None
     # The approved variables as they were defined at the approval.
     approved_variables: tuple[Variable, ...] = ()
-    # Orders site.json and its copies. Each write increments it, and `read_config` returns 0.
-    revision: int = 0
+    # Each write appends a random id, so a file descends from those whose history is a prefix of its own.
+    # `read_config` returns it empty.
+    history: str = ""
 
     def apply_approval(self, approval: Approval) -> "SiteConfig":
         """Approve the variables as `snapshot` defines them, and end a withdrawal."""
@@ -193,11 +196,11 @@ class SiteDirectory:
             raise InputError(f"cannot read {self.config_path}: {error.strerror}") from error
 
     def read_config(self) -> SiteConfig:
-        """A copy with a higher revision takes precedence, so a restored site.json undoes no command."""
+        """A copy that descends from site.json takes precedence, so a restored one undoes no command."""
         markers = self.list_withdrawal_markers()
         config = self._read_newest_config()
         is_withdrawn = config.is_withdrawn or self._get_withdrawal_path(config) in markers
-        return replace(config, revision=0, is_withdrawn=is_withdrawn)
+        return replace(config, history="", is_withdrawn=is_withdrawn)
 
     def list_withdrawal_markers(self) -> list[Path]:
         return sorted(self.path.glob(f"{_WITHDRAWAL_PREFIX}*"))
@@ -213,19 +216,23 @@ class SiteDirectory:
                 sync_directory(self.path)
 
     def _get_withdrawal_path(self, config: SiteConfig) -> Path:
-        return self.path / f"{_WITHDRAWAL_PREFIX}{config.revision}"
+        return self.path / f"{_WITHDRAWAL_PREFIX}{config.history[-_WRITE_ID_LENGTH:]}"
 
-    def read_config_copy(self) -> SiteConfig | None:
-        """Return the newest copy of site.json. A damaged copy counts as a lost one."""
+    def read_config_copy(self, history: str = "") -> SiteConfig | None:
+        """Return the newest copy of site.json that continues `history`. A damaged one counts as lost."""
         copies = []
         for path in self.cohorts_directory.glob(f"*/{_CONFIG_COPY_NAME}"):
             with suppress(OSError, InputError, msgspec.DecodeError, UnicodeDecodeError):
                 copies.append(msgspec.json.decode(path.read_bytes(), type=SiteConfig))
-        return max(copies, key=lambda copy: copy.revision, default=None)
+        descendants = (
+            copy for copy in copies if copy.history.startswith(history) and copy.history != history
+        )
+        return max(descendants, key=lambda copy: len(copy.history), default=None)
 
     def _read_newest_config(self) -> SiteConfig:
-        config, copy = self._read_config_file(), self.read_config_copy()
-        return copy if copy and copy.revision > config.revision else config
+        config = self._read_config_file()
+        copy = self.read_config_copy(config.history)
+        return copy if copy and copy.site_name == config.site_name else config
 
     def _read_config_file(self) -> SiteConfig:
         content = self.read_config_content()
@@ -255,7 +262,8 @@ class SiteDirectory:
             previous: SiteConfig | None = self._read_newest_config()
         except InputError:
             previous = self.read_config_copy()
-        config = replace(config, revision=(previous.revision if previous else 0) + 1)
+        write_id = secrets.token_hex(_WRITE_ID_LENGTH // 2)
+        config = replace(config, history=(previous.history if previous else "") + write_id)
         content = msgspec.json.format(msgspec.json.encode(config))
         write_atomically(self.config_path, content, mode=0o600)
         for snapshot in filter(None, (config.snapshot, config.waiting_snapshot)):

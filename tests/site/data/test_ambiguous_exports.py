@@ -135,3 +135,13 @@ def test_shared_zeros_of_declared_scales_are_accepted(tmp_path):
     dictionary = build_dictionary(Variable(name, "continuous", lower=0, upper=60) for name in columns)
     source = open_source(write_frame(tmp_path, "parquet", columns), dictionary)
     check_missing_codes(source, source)
+
+
+def test_addition_may_share_the_zeros_that_an_accepted_snapshot_shares(tmp_path):
+    columns = draw_zeroed_columns(0.4)
+    earlier = MemoryTable({name: column.astype(np.float32) for name, column in columns.items()})
+    assert read_export(write_frame(tmp_path, "csv", columns))
+    path = write_frame(tmp_path, "csv", draw_zeroed_columns(0.3))
+    assert read_export(path, earlier)
+    with pytest.raises(InputError, match="same rows"):
+        read_export(path, MemoryTable({name: column + 1 for name, column in earlier.columns.items()}))

@@ -84,10 +84,14 @@ def check_missing_codes(
         for name, mapping in mappings.items()
         if name not in exempt_names and not _spans_scale(source.dictionary.get_variable(name), columns[name])
     }
-    if pairs := _find_shared_zeros(zero_mappings, columns):
-        # The steward has frozen such records before, and a refusal would stop a nightly job.
-        pairs -= _find_shared_zeros(zero_mappings, earlier_columns)
-        for name, other_name in sorted(pairs):
+    for name, other_name in sorted(_find_shared_zeros(zero_mappings, columns)):
+        # The steward has frozen such records before, and a small addition meets the thresholds by chance.
+        earlier_zeros = [
+            earlier_columns[key] == np.float32(mappings[key].offset)
+            for key in (name, other_name)
+            if key in earlier_columns
+        ]
+        if len(earlier_zeros) < 2 or 2 * np.all(earlier_zeros, 0).sum() <= np.any(earlier_zeros, 0).sum():
             findings.setdefault(name, f"0 in the same rows as {other_name!r}")
     if findings:
         lines = [f"  {name!r} has {finding}" for name, finding in findings.items()]
