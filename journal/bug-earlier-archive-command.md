@@ -22,4 +22,5 @@ A lock orders deletions and ad-hoc tests, and a roster without a search decides 
 **Cost.** A program that deletes a published search must send the proof, and the `cluster archive` of 0.4.0 and earlier gets a 400 after its download.
 Each deletion builds the bundle once more. A search also stays while a site conceals tests of one of its replaced rosters.
 
-**Tests.** The last three in `tests/coordinator/test_archive.py`.
+**Tests.** `test_archive_of_an_earlier_release_cannot_delete_withheld_answers`, `test_deletion_needs_the_digest_of_the_complete_bundle` and
+`test_archive_keeps_the_tests_that_were_decided_after_the_publication`.

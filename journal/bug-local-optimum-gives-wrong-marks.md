@@ -39,6 +39,7 @@ The largest group is an effect of age or sex that a set with a common effect can
 Neither changed an unused full registry. On random linear networks of 10 variables the first rule removed 11 correct marks and no wrong one. So neither was kept.
 
 **Test.** `test_near_cancellation_gives_no_wrong_mark` in `tests/accuracy/test_known_errors.py` is an expected failure.
+`test_edge_that_only_one_of_two_equal_graphs_has_is_not_adjacent` covers the order of equal cost.
 
 **Unused seeds.** The gain is smaller than in tuning: 120 random networks have 37 wrong marks of 2,531, against 47 of 2,717. Five registries have 1.2 wrong marks each and no reversal.
 `independent_accuracy` has 30 wrong marks, against 28 recorded earlier. Neither set of errors is traced.

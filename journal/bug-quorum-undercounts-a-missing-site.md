@@ -39,3 +39,5 @@ had measured. So the last roster also counts while a cohort is unanswered: `test
 The checker's study has such a column, so its run in CI failed whenever a fault hit a site before its first moments. That pause is the documented quorum,
 and the alternative is the false edge above. The checker now accepts it only if no other site has enough values of the named variables, and no moments of the absent
 site's snapshot were stored before the submission. `pause_for_a_column_that_the_absent_site_has_shown_to_be_empty` plants the other case.
+That rule first also accepted a pause for a site over its budget, which is the regression above, as a review by a model found.
+Such a site no longer justifies one: `pause_for_an_empty_column_of_a_site_that_cannot_pay_for_its_moments`.

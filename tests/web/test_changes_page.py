@@ -1,5 +1,7 @@
 """The Changes page calls two graphs' inputs the same only if they are."""
 
+import re
+
 from playwright.sync_api import expect
 
 from tests.client.commands import run_command
@@ -9,8 +11,14 @@ from tests.web.app_session import start_app
 
 def compare_graphs(app, old_id, new_id):
     app.page.get_by_label("Published graph").select_option(new_id)
+    # Opening a tab cancels the request for a graph. The URL changes once that has loaded.
+    expect(app.page).to_have_url(re.compile(new_id))
     app.open_tab("changes")
-    app.page.get_by_label("Compare this graph with").select_option(old_id)
+    base_select = app.page.get_by_label("Compare this graph with")
+    # Once the graph has loaded, the page resets this selection and stops listing `new_id`.
+    expect(base_select.locator(f"option[value={old_id}]")).to_be_attached()
+    expect(base_select.locator(f"option[value={new_id}]")).to_have_count(0)
+    base_select.select_option(old_id)
     expect(app.page.locator("main")).to_contain_text(f"From {old_id} to {new_id}")
     expect(app.page.locator("main")).to_contain_text("What differs in the inputs")
 
