@@ -9,6 +9,9 @@ Its count was therefore charged to a new snapshot, which the site then kept usin
 
 **Fix.** While the site awaits charged additions, it neither lists nor charges new ones. The wait ends 14 nights after the last charged one was repeated, so nightly additions do not prolong it.
 
+**A regression,** found by an independent test of the fix. Approving a variable that only the additions have changes their ids alone, so they looked both absent and new, and left the graph.
+Nothing is held back if as many new additions have such a column as charged ones are absent. In a true recovery, those still cost a refresh.
+
 **Cost.** After `--replace` has dropped an addition for good, new ones wait up to 14 nights, also large ones.
 
 **Tests.** `test_new_addition_during_a_recovery_costs_no_refresh` and the next in `tests/site/test_configuration_recovery.py`.

@@ -7,7 +7,7 @@
 **Cause.** Declared values were removed before the search for codes, which left counts without 0 and scores with a gap. The dictionary's bounds were not consulted.
 
 **Fix.** A declared value between the others stays, and is only exempt from the report. Three kinds of spike are real: a tail of -1 to -3 above a negative `lower`, a spike at `upper`, and 0 on a scale
-from 0 whose values reach `upper` and have at least 5 in its lowest quarter. A conventional code such as -9 or 99 is still refused. Eight of the ten columns pass, and planted codes are found as before in 423 columns of NHANES and BRFSS.
+from 0 whose values are mostly in its top quarter, with a tail that thins out into the lowest. (Five distinct values there were too little evidence: an independent test passed a code with 0.05% of entry errors.) A conventional code such as -9 or 99 is still refused. Eight of the ten columns pass, and planted codes are found as before in 423 columns of NHANES and BRFSS.
 
 **Cost.** A code of -1 passes in a variable that the dictionary declares signed, and so does 0 on such a scale.
 

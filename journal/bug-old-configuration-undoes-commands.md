@@ -8,7 +8,7 @@ a withdrawal, an exclusion or `--no-evidence` was undone. After a loss of the fi
 **Cause.** Only `snapshot` and `--add` read the copies, which held only cohorts, and nothing said which file was newer.
 
 **Fix.** Each write appends a random id to the `history` of `site.json`, and also puts a copy, `configuration.json`, into each snapshot's first cohort. Every reader takes a copy whose history continues the file's. After a loss,
-`enrol` takes both snapshots from the copy. It takes no approval, since `cohorts/` may be from a backup.
+`enrol` takes both snapshots from the copy. It takes no approval, since `cohorts/` may be from a backup. Until the next approval, a refresh of a charged site waits.
 
 **Failed attempts.** Taking the copy with the newest `frozen_at` as the waiting refresh deleted it if the export in service had been repeated later. Restoring the additions when the service starts,
 with a marker file for the waiting refresh, missed a running service, an old file that predates the refresh, and every decision.

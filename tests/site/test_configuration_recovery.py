@@ -7,8 +7,9 @@ import pytest
 from fedcausal.protocol.site_messages import verify_ledger_entry
 from fedcausal.site.enrolment import enrol_site
 from fedcausal.site.snapshots import take_snapshot
+from fedcausal.site.table import MemoryTable
 from tests.site import test_steward_commands
-from tests.site.harness import DICTIONARY, SCREENING_QUERIES, generate_table
+from tests.site.harness import DICTIONARY, SCREENING_QUERIES, generate_columns, generate_table
 from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
 from tests.site.test_steward_commands import run_command, write_export
 
@@ -157,3 +158,29 @@ def test_cohorts_from_a_backup_undo_no_withdrawal_that_followed_a_loss(approved_
     expected = directory.read_config()
     shutil.move(tmp_path / "backup", directory.cohorts_directory)
     assert directory.read_config() == expected and expected.is_withdrawn
+
+
+@pytest.mark.parametrize("may_shrink", [False, True])
+def test_refresh_after_a_loss_of_the_approval_waits_for_the_budget(network, coordinator, may_shrink):
+    site = network.create_site(lifetime_rho=0.13)
+    expected = pay_for_offer(site, coordinator)
+    site.directory.config_path.unlink()
+    enrol_site(site.path, coordinator.invitation)
+    take_snapshot(site.path, generate_table(1, 21_000), DICTIONARY, may_shrink=may_shrink, is_trial=False)
+    run_command("approve", site.path, "--yes", "--lifetime-rho", 0.13)
+    assert count_waiting_records(site) == [21_000]
+    assert restart_site(site, coordinator).cohorts == expected.cohorts
+    run_command("approve", site.path, "--yes", "--lifetime-rho", 1)
+    assert site.directory.read_config().waiting_snapshot is None
+
+
+@pytest.mark.parametrize("step", [1, -1], ids=["approved", "excluded"])
+def test_change_of_a_variable_that_only_additions_have_keeps_them_offered(network, coordinator, step):
+    columns = generate_columns()
+    del columns["crp"]
+    before, after = (tuple(sorted(columns)), DICTIONARY.names)[::step]
+    site = network.create_site(MemoryTable(columns), variable_names=before)
+    add_tables(site, generate_table(1, 5000), generate_table(2, 5000))
+    pay_for_offer(site, coordinator)
+    site.approve(variable_names=after)
+    assert len(restart_site(site, coordinator).cohorts) == 3

@@ -22,6 +22,8 @@ class PlannedCohort:
     table: CohortTable
     # Of a pool or a merge: the ids of the frozen cohorts whose patients it charges.
     member_ids: tuple[str, ...] = ()
+    # Of an addition with a column that the first cohort lacks. An approval can change its id alone.
+    has_extra_columns: bool = False
 
 
 def compute_addition_digest(first_id: str, content_digest: str, equal_count: int) -> str:
@@ -71,13 +73,14 @@ def open_frozen_cohorts(
     for entry in (entry for entry in snapshot.cohorts[1:] if not entry.is_lost):
         item, digest = describe_content(entry)
         content_id = item.cohort.cohort_id
+        has_extra_columns = not set(item.table.variable_names).issubset(first.table.variable_names)
         # Release 0.3.0 derived an addition's id from its content alone, and may have charged that id.
         if content_id in opened or (entry.is_salted and not accountant.share_snapshot(first_id, content_id)):
             item = describe_addition(
                 keys, snapshot.dictionary, first.cohort, item, digest, equal_counts[digest]
             )
             equal_counts[digest] += 1
-        opened[item.cohort.cohort_id] = item, entry
+        opened[item.cohort.cohort_id] = PlannedCohort(item.cohort, item.table, (), has_extra_columns), entry
     index = accountant.choose_snapshot_index(opened)
     merges = (members for members in accountant.list_pools(index) if first_id in members)
     ids = dict.fromkeys(

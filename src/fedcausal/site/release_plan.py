@@ -107,7 +107,9 @@ def _plan_without_new_additions(
     charged = [item for position, item in enumerate(frozen) if position not in new_positions]
     charged_ids = {item.cohort.cohort_id for item in charged}
     awaited_ids = set(accountant.list_frozen_ids(accountant.choose_snapshot_index(charged_ids))) - charged_ids
-    if not (new_positions and awaited_ids):
+    # The awaited additions may be present, with the ids that another approval gives them.
+    renamed_count = sum(frozen[position].has_extra_columns for position in new_positions)
+    if not new_positions or renamed_count >= len(awaited_ids):
         return None
     entries = tuple(entry for position, entry in enumerate(snapshot.cohorts) if position not in new_positions)
     planner = _Planner(charged, Snapshot(snapshot.dictionary, entries), keys, approval, accountant, policy)

@@ -40,6 +40,7 @@ from fedcausal.site.equal_cohorts import (
     list_compared_names,
     read_hashes,
 )
+from fedcausal.site.ledger_marker import read_marker
 from fedcausal.site.replicated_ledger import fetch_lost_ledger
 from fedcausal.site.reports import build_outlook
 from fedcausal.site.table import CohortTable, ProjectedTable
@@ -83,7 +84,10 @@ def take_snapshot(
             check_one_row_per_patient(table, directory.open_cohort(entry))
         while True:
             config, snapshot = directory.read_config(), Snapshot(dictionary, (entry,))
-            kept_waiting, should_wait = None, False
+            # After a loss of site.json, the next approval decides whether the budget covers a refresh.
+            is_charged = bool(config.waiting_snapshot or read_marker(directory).sequence_number)
+            should_wait = is_charged and not (is_trial or config.approval)
+            kept_waiting = None
             if not may_shrink:
                 earlier = list(filter(None, (config.snapshot, config.waiting_snapshot)))
                 repeated = [
@@ -94,8 +98,7 @@ def take_snapshot(
                 snapshot = _keep_additions(directory, table, config, snapshot, repeated)
                 if config.snapshot in repeated and config.waiting_snapshot not in repeated:
                     kept_waiting = config.waiting_snapshot
-                # After a loss of site.json, the next approval decides whether the budget covers the refresh.
-                should_wait = not config.approval and repeated == [config.waiting_snapshot]
+                should_wait = should_wait and config.snapshot not in repeated
                 if len(snapshot.cohorts) == 1:
                     _check_record_count(directory.open_cohort(entry), replaced)
                     for item in repeated or earlier:

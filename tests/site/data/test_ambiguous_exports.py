@@ -108,6 +108,7 @@ def draw_scores():
         "dilution": 2.0 ** np.r_[generator.integers(-6, 7, 3000), [7] * 500],
         "saturation": np.r_[(100 - generator.gamma(1.5, 4, 9000)).round(), [0] * 500],
         "pressure": np.r_[generator.normal(130, 15, 9000).round(), [11, 12, 13, 14], [0] * 500],
+        "mistyped": np.r_[(100 - generator.gamma(1.5, 4, 9000)).round(), range(1, 100, 3), [0] * 500],
         "years": np.r_[generator.integers(0, 30, 3000), [99] * 300],
         "survey": np.r_[generator.poisson(4, 3000), [-9] * 300],
     }
@@ -122,7 +123,13 @@ def test_end_of_a_declared_scale_is_no_code(tmp_path, name, lower, upper):
 
 @pytest.mark.parametrize(
     ("name", "lower", "upper", "code"),
-    [("saturation", 0, 100, 0), ("pressure", 0, 300, 0), ("years", 0, 99, 99), ("survey", -9, 30, -9)],
+    [
+        ("saturation", 0, 100, 0),
+        ("pressure", 0, 300, 0),
+        ("mistyped", 0, 100, 0),
+        ("years", 0, 99, 99),
+        ("survey", -9, 30, -9),
+    ],
 )
 def test_code_within_the_declared_bounds_is_refused(tmp_path, name, lower, upper, code):
     with pytest.raises(InputError, match=f"'score' has {code} in"):

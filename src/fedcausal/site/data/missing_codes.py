@@ -46,6 +46,8 @@ _MIN_RELATED_CORRELATION = 0.3
 _MIN_SHARED_ZERO_VALUE_COUNT = 4
 # Distinct values in the lowest quarter of a declared scale, above 0.
 _MIN_TAIL_VALUE_COUNT = 5
+# The rows of its second quarter over those of the lowest.
+_MIN_TAIL_RATIO = 3
 _MAX_REPORTED_VARIABLE_COUNT = 20
 
 
@@ -123,7 +125,7 @@ def _describe_spikes(
         codes = find_spikes(values[present], row_counts[present])
         if not allows_zero:
             codes += _find_isolated_zero(values[present], row_counts[present])
-        real_indices = _find_scale_ends(variable, mapping, values[present], codes)
+        real_indices = _find_scale_ends(variable, mapping, values[present], row_counts[present], codes)
         return set(present[list(set(codes) - real_indices)].tolist()) - declared_indices
 
     declared = np.array(
@@ -170,7 +172,11 @@ def _describe_spikes(
 
 
 def _find_scale_ends(
-    variable: Variable, mapping: VariableMapping, values: NDArray[np.float64], spikes: list[int]
+    variable: Variable,
+    mapping: VariableMapping,
+    values: NDArray[np.float64],
+    counts: NDArray[np.intp],
+    spikes: list[int],
 ) -> set[int]:
     """Return the `spikes` that the dictionary's bounds show to be real. Both index the ascending `values`."""
     if not spikes or mapping.scale < 0:
@@ -190,7 +196,7 @@ def _find_scale_ends(
     positives = [index for index in spikes if values[index] > 0]
     if len(values) - 1 in positives and values[-1] == upper and not has_conventional_code(positives):
         real_indices += positives
-    if _spans_scale(variable, values * mapping.scale + mapping.offset):
+    if _spans_scale(variable, np.repeat(values * mapping.scale + mapping.offset, counts)):
         real_indices += np.flatnonzero(values == 0).tolist()
     return set(real_indices)
 
@@ -199,9 +205,14 @@ def _spans_scale(variable: Variable, column: Column) -> bool:
     """Return whether a declared scale from 0 is used from end to end, as for the days spent at home."""
     if variable.lower != 0 or variable.upper is None:
         return False
-    values = np.unique(column[column > 0])
-    return int(values.searchsorted(variable.upper / 4)) >= _MIN_TAIL_VALUE_COUNT and bool(
-        0.95 * variable.upper <= values[-1] <= np.float32(variable.upper)
+    shares = column[column > 0] / variable.upper
+    counts = np.histogram(shares, [0, 0.25, 0.5, 0.75, np.inf])[0]
+    # A real tail thins out towards 0, and entry errors are about as frequent everywhere.
+    return bool(
+        len(np.unique(shares[shares < 0.25])) >= _MIN_TAIL_VALUE_COUNT
+        and counts[1] >= _MIN_TAIL_RATIO * counts[0]
+        and 2 * counts[3] > len(shares)
+        and 0.95 <= shares.max() < 1.001
     )
 
 
