@@ -10,6 +10,9 @@
 | 100% of the replicates were "too few" for a mark | Every unpublished leaning got that reason | With enough support, the other two reasons are stated |
 | A test "rests on about 0 records" | A separation by declaration was worded as a measurement | It is worded as a declaration |
 
+The first fix tried only the sets without one variable, so it refused every exposure that is derived from a derived variable, such as obesity. An independent test
+of that fix, by a model, found it. A set now omits a whole chain of inputs.
+
 **Cost.** Fewer effects of derived variables are identified. Exports keep two circles on a never-observed pair, which claim nothing.
 
-**Tests.** The last four of `tests/evidence/test_adjustment.py`, and `tests/evidence/test_wording.py`.
+**Tests.** The last five of `tests/evidence/test_adjustment.py`, and `tests/evidence/test_wording.py`.

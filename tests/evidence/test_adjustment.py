@@ -176,3 +176,21 @@ def test_obstacle_that_a_withheld_site_causes_is_named():
     document = replace(build_document(edges), separated=(Separation("i", "y", ("x",), effect_upper=1.0),))
     adjustment = AdjustmentFinder(document).find_adjustment("x", "y")
     assert adjustment.status == "not_identified" and "withholds" in adjustment.sentences[1]
+
+
+@pytest.mark.parametrize(
+    ("edges", "expected"),
+    [
+        ([], ("identified", ())),
+        (["a --> y"], ("identified", ("a",))),
+        (["m --> y"], ("not_identified", ())),
+    ],
+)
+def test_no_set_fixes_an_exposure_that_is_derived_from_a_derived_variable(edges, expected):
+    edges = ["a --> m", "b --> m", "m --> x", "i o-> x", "x --> y", *edges]
+    document = build_document([build_edge(*edge.split()) for edge in edges])
+    variables = (Variable(name, "continuous") for name in document.variables)
+    dictionary = build_dictionary(variables, [Derivation("m", ("a", "b")), Derivation("x", ("m",))])
+    site = RosterSite("site", (RosterCohort("cohort", dictionary.names, NoisePlan(), 100),))
+    adjustment = AdjustmentFinder(document, Roster(dictionary, (site,))).find_adjustment("x", "y")
+    assert (adjustment.status, adjustment.given) == expected

@@ -130,16 +130,19 @@ class AdjustmentFinder:
 
     def _list_usable_sets(self, given: int, exposure: str) -> list[int]:
         """Return the largest subsets of `given` under which a derived exposure still varies."""
-        if not self._is_fixed(exposure, given):
-            return [given]
-        subsets = (given & ~(1 << node) for node in iterate_members(given))
-        return [subset for subset in subsets if not self._is_fixed(exposure, subset)]
+        subsets = [given & ~chain for chain in self._list_input_chains(exposure)]
+        return [given] if given in subsets else subsets
 
-    def _is_fixed(self, name: str, given: int) -> bool:
-        names = self._list_names(given) if name in self._inputs else ()
-        return bool(names) and all(
-            item in names or self._is_fixed(item, given) for item in self._inputs[name]
-        )
+    def _list_input_chains(self, name: str) -> list[int]:
+        """Return each chain of inputs down to an underived one. A set that meets them all fixes `name`."""
+        if name not in self._inputs:
+            return [0]
+        indices = self._graph.indices
+        return [
+            chain | (1 << indices[item] if item in indices else 0)
+            for item in self._inputs[name]
+            for chain in self._list_input_chains(item)
+        ]
 
     def _rank_held_sets(self, problem: AdjustmentProblem, pair: int) -> list[int]:
         """Return the candidates that each site holds. First come those that most records have."""
