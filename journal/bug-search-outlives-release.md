@@ -13,7 +13,10 @@ tests as skipped.
 **Cost.** The coordinator keeps up to 12 earlier releases for each site.
 
 **Second fix.** A search that outlived eight releases still lost the site. The coordinator now takes such a site's current releases into a new roster
-version, up to 3 times for each site and leader. That restarts the search. One that outlives a merge still skips that site's new row-level tests, since the merge has taken their quota:
-`test_search_that_outlives_a_merge_skips_no_test` is an expected failure. Restarting such a search was not tried.
+version, up to 3 times for each site and leader. That restarts the search.
+
+**Third fix.** A search that outlived a merge skipped that site's new row-level tests, since the merge had taken their quota. Before it publishes skipped tests,
+an official search now restarts with the merged cohort, within the same 3 renewals. If the site does not answer for the merge, the first graph is published.
+Cost: that search takes up to twice as long, also if the tests were skipped for another reason. An exploratory search does not restart, which would spend the merge's quota.
 
 **Test.** `tests/site/test_release_schedule.py`, `tests/site/test_budget.py`, `tests/coordinator/test_roster_life_cycle.py`.

@@ -190,10 +190,7 @@ def test_site_whose_schedule_replaced_a_release_stays_in_the_search(cluster, sit
     assert len(cluster.get_status(search_id).roster_versions) == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the merge has taken the replaced cohort's quota"
-)
-def test_search_that_outlives_a_merge_skips_no_test(cluster, sites):
+def merge_during_search(cluster, sites, merged_action):
     site = sites[0]
     script_row_level_work(site, "hold")
     start_sites(sites)
@@ -205,8 +202,24 @@ def test_search_that_outlives_a_merge_skips_no_test(cluster, sites):
     site.send_message(
         "PUT", "/v1/site/offer", replace(site.build_offer(), frozen_cohorts=(first,), quotas=quotas)
     )
-    site.choose_action = lambda batch: "quota_exhausted" if batch.cohort_id == first.cohort_id else "answer"
+    site.choose_action = lambda batch: (
+        "quota_exhausted" if batch.cohort_id == first.cohort_id else merged_action
+    )
+    return search_id
+
+
+def test_search_that_outlives_a_merge_skips_no_test(cluster, sites):
+    search_id = merge_during_search(cluster, sites, "answer")
     assert not cluster.wait_for_graph(search_id).skipped_tests
+    check_graph(cluster, search_id, sites, {})
+
+
+def test_site_that_refuses_to_answer_for_its_merge_stays_in_the_search(cluster, sites):
+    search_id = merge_during_search(cluster, sites, "over_budget")
+    graph = cluster.wait_for_graph(search_id)
+    assert graph.skipped_tests
+    assert not graph.excluded_sites
+    assert len(cluster.get_status(search_id).roster_versions) == 1
 
 
 def test_site_that_joins_is_part_of_the_next_search(cluster, create_site):

@@ -92,6 +92,14 @@ class Enrolment:
         """No site is assessed while a roster is searched, so that time must not count against one."""
         self._pending_since.clear()
 
+    async def has_merged(self, site: RosterSite) -> bool:
+        """Return whether the site still answers for the first cohort of `site`, but no longer offers it."""
+        offer_state, cohort_id = self._store.state.sites[site.name].offer, site.cohorts[0].cohort_id
+        if offer_state is None or cohort_id not in offer_state.cohort_ids:
+            return False
+        offer = await self._store.read_offer(offer_state.digest)
+        return all(cohort.cohort_id != cohort_id for cohort in offer.cohorts)
+
     async def renew_site(self, site: RosterSite, dictionary: Dictionary) -> RosterSite | ExcludedSite | None:
         """Return a site with additions under its current releases, or why it cannot take part.
 

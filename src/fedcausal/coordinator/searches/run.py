@@ -53,6 +53,7 @@ _MAX_DETAIL_LENGTH = 50_000
 class _GraphCounts(msgspec.Struct):
     test_count: int
     edges: list[msgspec.Raw]
+    skipped_tests: list[msgspec.Raw] | None = None
 
 
 class SearchRun:
@@ -105,7 +106,9 @@ class SearchRun:
             await self._handle_crash(roster, error)
         else:
             if graph is not None:
-                await self._publish_graph(roster, graph)
+                counts = msgspec.json.decode(graph, type=_GraphCounts)
+                if not (counts.skipped_tests and await self._renew_merged_sites(roster)):
+                    await self._publish_graph(roster, graph, counts)
 
     async def _enroll_sites(self) -> None:
         """Commit a roster of all the sites that can take part now. Stay paused until they are a quorum."""
@@ -169,6 +172,26 @@ class SearchRun:
             return await self._enrolment.renew_site(site, roster.dictionary) or failure
         return failure or site
 
+    async def _renew_merged_sites(self, roster: Roster) -> bool:
+        """A merge takes the quota of the cohorts that it replaces. Return whether a new roster has it."""
+        if self._status.settings.kind != "official":
+            return False
+        sites = tuple(await asyncio.gather(*(self._renew_merged_site(roster, site) for site in roster.sites)))
+        excluded = self._status.excluded_sites
+        if sites == roster.sites or await self._enrolment.find_quorum_failure(
+            sites, excluded, roster.dictionary
+        ):
+            return False
+        await self._commit_roster(Roster(roster.dictionary, sites), excluded)
+        return True
+
+    async def _renew_merged_site(self, roster: Roster, site: RosterSite) -> RosterSite:
+        """A site that does not answer for its merge keeps its earlier cohorts."""
+        if not await self._enrolment.has_merged(site):
+            return site
+        outcome = await self._resolve_failure(roster, site, ExcludedSite(site.name, "snapshot_changed"))
+        return outcome if isinstance(outcome, RosterSite) else site
+
     async def _commit_roster(self, roster: Roster, excluded: Sequence[ExcludedSite]) -> None:
         await check_thresholds(self._store, roster, self._status.settings)
         await record_signatures(self._writer, roster, self._services.proposed_bundle_key)
@@ -200,11 +223,10 @@ class SearchRun:
             await self._writer.commit(PauseSearch(self._search_id, reason, unavailable))
             self._log_event("search paused", reason=reason)
 
-    async def _publish_graph(self, roster: Roster, graph: bytes) -> None:
+    async def _publish_graph(self, roster: Roster, graph: bytes, counts: _GraphCounts) -> None:
         content = await asyncio.to_thread(encode_pack, [graph])
         digest = compute_digest(content)
         # The worker's last report may have been skipped.
-        counts = msgspec.json.decode(graph, type=_GraphCounts)
         self._tracker.update_progress(test_count=counts.test_count, edge_count=len(counts.edges))
         progress = self._tracker.get_progress()
         command = PublishGraph(self._search_id, roster.version, digest, progress)
