@@ -11,6 +11,9 @@ In 18 studies of 9 effects, false edges fell from 62 a seed (5000, 5001) to 2 (5
 
 **Failed attempts**, against 124 false edges in two seeds: using only the regressions that were planned anyway left 48, and doubted many true edges. A factor of 2 left 32.
 
-**Open.** Those remaining errors, and sites that are too small for a regression to have power.
+**Second fix.** In 54 further studies, 2 had a false edge and 3 a false separation. One edge was never tested given both causes, and now is. For the other, the refuted moment test was significant but within its bias bound, which now suffices.
+The separations had other effects in their sets, and `check_proxy_separators` withdraws them.
 
-**Test.** `test_interaction_that_many_effects_share_gives_no_false_edge` in `tests/accuracy/test_known_errors.py`.
+**Open.** Wrong marks in 2 of those studies, where all variables are binary and the interaction is as strong as the main effects, and sites that are too small for a regression to have power.
+
+**Test.** `test_interaction_that_many_effects_share_gives_no_false_edge` in `tests/accuracy/test_known_errors.py`, and `tests/accuracy/test_omissions.py`.

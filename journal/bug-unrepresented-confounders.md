@@ -27,7 +27,17 @@ Looking for the mask's shifts after the screen of polynomials left 110 false edg
 
 **Open.** Every pair of an exclusive or is independent, so no moment answer can show it. Tables of all triples could, but their count is cubic; that was not built.
 A mediator that no site can release (`missing_mediator_99` at small sites) is a hidden variable, and its neighbours stay `adjacent`.
+No answer says what it depends on, so only withdrawing every edge of the study would avoid that (`test_mediator_that_is_too_sparse_to_release_leaves_no_adjacent_edge`, an expected failure).
 
 **Tests.** `tests/accuracy/test_clinical_shapes.py`.
 
-**Open, not traced.** On another seed, a confounder at its detection limit leaves 4 of 21 false edges, also in 0.4.0 (`test_confounder_at_a_detection_limit_gives_no_false_edge`).
+**A confounder at its detection limit** left 4 of 21 false edges on another seed, also in 0.4.0. Its ties give it a small scale, so its top 3% were clipped, and they hold most of its variance.
+The bias bound shrinks as other effects join the set, while their shared remainder does not. The clipped share of the variance now counts in `path_shares.py` (`test_confounder_at_a_detection_limit_gives_no_false_edge`).
+
+**A cause whose few extreme values are missing,** found in a sweep, gave 246 false edges in 16 studies. The bound was linear in the odds, but the outer 13% hold half of the variance. With their root, none remains.
+
+**False separations of a cause that is missing by its own value,** 9 in 84 studies, all had other effects of it in the set. `check_proxy_separators` withdraws them.
+A first version without limits on the correlations added 1,043 false unresolved pairs to a registry. With them it added 19, and 7 once the cause's parents did not count as proxies.
+Comparing the proxies' mutual correlation with their paths still added 8 to 10.
+
+**Tests** of the last two: `tests/accuracy/test_omissions.py`.

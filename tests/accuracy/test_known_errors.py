@@ -64,7 +64,27 @@ def test_weak_season_at_small_sites_gives_no_false_claim():
     assert list_false_claims(case, search_case(case, (100_000,) * 3).graph) == {}
 
 
-@mark_open("a confounder at its detection limit leaves a dependence that no check withdraws")
+@mark_open("the polynomials of the time correlate with under 1% of a season in 20 years")
+def test_season_in_20_years_of_data_gives_no_false_claim():
+    def generate_columns(rng, row_count, site_index):
+        time = rng.uniform(2004, 2024, row_count)
+        return {"time": time} | {name: add_noise(rng, 0.3 * np.cos(2 * np.pi * time)) for name in "xy"}
+
+    case = Case(generate_columns, "time>x time>y")
+    assert list_false_claims(case, search_case(case, (100_000,) * 3).graph) == {}
+
+
+@mark_open("no site releases a covariance of the mediator, so it acts as a hidden variable")
+def test_mediator_that_is_too_sparse_to_release_leaves_no_adjacent_edge():
+    def generate_columns(rng, row_count, site_index):
+        a = rng.normal(size=row_count)
+        b = add_noise(rng, 0.6 * a)
+        return {"a": a, "b": hide_values(b, rng.random(row_count) < 0.9995), "c": add_noise(rng, 0.7 * b)}
+
+    case = Case(generate_columns, "a>b b>c")
+    assert "false" not in find_errors(case, search_case(case, MEDIUM).graph)
+
+
 def test_confounder_at_a_detection_limit_gives_no_false_edge():
     def generate_columns(rng, row_count, site_index):
         z = np.maximum(np.exp(rng.normal(-5.5, 1, row_count) + 5 * (rng.random(row_count) < 0.03)), 0.01)

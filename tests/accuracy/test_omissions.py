@@ -36,3 +36,50 @@ def test_cause_that_is_missing_at_random_leaves_no_share_of_its_paths():
 def test_suppressed_levels_of_a_cause_give_no_false_edge():
     case = CASES["categorical_50_levels"]
     assert "false" not in find_errors(case, search_case(case, (5_000, 8_000, 12_000), seed=5002).graph)
+
+
+@pytest.mark.parametrize("limit", [1.5, 2.1])
+def test_effects_of_a_cause_whose_few_extreme_values_are_missing_are_not_adjacent(limit):
+    def generate_columns(rng, row_count, site_index):
+        z = rng.normal(size=row_count)
+        effects = {name: draw_binary(rng, 1.5 * z - 1) for name in EFFECTS}
+        return effects | {"z": hide_values(z, np.abs(z) > limit)}
+
+    case = Case(generate_columns, " ".join(f"z>{name}" for name in EFFECTS))
+    assert "false" not in find_errors(case, search_case(case, ROW_COUNTS).graph)
+
+
+@pytest.mark.parametrize("seed", [7100, 7101, 7103])
+def test_cause_that_is_missing_by_its_own_value_is_not_separated_by_its_other_effects(seed):
+    def generate_columns(rng, row_count, site_index):
+        z = rng.normal(size=row_count)
+        columns = {"z": hide_values(z, draw_binary(rng, -2 * z))}
+        for name, slope in zip(EFFECTS, 0.4 * np.random.default_rng(12).uniform(0.6, 1.2, 12), strict=True):
+            columns[name] = add_noise(rng, slope * z + (0.5 * columns["y00"] if name == "y01" else 0))
+        return columns
+
+    case = Case(generate_columns, " ".join(f"z>{name}" for name in EFFECTS) + " y00>y01")
+    assert "missed" not in find_errors(case, search_case(case, ROW_COUNTS, seed).graph)
+
+
+@pytest.mark.parametrize(
+    ("is_binary", "weight", "seed"),
+    [
+        ((False, False), 0.4, 7101),
+        ((True, True), 0.4, 7100),
+        ((False, True), 1, 7101),
+        ((True, True), 1, 7102),
+    ],
+)
+def test_interaction_that_nine_effects_share_gives_no_false_claim(is_binary, weight, seed):
+    def generate_columns(rng, row_count, site_index):
+        causes = [rng.random(row_count) < 0.5 if item else rng.normal(size=row_count) for item in is_binary]
+        a, b = ((values - values.mean()) / values.std() for values in causes)
+        columns = dict(zip("ab", causes, strict=True))
+        for index, scale in enumerate(0.8 * np.random.default_rng(9).uniform(0.6, 1.2, 9)):
+            mean = scale * (a + (index % 2 * 1.5 - 0.5) * b + weight * a * b)
+            columns[EFFECTS[index]] = add_noise(rng, mean + 0.5 * columns["y00"] if index == 1 else mean)
+        return columns
+
+    case = Case(generate_columns, " ".join(f"{a}>{b}" for a in "ab" for b in EFFECTS[:9]) + " y00>y01")
+    assert set(find_errors(case, search_case(case, ROW_COUNTS, seed).graph)) <= {"unresolved"}

@@ -12,7 +12,7 @@ from fedcausal.method.description import TestDescription, describe_estimates
 from fedcausal.method.kernel.batch import BatchRunner
 from fedcausal.method.moments import ABSENT, Moments, build_moments, count_slots, read_covariances
 from fedcausal.method.notes import collect_notes
-from fedcausal.method.path_shares import measure_path_shares
+from fedcausal.method.path_shares import measure_clipped_shares, measure_path_shares
 from fedcausal.method.polynomials import PolynomialCells, PolynomialPool, read_polynomial_cells
 from fedcausal.method.pooling import CorrelationPool
 from fedcausal.method.records import RECORD_DTYPE, Records
@@ -68,8 +68,12 @@ class TestEngine:
             polynomials.add_cells(cells)
         is_periodic = polynomials.find_periodic_effects()
         self.is_irregular = find_irregular_effects(dictionary, self.moments) | is_periodic
+        clipped_shares = [
+            measure_clipped_shares(dictionary, stratum.cohort, answer)
+            for stratum, answer in zip(self.strata, self.marginal_answers, strict=True)
+        ]
         self.omissions = Omissions(
-            measure_path_shares(dictionary, self.moments, polynomials.is_selective),
+            measure_path_shares(dictionary, self.moments, clipped_shares, polynomials.is_selective),
             is_periodic | is_periodic.T | polynomials.find_dependent_squares(),
         )
         if irregular_names is None:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fedcausal.method.covariances import Floats
 from fedcausal.method.parameters import MIN_SUBSTITUTE_CORRELATION, REFUTED_BIAS_RATIO
-from fedcausal.method.search.omissions import compute_slopes
+from fedcausal.method.search.omissions import check_proxy_separators, compute_slopes
 from fedcausal.method.search.row_level import RowLevelKey, request_keys
 from fedcausal.method.search.sets import find_members
 from fedcausal.method.search.skeleton import Doubt, Skeleton, Steps, list_pairs
@@ -64,10 +64,17 @@ def list_interaction_probes(skeleton: Skeleton) -> list[RowLevelKey]:
 def check_interactions(skeleton: Skeleton) -> Steps[None]:
     """Where a row-level test shows a bias beyond the bound, doubt the edges that it could explain."""
     slopes, (first, second) = compute_slopes(skeleton), list_pairs(skeleton.is_edge)
-    effects = skeleton.weakest.outcomes.effect[first, second]
+    weakest_effects = skeleton.weakest.outcomes.effect[first, second]
     is_irregular = skeleton.problem.is_irregular.copy()
     for (a, b), ratio in (yield from _measure_biases(skeleton, slopes)).items():
         loadings = np.sqrt(slopes[a] * slopes[b]) * (skeleton.is_edge[a] | skeleton.is_edge[b])
+        # The draft may have taken the causes for effects, and then never tested an edge given both.
+        is_between = (loadings[first] * loadings[second] > 0) & ~np.isin([first, second], (a, b)).any(axis=0)
+        pairs = np.column_stack([first, second])[is_between].tolist()
+        keys = [RowLevelKey(x, y, frozenset((a, b))) for x, y in pairs]
+        outcomes, effects = (yield request_keys(keys, len(slopes), Method.MOMENT)), np.ones(len(first))
+        effects[is_between] = np.where(outcomes.is_significant, outcomes.effect, 1)
+        effects = np.minimum(effects, weakest_effects)
         rows = effects < REFUTED_BIAS_RATIO * ratio * loadings[first] * loadings[second]
         x, y = first[rows], second[rows]
         sets = skeleton.confirming_sets[x, y]
@@ -79,6 +86,9 @@ def check_interactions(skeleton: Skeleton) -> Steps[None]:
         rows |= np.array([frozenset(pair) not in tested for pair in np.column_stack([x, y]).tolist()], bool)
         skeleton.add_doubts(x[rows], y[rows], Doubt.INTERACTION, a)
         is_irregular[a, [b, *x[rows], *y[rows]]] |= rows.any()
+        is_affected = np.zeros_like(is_irregular)
+        is_affected[[a, b]] = (loadings > 0) & rows.any()
+        check_proxy_separators(skeleton, is_affected)
     # As with a season, each effect stands in for the omitted term, so their triples must orient nothing.
     skeleton.problem = replace(skeleton.problem, is_irregular=is_irregular)
 
@@ -89,7 +99,7 @@ def _measure_biases(skeleton: Skeleton, slopes: Floats) -> Steps[dict[tuple[int,
     keys = [RowLevelKey(*key) for key in skeleton.row_level_effects if len(key[2]) == 2]
     effects = np.array([skeleton.row_level_effects[key[:3]] for key in keys])
     moments = yield request_keys(keys, len(slopes), Method.MOMENT)
-    is_refuted = (moments.verdict == Verdict.DEPENDENT) & (2 * effects < moments.effect)
+    is_refuted = moments.is_significant & (2 * effects < moments.effect)
     for row in np.flatnonzero(is_refuted).tolist():
         (a, b), paths = sorted(keys[row].given), slopes[keys[row].x] * slopes[keys[row].y]
         ratio = float(moments.effect[row] - effects[row]) / max(float(np.sqrt(paths[a] * paths[b])), 1e-12)

@@ -1,6 +1,7 @@
 """Withdraws the claims that what moment tests omit could explain."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.graph.bitsets import pack_words
 from fedcausal.method.covariances import Floats
@@ -9,10 +10,35 @@ from fedcausal.method.search.sets import find_members
 from fedcausal.method.search.skeleton import Doubt, Skeleton, list_pairs
 from fedcausal.protocol.tester import Verdict
 
+# Proxies can cancel the edge of a cause whose features omit this share of its paths.
+_MIN_PROXY_SHARE = 0.25
+# The cause must correlate this much with the other end and with each proxy.
+_MIN_PROXY_CORRELATION = 0.15
+# A separation with a smaller bound than this share of the pair's dependence is too precise for that.
+_MIN_PROXY_BOUND = 0.1
+
 
 def check_omissions(skeleton: Skeleton, graph: Graph) -> None:
     _check_polynomials(skeleton)
+    is_parent = skeleton.is_edge & (graph.marks.T == ARROW)
+    check_proxy_separators(skeleton, (skeleton.problem.omissions.path_shares > _MIN_PROXY_SHARE) & ~is_parent)
     _check_incomplete_causes(skeleton, graph)
+
+
+def check_proxy_separators(skeleton: Skeleton, is_affected: NDArray[np.bool_]) -> None:
+    """`is_affected[a, b]` says that the features of a omit a part of its effect on b.
+
+    Other effects of a share that part with b, so they can take all that a explains of b.
+    """
+    marginals = skeleton.problem.marginals
+    is_strong = (
+        is_affected & (marginals.verdict == Verdict.DEPENDENT) & (marginals.effect > _MIN_PROXY_CORRELATION)
+    )
+    x, y = np.nonzero(skeleton.is_separated & is_strong)
+    sets, outcomes = skeleton.weakest.get_tests(x, y)
+    rows = (pack_words(skeleton.is_edge & is_strong)[x] & sets).any(axis=1)
+    rows &= outcomes.effect_upper > _MIN_PROXY_BOUND * marginals.effect[x, y]
+    skeleton.add_doubts(x[rows], y[rows], Doubt.BOUND)
 
 
 def compute_slopes(skeleton: Skeleton) -> Floats:
@@ -41,13 +67,15 @@ def _check_incomplete_causes(skeleton: Skeleton, graph: Graph) -> None:
         skeleton.problem.omissions.path_shares,
     )
     may_cause = graph.marks != ARROW
-    is_linked = skeleton.is_edge & (shares.T > 0)
+    is_withdrawn = (skeleton.doubts + skeleton.doubts.T) != Doubt.NONE
+    is_withdrawn &= skeleton.problem.marginals.effect > _MIN_PROXY_CORRELATION
+    is_linked = (skeleton.is_edge | is_withdrawn) & (shares.T > 0)
     rows, members = np.nonzero(is_linked[x] & is_linked[y] & (may_cause[x] | may_cause[y]))
     x, y = x[rows], y[rows]
     bounds = np.minimum(shares[members, x], shares[members, y]) * slopes[members, x] * slopes[members, y]
-    # A regression also merges suppressed levels, which alone give a variable a share with itself.
+    # A regression also merges levels and clips values, which alone give a variable a share with itself.
     is_discrete = skeleton.problem.is_discrete
-    is_exact = (shares[members, members] == 0) | is_discrete[x] & is_discrete[y]
+    is_exact = (shares[members, members] == 0) | is_discrete[x] & is_discrete[y] & is_discrete[members]
     is_confirmed = is_exact & find_members(skeleton.confirming_sets[x, y], members)
     is_open = (skeleton.weakest.outcomes.effect[x, y] < bounds) & ~is_confirmed
     skeleton.add_doubts(x[is_open], y[is_open], Doubt.INCOMPLETE, members[is_open])

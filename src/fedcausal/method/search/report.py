@@ -46,7 +46,7 @@ _WITHDRAWAL_TEMPLATES = {
     Doubt.LOST_SITES: "the sites that hold the separating set cannot show the dependence that the others do",
     Doubt.PARENTS: "a test separates the pair, but an effect remains given the likely causes of both",
     Doubt.IRREGULAR: "both depend on {} in a shape that no test can adjust for",
-    Doubt.INCOMPLETE: "the missing values or suppressed levels of {} could explain the dependence",
+    Doubt.INCOMPLETE: "the missing, clipped or suppressed values of {} could explain the dependence",
     Doubt.INTERACTION: "a row-level test refutes a similar dependence between two other effects of {}",
     Doubt.POLYNOMIALS: "a test separates the pair, but higher polynomials show a dependence",
     Doubt.SPARSE: "too few records have {}, which could explain the dependence",
