@@ -11,3 +11,7 @@ while the others' coefficients of up to 85 made them imprecise. The polynomials 
 in the tests; limits of 5 and 8 give a covering interval, or only the correlation with the reason.
 
 **Tests.** `test_outcome_whose_values_are_mostly_at_a_nonzero_detection_limit` and the next.
+
+**An exposure at a limit** also had "too few records", found by an independent test of the clients, by a model. With the ridge, it gets a slope, or the correlation and a note on clipping.
+Of five such exposures, three get no slope for a numeric outcome: ties give a small scale, so a site clips their extreme values. Only other features at the sites could keep those. Subtracting the limit in the export avoids it.
+An exposure that the covariates fix is now refused with that cause (`test_exposure_that_is_mostly_at_a_limit_is_refused_for_its_clipping` and the next test).

@@ -476,3 +476,79 @@ def test_outcome_whose_values_above_the_detection_limit_are_mostly_clipped(limit
         check_effect(effect, expected, max_error=0.05, max_margin=0.4)
     else:
         assert "extreme values of troponin" in effect.sentence and effect.combined.lower > 0
+
+
+def create_dose_estimator(filled_site_count):
+    """The first `filled_site_count` sites export the dose of an untreated patient as 0."""
+    site_indices = iter(range(4))
+
+    def draw_columns(rng):
+        severity = rng.normal(size=ROW_COUNT)
+        treated = draw_binary(rng, 0.3 * severity - 1)
+        dose = rng.normal(50 + 5 * severity, 9)
+        pressure = rng.normal(treated * (-2 + 0.02 * (dose - 50)))
+        is_missing = ~treated & (next(site_indices) >= filled_site_count)
+        return {
+            "severity": severity,
+            "treated": treated,
+            "dose": np.ma.array(dose * treated, mask=is_missing),
+            "pressure": pressure,
+            "nausea": np.ma.array(draw_binary(rng, 0.5 * severity - 1) & treated, mask=is_missing),
+        }
+
+    return create_estimator(draw_columns, [Subgroup(name, "treated", ("1",)) for name in ("dose", "nausea")])
+
+
+@pytest.mark.parametrize("filled_site_count", [0, 2, 4])
+def test_zeros_outside_a_subgroup_do_not_count_as_exposures_or_binary_outcomes(filled_site_count):
+    estimator = create_dose_estimator(filled_site_count)
+    pressure, nausea = (
+        estimator.estimate_effects(*pair)[-1] for pair in (("dose", "pressure"), ("severity", "nausea"))
+    )
+    assert "per 10 units" in pressure.title and len(pressure.sites) == len(nausea.sites) == 4
+    check_effect(pressure, 0.2, max_error=0.04, max_margin=0.3)
+    check_effect(nausea, 0.5, max_error=0.04, max_margin=0.15)
+
+
+@pytest.mark.parametrize("given", [[], ["treated"]])
+def test_zeros_outside_a_subgroup_do_not_count_as_numeric_outcomes(given):
+    effect = create_dose_estimator(2).estimate_effects("severity", "dose", given)[-1]
+    check_effect(effect, 5, max_error=0.15, max_margin=1)
+    assert [(site.site, site.description) for site in effect.absent_sites] == [
+        (site, "has values of dose outside its subgroup") for site in "01"
+    ]
+    with pytest.raises(InputError, match="dose exists only where treated is 1, but the sites' exports"):
+        create_dose_estimator(4).estimate_effects("severity", "dose", given)
+
+
+@pytest.mark.parametrize("zero_share", [0, 0.3])
+def test_slope_of_a_log_normal_exposure_is_covered(zero_share):
+    samples = []
+
+    def draw_columns(rng):
+        crp = rng.lognormal(1, 1.3, ROW_COUNT) * (rng.random(ROW_COUNT) >= zero_share)
+        samples.append((crp, rng.normal(0.4 * np.log1p(crp))))
+        return dict(zip(("crp", "stay"), samples[-1], strict=True))
+
+    effect = create_estimator(draw_columns).estimate_effects("crp", "stay")[-1]
+    expected = np.polyfit(*np.hstack(samples), 1)[0] * (10 if "per 10 units" in effect.title else 1)
+    check_effect(effect, expected, max_error=0.4 * expected, max_margin=0.6 * expected)
+
+
+def test_exposure_that_is_mostly_at_a_limit_is_refused_for_its_clipping():
+    def draw_columns(rng):
+        crp = np.maximum(rng.lognormal(math.log(3), 1.3, 200_000), 5)
+        others = {f"lab_{index}": rng.normal(size=len(crp)) for index in range(32)}
+        return {"crp": crp, "stay": rng.normal(0.3 * crp / crp.std()), **others}
+
+    [effect] = create_estimator(draw_columns).estimate_effects("crp", "stay")
+    assert len(effect.sites) == 4 and effect.combined.lower > 0 and "extreme values of crp" in effect.sentence
+
+
+def test_exposure_that_the_covariates_fix_is_refused_with_that_cause():
+    def draw_columns(rng):
+        total, hdl = rng.normal(size=(2, ROW_COUNT))
+        return {"total": total, "hdl": hdl, "non_hdl": total - hdl, "plaque": rng.normal(total)}
+
+    with pytest.raises(InputError, match="the covariates leave too little of the variance of non_hdl"):
+        create_estimator(draw_columns).estimate_effects("non_hdl", "plaque", ["hdl", "total"])

@@ -15,7 +15,13 @@ from fedcausal.answers.marginals import Marginal, decode_marginals
 from fedcausal.evidence.effects import wording
 from fedcausal.evidence.effects.meta_analysis import Array, Estimates, combine_sites, pool_cohorts
 from fedcausal.evidence.effects.missingness import bound_variance_errors, discount_explained_shifts
-from fedcausal.evidence.effects.moments import MIN_SIGNAL_TO_NOISE, Moments, MomentTable, Subgroups
+from fedcausal.evidence.effects.moments import (
+    MIN_SIGNAL_TO_NOISE,
+    Moments,
+    MomentTable,
+    Subgroups,
+    create_subgroups,
+)
 from fedcausal.evidence.effects.odds_ratios import LogisticModel, estimate_log_odds_ratios
 from fedcausal.evidence.effects.regression import EXPOSURE, OUTCOME, Regression
 from fedcausal.evidence.effects.restriction import restrict_to_pair
@@ -34,6 +40,7 @@ from fedcausal.evidence.effects.scales import (
     NumericScale,
     Scale,
     build_scale,
+    fit_indicator,
     is_numeric,
     select_cohorts,
 )
@@ -58,7 +65,7 @@ _MAX_LOG_ODDS_RATIO = 30.0
 _MAX_CLIPPED_SHARE = 2 / 3
 # The allowance, as a share of the estimate, is this multiple of the share's square, up to a limit.
 _CLIPPED_BIAS_RATIO, _MAX_CLIPPED_BIAS_SHARE = 4.0, 0.7
-# A variable exists only in its subgroup if it leaves this little of the selector's distance from that level.
+# A variable exists only in its subgroup if it has under this share of the records outside.
 _MAX_OUTSIDE_SHARE = 0.1
 # Beyond this mean of `Moments.uncorrected_shifts`, the bias can exceed any useful interval.
 _MAX_UNCORRECTED_SHIFT = 0.2
@@ -97,6 +104,13 @@ class EffectEstimator:
         cohorts = np.flatnonzero(self._get_feature_counts(names).all(axis=1))
         if not len(cohorts):
             return []
+        is_filled = self._find_filled_cohorts(names, cohorts)
+        if is_filled.all():
+            raise EffectRefusedError(wording.describe_outside_values(self._subgroups[outcome]))
+        filled_sites, cohorts = (
+            {self._strata[row].site_name for row in cohorts[is_filled]},
+            cohorts[~is_filled],
+        )
         covariates = self._add_selectors(names, cohorts)
         all_names = [exposure, outcome, *covariates]
         widths = self._get_feature_counts(all_names).max(axis=0).tolist()
@@ -122,13 +136,16 @@ class EffectEstimator:
         regression = Regression(moments, scales, omitted_covariances, variance_errors)
         contrasts = list(self._list_contrasts(regression, exposure, outcome, scales, max_count))
         effects = (
-            self._combine_cohorts(contrast, cohorts, moments.record_counts, names)
+            self._combine_cohorts(contrast, cohorts, moments.record_counts, names, filled_sites)
             for contrast in contrasts
             if not contrast.clipped_name
         )
         clipped_name = next((contrast.clipped_name for contrast in contrasts if contrast.clipped_name), "")
         contrast_count = math.prod(map(_count_contrasts, map(dictionary.get_variable, names[:2])))
-        return _note_omissions([effect for effect in effects if effect], contrast_count, clipped_name)
+        estimated = _note_omissions([effect for effect in effects if effect], contrast_count, clipped_name)
+        if not estimated and (fixed_names := list(compress(names, regression.find_fixed_ends()))):
+            raise EffectRefusedError(wording.describe_fixed_ends(fixed_names))
+        return estimated
 
     def _estimate_omitted_covariances(
         self, names: Sequence[str], cohorts: NDArray[np.intp], subgroups: Subgroups, scales: Sequence[Scale]
@@ -146,14 +163,18 @@ class EffectEstimator:
         return self._table.feature_counts[:, list(map(self._roster.dictionary.get_index, names))]
 
     def _add_selectors(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> list[str]:
-        """Return the covariates, with the selector of each that exists only in a subgroup."""
+        """Return the covariates, with the selector of each that exists only in a subgroup.
+
+        The exposure or outcome needs its selector if an export has values of it outside the subgroup.
+        """
         names = list(names)
         # A selector that is appended can have a selector itself.
         for index, name in enumerate(names):
             if subgroup := self._subgroups.get(name):
                 if subgroup.selector in names[:2] and (index > OUTCOME or len(subgroup.levels) == 1):
                     raise EffectRefusedError(wording.describe_fixed_selector(subgroup))
-                is_new = index > OUTCOME and subgroup.selector not in names
+                is_needed = index > OUTCOME or self._find_outside_values(name, subgroup, cohorts).any()
+                is_new = is_needed and subgroup.selector not in names
                 if is_new and self._get_feature_counts([subgroup.selector])[cohorts].any():
                     names.append(subgroup.selector)
         # The subgroup of the exposure or outcome can leave its selectors constant among the pair's records.
@@ -167,32 +188,56 @@ class EffectEstimator:
         return [name for name in names[2:] if name not in constant_names]
 
     def _is_selector_constant(self, name: str, subgroup: Subgroup, cohorts: NDArray[np.intp]) -> bool:
-        """Return whether it is, in the records that have `name`. An export can have 0 outside a subgroup."""
+        """Return whether it is, in the records that have `name`."""
+        return len(subgroup.levels) == 1 and not self._find_outside_values(name, subgroup, cohorts).any()
+
+    def _find_outside_values(
+        self, name: str, subgroup: Subgroup, cohorts: NDArray[np.intp]
+    ) -> NDArray[np.bool_]:
+        """Return which cohorts have values of `name` outside `subgroup`, such as exported zeros."""
         dictionary, names = self._roster.dictionary, [subgroup.selector, name]
-        cohorts = cohorts[self._get_feature_counts(names)[cohorts].all(axis=1)]
-        if len(subgroup.levels) > 1 or not len(cohorts):
-            return False
+        has_values = np.asarray(self._get_feature_counts(names)[cohorts].all(axis=1))
+        if not len(cohorts := cohorts[has_values]):
+            return has_values
         self.load_scales([subgroup.selector])
         scale = select_cohorts(self._scales[subgroup.selector], cohorts)
-        level = dictionary.get_variable(subgroup.selector).levels.index(subgroup.levels[0])
-        features = scale.features[:, scale.levels.index(level) if isinstance(scale, LevelScale) else level]
+        is_outside = ~np.isin(dictionary.get_variable(subgroup.selector).levels, subgroup.levels)
+        intercepts, coefficients, misfits = fit_indicator(scale, is_outside)
         moments = self._table.read_moments(
             cohorts,
             list(map(dictionary.get_index, names)),
-            [features.shape[1], 1],
-            Subgroups(np.ones((len(cohorts), 2)), np.zeros((len(cohorts), 2), bool)),
+            [coefficients.shape[1], 1],
+            create_subgroups(len(cohorts), 2),
         )
         block = moments.blocks[0]
         remaining, total = (
-            np.linalg.norm(means[:, block] - features, axis=1)
+            intercepts + (coefficients * means[:, block]).sum(axis=1)
             for means in (moments.pair_means, moments.own_means)
         )
-        noise = MIN_SIGNAL_TO_NOISE * np.linalg.norm(moments.pair_mean_noise[:, block], axis=1)
-        return bool((remaining < _MAX_OUTSIDE_SHARE * total + noise)[moments.record_counts > 0].all())
+        noise = MIN_SIGNAL_TO_NOISE * np.linalg.norm(coefficients * moments.pair_mean_noise[:, block], axis=1)
+        limits = _MAX_OUTSIDE_SHARE * total + noise + misfits
+        has_values[has_values.copy()] = (remaining > limits) & (moments.record_counts > 0)
+        return has_values
+
+    def _find_filled_cohorts(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> NDArray[np.bool_]:
+        """Return the cohorts whose outcome has values outside its subgroup that no covariate excludes.
+
+        They add the exposure's variance outside the subgroup to a slope's denominator.
+        """
+        subgroup = self._subgroups.get(names[OUTCOME])
+        if subgroup and (
+            is_numeric(self._roster.dictionary.get_variable(subgroup.name)) or subgroup.selector in names[:2]
+        ):
+            return self._find_outside_values(subgroup.name, subgroup, cohorts)
+        return np.zeros(len(cohorts), bool)
 
     def _find_subgroups(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> Subgroups:
-        shape = len(cohorts), len(names)
-        subgroups = Subgroups(np.ones(shape), np.zeros(shape, bool))
+        subgroups = create_subgroups(len(cohorts), len(names))
+        for name in names[:2]:
+            subgroup = self._subgroups.get(name)
+            if subgroup and len(subgroup.levels) == 1 and subgroup.selector in names[2:]:
+                is_constant = ~self._find_outside_values(name, subgroup, cohorts)
+                subgroups.is_constant[:, names.index(subgroup.selector)] |= is_constant
         for index, name in enumerate(names):
             if index > OUTCOME and (subgroup := self._subgroups.get(name)):
                 subgroups.shares[:, index] = [self._subgroup_shares[row].get(name, 1.0) for row in cohorts]
@@ -308,7 +353,12 @@ class EffectEstimator:
             yield _Contrast(measure, title, estimates, clipped_name)
 
     def _combine_cohorts(
-        self, contrast: _Contrast, cohorts: NDArray[np.intp], record_counts: Array, names: Sequence[str]
+        self,
+        contrast: _Contrast,
+        cohorts: NDArray[np.intp],
+        record_counts: Array,
+        names: Sequence[str],
+        filled_sites: Collection[str],
     ) -> Effect | None:
         measure, title, estimates, _ = contrast
         site_indices, sites = pool_cohorts(estimates, self._site_indices[cohorts])
@@ -337,17 +387,19 @@ class EffectEstimator:
             title=title,
             given=tuple(names[2:]),
             sites=rows,
-            absent_sites=tuple(self._list_absent_sites({row.site for row in rows}, names)),
+            absent_sites=tuple(self._list_absent_sites({row.site for row in rows}, names, filled_sites)),
             combined=combined,
             prediction=prediction,
             sentence=wording.describe_combination(combined, prediction, len(rows)),
         )
 
     def _list_absent_sites(
-        self, present_sites: Collection[str], names: Sequence[str]
+        self, present_sites: Collection[str], names: Sequence[str], filled_sites: Collection[str]
     ) -> Iterator[AbsentSite]:
         for site, held_names in self._site_variables.items():
-            if site not in present_sites:
+            if site in filled_sites and site not in present_sites:
+                yield wording.describe_filled_site(site, names[OUTCOME])
+            elif site not in present_sites:
                 lacking = [name for name in names if name not in held_names]
                 yield wording.describe_absence(site, lacking, names[:2], site in self._withheld_sites)
 

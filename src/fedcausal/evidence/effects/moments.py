@@ -68,6 +68,14 @@ class Subgroups(NamedTuple):
     # The share of the records for which the covariate exists. It is 1 for any other variable.
     shares: Array
     has_selector: NDArray[np.bool_]
+    # A selector of the exposure or outcome that is constant among the cohort's records of the pair.
+    is_constant: NDArray[np.bool_]
+
+
+def create_subgroups(cohort_count: int, variable_count: int) -> Subgroups:
+    """Describe variables without `applies_if`."""
+    shape = cohort_count, variable_count
+    return Subgroups(np.ones(shape), np.zeros(shape, bool), np.zeros(shape, bool))
 
 
 class MomentTable:
@@ -107,7 +115,7 @@ class MomentTable:
         )
         owners = np.repeat(np.arange(len(variables)), widths)
         offsets = np.concatenate([np.arange(width) for width in widths])
-        is_present = offsets < counts[:, owners]
+        is_present = (offsets < counts[:, owners]) & ~subgroups.is_constant[:, owners]
         rows = [np.zeros((len(cohorts), 1), np.intp), (starts + counts) * (kinds != NO_MASK)]
         gram = self._gather("gram", cohorts, np.hstack([*rows, (starts[:, owners] + offsets) * is_present]))
         products, sums, pair_counts = _sum_over_observed(gram, kinds, owners)

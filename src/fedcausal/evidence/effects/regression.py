@@ -17,6 +17,8 @@ EXPOSURE, OUTCOME = 0, 1
 # `benchmarks.effect_coverage`; journal/clinical-effects.md has the errors.
 _ESTIMATE_BIAS_SHARE = 0.01
 _ADJUSTMENT_BIAS_SHARE = 0.03
+# Added to the first, times the exposure's `tail_share`, which noisy outer quantiles understate.
+_TAIL_BIAS_RATIO = 1.5
 # Added to both, for each standard deviation of `Moments.selection_shifts`.
 _SELECTION_BIAS_SHARE = 0.3
 # The weight of `Moments.uncorrected_shifts`, relative to those.
@@ -27,6 +29,7 @@ _MERGED_BIAS_SHARE = 2.0
 _MAX_EXTRAPOLATED_SHIFT = 0.05
 # The omitted parts of the covariates are taken to explain at most this share of a remaining variance.
 _MAX_EXTRAPOLATED_SHARE = 0.6
+_MAX_FIXED_VARIANCE_SHARE = 0.05
 
 
 class Term(NamedTuple):
@@ -40,6 +43,7 @@ class Term(NamedTuple):
     unadjusted_variances: Array
     is_usable: NDArray[np.bool_]
     residual_share: float
+    tail_share: float
 
 
 class Regression:
@@ -93,13 +97,13 @@ class Regression:
         is_usable = self.moments.record_counts > 0
         if isinstance(scale, NumericScale):
             coefficients = unadjusted = scale.coefficients
-            residual_share = scale.residual_share
+            residual_share, tail_share = scale.residual_share, scale.tail_share
         else:
             coefficients, unadjusted = (
                 _isolate_level(inverse, scale, level) for inverse in self._inverses[side]
             )
             is_usable &= scale.is_released[:, 0] & scale.is_released[:, level]
-            residual_share = 0.0
+            residual_share = tail_share = 0.0
         residual = np.einsum("cij,cj->ci", self._residuals[:, :, block], coefficients)
         variances = _apply_form(partial, coefficients, coefficients)
         unadjusted_variances = _apply_form(total, unadjusted, unadjusted)
@@ -113,7 +117,15 @@ class Regression:
         )
         padded = np.zeros_like(self.partial_covariances[:, 0])
         padded[:, block] = unadjusted
-        return Term(residual, variances, padded, unadjusted_variances, is_usable, residual_share)
+        return Term(residual, variances, padded, unadjusted_variances, is_usable, residual_share, tail_share)
+
+    def find_fixed_ends(self) -> NDArray[np.bool_]:
+        """Return whether the covariates nearly fix the exposure, and the outcome."""
+        features, weights = [block.start for block in self.moments.blocks[:2]], self.moments.record_counts
+        partial, total = (
+            weights @ c[:, features, features] for c in (self.partial_covariances, self.moments.covariances)
+        )
+        return np.asarray(partial < _MAX_FIXED_VARIANCE_SHARE * total)
 
     def compute_covariances(self, x: Term, y: Term) -> tuple[Array, Array]:
         """Return the terms' covariance given the covariates, and the part that the covariates explain."""
@@ -149,7 +161,7 @@ class Regression:
         variances = np.maximum(1 - values**2, 1e-2) ** 2 / np.maximum(self.moments.record_counts, 1)
         variances += self.compute_noise_variances(a - half * b, b - half * a)
         biases = self.compute_biases(values, explained / scale, x, y)
-        biases += self.bound_omitted_covariances(x, y) / scale
+        biases += self.bound_omitted_covariances(x, y) / scale + y.tail_share / 2 * np.abs(values)
         return Estimates(values, np.where(x.is_usable & y.is_usable, variances, np.inf), biases)
 
     def rank_covariates(self, cohorts: NDArray[np.intp]) -> list[int]:
@@ -181,7 +193,13 @@ class Regression:
     def compute_biases(self, values: Array, adjustments: Array, x: Term, y: Term) -> Array:
         uncorrected_shifts = _UNCORRECTED_SHIFT_WEIGHT * self.moments.uncorrected_shifts.max(axis=1)
         selection_shares = _SELECTION_BIAS_SHARE * (self.moments.selection_shifts + uncorrected_shifts)
-        shares = _ESTIMATE_BIAS_SHARE + x.residual_share + y.residual_share + selection_shares
+        shares = (
+            _ESTIMATE_BIAS_SHARE
+            + x.residual_share
+            + _TAIL_BIAS_RATIO * x.tail_share
+            + y.residual_share
+            + selection_shares
+        )
         adjustment_shares = _ADJUSTMENT_BIAS_SHARE + selection_shares + _MERGED_BIAS_SHARE * self._merged_odds
         return shares * np.abs(values) + adjustment_shares * np.abs(adjustments)
 

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from fedcausal.answers.features import FEATURE_UNIT, FeatureMap
 from fedcausal.answers.marginals import Marginal
 from fedcausal.evidence.effects.meta_analysis import Array
+from fedcausal.evidence.effects.tails import extrapolate_variance
 from fedcausal.protocol.dictionary import Variable
 
 # The reference level and the most common others.
@@ -52,6 +53,8 @@ class NumericScale(NamedTuple):
     # with a heavy tail, and the standard deviation.
     residual_share: float
     deviation: float
+    # The median share of the variance that lies in tails beyond the fitted quantiles.
+    tail_share: float
 
 
 class LevelScale(NamedTuple):
@@ -91,12 +94,20 @@ def select_cohorts(scale: ScaleT, cohorts: NDArray[np.intp]) -> ScaleT:
     return type(scale)(*fields)
 
 
+def fit_indicator(scale: Scale, is_member: NDArray[np.bool_]) -> tuple[Array, Array, Array]:
+    """Fit the indicator of some levels of a discrete variable. Return intercepts, slopes and RMS errors."""
+    targets = (is_member[scale.levels] if isinstance(scale, LevelScale) else is_member).astype(np.float64)
+    intercepts, coefficients = _fit_features(scale.features, scale.weights, targets[None, :, None])
+    errors = intercepts + (scale.features @ coefficients.mT)[:, :, 0] - targets
+    return intercepts[:, 0], coefficients[:, 0], np.sqrt((scale.weights * errors**2).sum(axis=1))
+
+
 def _build_numeric_scale(
     point_count: int, cohorts: Sequence[CohortVariable | None], width: int
 ) -> NumericScale:
     values, trimmed_values = np.zeros((2, len(cohorts), point_count))
     weights, features = np.ones_like(values), np.zeros((len(cohorts), point_count, width))
-    is_clipped = np.zeros(values.shape, bool)
+    is_clipped, full_variances = np.zeros(values.shape, bool), np.zeros(len(cohorts))
     for row, cohort in enumerate(cohorts):
         if cohort is None:
             continue
@@ -109,6 +120,13 @@ def _build_numeric_scale(
             probabilities = np.stack([_PROBABILITIES, _PROBABILITIES.clip(share, 1 - share)])
             values[row], trimmed_values[row] = marginal.get_quantiles(probabilities)
             codes, weights[row] = feature_map.grid.encode_values(trimmed_values[row]), _POINT_WEIGHTS
+            # The fit continues linearly beyond the trimmed quantiles, which suits a normal distribution.
+            scores = _NORMAL_SCORES.clip(
+                NormalDist().inv_cdf(share + 1e-9), NormalDist().inv_cdf(1 - share - 1e-9)
+            )
+            full_variances[row] = extrapolate_variance(marginal) * np.average(
+                scores**2, weights=_POINT_WEIGHTS
+            )
             # The first feature is constant in the outer cells. A missing value and 0 follow the cells.
             first_feature = feature_map.table[0]
             is_clipped[row] = np.isin(
@@ -127,6 +145,7 @@ def _build_numeric_scale(
     fitted_variances, variances, products = (
         np.maximum((part * weights).sum(axis=1), 1e-150) for part in (fitted**2, values**2, fitted * values)
     )
+    full_variances = np.maximum(full_variances, fitted_variances)
     clipped_coefficients = _fit_features(features, weights, (fitted * is_clipped)[:, :, None], ridges)[1]
     is_held = [cohort is not None for cohort in cohorts]
     return NumericScale(
@@ -138,6 +157,7 @@ def _build_numeric_scale(
         # A single cohort's outer quantiles can be far off.
         residual_share=float(np.median(1 - (products**2 / (fitted_variances * variances))[is_held])),
         deviation=float(np.sqrt(np.median(fitted_variances[is_held]))),
+        tail_share=float(np.median(1 - (fitted_variances / full_variances)[is_held])),
     )
 
 

@@ -65,6 +65,22 @@ def describe_fixed_selector(subgroup: Subgroup) -> str:
     )
 
 
+def describe_outside_values(subgroup: Subgroup) -> str:
+    name, selector = isolate_name(subgroup.name), isolate_name(subgroup.selector)
+    return (
+        f"{name} exists only where {selector} is {' or '.join(map(isolate_name, subgroup.levels))}, but the "
+        "sites' exports have values of it in other records too, such as 0; leave those values empty"
+    )
+
+
+def describe_filled_site(site: str, outcome: str) -> AbsentSite:
+    return AbsentSite(site, "lacks_pair", f"has values of {isolate_name(outcome)} outside its subgroup")
+
+
+def describe_fixed_ends(names: Sequence[str]) -> str:
+    return f"the covariates leave too little of the variance of {join_some_names(names)} for an estimate"
+
+
 def describe_selective_covariates(names: Sequence[str]) -> str:
     return (
         f"the records that have {join_some_names(names)} differ from the others in the exposure or outcome, "

@@ -1,0 +1,14 @@
+# An effect had the wrong sign if a subgroup's variable was exported as 0 outside it
+
+Found by an independent test of the clients, by a model.
+
+**Symptom.** A dose with `applies_if` was 0 for untreated patients. Its slope of 0.2 was reported as -0.37 (-0.42 to -0.31), and a slope of 5 on it as 1.25.
+
+**Cause.** Only missing values restricted the exposure and the outcome to their subgroups, so the zeros counted as measurements.
+
+**Fix.** The selector's mean among the variable's records shows which cohorts have values outside. There the selector becomes a covariate, which gives 0.198 for 0.2.
+That does not repair a numeric outcome, whose slope is still divided by the exposure's variance over all records. Those cohorts are left out, with the reason, and the effect is refused if none remains.
+
+**Cost.** No estimate for a numeric outcome that every site fills with zeros. A zero-filled exposure has a wide interval, because the adjustment is large. A site that lacks the selector is not checked.
+
+**Tests.** The two `test_zeros_outside_a_subgroup_` tests in `tests/evidence/effects/test_validity.py`.
