@@ -37,7 +37,9 @@ The bias bound shrinks as other effects join the set, while their shared remaind
 **A cause whose few extreme values are missing,** found in a sweep, gave 246 false edges in 16 studies. The bound was linear in the odds, but the outer 13% hold half of the variance. With their root, none remains.
 
 **False separations of a cause that is missing by its own value,** 9 in 84 studies, all had other effects of it in the set. `check_proxy_separators` withdraws them.
-A first version without limits on the correlations added 1,043 false unresolved pairs to a registry. With them it added 19, and 7 once the cause's parents did not count as proxies.
-Comparing the proxies' mutual correlation with their paths still added 8 to 10.
+A first version without limits on the correlations added 1,043 false unresolved pairs to a registry. With them it added 19, and none once it needed two proxies that are not the cause's parents.
+Comparing the proxies' mutual correlation with their paths still added 8 to 10. Counting a single proxy withdrew the separations of plain chains, so a lone common effect can still cancel such an edge.
+Exempting pairs that one member nearly explains kept the chains, but also 8 of the 9 errors. A cause now needs three strong neighbours instead.
+**Cost** of these three changes in the independent registry of seed 7100: 207 of 338 plain edges are `adjacent` instead of 210. The false unresolved pairs and the marks are unchanged.
 
 **Tests** of the last two: `tests/accuracy/test_omissions.py`.

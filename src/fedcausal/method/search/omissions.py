@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 from fedcausal.graph.bitsets import pack_words
 from fedcausal.method.covariances import Floats
 from fedcausal.method.search.marks import ARROW, Graph
-from fedcausal.method.search.sets import find_members
+from fedcausal.method.search.sets import count_members, find_members
 from fedcausal.method.search.skeleton import Doubt, Skeleton, list_pairs
 from fedcausal.protocol.tester import Verdict
 
@@ -21,14 +21,16 @@ _MIN_PROXY_BOUND = 0.1
 def check_omissions(skeleton: Skeleton, graph: Graph) -> None:
     _check_polynomials(skeleton)
     is_parent = skeleton.is_edge & (graph.marks.T == ARROW)
-    check_proxy_separators(skeleton, (skeleton.problem.omissions.path_shares > _MIN_PROXY_SHARE) & ~is_parent)
+    is_incomplete = skeleton.problem.omissions.path_shares > _MIN_PROXY_SHARE
+    check_proxy_separators(skeleton, is_incomplete & ~is_parent)
     _check_incomplete_causes(skeleton, graph)
 
 
 def check_proxy_separators(skeleton: Skeleton, is_affected: NDArray[np.bool_]) -> None:
     """`is_affected[a, b]` says that the features of a omit a part of its effect on b.
 
-    Other effects of a share that part with b, so they can take all that a explains of b.
+    Other effects of a share that part with b, so they can take all that a explains of b. A single such
+    member cannot be told from a mediator, and two neighbours of a offer no choice of sets that could cancel.
     """
     marginals = skeleton.problem.marginals
     is_strong = (
@@ -36,7 +38,8 @@ def check_proxy_separators(skeleton: Skeleton, is_affected: NDArray[np.bool_]) -
     )
     x, y = np.nonzero(skeleton.is_separated & is_strong)
     sets, outcomes = skeleton.weakest.get_tests(x, y)
-    rows = (pack_words(skeleton.is_edge & is_strong)[x] & sets).any(axis=1)
+    proxies = pack_words(skeleton.is_edge & is_strong)[x]
+    rows = (count_members(proxies & sets) > 1) & (count_members(proxies) > 2)
     rows &= outcomes.effect_upper > _MIN_PROXY_BOUND * marginals.effect[x, y]
     skeleton.add_doubts(x[rows], y[rows], Doubt.BOUND)
 
