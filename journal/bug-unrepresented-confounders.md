@@ -38,8 +38,10 @@ The bias bound shrinks as other effects join the set, while their shared remaind
 
 **False separations of a cause that is missing by its own value,** 9 in 84 studies, all had other effects of it in the set. `check_proxy_separators` withdraws them.
 A first version without limits on the correlations added 1,043 false unresolved pairs to a registry. With them it added 19, and none once it needed two proxies that are not the cause's parents.
-Comparing the proxies' mutual correlation with their paths still added 8 to 10. Counting a single proxy withdrew the separations of plain chains, so a lone common effect can still cancel such an edge.
+Comparing the proxies' mutual correlation with their paths still added 8 to 10. Counting a single proxy withdrew the separations of plain chains.
 Exempting pairs that one member nearly explains kept the chains, but also 8 of the 9 errors. A cause now needs three strong neighbours instead.
-**Cost** of these three changes in the independent registry of seed 7100: 207 of 338 plain edges are `adjacent` instead of 210. The false unresolved pairs and the marks are unchanged.
+With that, one proxy in the set suffices: requiring two left the false separation of seed 7103, whose set is one common effect.
+
+**Cost** of these three changes in the independent registries of seeds 8300 to 8302: up to 4 more false unresolved pairs. The false claims, the plain `adjacent` edges and the marks are unchanged.
 
 **Tests** of the last two: `tests/accuracy/test_omissions.py`.

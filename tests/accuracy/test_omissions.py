@@ -49,7 +49,7 @@ def test_effects_of_a_cause_whose_few_extreme_values_are_missing_are_not_adjacen
     assert "false" not in find_errors(case, search_case(case, ROW_COUNTS).graph)
 
 
-@pytest.mark.parametrize("seed", [7100, 7101, 7102])
+@pytest.mark.parametrize("seed", [7100, 7101, 7102, 7103])
 def test_cause_that_is_missing_by_its_own_value_is_not_separated_by_its_other_effects(seed):
     def generate_columns(rng, row_count, site_index):
         z = rng.normal(size=row_count)

@@ -29,8 +29,8 @@ def check_omissions(skeleton: Skeleton, graph: Graph) -> None:
 def check_proxy_separators(skeleton: Skeleton, is_affected: NDArray[np.bool_]) -> None:
     """`is_affected[a, b]` says that the features of a omit a part of its effect on b.
 
-    Other effects of a share that part with b, so they can take all that a explains of b. A single such
-    member cannot be told from a mediator, and two neighbours of a offer no choice of sets that could cancel.
+    Other effects of a share that part with b, so they can take all that a explains of b. With under three
+    such neighbours of a, the set's member is more likely the mediator of a plain chain.
     """
     marginals = skeleton.problem.marginals
     is_strong = (
@@ -39,7 +39,7 @@ def check_proxy_separators(skeleton: Skeleton, is_affected: NDArray[np.bool_]) -
     x, y = np.nonzero(skeleton.is_separated & is_strong)
     sets, outcomes = skeleton.weakest.get_tests(x, y)
     proxies = pack_words(skeleton.is_edge & is_strong)[x]
-    rows = (count_members(proxies & sets) > 1) & (count_members(proxies) > 2)
+    rows = (count_members(proxies & sets) > 0) & (count_members(proxies) > 2)
     rows &= outcomes.effect_upper > _MIN_PROXY_BOUND * marginals.effect[x, y]
     skeleton.add_doubts(x[rows], y[rows], Doubt.BOUND)
 
