@@ -19,4 +19,4 @@ version, up to 3 times for each site and leader. That restarts the search.
 an official search now restarts with the merged cohort, within the same 3 renewals. If the site does not answer for the merge, the first graph is published.
 Cost: that search takes up to twice as long, also if the tests were skipped for another reason. An exploratory search does not restart, which would spend the merge's quota.
 
-**Test.** `tests/site/test_release_schedule.py`, `tests/site/test_budget.py`, `tests/coordinator/test_roster_life_cycle.py`.
+**Test.** `tests/site/test_long_search.py`, `tests/site/test_release_schedule.py`, `tests/site/test_budget.py`, `tests/coordinator/test_roster_life_cycle.py`.
