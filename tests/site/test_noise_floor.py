@@ -15,10 +15,13 @@ from fedcausal.privacy.accounting import Budget
 from fedcausal.privacy.ledger import LedgerChain
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.encoding import decode_arrays
+from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import SUMMARY_QUERIES, MarginalQuery, MomentQuery, compute_query_id
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.site_messages import verify_ledger_entry
+from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.site.answering import CohortAnswerer
 from fedcausal.site.directory import Approval
 from fedcausal.site.enrolment import approve_study, enrol_site
@@ -229,6 +232,18 @@ def test_other_plans_answer_as_many_tables(site, coordinator, plan):
     start_site(site, coordinator.invitation, **plan)
     answers = request_permitted_answers(coordinator, NESTED_QUERIES)
     assert len(answers) == 13 and compute_average_deviation(answers) >= NoisePlan(**plan).min_record_count
+
+
+@pytest.mark.parametrize("plan", [NoisePlan(min_record_count=50), NoisePlan(search_rho=1.0)])
+def test_search_plans_its_tables_with_the_noise_that_they_have(plan):
+    def compute_precision_ratio(plan):
+        sites = PooledSites(DICTIONARY, {"north": generate_table()}, 1, plan, thread_count=1)
+        result = run_reference(sites, SearchSettings(variables=("a", "b")))
+        engine = result.inspector.load_engine().row_level
+        (answer,) = sites.get_answers(engine.list_answer_keys(TestKey("a", "b")))
+        return engine.table_precisions[0] * answer["noise_deviation"][0] ** 2
+
+    assert compute_precision_ratio(plan) == pytest.approx(compute_precision_ratio(NoisePlan()), rel=0.1)
 
 
 def test_answers_of_an_earlier_release_keep_their_bytes_and_count_towards_the_floor(site, coordinator):

@@ -9,7 +9,7 @@ from msgspec import Meta
 
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.roster import Cohort
+from fedcausal.protocol.roster import Cohort, NoisePlan
 
 # The share of `NoisePlan.search_rho` that a cohort's allowance of row-level queries costs.
 ROW_LEVEL_RHO_SHARE = 0.4
@@ -78,6 +78,17 @@ def get_query_cost(dictionary: Dictionary, query: RowLevelQuery) -> int:
 def get_row_level_rho(cohort: Cohort, dictionary: Dictionary, query: RowLevelQuery) -> float:
     share = get_query_cost(dictionary, query) / get_allowance(len(cohort.variable_names))
     return ROW_LEVEL_RHO_SHARE * cohort.noise_plan.search_rho * share
+
+
+def get_cell_query_rho_share(plan: NoisePlan) -> float:
+    """Return the share of a cell query's rho that its noise is scaled to, under the steward's `plan`.
+
+    Relative to `min_record_count`, a cell has at least the noise of the default plan. With less, the first
+    few tables of a search would reach the noise floor.
+    """
+    default = NoisePlan()
+    count_ratio = default.min_record_count / plan.min_record_count
+    return min(default.search_rho / plan.search_rho * count_ratio * count_ratio, 1.0)
 
 
 def is_within_limits(dictionary: Dictionary, query: RowLevelQuery) -> bool:

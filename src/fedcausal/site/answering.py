@@ -11,7 +11,7 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays, decode_arrays, encode_arrays
 from fedcausal.protocol.queries import CountQuery, Query, compute_query_id
 from fedcausal.protocol.roster import Cohort, NoisePlan
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_cell_query
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery, get_cell_query_rho_share, is_cell_query
 from fedcausal.site.queries import executor
 from fedcausal.site.table import CohortTable
 
@@ -58,13 +58,7 @@ class CohortAnswerer:
 
     @property
     def cell_query_rho_share(self) -> float:
-        """Relative to `min_record_count`, a cell has at least the noise of the default plan.
-
-        With less, the first few tables of a search would reach the noise floor.
-        """
-        plan, default = self.approved_plan or self.cohort.noise_plan, NoisePlan()
-        count_ratio = default.min_record_count / plan.min_record_count
-        return min(default.search_rho / plan.search_rho * count_ratio * count_ratio, 1.0)
+        return get_cell_query_rho_share(self.approved_plan or self.cohort.noise_plan)
 
     def get_rho_share(self, query: Query) -> float:
         """Return the share of the query's charged rho that its noise is scaled to."""

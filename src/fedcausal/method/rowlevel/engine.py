@@ -33,6 +33,7 @@ from fedcausal.protocol.rowlevel_queries import (
     TABLE_COST,
     RowLevelQuery,
     get_allowance,
+    get_cell_query_rho_share,
     is_table_query,
     is_within_limits,
 )
@@ -78,6 +79,10 @@ class RowLevelEngine:
             share = ROW_LEVEL_RHO_SHARE * TABLE_COST / get_allowance(len(cohort.variable_names))
             rho = share * cohort.noise_plan.search_rho
             precisions[stratum.site_index] += 2 * rho * cohort.noisy_record_count**2
+        for index, site in enumerate(self.roster.sites):
+            # A pool or a merge has a part of the steward's `search_rho`, so the largest is closest to it.
+            plans = [cohort.noise_plan for cohort in site.cohorts]
+            precisions[index] *= min(map(get_cell_query_rho_share, plans), default=1.0)
         return precisions
 
     def list_answer_keys(self, key: TestKey) -> list[AnswerKey]:
