@@ -152,3 +152,18 @@ def test_addition_may_share_the_zeros_that_an_accepted_snapshot_shares(tmp_path)
     assert read_export(path, earlier)
     with pytest.raises(InputError, match="same rows"):
         read_export(path, MemoryTable({name: column + 1 for name, column in earlier.columns.items()}))
+
+
+@pytest.mark.parametrize(
+    ("deviation", "limit", "code"), [(1.1, 8000, 9999), (0.3, 20_000, 25_000)], ids=["heap", "gap"]
+)
+@pytest.mark.parametrize("is_addition", [False, True])
+def test_declared_reporting_limit_hides_no_code(tmp_path, deviation, limit, code, is_addition):
+    results = np.minimum(900 * np.exp(np.random.default_rng(5).normal(0, deviation, 9000)), limit).round()
+    results[:300] = limit
+    texts = [f">{limit}" if result == limit else str(result) for result in results]
+    mapping_text = f'variables.dose.codes = {{ ">{limit}" = {limit} }}'
+    earlier = MemoryTable({"dose": results.astype(np.float32)}) if is_addition else None
+    assert read_export(write_frame(tmp_path, "csv", {"dose": texts}, mapping_text), earlier)
+    with pytest.raises(InputError, match=f"'dose' has {code} in"):
+        read_export(write_frame(tmp_path, "csv", {"dose": texts + [str(code)] * 300}, mapping_text), earlier)

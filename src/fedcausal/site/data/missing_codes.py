@@ -121,6 +121,7 @@ def _describe_spikes(
     variable: Variable, mapping: VariableMapping, column: Column, earlier_column: Column, allows_zero: bool
 ) -> str:
     def find_codes(row_counts: NDArray[np.intp]) -> set[int]:
+        row_counts = _flatten_declared_heaps(row_counts, declared_indices)
         present = np.flatnonzero(row_counts)
         codes = find_spikes(values[present], row_counts[present])
         if not allows_zero:
@@ -169,6 +170,15 @@ def _describe_spikes(
         f"{float(f'{100 * counts[list(spikes)].sum() / counts.sum():.2g}'):g}% of its values"
         + (f"; the others are {other_values[0]:.6g} to {other_values[-1]:.6g}" if len(other_values) else "")
     )
+
+
+def _flatten_declared_heaps(counts: NDArray[np.intp], declared_indices: Collection[int]) -> NDArray[np.intp]:
+    """Limit each declared value's count to its neighbours', so that a reporting limit hides no code."""
+    counts, others = counts.copy(), np.setdiff1d(np.flatnonzero(counts), list(declared_indices))
+    for index in declared_indices:
+        position = int(others.searchsorted(index))
+        counts[index] = counts[others[max(position - 1, 0) : position + 1]].min(initial=counts[index])
+    return counts
 
 
 def _find_scale_ends(
