@@ -1,8 +1,11 @@
 """A lost or outdated site.json loses no records, causes no charge and undoes no decision."""
 
+import json
 import shutil
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from fedcausal.protocol.site_messages import verify_ledger_entry
 from fedcausal.site.enrolment import enrol_site
@@ -184,3 +187,46 @@ def test_change_of_a_variable_that_only_additions_have_keeps_them_offered(networ
     pay_for_offer(site, coordinator)
     site.approve(variable_names=after)
     assert len(restart_site(site, coordinator).cohorts) == 3
+
+
+def remove_history(content):
+    """Return site.json as release 0.4.0 writes it."""
+    return json.dumps({key: value for key, value in json.loads(content).items() if key != "history"}).encode()
+
+
+@pytest.mark.parametrize("is_rollback", [True, False], ids=["rollback", "old_file"])
+@pytest.mark.parametrize(
+    "command", ["withdraw", "approve --yes --exclude crp", "approve --yes --no-evidence", "snapshot"]
+)
+def test_no_command_is_undone_between_a_file_of_an_earlier_release_and_a_copy(
+    approved_site, tmp_path, command, is_rollback
+):
+    directory, (name, *options) = approved_site.directory, command.split()
+    (copy_path,) = directory.cohorts_directory.glob("*/configuration.json")
+    old_content = directory.read_config_content()
+    if name == "snapshot":
+        options = [write_export(tmp_path / "addition.csv", 10_000), "--add"]
+    run_command(name, approved_site.path, *options)
+    expected = directory.read_config()
+    if is_rollback:
+        # Release 0.4.0 ran the command, and so left the copy unchanged.
+        copy_path.unlink()
+        copy_path.write_bytes(old_content)
+    content = directory.read_config_content() if is_rollback else old_content
+    directory.config_path.write_bytes(remove_history(content))
+    config = directory.read_config()
+    assert (config.snapshot, config.approval) == (expected.snapshot, expected.approval)
+    assert config.is_withdrawn == (name != "snapshot")
+    run_command("approve", approved_site.path, "--yes")
+    assert directory.read_config() == replace(expected, is_withdrawn=False)
+
+
+def test_refresh_that_an_earlier_release_put_into_service_stays_in_service(network, coordinator):
+    site = network.create_site(lifetime_rho=0.13)
+    pay_for_offer(site, coordinator)
+    freeze_table(site, generate_table(1))
+    directory, config = site.directory, site.directory.read_config()
+    shutil.rmtree(directory.get_cohort_path(config.snapshot.cohorts[0]))
+    expected = replace(config, snapshot=config.waiting_snapshot, waiting_snapshot=None)
+    directory.config_path.write_bytes(remove_history(msgspec.json.encode(expected)))
+    assert directory.read_config() == expected

@@ -118,6 +118,10 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         approved = tuple(variable for variable in variables if variable.name in names)
         return replace(self, approval=approval, approved_variables=approved, is_withdrawn=False)
 
+    def list_directory_names(self) -> set[str]:
+        snapshots = filter(None, (self.snapshot, self.waiting_snapshot))
+        return {cohort.directory_name for snapshot in snapshots for cohort in snapshot.cohorts}
+
     def list_changed_variables(self, snapshot: Snapshot) -> list[str]:
         """Return the approved names that `snapshot` defines otherwise. They need a new approval."""
         names = set(self.approval.variable_names if self.approval else ())
@@ -172,6 +176,9 @@ class SiteDirectory:
 
     def get_cohort_path(self, entry: CohortEntry) -> Path:
         return self.cohorts_directory / entry.directory_name
+
+    def has_first_cohort(self, config: SiteConfig) -> bool:
+        return config.snapshot is not None and self.get_cohort_path(config.snapshot.cohorts[0]).exists()
 
     def open_cohort(self, entry: CohortEntry) -> FrozenTable:
         table = open_cohort(path := self.get_cohort_path(entry))
@@ -232,7 +239,33 @@ class SiteDirectory:
     def _read_newest_config(self) -> SiteConfig:
         config = self._read_config_file()
         copy = self.read_config_copy(config.history)
-        return copy if copy and copy.site_name == config.site_name else config
+        if copy is None or copy.site_name != config.site_name:
+            return config
+        return copy if config.history else self._reconcile_configs(config, copy)
+
+    def _reconcile_configs(self, config: SiteConfig, copy: SiteConfig) -> SiteConfig:
+        """Release 0.4.0 or earlier wrote `config`: before the copy or, after a rollback, since then.
+
+        So keep the cohorts that exist. If the decisions differ, release nothing until the next approval.
+        """
+        unlisted_names = config.list_directory_names() - copy.list_directory_names()
+        has_other_cohorts = any((self.cohorts_directory / name).exists() for name in unlisted_names) or (
+            self.has_first_cohort(config) and not self.has_first_cohort(copy)
+        )
+        approval, other = config.approval, copy.approval
+        is_narrower = (
+            approval
+            and other
+            and approval.restricts_consent(other.variable_names, other.allows_evidence_bundles)
+        )
+        narrower = config if is_narrower else copy
+        return replace(
+            config if has_other_cohorts else copy,
+            is_withdrawn=config.is_withdrawn or copy.is_withdrawn or approval != other,
+            approval=narrower.approval,
+            approved_variables=narrower.approved_variables,
+            history=copy.history,
+        )
 
     def _read_config_file(self) -> SiteConfig:
         content = self.read_config_content()

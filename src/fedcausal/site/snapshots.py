@@ -497,16 +497,10 @@ def _change_cohorts(directory: SiteDirectory) -> Iterator[None]:
             yield
         finally:
             config = directory.read_config()
-            kept_names = set[str]()
-            for snapshot in filter(None, (config.snapshot, config.waiting_snapshot)):
-                kept_names.update(cohort.directory_name for cohort in snapshot.cohorts)
+            kept_names = config.list_directory_names()
             # The command has failed, and site.json may be new or outdated, so nothing has replaced these.
-            if not _has_first_cohort(directory, config):
+            if not directory.has_first_cohort(config):
                 kept_names |= earlier_names
             for path in directory.cohorts_directory.iterdir():
                 if path.name not in kept_names and _COHORT_DIRECTORY_NAME.fullmatch(path.name):
                     shutil.rmtree(path)
-
-
-def _has_first_cohort(directory: SiteDirectory, config: SiteConfig) -> bool:
-    return config.snapshot is not None and directory.get_cohort_path(config.snapshot.cohorts[0]).exists()
