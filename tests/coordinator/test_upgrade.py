@@ -7,12 +7,22 @@ import pytest
 
 from fedcausal.coordinator import setup, upgrade
 from fedcausal.coordinator.state import machine
-from fedcausal.coordinator.state.commands.searches import CancelSearch, SetSchedule, SubmitSearch
-from fedcausal.coordinator.state.records import READABLE_FORMAT_VERSIONS, STATE_FORMAT_VERSION, State
+from fedcausal.coordinator.state.commands.searches import (
+    CancelSearch,
+    CommitRoster,
+    SetSchedule,
+    SubmitSearch,
+)
+from fedcausal.coordinator.state.records import (
+    READABLE_FORMAT_VERSIONS,
+    STATE_FORMAT_VERSION,
+    PreviousGraph,
+    State,
+)
 from fedcausal.protocol import api
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
-from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.settings import Quorum, SearchSettings
 from fedcausal.replication.peers import PeerMonitor
 from fedcausal.simulation.local_cluster import reserve_port
 from tests.coordinator.harness import HOST, Cluster, wait_until
@@ -87,6 +97,21 @@ def test_leader_writes_the_earlier_format_until_no_replica_needs_it(tmp_path, mo
         api.CANCEL_SEARCH.call(cluster.analyst, search_id="unfinished")
         assert cluster.wait_for_graph(cluster.submit_search()).sites == ("site",)
         site.stop()
+
+
+def test_search_from_format_4_ends_although_a_site_of_its_previous_graph_left(cluster, sites, monkeypatch):
+    apply_command = CommitRoster.apply
+
+    def apply_with_previous_graph(command, state):
+        apply_command(command, state)
+        previous = PreviousGraph(command.digest, command.digest, tuple(site.name for site in sites))
+        state.searches[command.search_id].previous = previous
+
+    start_sites(sites)
+    sites[0].send_offer("withdrawn")
+    monkeypatch.setattr(CommitRoster, "apply", apply_with_previous_graph)
+    search_id = cluster.submit_search(quorum=Quorum(0.8, 0.7))
+    check_graph(cluster, search_id, sites, {sites[0].name: "withdrawn"})
 
 
 def test_command_has_the_same_effect_before_and_after_the_upgrade_from_format_2():

@@ -229,7 +229,7 @@ class SearchRun:
         # The worker's last report may have been skipped.
         self._tracker.update_progress(test_count=counts.test_count, edge_count=len(counts.edges))
         progress = self._tracker.get_progress()
-        command = PublishGraph(self._search_id, roster.version, digest, progress)
+        command = PublishGraph(self._search_id, roster.version, digest, progress, has_baseline=False)
         await self._writer.commit(command, content, digest)
         self._log_event("graph published", roster_version=roster.version)
 
