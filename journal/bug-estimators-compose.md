@@ -30,6 +30,9 @@ variables in their marginal shares. A table T then acts as a table of T ∩ V, w
 The other edges become `unresolved`. Those refusals are needed. In three such studies, exact least squares on the joint table gave cells of 0 to 8 records a deviation within 20% of the bound,
 and down to 6.8: honest searches were under the floor.
 
+An exploratory search after an official one skips a test in the small study of `test_exploratory_search_and_diff`, whose official search has bought many tables of that pair.
+That test now expects the diff to name the skipped test, and compares the whole descriptions.
+
 ## One small site skipped tests for all
 
 **Symptom.** A site of 3,000 records beside one of a million refused 43 of 200 tables, and 22 of 125 edges became `unresolved`.

@@ -760,8 +760,20 @@ def pause_for_one_site(editor):
 
 @register_violation("P5", "search planted paused")
 def pause_for_a_column_that_the_absent_site_has_shown_to_be_empty(editor):
+    """A fault of the run can have cut off the site's upload or replaced its cohort, so both are repeated."""
+    site, observations = editor.graph["sites"][-1], editor.observations
+    release = next(
+        item for item in observations.releases if item.site == site and item.query["type"] == "moment"
+    )
+    offer_request = next(
+        item.request
+        for item, offer in observations.offers
+        if item.actor == site and release.cohort_id in [cohort.cohort_id for cohort in offer.cohorts]
+    )
+    editor.append_exchange(site, "PUT", messages.OFFER_PATH, offer_request, 204)
+    editor.append_release(release)
     settings = editor.status["settings"] | {"quorum": {"site_fraction": 0.5, "record_fraction": 0.3}}
-    excluded = [{"name": editor.graph["sites"][-1], "reason": "timeout", "detail": ""}]
+    excluded = [{"name": site, "reason": "timeout", "detail": ""}]
     reason = "no available site holds planted_sparse. Unavailable"
     editor.append_search(state="paused", settings=settings, excluded_sites=excluded, pause_reason=reason)
 

@@ -101,7 +101,17 @@ def test_exploratory_search_and_diff(client, graph):
     assert run_command(*arguments).decode_json()["state"] == "published"
     assert client.get_graph().search_id == graph.search_id
     diff = client.compare_graphs(graph.search_id, "large-effects")
-    assert diff.changes and [change.kind for change in diff.input_changes] == ["settings"]
+    # After the official search, a site's noise floor can refuse a query. The diff must then say so.
+    skipped_count = len(client.get_graph("large-effects").document.skipped_tests)
+    skip_descriptions = [
+        "Other row-level tests were skipped, for lack of quota or of stored answers: 0 before, 1 now.",
+        "The setting kind changed from official to exploratory.",
+    ]
+    assert diff.changes and skipped_count <= 1
+    assert sorted((change.kind, change.description) for change in diff.input_changes) == [
+        *(zip(["data", "settings"], skip_descriptions, strict=True) if skipped_count else ()),
+        ("settings", "The setting min_effect changed from 0.002 to 0.2."),
+    ]
     assert len(
         run_command("graph", "diff", "latest", "large-effects", "--json").decode_json()["changes"]
     ) == len(diff.changes)
