@@ -13,3 +13,6 @@ Found by an independent test of the clients, by a model.
 **Failed attempt.** The share alone, without the factor, missed in 4 of 30.
 
 **Test.** `test_slope_of_a_log_normal_exposure_is_covered`.
+
+**Odds ratios** per unit of a skewed value, or of nested exposures, were suspected too. In 360 sweep questions none missed, with or without the new allowance,
+so odds ratios do not get it: at a sigma of 1.3 it made the interval from a million records include no effect. Their margin is still about as large as the estimate there (`test_odds_ratio_per_unit_of_a_log_normal_exposure_is_covered`).

@@ -42,6 +42,6 @@ Comparing the proxies' mutual correlation with their paths still added 8 to 10. 
 Exempting pairs that one member nearly explains kept the chains, but also 8 of the 9 errors. A cause now needs three strong neighbours instead.
 With that, one proxy in the set suffices: requiring two left the false separation of seed 7103, whose set is one common effect.
 
-**Cost** of these three changes in the independent registries of seeds 8300 to 8302: up to 4 more false unresolved pairs. The false claims, the plain `adjacent` edges and the marks are unchanged.
+**Cost** of these three changes in the independent registries of seeds 8300 to 8302: 0, 4 and 11 more false unresolved pairs, and 2 fewer plain `adjacent` edges in the last. The false claims and the marks are unchanged.
 
 **Tests** of the last two: `tests/accuracy/test_omissions.py`.

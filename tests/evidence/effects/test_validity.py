@@ -6,6 +6,7 @@ from statistics import NormalDist
 
 import numpy as np
 import pytest
+import statsmodels.api as sm
 from msgspec.structs import astuple
 
 from fedcausal.evidence.effects.estimator import EffectEstimator
@@ -17,8 +18,8 @@ from fedcausal.site.table import MISSING_CODE, MemoryTable
 ROW_COUNT = 250_000
 
 
-def create_estimator(draw_columns, subgroups=(), seed=1):
-    """A boolean column is binary, and an integer one categorical. Masked values are missing."""
+def create_estimator(draw_columns, subgroups=(), seed=1, discrete_type="categorical"):
+    """A boolean column is binary, and an integer one has `discrete_type`. Masked values are missing."""
     tables = {}
     for site in range(4):
         columns = draw_columns(np.random.default_rng([seed, site]))
@@ -35,7 +36,7 @@ def create_estimator(draw_columns, subgroups=(), seed=1):
         if values.dtype == float
         else Variable(
             name,
-            "binary" if values.dtype == bool else "categorical",
+            "binary" if values.dtype == bool else discrete_type,
             tuple(map(str, range(values.max() + 1))),
         )
         for name, values in columns.items()
@@ -552,3 +553,51 @@ def test_exposure_that_the_covariates_fix_is_refused_with_that_cause():
 
     with pytest.raises(InputError, match="the covariates leave too little of the variance of non_hdl"):
         create_estimator(draw_columns).estimate_effects("non_hdl", "plaque", ["hdl", "total"])
+
+
+@pytest.mark.parametrize(("level_count", "max_margin"), [(4, 0.1), (5, 0.1), (7, 0.3)])
+def test_ordinal_confounder_whose_polynomials_span_its_levels_is_subtracted_once(level_count, max_margin):
+    def draw_columns(rng):
+        stage = rng.integers(level_count, size=ROW_COUNT)
+        is_advanced = stage >= level_count // 2
+        drug = draw_binary(rng, 3.5 * is_advanced - 2)
+        return {"stage": stage, "drug": drug, "fatigue": rng.normal(is_advanced + 0.2 * drug)}
+
+    estimator = create_estimator(draw_columns, discrete_type="ordinal")
+    effect = estimator.estimate_effects("drug", "fatigue", ["stage"])[-1]
+    check_effect(effect, 0.2, max_error=0.02, max_margin=max_margin)
+
+
+@pytest.mark.parametrize("omission", ["step", "extreme_values", "central_values"])
+def test_treatment_that_cancels_the_effect_of_its_indication_is_covered(omission):
+    def draw_columns(rng):
+        severity = rng.normal(size=ROW_COUNT)
+        indication = 2.0 * (severity > 0) if omission == "step" else severity
+        dose = rng.normal(indication)
+        missing_log_odds = {
+            "extreme_values": 3 * abs(severity) - 3,
+            "central_values": 1.5 - 2 * abs(severity),
+        }
+        is_missing = draw_binary(rng, missing_log_odds.get(omission, -np.inf))
+        pain = rng.normal(0.5 * indication - 0.5 * dose)
+        return {"severity": np.ma.array(severity, mask=is_missing), "dose": dose, "pain": pain}
+
+    effect = create_estimator(draw_columns).estimate_effects("dose", "pain", ["severity"])[-1]
+    check_effect(effect, -0.5, max_error=0.2, max_margin=0.5 if omission != "central_values" else 1.1)
+
+
+@pytest.mark.parametrize("is_logarithmic", [False, True])
+def test_odds_ratio_per_unit_of_a_log_normal_exposure_is_covered(is_logarithmic):
+    samples = []
+
+    def draw_columns(rng):
+        crp = rng.lognormal(0, 1.3, ROW_COUNT)
+        samples.append((crp, draw_binary(rng, (0.6 * np.log(crp) if is_logarithmic else 0.08 * crp) - 3)))
+        return dict(zip(("crp", "death"), samples[-1], strict=True))
+
+    effect = create_estimator(draw_columns).estimate_effects("crp", "death")[-1]
+    crp, death = np.hstack(samples)
+    expected = sm.Logit(death, sm.add_constant(crp)).fit(disp=False).params[1]
+    assert "per unit" in effect.title
+    check_effect(effect, expected, max_error=0.25 * expected, max_margin=1.1 * expected)
+    assert effect.combined.lower > 1 or not is_logarithmic

@@ -157,7 +157,7 @@ class EffectEstimator:
             return None
         variables, widths = list(map(dictionary.get_index, names)), counts.max(axis=0).tolist()
         moments = self._table.read_moments(cohorts, variables, widths, subgroups, scales)
-        return estimate_omitted_covariances(moments, max_degrees)
+        return estimate_omitted_covariances(moments, max_degrees, scales)
 
     def _get_feature_counts(self, names: Sequence[str]) -> NDArray[np.intp]:
         return self._table.feature_counts[:, list(map(self._roster.dictionary.get_index, names))]

@@ -21,7 +21,7 @@ from fedcausal.evidence.effects.scales import LevelScale, Scale
 # Missing the outer 13% of a normal distribution gives 2.1.
 _MAX_ERROR_RATIO = 2.2
 # That error for each standard deviation by which the covariate's mean, or its quadratic feature, moves.
-_LINEAR_ERROR_RATIO, _QUADRATIC_ERROR_RATIO = 0.35, 1.4
+_LINEAR_ERROR_RATIO, _QUADRATIC_ERROR_RATIO = 0.35, 1.6
 # The share of a shift that the covariate's higher polynomials may account for.
 _MISFIT_SHARE = 0.03
 # A shift is bounded by its estimate and this many standard errors.

@@ -17,7 +17,7 @@ EXPOSURE, OUTCOME = 0, 1
 # `benchmarks.effect_coverage`; journal/clinical-effects.md has the errors.
 _ESTIMATE_BIAS_SHARE = 0.01
 _ADJUSTMENT_BIAS_SHARE = 0.03
-# Added to the first, times the exposure's `tail_share`, which noisy outer quantiles understate.
+# Added to the first for a slope, times the exposure's `tail_share`, which noisy quantiles understate.
 _TAIL_BIAS_RATIO = 1.5
 # Added to both, for each standard deviation of `Moments.selection_shifts`.
 _SELECTION_BIAS_SHARE = 0.3
@@ -29,6 +29,8 @@ _MERGED_BIAS_SHARE = 2.0
 _MAX_EXTRAPOLATED_SHIFT = 0.05
 # The omitted parts of the covariates are taken to explain at most this share of a remaining variance.
 _MAX_EXTRAPOLATED_SHARE = 0.6
+# The same for the error of an incomplete covariate's variance, and the exposure's remaining variance.
+_MAX_DENOMINATOR_ERROR = 0.4
 _MAX_FIXED_VARIANCE_SHARE = 0.05
 
 
@@ -149,6 +151,7 @@ class Regression:
         variances = (variances + self.compute_noise_variances(x.residual, errors)) / x.variances**2
         biases = self.compute_biases(slopes, explained / x.variances, x, y)
         biases += self.bound_omitted_covariances(x, y) / x.variances
+        biases += _TAIL_BIAS_RATIO * x.tail_share * np.abs(slopes)
         return Estimates(slopes, np.where(x.is_usable & y.is_usable, variances, np.inf), biases)
 
     def estimate_correlations(self, x: Term, y: Term) -> Estimates:
@@ -161,7 +164,8 @@ class Regression:
         variances = np.maximum(1 - values**2, 1e-2) ** 2 / np.maximum(self.moments.record_counts, 1)
         variances += self.compute_noise_variances(a - half * b, b - half * a)
         biases = self.compute_biases(values, explained / scale, x, y)
-        biases += self.bound_omitted_covariances(x, y) / scale + y.tail_share / 2 * np.abs(values)
+        biases += (self.bound_omitted_covariances(x, y) + self.bound_omitted_covariances(y, x)) / (2 * scale)
+        biases += _TAIL_BIAS_RATIO * (x.tail_share + y.tail_share) / 2 * np.abs(values)
         return Estimates(values, np.where(x.is_usable & y.is_usable, variances, np.inf), biases)
 
     def rank_covariates(self, cohorts: NDArray[np.intp]) -> list[int]:
@@ -193,35 +197,42 @@ class Regression:
     def compute_biases(self, values: Array, adjustments: Array, x: Term, y: Term) -> Array:
         uncorrected_shifts = _UNCORRECTED_SHIFT_WEIGHT * self.moments.uncorrected_shifts.max(axis=1)
         selection_shares = _SELECTION_BIAS_SHARE * (self.moments.selection_shifts + uncorrected_shifts)
-        shares = (
-            _ESTIMATE_BIAS_SHARE
-            + x.residual_share
-            + _TAIL_BIAS_RATIO * x.tail_share
-            + y.residual_share
-            + selection_shares
-        )
+        shares = _ESTIMATE_BIAS_SHARE + x.residual_share + y.residual_share + selection_shares
         adjustment_shares = _ADJUSTMENT_BIAS_SHARE + selection_shares + _MERGED_BIAS_SHARE * self._merged_odds
         return shares * np.abs(values) + adjustment_shares * np.abs(adjustments)
 
     def bound_omitted_covariances(self, x: Term, y: Term) -> Array:
-        """Bound the confounding by the parts of the covariates that the fit lacks."""
-        bounds = self._bound_higher_degrees(x, y)
+        """Bound the confounding by the parts of the covariates that the fit lacks.
+
+        They bias the slope on x by their covariance with x and with the error y - slope * x. The covariance
+        with y itself is 0 where a treatment cancels the effect of its indication.
+        """
+        # Pooling cohorts removes most noise.
+        weights = (self.moments.record_counts * (x.is_usable & y.is_usable)) ** 2
+        if not weights.any():
+            return np.zeros(len(weights))
+        scales = np.sqrt(x.variances * y.variances)
+        correlation = np.average(self.compute_covariances(x, y)[0] / scales, weights=weights)
+        errors = y.residual - (correlation * scales / x.variances)[:, None] * x.residual
+        bounds = np.zeros(len(weights))
+        if self._omitted_covariances is not None:
+            size = self.moments.blocks[OUTCOME].stop
+            covariances = _apply_form(self._omitted_covariances.bound, x.residual[:, :size], errors[:, :size])
+            bounds += scales * abs(float(np.average(covariances / scales, weights=weights)))
         for index in np.flatnonzero(self._variance_errors.any(axis=0)).tolist():
             block = self.moments.blocks[index]
-            path = _apply_form(
-                self.moments.covariances[:, block, block], x.residual[:, block], y.residual[:, block]
+            path, x_variances = (
+                self._variance_errors[:, index]
+                * np.abs(
+                    _apply_form(
+                        self.moments.covariances[:, block, block], x.residual[:, block], other[:, block]
+                    )
+                )
+                for other in (errors, x.residual)
             )
-            bounds += self._variance_errors[:, index] * np.abs(path)
+            # The slope's denominator has the same error.
+            bounds += path / (1 - np.minimum(x_variances / x.variances, _MAX_DENOMINATOR_ERROR))
         return bounds
-
-    def _bound_higher_degrees(self, x: Term, y: Term) -> Array:
-        """Bound the confounding beyond the covariates' polynomials. Pooling cohorts removes most noise."""
-        weights = self.moments.record_counts * (x.is_usable & y.is_usable)
-        if self._omitted_covariances is None or not weights.any():
-            return np.zeros(len(weights))
-        size, scales = self.moments.blocks[OUTCOME].stop, np.sqrt(x.variances * y.variances)
-        covariances = _apply_form(self._omitted_covariances.bound, x.residual[:, :size], y.residual[:, :size])
-        return scales * abs(float(np.average(covariances / scales, weights=weights**2)))
 
     def condition_on_other_levels(self, x: Term, y: Term) -> tuple[Array, Array, Array]:
         """Return the unadjusted covariance, then x's variance in y's two levels: unadjusted, adjusted."""

@@ -1,5 +1,6 @@
 """The confounding that covariates' features leave: by a threshold of age, or by suppressed levels."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -7,7 +8,7 @@ from numpy.typing import NDArray
 
 from fedcausal.evidence.effects.meta_analysis import Array
 from fedcausal.evidence.effects.moments import Moments, invert_covariances
-from fedcausal.evidence.effects.scales import LevelScale
+from fedcausal.evidence.effects.scales import LevelScale, Scale
 
 # A continuous or ordinal covariate enters with its first features: a polynomial of this degree.
 COVARIATE_DEGREE = 4
@@ -26,31 +27,46 @@ class OmittedCovariances(NamedTuple):
     bound: Array
 
 
-def estimate_omitted_covariances(moments: Moments, max_degrees: NDArray[np.intp]) -> OmittedCovariances:
+def estimate_omitted_covariances(
+    moments: Moments, max_degrees: NDArray[np.intp], scales: Sequence[Scale]
+) -> OmittedCovariances:
     """`moments` has all features. `max_degrees` is by cohort and covariate, and 0 for a categorical one."""
     size = moments.blocks[1].stop
     widths = [block.stop - block.start for block in moments.blocks[2:]]
+    # Degree d leaves 1 / d - 1 / (k - 1) of a step in k distinct values, so nothing from degree k - 1.
+    step_counts = np.column_stack(
+        [np.diff(scale.features[:, :, 0]).astype(bool).sum(axis=1) for scale in scales[2:]]
+    )
+    remainder_shares = np.repeat((1 - max_degrees / np.maximum(step_counts, 1)).clip(0), widths, axis=1)
     max_degrees = np.repeat(max_degrees, widths, axis=1)
     degrees = np.concatenate([1 + np.arange(width) for width in widths]) * (max_degrees > 0)
 
-    def compute_explained_covariances(is_used: NDArray[np.bool_]) -> Array:
+    def fit_slopes(targets: Array, is_used: NDArray[np.bool_]) -> Array:
         has_both = is_used[:, :, None] & is_used[:, None, :]
         inverse = invert_covariances(
             np.where(has_both, moments.covariances[:, size:, size:], np.eye(sum(widths))),
             moments.noise[:, size:, size:] * has_both,
         )
-        covariances = moments.covariances[:, size:, :size] * is_used[:, :, None]
-        return covariances.mT @ inverse @ covariances
+        return np.asarray(inverse @ (targets * is_used[:, :, None]))
+
+    covariances = moments.covariances[:, size:, :size]
+    slopes = fit_slopes(covariances, degrees <= max_degrees)
+
+    def compute_explained_covariances(limits: NDArray[np.intp] | int, shares: Array | float) -> Array:
+        """Return `shares` of what the degrees over `limits` explain beyond the others."""
+        weighted = slopes * np.sqrt(shares * (degrees > limits))[:, :, None]
+        products = moments.covariances[:, size:, size:] @ weighted
+        return np.asarray(
+            products.mT @ (weighted - fit_slopes(products, degrees <= np.minimum(limits, max_degrees)))
+        )
 
     # A step can lack a cubic term, so without a quartic the quadratic also counts for the bound.
     halves = np.maximum(max_degrees // 2, 1)
-    total, adjusted, lower_half, smooth = (
-        compute_explained_covariances(degrees <= limit)
-        for limit in (max_degrees, COVARIATE_DEGREE, halves, np.maximum(halves, _MAX_SMOOTH_DEGREE))
-    )
+    released = compute_explained_covariances(COVARIATE_DEGREE, 1.0)
+    expected = compute_explained_covariances(np.maximum(halves, _MAX_SMOOTH_DEGREE), remainder_shares)
+    bound = compute_explained_covariances(halves, np.sqrt(remainder_shares))
     return OmittedCovariances(
-        total - adjusted + _EXPECTED_REMAINDER_RATIO * (total - smooth),
-        total - adjusted + _REMAINDER_RATIO * (total - lower_half),
+        released + _EXPECTED_REMAINDER_RATIO * expected, released + _REMAINDER_RATIO * bound
     )
 
 
