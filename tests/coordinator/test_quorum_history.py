@@ -167,6 +167,20 @@ def test_unanswered_addition_or_merge_does_not_make_a_constant_column_count_as_l
     assert cluster.get_status(search_id).state == "published"
 
 
+@pytest.mark.parametrize(("is_constant", "expected_state"), [(True, "published"), (False, "paused")])
+def test_column_that_only_a_missing_site_has_counts_unless_its_answer_shows_it_constant(
+    cluster, create_site, is_constant, expected_state
+):
+    create_holder_table = create_table_with_constant if is_constant else create_table
+    holder = create_site(create_holder_table(1))
+    start_sites([create_site(create_table(0, variable_names=DICTIONARY.names[1:])), holder])
+    cluster.wait_for_graph(cluster.submit_search(max_depth=0))
+    replace_cohorts_and_fail(holder, *holder.tables, create_holder_table(2))
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1))
+    wait_until(lambda: cluster.get_status(search_id).state in ("paused", "published"))
+    assert cluster.get_status(search_id).state == expected_state
+
+
 def test_unanswered_merge_of_cohorts_that_were_never_offered_may_measure_a_constant_column(
     cluster, create_site
 ):

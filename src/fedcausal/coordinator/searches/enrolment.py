@@ -184,6 +184,11 @@ class Enrolment:
             for name, offer in offers.items()
             if (share := await self._measure_share(name, offer, remaining.get(name)))
         }
+        for name in submitted.keys() - remaining.keys():
+            usable_names = submitted[name].variable_names & await self._find_measured_names(
+                name, offers[name]
+            )
+            submitted[name] = SiteShare(submitted[name].record_count, usable_names)
         settings = search.status.settings
         if failure := find_quorum_failure(submitted, remaining, settings):
             return failure
@@ -192,9 +197,10 @@ class Enrolment:
         # No wait shows what a cohort measures whose budget cannot cover an answer.
         unaffordable = {site.name for site in excluded if site.reason == "over_budget"}
         for name in submitted.keys() - remaining.keys():
-            offer = None if name in unaffordable else offers[name]
-            measured_names = await self._find_measured_names(name, offer)
-            lost_names |= measured_names & submitted[name].variable_names
+            usable_names = submitted[name].variable_names
+            if name in unaffordable:
+                usable_names &= await self._find_measured_names(name, None)
+            lost_names |= usable_names
         kept_names = find_kept_variables(submitted, remaining)
         kept_sites = [site for site in sites if site.name in kept_names]
         for site in kept_sites:
