@@ -76,6 +76,10 @@ MIN_PROPOSED_EFFECT = 0.04
 MIN_CURVED_CORRELATION = 0.2
 # A proposed edge also needs this many standard errors, because conditioning amplifies those.
 PROPOSAL_Z = 8.0
+# The last order search also counts the edges above this effect and this many standard errors. From a poor
+# start, or with lower limits, it follows the bias of linear fits instead.
+MIN_ORDERING_EFFECT = 0.02
+ORDERING_Z = 5.0
 # A test with a wider upper bound than this cannot refute a proposed edge.
 MAX_PROPOSED_BOUND = 0.12
 # The expected number of conditioning sets that may cancel an edge by chance, among those tried for it.

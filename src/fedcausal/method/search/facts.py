@@ -79,11 +79,11 @@ def decide_triples(skeleton: Skeleton, triples: Indices) -> Steps[Facts]:
     separations = skeleton.weakest.get_tests(x, y)[1]
     separations.store_rows((repeated,), outcomes.select_rows(slice(bounds[0], bounds[1])))
     is_decided = (separations.verdict == Verdict.INDEPENDENT) & (lower > separations.effect_upper)
-    # The order is the sparsest that moments allow, so a moment test that contradicts it is more often wrong.
+    # The order is the sparsest that moments allow, so a test that contradicts it is more often wrong.
     positions = skeleton.positions
     is_expected = (positions[middle] > np.maximum(positions[x], positions[y])) == is_collider
-    is_expected &= ~skeleton.is_proposed[x, y]
-    is_expected |= skeleton.weakest.methods[x, y] == Method.ROW_LEVEL
+    # An edge that only moments propose can come from an interaction, which a row-level test adjusts for.
+    is_expected &= ~skeleton.is_proposed[x, y] | (skeleton.weakest.methods[x, y] == Method.ROW_LEVEL)
     strengths = lower * _compute_null_densities(separations) * np.where(is_expected, 1, UNEXPECTED_FACT_ODDS)
     is_decided &= strengths > CONFLICT_RATIO
     return Facts(triples, is_collider, np.where(is_decided, strengths, 0.0))

@@ -13,7 +13,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.method.covariances import Floats, Indices
-from fedcausal.method.parameters import MIN_PROPOSED_EFFECT, MIN_RESIDUAL_VARIANCE, PROPOSAL_Z
+from fedcausal.method.parameters import (
+    MIN_ORDERING_EFFECT,
+    MIN_PROPOSED_EFFECT,
+    MIN_RESIDUAL_VARIANCE,
+    ORDERING_Z,
+    PROPOSAL_Z,
+)
 from fedcausal.method.search.stepwise import PARENT, USEFUL, Fits, Model, copy_fit, create_fits, fit_feature
 from fedcausal.protocol.tester import Correlations
 from fedcausal.runtime.compilation import borrow_arrays, compile_shared_subroutine, compile_subroutine
@@ -43,12 +49,24 @@ class Optimum(NamedTuple):
 def propose_order(
     correlations: Correlations, orders: Sequence[Indices], must_precede: NDArray[np.bool_], is_near_best: bool
 ) -> Proposal:
-    """Improve each of `orders`, which list the variables and obey `must_precede`. Return the best."""
-    best = list_optima(create_model(correlations), orders, must_precede, is_near_best)[0]
+    """Improve each of `orders`, which list the variables and obey `must_precede`. Return the best.
+
+    Edges too weak to be proposed still count here: they often decide between two orders of nearly equal cost.
+    """
+    model = create_model(correlations)
+    weak = create_model(correlations, MIN_ORDERING_EFFECT, ORDERING_Z)
+    best = fit_parents(model, list_optima(weak, orders, must_precede, is_near_best)[0].order, must_precede)
     return Proposal(best.order, best.is_parent)
 
 
-def create_model(correlations: Correlations) -> Model:
+def fit_parents(model: Model, order: Indices, must_precede: NDArray[np.bool_]) -> Optimum:
+    """Select the parents without changing `order`."""
+    return list_optima(model, [order], np.ones_like(must_precede), is_near_best=True)[0]
+
+
+def create_model(
+    correlations: Correlations, min_effect: float = MIN_PROPOSED_EFFECT, z_score: float = PROPOSAL_Z
+) -> Model:
     starts, matrix, errors = correlations
     variances = np.where(errors < np.inf, errors, 1.0) ** 2
     # A ridge keeps noisy and nearly singular correlations positive definite on small sets.
@@ -61,14 +79,14 @@ def create_model(correlations: Correlations) -> Model:
         * ~np.eye(len(matrix), dtype=np.bool_)
     )
     gains = 1 / np.sqrt(np.maximum(1 - squares.max(axis=1), MIN_RESIDUAL_VARIANCE))
-    penalties = MIN_PROPOSED_EFFECT**2 + PROPOSAL_Z**2 * variances * np.outer(gains, gains)
+    penalties = min_effect**2 + z_score**2 * variances * np.outer(gains, gains)
     return Model(starts, matrix + np.diag(ridges), penalties, ridges / 2)
 
 
 def list_optima(
     model: Model, orders: Sequence[Indices], must_precede: NDArray[np.bool_], is_near_best: bool
 ) -> list[Optimum]:
-    """Like `propose_order`, with the result of every order. The best is first."""
+    """Improve each of `orders`, and return every result. The best is first."""
     starts, matrix, penalties, _ = model
     is_ordered = must_precede | must_precede.T
     owners = np.repeat(np.arange(len(starts) - 1), np.diff(starts))

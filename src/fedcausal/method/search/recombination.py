@@ -14,7 +14,7 @@ from fedcausal.graph.bitsets import compute_closure
 from fedcausal.method.covariances import Indices
 from fedcausal.method.parameters import MIN_PROPOSED_EFFECT
 from fedcausal.method.randomness import draw_keys
-from fedcausal.method.search.order import Optimum, Proposal, create_model, list_optima
+from fedcausal.method.search.order import Optimum, Proposal, create_model, fit_parents, list_optima, propose_order
 from fedcausal.method.search.stepwise import Model
 from fedcausal.protocol.tester import Correlations
 
@@ -30,7 +30,11 @@ _TIE_COST = MIN_PROPOSED_EFFECT**2 / 2
 def list_proposals(
     correlations: Correlations, orders: Sequence[Indices], must_precede: NDArray[np.bool_], ranks: Indices
 ) -> list[Proposal]:
-    """Return the best order, one of equal cost with as many other edges as possible, and each start's."""
+    """Return the order to use, and then its rivals.
+
+    Those are the best order without regard to weak edges, one of equal cost with as many other edges as
+    possible, and each start's.
+    """
     model = create_model(correlations)
     starts = list_optima(model, orders, must_precede, is_near_best=False)
     best, optima = starts[0], starts.copy()
@@ -53,7 +57,8 @@ def list_proposals(
     )
     for optimum in others:
         tied = _combine_optima(tied, optimum, must_precede)
-    return [Proposal(item.order, item.is_parent) for item in (best, tied, *starts)]
+    refined = propose_order(correlations, [best.order], must_precede, is_near_best=True)
+    return [refined, *(Proposal(item.order, item.is_parent) for item in (best, tied, *starts))]
 
 
 def _search_other_edges(
@@ -63,8 +68,7 @@ def _search_other_edges(
     counts = np.diff(model.starts)
     penalties = model.penalties + _TIE_COST * is_edge.repeat(counts, axis=0).repeat(counts, axis=1)
     (found,) = list_optima(model._replace(penalties=penalties), [order], must_precede, is_near_best=True)
-    # No pair may swap, so this only fits the parents without that penalty.
-    return list_optima(model, [found.order], np.ones_like(must_precede), is_near_best=True)[0]
+    return fit_parents(model, found.order, must_precede)
 
 
 def _combine_optima(first: Optimum, second: Optimum, must_precede: NDArray[np.bool_]) -> Optimum:

@@ -30,7 +30,7 @@ from fedcausal.protocol.tester import Correlations
 
 # One start of the order search can end in a local optimum, which another draw of the noise would not reach.
 _START_COUNT = 4
-_MAX_RIVAL_COUNT = 3
+_MAX_RIVAL_COUNT = 4
 
 
 class Draft(NamedTuple):

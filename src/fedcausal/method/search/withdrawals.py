@@ -266,7 +266,10 @@ def _check_parents(skeleton: Skeleton, parents: Sets) -> Steps[None]:
     causes = np.where(is_table, neighbors[x] & neighbors[y], neighbors[x] | neighbors[y]) & sets
     lacks_cause = (causes & ~separators).any(axis=1)
     is_larger = is_table[:, 0] & (outcomes.effect > separations.effect + 2 * separations.error)
-    rows &= is_moment | lacks_cause & (is_larger | (outcomes.effect_lower > separations.effect_upper))
+    is_disputed = lacks_cause & (is_larger | (outcomes.effect_lower > separations.effect_upper))
+    # Among the subsets of a table, one with a common effect can cancel the edge.
+    is_later = skeleton.positions > np.maximum(skeleton.positions[x], skeleton.positions[y])[:, None]
+    rows &= is_moment | is_disputed | (separators & pack_words(is_later)).any(axis=1)
     skeleton.add_doubts(x[rows], y[rows], Doubt.PARENTS)
     rows = is_moment & _find_notable_remainders(skeleton, x, y, outcomes)
     skeleton.add_doubts(x[rows], y[rows], Doubt.PARENTS)
