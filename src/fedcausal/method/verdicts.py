@@ -179,6 +179,10 @@ def _fill_outcomes(
         excused = max(
             MAX_EXCUSED_SHARE * pair_effect if pair_effect < np.inf else 0.0, NEGLIGIBLE_CORRELATION
         )
+        all_sites_lower = _bound_all_sites(record, critical_z)
+        # The test is dependent with the site that was left out. It is site-specific if the others show little.
+        is_left_out = all_sites_lower > min_effect
+        limit = max(NOTABLE_Z * record.standard_error, OUTLIER_RATIO**2 * all_sites_lower)
         if record.site_count == 0:
             verdict, upper = Verdict.UNTESTABLE, 1.0
         elif record.misfit == record.effect > 0:
@@ -190,6 +194,7 @@ def _fill_outcomes(
             has_lost_power
             or upper > max_undetected_effect + min_effect
             or shrunk_effect > excused + min_effect
+            or (is_left_out and record.effect - record.misfit >= limit)
         ):
             verdict = Verdict.INCONCLUSIVE
         else:
@@ -198,19 +203,15 @@ def _fill_outcomes(
         outcomes.effect_lower[row], outcomes.effect_upper[row] = lower, min(upper, 1.0)
         outcomes.error[row] = error
         outcomes.noise_error[row] = error * math.sqrt(min(max(record.noise_share, 0.0), 1.0))
-        outcomes.site_specific[row] = verdict == Verdict.INDEPENDENT and _is_site_specific(
-            record, critical_z, min_effect
-        )
+        outcomes.site_specific[row] = verdict == Verdict.INDEPENDENT and is_left_out
 
 
 @compile_subroutine
-def _is_site_specific(record: Any, critical_z: float, min_effect: float) -> bool:
-    """Whether a test is dependent with the site that was left out, and shows little without it."""
+def _bound_all_sites(record: Any, critical_z: float) -> float:
+    """Return the lower bound of the effect with the site that was left out, or 0 if none was."""
     if record.all_sites_z_score == record.z_score:
-        return False
-    lower = record.all_sites_effect * (1 - critical_z / max(record.all_sites_z_score, critical_z))
-    limit = max(NOTABLE_Z * record.standard_error, OUTLIER_RATIO**2 * lower)
-    return lower > min_effect and record.effect - record.misfit < limit
+        return 0.0
+    return float(record.all_sites_effect * (1 - critical_z / max(record.all_sites_z_score, critical_z)))
 
 
 def _compute_log_p(z_score: float) -> float:

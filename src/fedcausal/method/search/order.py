@@ -13,13 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.method.covariances import Floats, Indices
-from fedcausal.method.parameters import (
-    MIN_ORDERING_EFFECT,
-    MIN_PROPOSED_EFFECT,
-    MIN_RESIDUAL_VARIANCE,
-    ORDERING_Z,
-    PROPOSAL_Z,
-)
+from fedcausal.method.parameters import MIN_PROPOSED_EFFECT, MIN_RESIDUAL_VARIANCE, PROPOSAL_Z
 from fedcausal.method.search.stepwise import PARENT, USEFUL, Fits, Model, copy_fit, create_fits, fit_feature
 from fedcausal.protocol.tester import Correlations
 from fedcausal.runtime.compilation import borrow_arrays, compile_shared_subroutine, compile_subroutine
@@ -49,13 +43,8 @@ class Optimum(NamedTuple):
 def propose_order(
     correlations: Correlations, orders: Sequence[Indices], must_precede: NDArray[np.bool_], is_near_best: bool
 ) -> Proposal:
-    """Improve each of `orders`, which list the variables and obey `must_precede`. Return the best.
-
-    Edges too weak to be proposed still count here: they often decide between two orders of nearly equal cost.
-    """
-    model = create_model(correlations)
-    weak = create_model(correlations, MIN_ORDERING_EFFECT, ORDERING_Z)
-    best = fit_parents(model, list_optima(weak, orders, must_precede, is_near_best)[0].order, must_precede)
+    """Improve each of `orders`, which list the variables and obey `must_precede`. Return the best."""
+    best = list_optima(create_model(correlations), orders, must_precede, is_near_best)[0]
     return Proposal(best.order, best.is_parent)
 
 
@@ -86,7 +75,7 @@ def create_model(
 def list_optima(
     model: Model, orders: Sequence[Indices], must_precede: NDArray[np.bool_], is_near_best: bool
 ) -> list[Optimum]:
-    """Improve each of `orders`, and return every result. The best is first."""
+    """Like `propose_order`, with the result of every order. The best is first."""
     starts, matrix, penalties, _ = model
     is_ordered = must_precede | must_precede.T
     owners = np.repeat(np.arange(len(starts) - 1), np.diff(starts))

@@ -12,9 +12,9 @@ from numpy.typing import NDArray
 
 from fedcausal.graph.bitsets import compute_closure
 from fedcausal.method.covariances import Indices
-from fedcausal.method.parameters import MIN_PROPOSED_EFFECT
+from fedcausal.method.parameters import MIN_ORDERING_EFFECT, MIN_PROPOSED_EFFECT, ORDERING_Z
 from fedcausal.method.randomness import draw_keys
-from fedcausal.method.search.order import Optimum, Proposal, create_model, fit_parents, list_optima, propose_order
+from fedcausal.method.search.order import Optimum, Proposal, create_model, fit_parents, list_optima
 from fedcausal.method.search.stepwise import Model
 from fedcausal.protocol.tester import Correlations
 
@@ -57,8 +57,18 @@ def list_proposals(
     )
     for optimum in others:
         tied = _combine_optima(tied, optimum, must_precede)
-    refined = propose_order(correlations, [best.order], must_precede, is_near_best=True)
+    refined = refine_order(correlations, best.order, must_precede)
     return [refined, *(Proposal(item.order, item.is_parent) for item in (best, tied, *starts))]
+
+
+def refine_order(correlations: Correlations, order: Indices, must_precede: NDArray[np.bool_]) -> Proposal:
+    """Let the edges that are too weak to be proposed decide between orders of nearly equal cost."""
+    model, weak = create_model(correlations), create_model(correlations, MIN_ORDERING_EFFECT, ORDERING_Z)
+    (found,) = list_optima(weak, [order], must_precede, is_near_best=True)
+    # A move without a gain would only replace `order` by an arbitrary one.
+    combined = _combine_optima(fit_parents(weak, order, must_precede), found, must_precede)
+    best = fit_parents(model, combined.order, must_precede)
+    return Proposal(best.order, best.is_parent)
 
 
 def _search_other_edges(

@@ -21,7 +21,7 @@ from fedcausal.method.search.marks import CIRCLE, FACT, Graph
 from fedcausal.method.search.order import Proposal, propose_order
 from fedcausal.method.search.orientation import Orientation, complete_orientation
 from fedcausal.method.search.parents import repeat_precise_separations, repeat_separations, test_parents
-from fedcausal.method.search.recombination import list_proposals
+from fedcausal.method.search.recombination import list_proposals, refine_order
 from fedcausal.method.search.row_level import repeat_row_level_tests
 from fedcausal.method.search.separators import NO_OBSTACLE, find_obstacles, remove_edges
 from fedcausal.method.search.skeleton import Doubt, Problem, Skeleton, Steps
@@ -68,9 +68,9 @@ def draft_graph(problem: Problem, proposal: Proposal) -> Steps[Draft]:
 def replicate_draft(original: Draft, correlations: Correlations) -> Steps[Draft]:
     """Draft a replicate, starting from the order, the separating sets and the parents of `original`."""
     problem = original.skeleton.problem
-    order, is_parent = propose_order(
-        correlations, [original.order], problem.knowledge.must_precede, is_near_best=True
-    )
+    must_precede = problem.knowledge.must_precede
+    proposal = propose_order(correlations, [original.order], must_precede, is_near_best=True)
+    order, is_parent = refine_order(correlations, proposal.order, must_precede)
     skeleton = Skeleton(problem, Proposal(order, is_parent))
     yield from repeat_separations(skeleton, original.skeleton)
     is_parent = yield from test_parents(skeleton, Proposal(order, is_parent | original.is_parent))

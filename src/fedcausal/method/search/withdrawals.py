@@ -267,12 +267,23 @@ def _check_parents(skeleton: Skeleton, parents: Sets) -> Steps[None]:
     lacks_cause = (causes & ~separators).any(axis=1)
     is_larger = is_table[:, 0] & (outcomes.effect > separations.effect + 2 * separations.error)
     is_disputed = lacks_cause & (is_larger | (outcomes.effect_lower > separations.effect_upper))
-    # Among the subsets of a table, one with a common effect can cancel the edge.
-    is_later = skeleton.positions > np.maximum(skeleton.positions[x], skeleton.positions[y])[:, None]
-    rows &= is_moment | is_disputed | (separators & pack_words(is_later)).any(axis=1)
+    is_disputed[~is_moment] |= _find_later_members(skeleton, x[~is_moment], y[~is_moment])
+    rows &= is_moment | is_disputed
     skeleton.add_doubts(x[rows], y[rows], Doubt.PARENTS)
     rows = is_moment & _find_notable_remainders(skeleton, x, y, outcomes)
     skeleton.add_doubts(x[rows], y[rows], Doubt.PARENTS)
+
+
+def _find_later_members(skeleton: Skeleton, x: Indices, y: Indices) -> NDArray[np.bool_]:
+    """Return whether each separator has a likely effect of both ends, which can cancel their edge.
+
+    That is a later variable with a parent that an end is not joined to. Within a clique, any order fits.
+    """
+    is_later = skeleton.positions > np.maximum(skeleton.positions[x], skeleton.positions[y])[:, None]
+    rows, members = np.nonzero(is_later & unpack_words(skeleton.weakest.sets[x, y], len(skeleton.is_edge)))
+    is_joined = skeleton.is_proposed | np.eye(len(skeleton.is_edge), dtype=np.bool_)
+    is_collider = (skeleton.is_confirmed[members] & ~(is_joined[x[rows]] & is_joined[y[rows]])).any(axis=1)
+    return np.isin(np.arange(len(x)), rows[is_collider])
 
 
 def _find_notable_remainders(
@@ -357,7 +368,8 @@ def _check_irregular_causes(skeleton: Skeleton) -> None:
         y = np.flatnonzero(is_affected & skeleton.is_separated[variable])
         x = np.full_like(y, variable)
         sets, outcomes = skeleton.weakest.get_tests(x, y)
-        rows = (sets & pack_words(is_affected[None])).any(axis=1) & (outcomes.effect > 2 * outcomes.error)
+        counts = count_members(sets & pack_words(is_affected[None]))
+        rows = (counts > 0) & (outcomes.effect > 2 * outcomes.error) | (counts > 1)
         # A regression has no polynomials of its ends.
         rows |= (
             skeleton.weakest.methods[order_pairs(x, y)] == Method.ROW_LEVEL
