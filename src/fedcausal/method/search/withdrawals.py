@@ -302,14 +302,10 @@ def _check_bounds(skeleton: Skeleton, x: Indices, y: Indices) -> None:
     """Additive regressions miss the products in logistic risks, which can cancel a binary pair's edge."""
     problem, outcomes = skeleton.problem, skeleton.weakest.get_tests(x, y)[1]
     first, second = problem.deviations[x], problem.deviations[y]
-    is_dependent = problem.marginals.verdict[x, y] == Verdict.DEPENDENT
-    rows = (first < 1) & (second < 1) & is_dependent
+    rows = (first < 1) & (second < 1) & (problem.marginals.verdict[x, y] == Verdict.DEPENDENT)
     rows &= outcomes.bias > np.maximum(NEGLIGIBLE_CORRELATION, CREDIBLE_Z * outcomes.error)
     rows &= outcomes.bias > MAX_BIAS_LOG_ODDS * first * second
     rows |= _find_notable_remainders(skeleton, x, y, outcomes)
-    # A set with a common effect can shrink an edge into the bias bound.
-    limits = np.maximum(problem.marginals.effect[x, y] / 10, MAX_EXCUSED_LOG_ODDS * first * second)
-    rows |= is_dependent & outcomes.is_significant & (outcomes.effect > limits)
     skeleton.add_doubts(x[rows], y[rows], Doubt.BOUND)
 
 

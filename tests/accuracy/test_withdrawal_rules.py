@@ -1,0 +1,47 @@
+"""One small study, with privacy noise, for each rule of the checks. Each test fails without its rule."""
+
+import numpy as np
+
+from fedcausal.protocol.dictionary import Derivation, Subgroup
+from fedcausal.simulation.reference import PooledSites, run_reference
+from tests.accuracy.cases import add_noise, create_random_network, hide_values
+from tests.accuracy.harness import Case, build_study, find_errors, search_case
+from tests.accuracy.test_clinical_shapes import SITES, draw_binary, get_status
+
+
+def test_imprecise_separator_is_replaced_by_a_tighter_one():
+    case = create_random_network("linear", 15, 7017)
+    sites = PooledSites(*build_study(case, (30_000, 20_000, 25_000), seed=1), seed=0, thread_count=1)
+
+    assert get_status(run_reference(sites).graph, "v01", "v07") == "separated"
+
+
+def test_threshold_flag_separates_its_input_from_its_effect():
+    def generate_columns(rng, row_count, site_index):
+        value = rng.normal(size=row_count)
+        return {"value": value, "flag": value > 1, "dose": add_noise(rng, 0.5 * (value > 1))}
+
+    case = Case(generate_columns, "", derivations=(Derivation("flag", ("value",)),))
+    graph = search_case(case, SITES[:2]).graph
+
+    assert (get_status(graph, "value", "dose"), get_status(graph, "flag", "dose")) == (
+        "separated",
+        "adjacent",
+    )
+
+
+def test_treatment_of_one_sex_is_not_adjacent_to_the_variables_of_a_subgroup():
+    members, drugs = [f"member{index}" for index in range(5)], [f"drug{index}" for index in range(5)]
+
+    def generate_columns(rng, row_count, site_index):
+        is_female, has_diabetes = rng.random(row_count) < 0.5, rng.random(row_count) < 0.2
+        columns = {name: hide_values(add_noise(rng, 0.8 * is_female), ~has_diabetes) for name in members}
+        columns |= {name: is_female & draw_binary(rng, 2.5 * has_diabetes - 2.5) for name in drugs}
+        return columns | {"female": is_female, "diabetes": has_diabetes}
+
+    edges = " ".join(f"{cause}>{name}" for cause in ("female", "diabetes") for name in members + drugs)
+    case = Case(
+        generate_columns, edges, subgroups=tuple(Subgroup(name, "diabetes", ("1",)) for name in members)
+    )
+
+    assert "false" not in find_errors(case, search_case(case, SITES[:2]).graph)
