@@ -1,6 +1,5 @@
 """One small study, with privacy noise, for each rule of the checks. Each test fails without its rule."""
 
-import numpy as np
 
 from fedcausal.protocol.dictionary import Derivation, Subgroup
 from fedcausal.simulation.reference import PooledSites, run_reference
@@ -10,10 +9,10 @@ from tests.accuracy.test_clinical_shapes import SITES, draw_binary, get_status
 
 
 def test_imprecise_separator_is_replaced_by_a_tighter_one():
-    case = create_random_network("linear", 15, 7017)
-    sites = PooledSites(*build_study(case, (30_000, 20_000, 25_000), seed=1), seed=0, thread_count=1)
+    case = create_random_network("mixed", 15, 7012)
+    sites = PooledSites(*build_study(case, (100_000, 20_000, 50_000), seed=1), seed=0, thread_count=1)
 
-    assert get_status(run_reference(sites).graph, "v01", "v07") == "separated"
+    assert get_status(run_reference(sites).graph, "v09", "v10") == "separated"
 
 
 def test_threshold_flag_separates_its_input_from_its_effect():

@@ -21,7 +21,7 @@ PARAMETER_DIGESTS = {
     2: "6f61d12b235d867d",
     3: "3bea8b169cb0d1fd",
     4: "f66c73239cb83841",
-    5: "ec575dcd088a4325",
+    5: "ca87cc32af37e190",
 }
 
 

@@ -180,7 +180,7 @@ def _fill_outcomes(
             MAX_EXCUSED_SHARE * pair_effect if pair_effect < np.inf else 0.0, NEGLIGIBLE_CORRELATION
         )
         all_sites_lower = _bound_all_sites(record, critical_z)
-        # The test is dependent with the site that was left out. It is site-specific if the others show little.
+        # The test is dependent with the site that was left out, and site-specific if others show little.
         is_left_out = all_sites_lower > min_effect
         limit = max(NOTABLE_Z * record.standard_error, OUTLIER_RATIO**2 * all_sites_lower)
         if record.site_count == 0:
