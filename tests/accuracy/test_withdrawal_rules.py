@@ -1,5 +1,7 @@
 """One small study, with privacy noise, for each rule of the checks. Each test fails without its rule."""
 
+import numpy as np
+import pytest
 
 from fedcausal.protocol.dictionary import Derivation, Subgroup
 from fedcausal.simulation.reference import PooledSites, run_reference
@@ -9,10 +11,10 @@ from tests.accuracy.test_clinical_shapes import SITES, draw_binary, get_status
 
 
 def test_imprecise_separator_is_replaced_by_a_tighter_one():
-    case = create_random_network("mixed", 15, 7012)
+    case = create_random_network("mixed", 15, 7005)
     sites = PooledSites(*build_study(case, (100_000, 20_000, 50_000), seed=1), seed=0, thread_count=1)
 
-    assert get_status(run_reference(sites).graph, "v09", "v10") == "separated"
+    assert get_status(run_reference(sites).graph, "v06", "v08") == "separated"
 
 
 def test_threshold_flag_separates_its_input_from_its_effect():
@@ -44,3 +46,18 @@ def test_treatment_of_one_sex_is_not_adjacent_to_the_variables_of_a_subgroup():
     )
 
     assert "false" not in find_errors(case, search_case(case, SITES[:2]).graph)
+
+
+@pytest.mark.parametrize("is_binary", [False, True])
+def test_effects_of_one_risk_score_are_not_adjacent(is_binary):
+    causes = [f"cause{index:02}" for index in range(12)]
+
+    def generate_columns(rng, row_count, site_index):
+        values = rng.normal(size=(len(causes), row_count))
+        score = values.sum(axis=0) / np.sqrt(len(causes))
+        rate = draw_binary(rng, 1.3 * score - 2) if is_binary else add_noise(rng, 0.8 * score)
+        return dict(zip(causes, values, strict=True), death=draw_binary(rng, 1.3 * score - 2.7), rate=rate)
+
+    case = Case(generate_columns, " ".join(f"{cause}>death {cause}>rate" for cause in causes))
+
+    assert "false" not in find_errors(case, search_case(case, (200_000,) * 3).graph)

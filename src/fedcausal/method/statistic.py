@@ -202,7 +202,7 @@ def bound_bias(
     S_a = E_a(U) F_a(U), the bound adds
 
         omissions     sum_a sqrt(E_a(W) F_a(W)), with W = U * `Moments.tail_weights` + the ridge
-        interactions  INTERACTION_WEIGHT min(K, 1) (sum_(a < b) S_a S_b)^(1/4)
+        interactions  INTERACTION_WEIGHT min(K, 1) sqrt(sum_(a < b) sqrt(S_a S_b))
         selection     SELECTION_WEIGHT R sqrt(D_XY^2 + sum_a (D_Xa^2 F_a(U) + D_Ya^2 E_a(U)))
 
     D is `Moments.pair_shifts`, and c is `Moments.curvatures`. For MAIN, K = c_X c_Y and R = 1. For NONLINEAR,
@@ -222,12 +222,12 @@ def bound_bias(
         x_energies = kinds * (u.weights[:x_stop, z] ** 2).sum(axis=0) @ (owners[:, None] == given)
         y_energies = kinds * (v.weights[:y_stop, z] ** 2).sum(axis=0) @ (owners[:, None] == given)
         products, omitted_products = x_energies * y_energies
-        interactions = np.triu(np.outer(products, products), 1).sum()
+        interactions = np.triu(np.sqrt(np.outer(products, products)), 1).sum()
         selection = shifts[x, y] ** 2 + shifts[x, given] ** 2 @ y_energies[0]
         selection += shifts[y, given] ** 2 @ x_energies[0]
         bounds[group] = (
             np.sqrt(omitted_products).sum()
-            + INTERACTION_WEIGHT * min(curvatures[group], 1) * interactions**0.25
+            + INTERACTION_WEIGHT * min(curvatures[group], 1) * np.sqrt(interactions)
             + SELECTION_WEIGHT * (NONLINEAR_RATIO if group == NONLINEAR else 1) * np.sqrt(selection)
         )
     return bounds

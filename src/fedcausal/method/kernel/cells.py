@@ -304,12 +304,12 @@ def _fill_cells(
                 for column in range(y_start, y_stop if group else y_middle):
                     y_energy += energies[_UNIQUE, index, column]
                     y_omitted += energies[_OMITTED, index, column]
-                product = x_energy * y_energy
+                product = math.sqrt(x_energy * y_energy)
                 interactions, total = interactions + product * total, total + product
                 selection += shifts[x, a] ** 2 * y_energy + shifts[y, a] ** 2 * x_energy
                 bias += math.sqrt(x_omitted * y_omitted)
             curvature = min(nonlinear_curvature if group else x_curvature * y_curvature, 1.0)
-            bias += INTERACTION_WEIGHT * curvature * math.sqrt(math.sqrt(interactions))
+            bias += INTERACTION_WEIGHT * curvature * math.sqrt(interactions)
             bias += SELECTION_WEIGHT * math.sqrt(selection) * (1 + (NONLINEAR_RATIO - 1) * group)
             figures[group] = bias * scale
         if figures[0] + figures[1] < np.inf:

@@ -31,6 +31,8 @@ from fedcausal.protocol.tester import Correlations
 # One start of the order search can end in a local optimum, which another draw of the noise would not reach.
 _START_COUNT = 4
 _MAX_RIVAL_COUNT = 4
+# A rival's tests grow with the square of the mean degree, so a denser graph has one rival less.
+_MAX_SPARSE_DEGREE = 20
 
 
 class Draft(NamedTuple):
@@ -82,8 +84,9 @@ def replicate_draft(original: Draft, correlations: Correlations) -> Steps[Draft]
 def draft_rivals(original: Draft, proposals: Sequence[Proposal]) -> Steps[list[Draft]]:
     """Draft the graphs of the other local optima, one of which another draw of the noise might select."""
     problem, rivals, seen = original.skeleton.problem, list[Draft](), [original.skeleton.is_proposed]
+    is_dense = int(original.skeleton.is_proposed.sum()) > _MAX_SPARSE_DEGREE * len(problem.variables)
     for proposal in proposals:
-        if len(rivals) == _MAX_RIVAL_COUNT:
+        if len(rivals) == _MAX_RIVAL_COUNT - is_dense:
             break
         skeleton = Skeleton(problem, proposal)
         if not any(np.array_equal(skeleton.is_proposed, other) for other in seen):
