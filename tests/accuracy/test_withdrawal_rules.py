@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from fedcausal.protocol.dictionary import Derivation, Subgroup
+from fedcausal.protocol.settings import SearchSettings
 from fedcausal.simulation.reference import PooledSites, run_reference
 from tests.accuracy.cases import add_noise, create_random_network, hide_values
 from tests.accuracy.harness import Case, build_study, find_errors, search_case
@@ -61,3 +62,23 @@ def test_effects_of_one_risk_score_are_not_adjacent(is_binary):
     case = Case(generate_columns, " ".join(f"{cause}>death {cause}>rate" for cause in causes))
 
     assert "false" not in find_errors(case, search_case(case, (200_000,) * 3).graph)
+
+
+def test_derived_variable_and_one_input_do_not_cause_the_effects_of_an_omitted_input():
+    effects = [f"effect{index}" for index in range(4)]
+
+    def generate_columns(rng, row_count, site_index):
+        age, sex, diet = rng.normal(size=(3, row_count))
+        creatinine = add_noise(rng, 0.5 * sex + 0.5 * diet)
+        columns = {"age": age, "sex": sex, "diet": diet, "creatinine": creatinine, "egfr": -creatinine - age}
+        return columns | {name: add_noise(rng, 0.6 * age) for name in effects}
+
+    edges = "sex>creatinine diet>creatinine creatinine>egfr age>egfr " + " ".join(
+        f"age>{name}" for name in effects
+    )
+    case = Case(generate_columns, edges, derivations=(Derivation("egfr", ("age", "creatinine")),))
+    settings = SearchSettings(variables=("sex", "diet", "creatinine", "egfr", *effects))
+
+    errors = find_errors(case, search_case(case, SITES[:2], settings=settings).graph)
+
+    assert not errors.keys() & {"false", "wrong_marks"}

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from fedcausal.method.covariances import Floats, Indices
 from fedcausal.method.parameters import CONFLICT_RATIO, CREDIBLE_Z, UNEXPECTED_FACT_ODDS
-from fedcausal.method.search.sets import convert_to_rows, count_members, create_singletons, find_members
+from fedcausal.method.search.sets import Sets, convert_to_rows, count_members, create_singletons, find_members
 from fedcausal.method.search.skeleton import Skeleton, Steps, order_pairs, request_tests, select_least
 from fedcausal.protocol.tester import NO_VARIABLE, Method, TestOutcomes, Verdict
 from fedcausal.runtime.kernels import compile_cached
@@ -85,8 +85,24 @@ def decide_triples(skeleton: Skeleton, triples: Indices) -> Steps[Facts]:
     # An edge that only moments propose can come from an interaction, which a row-level test adjusts for.
     is_expected &= ~skeleton.is_proposed[x, y] | (skeleton.weakest.methods[x, y] == Method.ROW_LEVEL)
     strengths = lower * _compute_null_densities(separations) * np.where(is_expected, 1, UNEXPECTED_FACT_ODDS)
-    is_decided &= strengths > CONFLICT_RATIO
+    is_decided &= (strengths > CONFLICT_RATIO) & ~_find_input_proxies(skeleton, middle, separators)
     return Facts(triples, is_collider, np.where(is_decided, strengths, 0.0))
+
+
+def _find_input_proxies(skeleton: Skeleton, middle: Indices, separators: Sets) -> NDArray[np.bool_]:
+    """Return which middles may be in their separator only to reveal an input that the search lacks.
+
+    A derived variable and its other inputs fix that input, and block its paths without being on them.
+    """
+    problem, is_proxy = skeleton.problem, np.zeros(len(middle), np.bool_)
+    for variable, inputs in problem.knowledge.inputs.items():
+        observed = inputs[problem.is_observed[variable, inputs]]
+        if len(observed) < len(inputs):
+            has_variable = find_members(separators, np.full_like(middle, variable))
+            for member in observed.tolist():
+                has_both = has_variable & find_members(separators, np.full_like(middle, member))
+                is_proxy |= has_both & ((middle == variable) | (middle == member))
+    return is_proxy
 
 
 def find_rival_edges(skeleton: Skeleton, rival: Skeleton) -> NDArray[np.bool_]:
