@@ -601,3 +601,18 @@ def test_odds_ratio_per_unit_of_a_log_normal_exposure_is_covered(is_logarithmic)
     assert "per unit" in effect.title
     check_effect(effect, expected, max_error=0.25 * expected, max_margin=1.1 * expected)
     assert effect.combined.lower > 1 or not is_logarithmic
+
+
+def test_noise_of_many_covariates_does_not_inflate_a_slope():
+    names = [f"lab_{index:02}" for index in range(45)]
+
+    def draw_columns(rng):
+        labs = rng.normal(size=(len(names), 50_000))
+        dose = rng.normal(0.5 * labs[0])
+        return dict(zip(names, labs, strict=True)) | {
+            "dose": dose,
+            "pressure": rng.normal(labs[0] - 2 * dose),
+        }
+
+    effect = create_estimator(draw_columns).estimate_effects("dose", "pressure", names[:30])[-1]
+    check_effect(effect, -2, max_error=0.05, max_margin=0.25)

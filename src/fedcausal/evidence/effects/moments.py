@@ -229,6 +229,20 @@ def invert_covariances(covariances: Array, noise: Array) -> Array:
     return (vectors / values[:, None, :]) @ vectors.mT * scaling
 
 
+def estimate_explained_noise(moments: Moments, inverse_diagonals: Array, slopes: Array) -> Array:
+    """Return the covariances of the pair's features that the covariates explain by privacy noise alone.
+
+    `inverse_diagonals` is from the inverse of the covariates' covariances, and `slopes` are the pair's on
+    them. Every site has this bias, so it does not average out.
+    """
+    size = moments.blocks[1].stop
+    variances = inverse_diagonals[:, None, :] @ moments.noise[:, size:] ** 2
+    # The slopes on a covariate's later features are mostly noise themselves.
+    firsts = np.array([block.start for block in moments.blocks[2:]], np.intp)
+    slopes = slopes[:, firsts - size]
+    return np.asarray(variances[:, :, :size] * np.eye(size) + slopes.mT * variances[:, :, firsts] @ slopes)
+
+
 def _sum_over_observed(
     gram: Array, kinds: NDArray[np.intp], owners: NDArray[np.intp]
 ) -> tuple[Array, Array, Array]:

@@ -7,7 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.evidence.effects.meta_analysis import Array, Estimates
-from fedcausal.evidence.effects.moments import MIN_SIGNAL_TO_NOISE, Moments, invert_covariances
+from fedcausal.evidence.effects.moments import (
+    MIN_SIGNAL_TO_NOISE,
+    Moments,
+    estimate_explained_noise,
+    invert_covariances,
+)
 from fedcausal.evidence.effects.scales import LevelScale, NumericScale, Scale
 from fedcausal.evidence.effects.shapes import OmittedCovariances, estimate_merged_covariances
 
@@ -67,6 +72,9 @@ class Regression:
         # Column i is the residual of the pair's feature i, as a combination of all features.
         self._residuals = np.concatenate([identity, -inverse @ covariances[:, size:, :size]], axis=1)
         self.partial_covariances = self._residuals.mT @ covariances @ self._residuals
+        self.partial_covariances += estimate_explained_noise(
+            moments, np.einsum("cii->ci", inverse), self._residuals[:, size:]
+        )
         omitted = np.zeros_like(self.partial_covariances)
         for scale, block in zip(scales[2:], moments.blocks[2:], strict=False):
             if isinstance(scale, LevelScale):

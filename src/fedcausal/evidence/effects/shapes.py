@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.evidence.effects.meta_analysis import Array
-from fedcausal.evidence.effects.moments import Moments, invert_covariances
+from fedcausal.evidence.effects.moments import Moments, estimate_explained_noise, invert_covariances
 from fedcausal.evidence.effects.scales import LevelScale, Scale
 
 # A continuous or ordinal covariate enters with its first features: a polynomial of this degree.
@@ -41,24 +41,26 @@ def estimate_omitted_covariances(
     max_degrees = np.repeat(max_degrees, widths, axis=1)
     degrees = np.concatenate([1 + np.arange(width) for width in widths]) * (max_degrees > 0)
 
-    def fit_slopes(targets: Array, is_used: NDArray[np.bool_]) -> Array:
+    def invert_lower_degrees(limits: NDArray[np.intp] | int) -> Array:
+        """The rows and columns of the degrees over `limits` are 0."""
+        is_used = degrees <= np.minimum(limits, max_degrees)
         has_both = is_used[:, :, None] & is_used[:, None, :]
-        inverse = invert_covariances(
+        return has_both * invert_covariances(
             np.where(has_both, moments.covariances[:, size:, size:], np.eye(sum(widths))),
             moments.noise[:, size:, size:] * has_both,
         )
-        return np.asarray(inverse @ (targets * is_used[:, :, None]))
 
-    covariances = moments.covariances[:, size:, :size]
-    slopes = fit_slopes(covariances, degrees <= max_degrees)
+    inverse = invert_lower_degrees(max_degrees)
+    slopes = inverse @ moments.covariances[:, size:, :size]
 
     def compute_explained_covariances(limits: NDArray[np.intp] | int, shares: Array | float) -> Array:
         """Return `shares` of what the degrees over `limits` explain beyond the others."""
-        weighted = slopes * np.sqrt(shares * (degrees > limits))[:, :, None]
+        weights = shares * (degrees > limits)
+        weighted = slopes * np.sqrt(weights)[:, :, None]
         products = moments.covariances[:, size:, size:] @ weighted
-        return np.asarray(
-            products.mT @ (weighted - fit_slopes(products, degrees <= np.minimum(limits, max_degrees)))
-        )
+        explained = products.mT @ (weighted - invert_lower_degrees(limits) @ products)
+        diagonals = weights * np.einsum("cii->ci", inverse)
+        return np.asarray(explained - estimate_explained_noise(moments, diagonals, slopes))
 
     # A step can lack a cubic term, so without a quartic the quadratic also counts for the bound.
     halves = np.maximum(max_degrees // 2, 1)
