@@ -167,3 +167,12 @@ def test_declared_reporting_limit_hides_no_code(tmp_path, deviation, limit, code
     assert read_export(write_frame(tmp_path, "csv", {"dose": texts}, mapping_text), earlier)
     with pytest.raises(InputError, match=f"'dose' has {code} in"):
         read_export(write_frame(tmp_path, "csv", {"dose": texts + [str(code)] * 300}, mapping_text), earlier)
+
+
+@pytest.mark.parametrize("zero_count", [1, 20])
+def test_few_earlier_zeros_excuse_no_shared_zeros_of_an_addition(tmp_path, zero_count):
+    columns = {name: column.astype(np.float32) + 1 for name, column in draw_zeroed_columns(0).items()}
+    for column in columns.values():
+        column[:zero_count] = 0
+    with pytest.raises(InputError, match="same rows"):
+        read_export(write_frame(tmp_path, "csv", draw_zeroed_columns(0.25)), MemoryTable(columns))

@@ -475,3 +475,59 @@ def test_both_decimal_marks_in_one_column_are_refused(tmp_path, suffix, row_coun
 def test_dictionary_columns_that_are_unrelated_words_are_ignored(tmp_path):
     text = "name,type,owner,user,labels,\nage,continuous,a,b,c,\n"
     assert read_dictionary(write_files(tmp_path, {"variables.csv": text})).names == ("age",)
+
+
+def write_trial_export(directory, kind, row_count):
+    generator = np.random.default_rng(0)
+    frame = pd.DataFrame({"age": generator.exponential(5, row_count), "flag": 0.0})
+    if kind == "sas7bdat":
+        return write_files(directory, {"a.sas7bdat": encode_sas(frame.to_dict("list"))})
+    if kind == "csv":
+        return write_files(directory, {"a.csv": frame.assign(note="x" * 100).to_csv(index=False)})
+    frame.to_stata(directory / "a.dta", write_index=False, version=kind)
+    return directory / "a.dta"
+
+
+@pytest.mark.parametrize(
+    ("kind", "row_count", "zero_count"),
+    [(118, 3000, 100), (117, 3000, 9000), (114, 3000, 9000), ("sas7bdat", 250, 2000), ("csv", 3000, 50)],
+)
+def test_file_whose_end_is_filled_with_zeros_is_refused(tmp_path, kind, row_count, zero_count):
+    path = write_trial_export(tmp_path, kind, row_count)
+    assert len(read_export(path)["age"]) == row_count
+    path.write_bytes(path.read_bytes()[:-zero_count] + bytes(zero_count))
+    with pytest.raises(InputError, match="incomplete copy"):
+        read_export(path)
+
+
+def test_text_file_with_a_block_of_zeros_is_refused(tmp_path):
+    path = write_trial_export(tmp_path, "csv", 3000)
+    content = path.read_bytes()
+    start, stop = (content.index(b"x" * 100, offset) for offset in (100_000, 110_000))
+    path.write_bytes(content[:start] + bytes(stop - start) + content[stop:])
+    with pytest.raises(InputError, match="incomplete copy"):
+        read_export(path)
+
+
+@pytest.mark.parametrize("version", [114, 118])
+def test_stata_file_may_end_with_empty_texts_and_zeros(tmp_path, version):
+    notes = {f"note{index}": ["x" * 240, *[""] * 19] for index in range(30)}
+    frame = pd.DataFrame({"age": np.arange(20.0, 40), "flag": 0} | notes)
+    frame.to_stata(tmp_path / "a.dta", write_index=False, version=version)
+    with zipfile.ZipFile(tmp_path / "a.zip", "w") as archive:
+        archive.write(tmp_path / "a.dta", "a.dta")
+    assert (
+        read_export(tmp_path / "a.dta")["age"] == read_export(tmp_path / "a.zip")["age"] == [*range(20, 40)]
+    )
+
+
+@pytest.mark.parametrize(("delimiter", "remedy"), [(" ", "write.csv"), ("\t", "row.names = FALSE")])
+def test_refusal_of_an_unquoted_table_of_r_names_the_remedy(tmp_path, delimiter, remedy):
+    text = "age flag\n1 40 0\n2 50 1\n".replace(" ", delimiter)
+    with pytest.raises(InputError, match=remedy):
+        read_export(write_files(tmp_path, {"a.txt": text}))
+
+
+def test_sas_file_of_rare_conditions_may_end_with_zeros(tmp_path):
+    flags = [*[0.0] * 9, 1.0] * 20 + [0.0] * 30
+    assert read_export(write_files(tmp_path, {"a.sas7bdat": encode_sas({"flag": flags})}))["flag"] == flags

@@ -88,12 +88,7 @@ def check_missing_codes(
     }
     for name, other_name in sorted(_find_shared_zeros(zero_mappings, columns)):
         # The steward has frozen such records before, and a small addition meets the thresholds by chance.
-        earlier_zeros = [
-            earlier_columns[key] == np.float32(mappings[key].offset)
-            for key in (name, other_name)
-            if key in earlier_columns
-        ]
-        if len(earlier_zeros) < 2 or 2 * np.all(earlier_zeros, 0).sum() <= np.any(earlier_zeros, 0).sum():
+        if not _are_zeros_known({key: mappings[key] for key in (name, other_name)}, columns, earlier_columns):
             findings.setdefault(name, f"0 in the same rows as {other_name!r}")
     if findings:
         lines = [f"  {name!r} has {finding}" for name, finding in findings.items()]
@@ -104,6 +99,26 @@ def check_missing_codes(
             "missing = [-999], and real values under the variable's `valid`",
             f"variable {next(iter(findings))!r} may have an undeclared code for missing values",
         )
+
+
+def _are_zeros_known(
+    mappings: Mapping[str, VariableMapping],
+    columns: Mapping[str, Column],
+    earlier_columns: Mapping[str, Column],
+) -> bool:
+    """Return whether the variables of `mappings` share most zeros in `earlier_columns`, about as often."""
+    if not mappings.keys() <= earlier_columns.keys():
+        return False
+    zeros, earlier_zeros = (
+        np.array([part[name] == np.float32(mapping.offset) for name, mapping in mappings.items()])
+        for part in (columns, earlier_columns)
+    )
+    is_shared = earlier_zeros.all(axis=0)
+    return bool(
+        2 * is_shared.sum() > earlier_zeros.any(axis=0).sum()
+        and is_shared.sum() >= _MIN_ROW_COUNT
+        and zeros.all(axis=0).mean() < _MIN_HEAP_RATIO * is_shared.mean()
+    )
 
 
 def _sample_columns(table: CohortTable, names: Collection[str]) -> dict[str, Column]:

@@ -15,6 +15,17 @@ from numpy.typing import NDArray
 
 from fedcausal.site.data.errors import DataError
 
+# A crash or an interrupted download leaves whole blocks of the file system filled with zeros.
+ZERO_BLOCK = bytes(4096)
+
+
+class ZeroFilledError(EOFError):
+    def __init__(self) -> None:
+        super().__init__(
+            "it is cut off or has zero bytes in place of data, as an incomplete copy does; copy it again. "
+            "If the zeros are real, export the data as Parquet"
+        )
+
 
 @dataclass(frozen=True)
 class RowRange:

@@ -1,20 +1,30 @@
 """Reads one SAS or Stata data set. A labelled value is read as its number."""
 
+import os
 import struct
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import closing
 from functools import partial
 from itertools import count
 from pathlib import Path
-from typing import IO
+from typing import IO, TYPE_CHECKING
 
 import pyarrow as pa
 
 from fedcausal.site.data.conversion import list_texts
 from fedcausal.site.data.errors import DataError
 from fedcausal.site.data.files import find_content_suffix, open_zip_member
-from fedcausal.site.data.part import RowRange, select_columns, translate_read_errors
+from fedcausal.site.data.part import (
+    ZERO_BLOCK,
+    RowRange,
+    ZeroFilledError,
+    select_columns,
+    translate_read_errors,
+)
 from fedcausal.site.table import BLOCK_ROW_COUNT
+
+if TYPE_CHECKING:
+    import pandas as pd
 
 _SAMPLE_ROW_COUNT = 1000
 # The readers report a damaged file through whichever error their parsing meets.
@@ -22,6 +32,8 @@ _PARSE_ERRORS = (ValueError, LookupError, OverflowError, struct.error)
 # Decodes any bytes, and encodes back to them.
 _LOSSLESS_ENCODING = "latin-1"
 _SAS_DELETION_FLAG = 0x80
+# Final observations of zeros that are less probable are no patients.
+_MIN_ZERO_RUN_PROBABILITY = 1e-9
 
 
 class SasStataPart:
@@ -38,6 +50,8 @@ class SasStataPart:
             if self._is_stata:
                 with pd.read_stata(file, iterator=True) as reader:
                     self.column_names: list[str] = list(reader.variable_labels())
+                if not _has_stata_end(file):
+                    raise ZeroFilledError
                 return
             if _has_deleted_observations(file):
                 raise DataError(
@@ -84,10 +98,11 @@ class SasStataPart:
                     file, format="sas7bdat", encoding=_LOSSLESS_ENCODING, chunksize=row_count
                 )
             with reader:
-                read_count = 0
+                read_count, zero_rows = 0, _ZeroRowCounter()
                 for frame in reader:
                     read_count += len(frame)
                     if not self._is_stata:
+                        zero_rows.add_frame(frame)
                         frame = frame.iloc[:, indices].copy()
                         for name in frame.select_dtypes(exclude=["number", "datetime"]):
                             frame[name] = frame[name].map(self._decode_text, na_action="ignore")
@@ -95,6 +110,40 @@ class SasStataPart:
                     yield table.rename_columns(list(map(str, indices)))
                 if read_count != getattr(reader, "row_count", read_count):
                     raise DataError(f"{self.path} is truncated after {read_count:,} observations")
+                if zero_rows.has_improbable_end(read_count):
+                    raise ZeroFilledError
+
+
+class _ZeroRowCounter:
+    """Counts the observations whose bytes may all be 0. A SAS data set has no mark at its end."""
+
+    def __init__(self) -> None:
+        self._total_count = self._final_count = 0
+
+    def add_frame(self, frame: "pd.DataFrame") -> None:
+        numbers, texts = frame.select_dtypes("number"), frame.select_dtypes(exclude=["number", "datetime"])
+        is_zero = (numbers == 0).all(axis=1) & texts.isna().all(axis=1) & bool(len(numbers.columns))
+        final_count = int(is_zero.iloc[::-1].cummin().sum())
+        self._total_count += int(is_zero.sum())
+        self._final_count = final_count + (self._final_count if final_count == len(frame) else 0)
+
+    def has_improbable_end(self, row_count: int) -> bool:
+        earlier_share = (self._total_count - self._final_count + 1) / (row_count - self._final_count + 1)
+        return earlier_share**self._final_count < _MIN_ZERO_RUN_PROBABILITY
+
+
+def _has_stata_end(file: IO[bytes]) -> bool:
+    """Formats from 117 end with a tag. An earlier one must not end with zeros in place of observations."""
+    file.seek(0)
+    header, size = file.read(10), file.seek(0, os.SEEK_END)
+    if header.startswith(b"<"):
+        file.seek(max(size - len(ZERO_BLOCK), 0))
+        return b"</stata_dta>" in file.read()
+    (row_count,) = struct.unpack_from(">I" if header[1] == 1 else "<I", header, 6)
+    # Empty texts fill a part of an observation with zeros.
+    tail_size = max(len(ZERO_BLOCK), 2 * size // max(row_count, 1))
+    file.seek(max(size - tail_size, 0))
+    return any(file.read())
 
 
 def _has_deleted_observations(file: IO[bytes]) -> bool:

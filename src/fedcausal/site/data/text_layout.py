@@ -13,6 +13,7 @@ from fedcausal.protocol.text_values import DELIMITERS, Header, find_header, fold
 from fedcausal.site.data.errors import DataError
 from fedcausal.site.data.invalid_bytes import escape_invalid_bytes
 from fedcausal.site.data.mapping import SiteMapping
+from fedcausal.site.data.part import ZERO_BLOCK, ZeroFilledError
 
 # SQL Server's tools underline each name with hyphens, as wide as the column.
 _UNDERLINE = re.compile(rf"-+([{DELIMITERS}] ?-+)*\s*")
@@ -73,6 +74,9 @@ class TranslatedStream:
             if not content:
                 self._translated, self._final_lines = self._final_lines, b""
                 break
+            # An empty string of bcp is one NUL.
+            if b"\0" in content and (ZERO_BLOCK in content or (not chunk and content.endswith(b"\0\0"))):
+                raise ZeroFilledError
             end = (content.rfind(b"\n") + 1 or content.rfind(b"\r") + 1) if chunk else len(content)
             self._translated = escape_invalid_bytes(self._layout.translate_lines(content[:end]))
             self._partial_line = content[end:]

@@ -17,7 +17,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 from numpy.typing import NDArray
 
-from fedcausal.protocol.text_values import holds_rows
+from fedcausal.protocol.text_values import DELIMITERS, holds_rows
 from fedcausal.site.data.blocks import group_into_blocks, weigh_rows
 from fedcausal.site.data.csv_batches import iterate_batches
 from fedcausal.site.data.decompression import open_decompressed
@@ -49,6 +49,7 @@ _STATISTIC_LABEL = re.compile(
 )
 _MAX_FOOTER_ROW_COUNT = 12
 _ROW_NAME_ADVICE = "; if each row starts with a row name of R, export with row.names = FALSE"
+_SPACE_ADVICE = ". Spaces separate columns only if the names are quoted; in R, export with write.csv"
 # Hive and Spark write an empty file for a partition without rows.
 _GENERATED_NAME = re.compile(r"part-.*|[0-9]{6}_[0-9]+.*")
 
@@ -91,10 +92,11 @@ class TextPart:
             raise encoding_error
         layout = find_layout(path, lines, mapping, expected_names)
         if layout is None:
+            is_spaced = " " in lines[0].strip() and set(lines[0]).isdisjoint(DELIMITERS)
             raise DataError(
                 f"{path} has no header row that names a variable of the dictionary. In the mapping file, "
                 "list the `columns` of a file without a header, or set each variable's `column`. "
-                f"Its first line is {lines[0].strip()[:200]!r}"
+                f"Its first line is {lines[0].strip()[:200]!r}" + (_SPACE_ADVICE if is_spaced else "")
             )
         if "\ufffd" in "".join(layout.column_names):
             raise encoding_error
@@ -205,8 +207,8 @@ class TextPart:
                 if not invalid_rows:
                     raise
                 row = invalid_rows[0]
-                may_have_row_name = (
-                    row.text.startswith('"') and row.actual_columns == row.expected_columns + 1
+                may_have_row_name = row.actual_columns == row.expected_columns + 1 and (
+                    row.text.startswith('"') or row.number == self._layout.skipped_line_count + 1
                 )
                 raise DataError(
                     f"{self.path}, line {row.number}: the row has {row.actual_columns} fields and the "
