@@ -16,6 +16,6 @@ A counter of writes caused a regression, which an independent test found: after 
 
 **Cost.** One or two more synced files for each command. Release 0.4.0 cannot read a `site.json` with `history`, which grows by 12 bytes a command.
 
-**Not covered.** A directory of an earlier release has no copy until its next command. If `cohorts/` is restored too, or lost, nothing newer exists.
+**Not covered.** A directory of an earlier release has no copy until its next command or start. If `cohorts/` is restored too, or lost, nothing newer exists.
 
 **Tests.** `tests/site/test_configuration_recovery.py`.

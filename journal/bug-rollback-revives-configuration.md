@@ -14,4 +14,4 @@ and the site counts as withdrawn until the next `approve`.
 
 **Rejected, not built.** Starting the history with a digest of the earlier file: any older file would then win, and 0.4.0 can write the same bytes again. Modification times: a restore may or may not keep them.
 
-**Tests.** The last two in `tests/site/test_configuration_recovery.py`.
+**Tests.** `test_no_command_is_undone_between_a_file_of_an_earlier_release_and_a_copy` and the next in `tests/site/test_configuration_recovery.py`.

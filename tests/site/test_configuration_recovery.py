@@ -230,3 +230,44 @@ def test_refresh_that_an_earlier_release_put_into_service_stays_in_service(netwo
     expected = replace(config, snapshot=config.waiting_snapshot, waiting_snapshot=None)
     directory.config_path.write_bytes(remove_history(msgspec.json.encode(expected)))
     assert directory.read_config() == expected
+
+
+@pytest.mark.parametrize("is_approved", [False, True])
+def test_new_addition_with_a_later_column_costs_no_refresh_during_a_recovery(
+    network, coordinator, is_approved
+):
+    columns, tables = generate_columns(), [generate_table(seed, 2300) for seed in range(1, 3)]
+    del columns["crp"]
+    names = DICTIONARY.names if is_approved else tuple(sorted(columns))
+    site = network.create_site(MemoryTable(columns), variable_names=names)
+    add_tables(site, *tables)
+    set_addition_ages(site, [15] * 2)
+    expected = pay_for_offer(site, coordinator)
+    site = network.create_site(MemoryTable(columns), variable_names=names)
+    for table in (generate_table(9, 2300), *tables):
+        add_tables(site, table)
+        offer = pay_for_offer(site, coordinator)
+    assert {verify_ledger_entry(entry).snapshot_index for entry in coordinator.entries} == {0}
+    assert set(expected.cohorts) <= set(offer.cohorts) and len(offer.frozen_cohorts) == 4
+
+
+def test_old_configuration_undoes_no_withdrawal_from_before_an_upgrade(approved_site, coordinator):
+    directory, old_content = approved_site.directory, approved_site.directory.read_config_content()
+    run_command("withdraw", approved_site.path)
+    expected, content = directory.read_config(), remove_history(directory.read_config_content())
+    directory.config_path.write_bytes(content)
+    next(directory.cohorts_directory.glob("*/configuration.json")).unlink()
+    coordinator.offer = None
+    approved_site.start()
+    coordinator.wait_for_offer(lambda offer: offer.status == "withdrawn")
+    approved_site.stop()
+    assert directory.read_config_content() == content
+    directory.config_path.write_bytes(remove_history(old_content))
+    assert directory.read_config() == expected
+
+
+def test_lost_configuration_undoes_no_withdrawal(approved_site, tmp_path):
+    run_command("withdraw", approved_site.path)
+    approved_site.directory.config_path.unlink()
+    assert "approve" not in run_command("enrol", approved_site.path, tmp_path / "invitation.json").output
+    assert approved_site.directory.read_config().is_withdrawn

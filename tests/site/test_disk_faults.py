@@ -9,7 +9,7 @@ import pytest
 from fedcausal.protocol.errors import InputError
 from fedcausal.site import directory as directory_module
 from fedcausal.site import replicated_ledger
-from fedcausal.site.enrolment import withdraw_site
+from fedcausal.site.enrolment import enrol_site, withdraw_site
 from tests.site.fake_coordinator import get_refusal_reason
 from tests.site.harness import SCREENING_QUERIES, generate_table
 from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site
@@ -91,4 +91,21 @@ def test_service_that_cannot_charge_for_an_exclusion_retracts_its_offer(network,
     monkeypatch.setattr(replicated_ledger, "write_checkpoint", raise_disk_full)
     site.approve(variable_names=("age", "bmi"))
     assert isinstance(site.wait_for_exit(), OSError)
+    assert (coordinator.offer.status, coordinator.offer.cohorts) == ("not_approved", ())
+
+
+@pytest.mark.parametrize("options", ["--no-evidence", "--exclude crp", "--variables age,bmi"])
+@pytest.mark.parametrize("fault", ["rejected_request", "lost_configuration"])
+def test_repeated_restriction_retracts_the_offer(network, coordinator, monkeypatch, fault, options):
+    site = network.create_site()
+    expected = pay_for_offer(site, coordinator)
+    if fault == "lost_configuration":
+        site.directory.config_path.unlink()
+        enrol_site(site.path, coordinator.invitation)
+    else:
+        with monkeypatch.context() as patch:
+            patch.setattr(coordinator, "token", "other")
+            assert "earlier approval" in run_command("approve", site.path, "--yes", *options.split()).output
+    assert coordinator.offer == expected
+    run_command("approve", site.path, "--yes", *options.split())
     assert (coordinator.offer.status, coordinator.offer.cohorts) == ("not_approved", ())

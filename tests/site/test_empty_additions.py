@@ -1,12 +1,15 @@
 """A nightly job looks the same to the coordinator whether its export has one new patient or none."""
 
 import os
+import shutil
 import time
 
 import pytest
 
+from fedcausal.protocol.site_messages import verify_ledger_entry
 from tests.site import test_steward_commands
-from tests.site.test_cohort_identity import restart_site
+from tests.site.harness import generate_table
+from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
 from tests.site.test_steward_commands import run_command, write_export
 
 site, approved_site = test_steward_commands.site, test_steward_commands.approved_site
@@ -26,3 +29,37 @@ def test_offer_and_ledger_show_only_that_the_job_ran(approved_site, coordinator,
     offer = restart_site(approved_site, coordinator)
     assert (offer.waiting.addition_count, offer.waiting.noisy_record_count) == (3, None)
     assert len(offer.frozen_cohorts) == len(coordinator.charges) == 4
+
+
+@pytest.mark.parametrize("repeated_nights", [(1, 3), (3, 2, 1)], ids=["none_repeated", "one_repeated"])
+def test_recovery_needs_no_empty_export(approved_site, coordinator, tmp_path, repeated_nights):
+    site, row_counts = approved_site, {1: 700, 2: 0, 3: 700, 4: 0, 5: 0, 6: 700}
+
+    def add_exports(nights):
+        for night in nights:
+            export = write_export(tmp_path / f"night-{night}.csv", 10_000 * night, row_counts[night])
+            run_command("snapshot", site.path, export, "--add")
+
+    add_exports(range(1, 6))
+    set_addition_ages(site, [15] * 5)
+    expected, charges = pay_for_offer(site, coordinator), coordinator.charges
+    shutil.copy(site.directory.secret_path, tmp_path / "secret")
+    shutil.rmtree(site.path)
+    run_command("enrol", site.path, tmp_path / "invitation.json", "--secret", tmp_path / "secret")
+    run_command("snapshot", site.path, tmp_path / "export.csv")
+    run_command("approve", site.path, "--yes")
+    add_exports(repeated_nights)
+    assert pay_for_offer(site, coordinator) == expected and coordinator.charges == charges
+    add_exports([6])
+    assert len(pay_for_offer(site, coordinator).frozen_cohorts) == 7
+    assert {verify_ledger_entry(entry).snapshot_index for entry in coordinator.entries} == {0}
+
+
+def test_offer_does_not_show_which_awaited_additions_were_empty(network, coordinator):
+    site = network.create_site()
+    add_tables(site, generate_table(1, 5000), generate_table(2, 0), generate_table(3, 1))
+    pay_for_offer(site, coordinator)
+    site = network.create_site()
+    add_tables(site, generate_table(1, 5000))
+    offer = restart_site(site, coordinator)
+    assert len(offer.frozen_cohorts or offer.cohorts) == 2

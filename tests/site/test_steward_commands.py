@@ -423,3 +423,12 @@ def test_data_error_is_shown_at_the_site_and_ends_the_process(site, coordinator,
     assert process.returncode == InputError.exit_code
     assert "'age'" in error_output and "forty-two" in error_output and "Traceback" not in error_output
     assert [content for _, _, content in coordinator.requests] == [b""]
+
+
+def test_first_approval_under_a_new_secret_shows_the_earlier_spending(approved_site, coordinator, tmp_path):
+    approved_site.start()
+    coordinator.request_answers(SCREENING_QUERIES)
+    approved_site.stop()
+    run_command("enrol", tmp_path / "new", tmp_path / "invitation.json")
+    run_command("snapshot", tmp_path / "new", tmp_path / "export.csv")
+    assert "Spent: rho 0.075;" in run_command("approve", tmp_path / "new", "--yes").output

@@ -75,7 +75,7 @@ def enrol_site(
         print_line("To detect a shortened ledger after a disk loss, enrol with --checkpoint on another disk.")
     if (config := directory.read_config()).snapshot is None:
         print_line(f"Next: fedcausal site snapshot {site_directory} DATA")
-    elif config.approval is None:
+    elif config.approval is None and not config.is_withdrawn:
         print_line(f"Next: fedcausal site approve {site_directory}")
 
 
@@ -212,12 +212,16 @@ def approve_study(
     """Approve the study's variables and budget. An option that is left out keeps its current value."""
     from fedcausal.site import enrolment
     from fedcausal.site.directory import SiteDirectory
+    from fedcausal.site.ledger_marker import read_marker
     from fedcausal.site.snapshots import commit_approval
 
     directory = SiteDirectory(site_directory)
     config = directory.read_config()
     needs_ledger = config.approval or config.waiting_snapshot
-    is_spending_known = not needs_ledger or _fetch_ledger(directory, _LEDGER_TIMEOUT)
+    is_spending_known = _fetch_ledger(directory, _LEDGER_TIMEOUT if needs_ledger else _OUTPUT_LEDGER_TIMEOUT)
+    # site.json may have a restriction that the coordinator never received, or may have been lost.
+    is_stated_restriction = bool(exclude or evidence is False or (variables and variables != ["all"]))
+    may_be_undelivered = is_stated_restriction and bool(config.approval or read_marker(directory).digest)
     while True:
         current = config.approval or enrolment.get_default_approval(site_directory)
         approval = _override_fields(
@@ -234,8 +238,9 @@ def approve_study(
             ),
             allows_evidence_bundles=evidence,
         )
-        is_restriction = config.approval is not None and approval.restricts_consent(
-            current.variable_names, current.allows_evidence_bundles
+        is_restriction = may_be_undelivered or (
+            config.approval is not None
+            and approval.restricts_consent(current.variable_names, current.allows_evidence_bundles)
         )
         _check_search_rho(approval)
         try:

@@ -83,6 +83,8 @@ class CohortEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     is_lost: bool = False
     # Variables that the export may have, and the frozen copy lacks because of a later change of dictionary.
     omitted_names: tuple[str, ...] = ()
+    # Other variables may have been approved since it was frozen, so the ledger may have it under another id.
+    has_earlier_approval: bool = False
 
 
 class Snapshot(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -116,7 +118,17 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         variables = self.snapshot.dictionary.variables if self.snapshot else ()
         names = set(approval.variable_names)
         approved = tuple(variable for variable in variables if variable.name in names)
-        return replace(self, approval=approval, approved_variables=approved, is_withdrawn=False)
+        is_changed = self.approval is not None and set(self.approval.variable_names) != names
+        config = self.mark_additions() if is_changed else self
+        return replace(config, approval=approval, approved_variables=approved, is_withdrawn=False)
+
+    def mark_additions(self) -> "SiteConfig":
+        """Set `has_earlier_approval` for each addition in service."""
+        if self.snapshot is None:
+            return self
+        first, *additions = self.snapshot.cohorts
+        cohorts = first, *(replace(entry, has_earlier_approval=True) for entry in additions)
+        return replace(self, snapshot=replace(self.snapshot, cohorts=cohorts))
 
     def list_directory_names(self) -> set[str]:
         snapshots = filter(None, (self.snapshot, self.waiting_snapshot))
@@ -295,18 +307,25 @@ class SiteDirectory:
             previous: SiteConfig | None = self._read_newest_config()
         except InputError:
             previous = self.read_config_copy()
-        write_id = secrets.token_hex(_WRITE_ID_LENGTH // 2)
-        config = replace(config, history=(previous.history if previous else "") + write_id)
-        content = msgspec.json.format(msgspec.json.encode(config))
+        content = _encode_config(config, previous.history if previous else "")
         write_atomically(self.config_path, content, mode=0o600)
-        for snapshot in filter(None, (config.snapshot, config.waiting_snapshot)):
-            # The command has taken effect, so no error fails it.
-            with suppress(OSError):
-                path = self.get_cohort_path(snapshot.cohorts[0]) / _CONFIG_COPY_NAME
-                write_atomically(path, content, mode=0o400)
+        self._write_config_copies(config, content)
         for path in self.list_withdrawal_markers():
             with suppress(OSError):
                 path.unlink()
+
+    def copy_earlier_config(self) -> None:
+        """Release 0.4.0 wrote no copies. site.json stays as it is, so that release can still read it."""
+        with self.hold_lock("config"):
+            if not self._read_newest_config().history:
+                self._write_config_copies(config := self.read_config(), _encode_config(config, ""))
+
+    def _write_config_copies(self, config: SiteConfig, content: bytes) -> None:
+        for snapshot in filter(None, (config.snapshot, config.waiting_snapshot)):
+            # site.json has taken effect, so no error fails the caller.
+            with suppress(OSError):
+                path = self.get_cohort_path(snapshot.cohorts[0]) / _CONFIG_COPY_NAME
+                write_atomically(path, content, mode=0o400)
 
     def swap_config(self, expected: SiteConfig, config: SiteConfig) -> bool:
         """Write `config` only if site.json still holds `expected`. Return whether it did."""
@@ -335,6 +354,11 @@ class SiteDirectory:
             except BlockingIOError as error:
                 raise LockedError(f"another `fedcausal site {purpose}` is running in {self.path}") from error
             yield
+
+
+def _encode_config(config: SiteConfig, previous_history: str) -> bytes:
+    history = previous_history + secrets.token_hex(_WRITE_ID_LENGTH // 2)
+    return msgspec.json.format(msgspec.json.encode(replace(config, history=history)))
 
 
 def read_secret(path: Path) -> bytes:

@@ -175,7 +175,8 @@ def _recover_snapshots(directory: SiteDirectory, site_name: str) -> SiteConfig |
     copy = directory.read_config_copy()
     if copy is None or copy.site_name != site_name:
         return None
-    return SiteConfig(site_name=site_name, snapshot=copy.snapshot, waiting_snapshot=copy.waiting_snapshot)
+    config = SiteConfig(site_name=site_name, snapshot=copy.snapshot, waiting_snapshot=copy.waiting_snapshot)
+    return replace(config.mark_additions(), is_withdrawn=copy.is_withdrawn)
 
 
 def _read_generation(directory: SiteDirectory) -> int:

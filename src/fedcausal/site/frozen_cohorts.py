@@ -1,8 +1,11 @@
 """The id and the variables of each cohort that the steward has frozen."""
 
 from collections import Counter
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
+from itertools import count
 
+import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.privacy.accounting import Accountant
@@ -10,9 +13,11 @@ from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.roster import Cohort
+from fedcausal.protocol.site_messages import MAX_COHORT_COUNT
 from fedcausal.site.data.cohort import compute_projection_digest
+from fedcausal.site.data.digest import compute_content_digest
 from fedcausal.site.directory import Approval, CohortEntry, SiteDirectory, Snapshot
-from fedcausal.site.table import CohortTable, ConcatenatedTable
+from fedcausal.site.table import CohortTable, ConcatenatedTable, MemoryTable
 
 
 @dataclass(frozen=True)
@@ -58,6 +63,7 @@ def open_frozen_cohorts(
     """Return the cohorts, and `snapshot` with its entries in their order. Lost entries are last.
 
     The order is that of the ledger, so the order in which a steward repeats the additions changes nothing.
+    An empty addition that only the ledger has repeats the entry before it.
     """
 
     def describe_content(entry: CohortEntry) -> tuple[PlannedCohort, str]:
@@ -70,9 +76,11 @@ def open_frozen_cohorts(
     first, _ = describe_content(snapshot.cohorts[0])
     first_id = first.cohort.cohort_id
     opened, equal_counts = {first_id: (first, snapshot.cohorts[0])}, Counter[str]()
+    name_sets = {first.cohort.variable_names}
     for entry in (entry for entry in snapshot.cohorts[1:] if not entry.is_lost):
         item, digest = describe_content(entry)
         content_id = item.cohort.cohort_id
+        name_sets.add(item.cohort.variable_names)
         has_extra_columns = not set(item.table.variable_names).issubset(first.table.variable_names)
         # Release 0.3.0 derived an addition's id from its content alone, and may have charged that id.
         if content_id in opened or (entry.is_salted and not accountant.share_snapshot(first_id, content_id)):
@@ -81,11 +89,50 @@ def open_frozen_cohorts(
             )
             equal_counts[digest] += 1
         opened[item.cohort.cohort_id] = PlannedCohort(item.cohort, item.table, (), has_extra_columns), entry
-    index = accountant.choose_snapshot_index(opened)
+    lost_entries = [entry for entry in snapshot.cohorts if entry.is_lost]
+    empty = (
+        {}
+        if lost_entries
+        else _find_empty_additions(keys, snapshot.dictionary, first.cohort, name_sets, opened, accountant)
+    )
+    index = accountant.choose_snapshot_index([*opened, *empty])
     merges = (members for members in accountant.list_pools(index) if first_id in members)
     ids = dict.fromkeys(
         [first_id, *max(merges, key=len, default=()), *accountant.list_frozen_ids(index), *opened]
     )
-    ordered = [opened[cohort_id] for cohort_id in ids if cohort_id in opened]
-    entries = (*(entry for _, entry in ordered), *(entry for entry in snapshot.cohorts if entry.is_lost))
+    ordered: list[tuple[PlannedCohort, CohortEntry]] = []
+    for cohort_id in ids:
+        if cohort_id in opened or cohort_id in empty:
+            ordered.append(opened.get(cohort_id) or (empty[cohort_id], ordered[-1][1]))
+    entries = (*(entry for _, entry in ordered), *lost_entries)
     return [item for item, _ in ordered], replace(snapshot, cohorts=entries)
+
+
+def _find_empty_additions(
+    keys: SiteKeys,
+    dictionary: Dictionary,
+    first: Cohort,
+    name_sets: Iterable[tuple[str, ...]],
+    opened_ids: Collection[str],
+    accountant: Accountant,
+) -> dict[str, PlannedCohort]:
+    """Return the charged additions that `opened_ids` lack, if all are empty exports of one of `name_sets`.
+
+    While others are absent too, listing these would show the coordinator which additions had no patient.
+    """
+    charged_ids = [cohort_id for cohort_id in opened_ids if accountant.get_cohort_rho(cohort_id)]
+    charged_index = accountant.choose_snapshot_index(charged_ids)
+    absent_ids = set(accountant.list_frozen_ids(charged_index)).difference(opened_ids)
+    found: dict[str, PlannedCohort] = {}
+    for names in filter(None, name_sets if absent_ids else ()):
+        table = MemoryTable({name: np.empty(0, np.float32) for name in names})
+        digest = compute_content_digest(table)
+        empty = PlannedCohort(keys.describe_cohort(digest, dictionary, names, first.noise_plan), table)
+        for equal_count in count():
+            item = describe_addition(keys, dictionary, first, empty, digest, equal_count)
+            if (cohort_id := item.cohort.cohort_id) in absent_ids:
+                found[cohort_id] = item
+            elif cohort_id not in opened_ids:
+                break
+    is_complete = found.keys() == absent_ids and len(opened_ids) + len(found) <= MAX_COHORT_COUNT
+    return found if is_complete else {}

@@ -108,7 +108,10 @@ def _plan_without_new_additions(
     charged_ids = {item.cohort.cohort_id for item in charged}
     awaited_ids = set(accountant.list_frozen_ids(accountant.choose_snapshot_index(charged_ids))) - charged_ids
     # The awaited additions may be present, with the ids that another approval gives them.
-    renamed_count = sum(frozen[position].has_extra_columns for position in new_positions)
+    renamed_count = sum(
+        frozen[position].has_extra_columns and snapshot.cohorts[position].has_earlier_approval
+        for position in new_positions
+    )
     if not new_positions or renamed_count >= len(awaited_ids):
         return None
     entries = tuple(entry for position, entry in enumerate(snapshot.cohorts) if position not in new_positions)

@@ -43,6 +43,7 @@ def serve_site(site_directory: Path, stop_event: threading.Event, thread_count: 
             stack.enter_context(directory.hold_lock("serve", should_wait=False))
         directory.state_directory.mkdir(mode=0o700, exist_ok=True)
         directory.delete_check_directories()
+        directory.copy_earlier_config()
         link = stack.enter_context(closing(CoordinatorLink(directory.credential_path, _RETRY_TIMEOUT)))
         store = stack.enter_context(closing(AnswerStore(directory.answers_path)))
         ledger = stack.enter_context(

@@ -166,6 +166,7 @@ def add_cohort(
                 frozen_at=min(entry.frozen_at, repeated.frozen_at),
                 export_path=repeated.export_path or entry.export_path,
                 is_salted=repeated.is_salted,
+                has_earlier_approval=repeated.has_earlier_approval,
             )
             cohorts = tuple(renewed if item is repeated else item for item in cohorts)
         else:
