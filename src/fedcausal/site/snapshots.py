@@ -232,7 +232,10 @@ def check_one_row_per_patient(
         check_repeated_records(records, holders)
     if isinstance(table, Source) and not table.has_identifiers:
         check_patient_count(records)
-        check_repeated_visits(records)
+        # A derived variable agrees wherever its inputs do, also between distinct patients.
+        measured_names = names.difference(derivation.name for derivation in table.dictionary.derivations)
+        if measured_names:
+            check_repeated_visits(ProjectedTable(records, tuple(sorted(measured_names))))
 
 
 def check_renamed_columns(directory: SiteDirectory, source: Source) -> None:

@@ -1,5 +1,7 @@
 """Exports whose reading depends on several columns, or on the dictionary."""
 
+from contextlib import nullcontext
+
 import numpy as np
 import pytest
 
@@ -176,3 +178,26 @@ def test_few_earlier_zeros_excuse_no_shared_zeros_of_an_addition(tmp_path, zero_
         column[:zero_count] = 0
     with pytest.raises(InputError, match="same rows"):
         read_export(write_frame(tmp_path, "csv", draw_zeroed_columns(0.25)), MemoryTable(columns))
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_zeros_are_compared_beside_a_clipped_variable_with_missing_values(tmp_path, is_shared):
+    columns = draw_zeroed_columns(0.1, is_shared)
+    columns["age"][::50] = np.nan
+    variables = [Variable("age", "continuous", lower=0, upper=365), Variable("dose", "continuous")]
+    path = write_frame(tmp_path, "csv", columns, 'out_of_bounds = "clip"')
+    source = open_source(path, build_dictionary(variables))
+    with pytest.raises(InputError, match="same rows") if is_shared else nullcontext():
+        check_missing_codes(source, source)
+
+
+def test_shared_zeros_of_inversely_related_amounts_are_accepted(tmp_path):
+    columns = draw_zeroed_columns()
+    columns["age"] = columns["age"] ** 0.5 * (8 - columns["dose"])
+    assert 0 in read_export(write_frame(tmp_path, "csv", columns))["age"]
+
+
+def test_few_values_beyond_a_declared_limit_are_accepted(tmp_path):
+    results = np.r_[np.random.default_rng(0).lognormal(3.4, 0.5, 20_000).round(), [500] * 600, [600] * 3]
+    path = write_frame(tmp_path, "csv", {"dose": results}, "variables.dose.valid = [500]")
+    assert max(read_export(path)["dose"]) == 600

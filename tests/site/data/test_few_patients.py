@@ -5,6 +5,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from fedcausal.protocol.dictionary import Derivation, Variable, build_dictionary
 from fedcausal.site.data.errors import DataError
 from fedcausal.site.data.repeated_visits import check_repeated_visits
 from fedcausal.site.data.source import open_source
@@ -137,3 +138,19 @@ def test_dependent_variables_of_distinct_patients_are_accepted(kind, row_count):
     columns |= {f"extra{index}": column.astype(np.float32) for index, column in enumerate(extra_columns)}
     rows = order if kind == "sorted" else slice(None)
     check_repeated_visits(MemoryTable({name: column[rows] for name, column in columns.items()}))
+
+
+def test_declared_derivations_of_distinct_patients_are_accepted(tmp_path):
+    generator = np.random.default_rng(0)
+    age, weight, sbp, dbp = generator.normal([60, 80, 130, 78], [12, 14, 18, 11], (20_000, 4)).round().T
+    weight += generator.integers(10, size=len(weight)) / 10
+    stage = np.maximum(np.digitize(sbp, [120, 130, 140]), np.digitize(dbp, [80, 85, 90]))
+    derived = {"pulse": sbp - dbp, "mean": (sbp + 2 * dbp) // 3, "high": stage // 3, "stage": stage}
+    columns = {"age": age, "weight": weight, "sbp": sbp, "dbp": dbp} | derived
+    pq.write_table(pa.table(columns), tmp_path / "site.parquet")
+    dictionary = build_dictionary(
+        (Variable(name, "continuous") for name in columns),
+        [Derivation(name, ("dbp", "sbp")) for name in derived],
+    )
+    source = open_source(tmp_path / "site.parquet", dictionary)
+    check_one_row_per_patient(source, load_table(source))

@@ -69,13 +69,13 @@ def check_missing_codes(
         for name, column in columns.items()
         if mappings[name].out_of_bounds == "clip" and _has_bound(source.dictionary.get_variable(name), column)
     ]
-    if clipped_names:
-        columns |= _sample_columns(source.remove_bounds(clipped_names), clipped_names)
+    # These omit the rows that lack all of them, so their rows are not those of `columns`.
+    unclipped = _sample_columns(source.remove_bounds(clipped_names), clipped_names) if clipped_names else {}
     earlier_columns = _sample_columns(earlier_records, mappings) if earlier_records else {}
     # Outside its subgroup, a variable is often exported as 0.
     subgroup_names = {subgroup.name for subgroup in source.dictionary.subgroups}
     findings = {}
-    for name, column in columns.items():
+    for name, column in (columns | unclipped).items():
         earlier_column = earlier_columns.get(name, column[:0])
         variable, allows_zero = source.dictionary.get_variable(name), name in subgroup_names
         if finding := _describe_spikes(variable, mappings[name], column, earlier_column, allows_zero):
@@ -293,7 +293,11 @@ def _find_shared_zeros(
         first, second = (names[index] for index in indices)
         values = np.stack([columns[first], columns[second]])
         values = values[:, np.isfinite(values).all(axis=0) & ~indicators[first] & ~indicators[second]]
-        if values.size and values.std(axis=1).all() and np.corrcoef(values)[0, 1] < _MIN_RELATED_CORRELATION:
+        if (
+            values.size
+            and values.std(axis=1).all()
+            and abs(np.corrcoef(values)[0, 1]) < _MIN_RELATED_CORRELATION
+        ):
             pairs |= {(first, second), (second, first)}
     return pairs
 
