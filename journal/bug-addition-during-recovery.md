@@ -7,10 +7,10 @@
 **Cause.** Release 0.4.0 took the second empty export for a repeat, so it was now a new cohort. Any new cohort, as from the nightly job, is not known to be disjoint from charged ones that are absent.
 Its count was therefore charged to a new snapshot, which the site then kept using.
 
-**Fix.** While the site awaits charged additions, it neither lists nor charges new ones. The wait ends 14 nights after the last charged one was repeated, so nightly additions do not prolong it.
+**Fix.** While the site awaits charged additions, it neither lists nor charges new ones. The wait ends 14 nights after the last charged one was repeated, or the first new one was added, so nightly additions do not prolong it.
 
 **A regression,** found by an independent test of the fix. Approving a variable that only the additions have changes their ids alone, so they looked both absent and new, and left the graph.
-Nothing is held back if as many new additions have such a column as charged ones are absent. In a true recovery, those still cost a refresh.
+Nothing is held back if as many new additions have such a column as charged ones are absent. That [was narrowed](bug-later-column-ends-recovery.md).
 
 **Cost.** After `--replace` has dropped an addition for good, new ones wait up to 14 nights, also large ones.
 

@@ -21,4 +21,4 @@ A model read the site's code for everything that a coordinator can make grow.
 **Cost.** Deferred batches are sent again with each poll. A site whose earlier secrets have over a million charges cannot start. By the sizes above, hostile
 messages can still take about 1 GB; that was not measured.
 
-**Tests.** `tests/site/test_resource_limits.py`. `test_exploratory_query_cannot_be_relabelled_as_official` is expected to fail.
+**Tests.** `tests/site/test_resource_limits.py`. `test_exploratory_query_cannot_be_relabelled_as_official` and `test_coordinator_that_drops_a_charge_does_not_stall_other_batches` are expected to fail.

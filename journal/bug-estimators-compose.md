@@ -65,4 +65,4 @@ If a further variable is nearly a copy of one of V's, the cell's records do not 
 Counting every table in full, whatever its other variables, is safe against that. It skipped tables in 19 of 36 studies, and 11 of them kept under a third of their edges. It was rejected.
 
 **Tests.** `tests/privacy/test_count_precision.py` compares the formula with the bound on the joint table. In `tests/site/test_noise_floor.py`: `test_margins_and_rare_variables_together_do_not_evade_the_floor`,
-`test_gated_level_is_not_determined_by_subtraction` and `test_tables_that_the_count_gate_empties_do_not_count`. The two open cases are expected failures there.
+`test_gated_level_is_not_determined_by_subtraction` and `test_tables_that_the_count_gate_empties_do_not_count`. The three open cases are expected failures there.

@@ -15,5 +15,5 @@ tells the histories apart. That is the checkpoint, and a site cannot choose anot
 **Failed attempt.** Summaries are deterministic, so repeating them releases nothing new. In a trial, the wiped site therefore refused every unpaid row-level query. The total above fell to 0.078.
 But when the coordinator hid a whole earlier snapshot, it was 0.153 of 0.08. And every honest disk loss would end the site's row-level tests, which changes graphs.
 
-**Tests.** `test_hidden_entries_do_not_let_a_wiped_site_exceed_its_budget` is expected to fail. With a checkpoint,
+**Tests.** `test_hidden_entries_do_not_let_a_wiped_site_exceed_its_budget` is expected to fail, and so is `test_clone_at_a_restored_cluster_does_not_spend_again` if the clone has a copy of the checkpoint. With a checkpoint,
 `test_checkpoint_exposes_a_coordinator_that_hides_entries_from_a_wiped_site` passes.

@@ -22,5 +22,4 @@ Known bug K25, from the [design of additions](continual-release.md). It stays op
 | Timing shows the rough size of a cohort and of a test's complete cases | Only a delay of every answer to the time of a public largest cohort hides it, and the time of a pass has no upper bound on a busy machine. Not built. The answers state both sizes with noise |
 | The epsilon of the rho spent so far is no proven bound | The spending is chosen adaptively. The guarantee is the lifetime budget, which is fixed in advance. A privacy odometer was not built |
 
-**Tests.** `tests/site/test_empty_additions.py`. `test_offer_does_not_show_that_one_patient_was_added` is expected to fail. The other channels have none: timing cannot be tested deterministically, and
-the equal id is required by the tests of recovery.
+**Tests.** `tests/site/test_empty_additions.py`. `test_offer_does_not_show_that_one_patient_was_added` and `test_offer_does_not_show_whether_a_refresh_changed_a_record` are expected to fail. Timing cannot be tested deterministically.

@@ -51,3 +51,4 @@ A stricter site's tables are noisier at the same charge. After an upgrade, a coh
 - Knowledge of the other patients, or that two variables are copies, is not covered. Against all knowledge the deviation is 1 / sqrt(2 rho), and 10 would need a lifetime rho of 0.005.
 
 **Tests.** `tests/site/test_noise_floor.py`; `tests/privacy/test_count_precision.py` compares the formula with least squares; `test_equivalent_spellings_of_a_query_are_refused`.
+The lost answers of an earlier release are an expected failure.

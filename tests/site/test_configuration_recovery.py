@@ -130,8 +130,9 @@ def test_nightly_additions_do_not_prolong_the_wait_for_absent_ones(network, coor
     site = network.create_site()
     add_tables(site, tables[0], tables[2])
     assert restart_site(site, coordinator).waiting.addition_count == 1
-    set_addition_ages(site, [15, 0])
-    assert len(restart_site(site, coordinator).cohorts) == 3
+    add_tables(site, generate_table(4, 5000))
+    set_addition_ages(site, [15, 15, 0])
+    assert len(restart_site(site, coordinator).cohorts) == 4
 
 
 def test_withdrawal_after_a_loss_of_the_approval_states_what_happens_to_the_evidence(
@@ -271,3 +272,17 @@ def test_lost_configuration_undoes_no_withdrawal(approved_site, tmp_path):
     approved_site.directory.config_path.unlink()
     assert "approve" not in run_command("enrol", approved_site.path, tmp_path / "invitation.json").output
     assert approved_site.directory.read_config().is_withdrawn
+
+
+def test_new_addition_after_the_restore_of_an_old_directory_costs_no_refresh(network, coordinator):
+    site, tables = network.create_site(), [generate_table(seed, 5000) for seed in range(1, 4)]
+    add_tables(site, tables[0])
+    set_addition_ages(site, [20])
+    backup = network.copy_site(site)
+    add_tables(site, tables[1])
+    expected = pay_for_offer(site, coordinator)
+    for table in (tables[2], tables[1]):
+        add_tables(backup, table)
+        offer = pay_for_offer(backup, coordinator)
+    assert {verify_ledger_entry(entry).snapshot_index for entry in coordinator.entries} == {0}
+    assert offer.cohorts[:-1] == expected.cohorts

@@ -109,3 +109,17 @@ def test_repeated_restriction_retracts_the_offer(network, coordinator, monkeypat
     assert coordinator.offer == expected
     run_command("approve", site.path, "--yes", *options.split())
     assert (coordinator.offer.status, coordinator.offer.cohorts) == ("not_approved", ())
+
+
+def test_full_checkpoint_disk_delays_answers_and_causes_no_second_charge(
+    network, coordinator, monkeypatch, tmp_path
+):
+    site = network.create_site(checkpoint_path=tmp_path / "checkpoint").start()
+    coordinator.wait_for_offer()
+    with monkeypatch.context() as patch:
+        patch.setattr(replicated_ledger, "write_checkpoint", raise_disk_full)
+        batch_id = coordinator.issue_batch(SCREENING_QUERIES)
+        assert isinstance(site.wait_for_exit(), OSError) and isinstance(site.start().wait_for_exit(), OSError)
+        assert not coordinator.released_bodies
+    site.start()
+    assert len(coordinator.wait_for_outcome(batch_id)) == len(coordinator.charges) == 3

@@ -295,3 +295,23 @@ def test_search_skips_only_the_tables_that_a_site_refuses(site, tmp_path, monkey
         assert site.get_spending().rho > 0.075 + 12 * 0.0005
         client.download_evidence(tmp_path / "evidence.zip", graph.search_id)
     assert verify_bundle(tmp_path / "evidence.zip").outcome == "consistent"
+
+
+@mark_open_limit("a table with a few released cells counts in full, and one site's refusal skips a test")
+def test_small_site_answers_the_tables_that_a_large_one_does(site, coordinator):
+    """`test_two_common_causes_of_many_rare_conditions_get_all_tables` asks a site of 40,000 records."""
+    start_site(site, coordinator.invitation, generate_table(row_count=4000))
+    answers = request_permitted_answers(coordinator, queries := list_nested_queries("", "klmnopqr")[:20])
+    if len(answers) < len(queries):
+        raise PrivacyLimitError(f"{len(answers)} of {len(queries)} tables were answered")
+
+
+@mark_open_limit("a charge whose query neither the ledger nor the coordinator has counts against every cell")
+def test_unknown_tables_of_an_earlier_release_exclude_no_table_of_other_variables(site, coordinator):
+    with emulate_release_without_floor():
+        start_site(site, coordinator.invitation)
+        coordinator.request_answers(NESTED_QUERIES)
+        site.stop()
+    site.start()
+    if not request_permitted_answers(coordinator, [query := RowLevelQuery("e", "f", ("g", "h"))]):
+        raise PrivacyLimitError(f"{query} was refused")

@@ -1,5 +1,7 @@
 """Open limits of the privacy and integrity guarantees. Each has a file in journal/."""
 
+import threading
+
 import numpy as np
 import pytest
 
@@ -7,12 +9,14 @@ from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.protocol.site_messages import LEDGER_PATH
 from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
 from fedcausal.site.data.errors import DataError
+from fedcausal.site.snapshots import take_snapshot
 from fedcausal.site.table import MemoryTable
 from tests.method.studies import Study
 from tests.site.data.test_few_patients import check_export, generate_visits
-from tests.site.fake_coordinator import get_refusal_reason
+from tests.site.fake_coordinator import WAIT_TIMEOUT, DroppedConnectionError, get_refusal_reason
 from tests.site.harness import DICTIONARY, ROW_LEVEL_QUERIES, SCREENING_QUERIES, SECRET, generate_columns
 from tests.site.test_cohort_identity import add_tables, create_patient, restart_site
 
@@ -116,3 +120,37 @@ def test_one_site_with_fabricated_records_does_not_remove_an_edge():
     assert list_adjacent_pairs(honest_sites) == [("x", "y")]
     if not list_adjacent_pairs([*honest_sites, sample_site(0.0, 600_000)]):
         raise PrivacyLimitError("the edge x-y of three honest sites is no longer adjacent")
+
+
+@mark_open_limit("an unchanged refresh is the same input as a recovery, which must keep its paid cohort")
+def test_offer_does_not_show_whether_a_refresh_changed_a_record(network, coordinator):
+    def is_id_kept(age_change):
+        columns, earlier = generate_columns(), restart_site(site, coordinator).cohorts
+        columns["age"][0] += age_change
+        site.stop()
+        take_snapshot(site.path, MemoryTable(columns), DICTIONARY)
+        return restart_site(site, coordinator).cohorts == earlier
+
+    site = network.create_site()
+    if is_id_kept(0) != is_id_kept(1):
+        raise PrivacyLimitError("the cohort's id shows whether one patient's age has changed")
+
+
+@mark_open_limit("a site repeats a charge until the coordinator commits it, and handles one batch at a time")
+def test_coordinator_that_drops_a_charge_does_not_stall_other_batches(network, coordinator):
+    network.create_site().start()
+    coordinator.request_answers(SCREENING_QUERIES)
+    attempts = threading.Semaphore(0)
+
+    def drop_charge(*request):
+        if request == ("before", "POST", LEDGER_PATH):
+            attempts.release()
+            raise DroppedConnectionError
+
+    coordinator.hook = drop_charge
+    coordinator.issue_batch(ROW_LEVEL_QUERIES[:1])
+    assert attempts.acquire(timeout=WAIT_TIMEOUT)
+    paid_batch_id = coordinator.issue_batch(SCREENING_QUERIES)
+    assert all(attempts.acquire(timeout=WAIT_TIMEOUT) for _ in range(10))
+    if paid_batch_id in coordinator.batches:
+        raise PrivacyLimitError("paid answers still wait behind a charge that has failed 11 times")

@@ -114,3 +114,21 @@ def test_searches_that_use_every_quota_prevent_no_merge(nightly_count, is_merged
         charge_quotas(plan, accountant, 1.0)
     assert bool(plan.offered[0].member_ids) == is_merged
     assert accountant.get_spending().rho == pytest.approx(0.2, abs=1e-9)
+
+
+@pytest.mark.parametrize(
+    "quota_share",
+    [
+        0.5,
+        pytest.param(
+            1.0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the snapshot has no budget left for a merge"
+            ),
+        ),
+    ],
+)
+def test_searches_before_the_first_addition_prevent_no_merge(quota_share):
+    keys, accountant, row_counts = SiteKeys(bytes(32)), Accountant(), [1_000_000] + [10_000] * 100
+    charge_quotas(plan_night(keys, row_counts[:1], accountant), accountant, quota_share)
+    assert plan_night(keys, row_counts, accountant).offered[0].member_ids

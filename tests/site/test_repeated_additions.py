@@ -168,6 +168,7 @@ def test_service_starts_while_a_command_fetches_the_ledger(approved_site, coordi
         time.sleep(0.3)
         ledger.catch_up()
 
+    shutil.rmtree(approved_site.directory.state_directory)
     monkeypatch.setattr(ReplicatedLedger, "catch_up", start_service_and_catch_up)
     add_export(approved_site, write_export(tmp_path / "night.csv", 10_000))
     # The service can send an offer before the command has stored the addition.

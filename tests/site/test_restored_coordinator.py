@@ -16,8 +16,9 @@ from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.site.enrolment import enrol_site, withdraw_site
 from fedcausal.site.ledger_marker import read_marker
+from fedcausal.site.replicated_ledger import fetch_lost_ledger
 from fedcausal.site.snapshots import take_snapshot
-from tests.coordinator.harness import Cluster, wait_until
+from tests.coordinator.harness import TIMEOUT, Cluster, wait_until
 from tests.site.harness import DICTIONARY, SECRET, Site, generate_table
 from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
 
@@ -224,3 +225,27 @@ def test_site_invited_after_the_backup_does_not_get_a_new_budget(deployment, los
     site.start()
     wait_until(lambda: site.error or api.LIST_SITES.call(deployment.cluster.admin)[1].lifetime_rho)
     assert "--assume-ledger-complete" in str(site.error)
+
+
+@pytest.mark.parametrize(
+    "is_copied",
+    [False, pytest.param(True, marks=mark_open_limit("each checkpoint shows a valid prefix of the ledger"))],
+    ids=["shared_checkpoint", "copied_checkpoint"],
+)
+def test_clone_at_a_restored_cluster_does_not_spend_again(deployment, tmp_path, is_copied):
+    site, clone, path = deployment.site, Site(tmp_path / "clone"), tmp_path / "checkpoint"
+    site.stop()
+    enrol_site(site.path, credential := site.directory.read_credential(), checkpoint_path=path)
+    fetch_lost_ledger(site.directory, TIMEOUT)
+    shutil.copy(path, tmp_path / "copy")
+    deployment.write_backup()
+    site.start()
+    spent_rho = deployment.run_search()
+    site.stop()
+    deployment.restore_backup()
+    enrol_site(clone.path, credential, SECRET, tmp_path / "copy" if is_copied else path)
+    deployment.sites.append(clone.start())
+    wait_until(lambda: clone.error or deployment.get_site_status().state != "unconfirmed")
+    if not clone.error:
+        raise PrivacyLimitError(f"the clone has a budget without the rho {spent_rho} of the other cluster")
+    assert isinstance(clone.error, LedgerError)

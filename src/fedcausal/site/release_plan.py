@@ -116,7 +116,10 @@ def _plan_without_new_additions(
         return None
     entries = tuple(entry for position, entry in enumerate(snapshot.cohorts) if position not in new_positions)
     planner = _Planner(charged, Snapshot(snapshot.dictionary, entries), keys, approval, accountant, policy)
-    if now >= (recovery_deadline := planner.find_recovery_deadline(now)):
+    # In a directory from a backup, the first new addition is the first sign of the recovery.
+    start_time = min(snapshot.cohorts[position].frozen_at for position in new_positions)
+    start_deadline = start_time + policy.interval * DAY if start_time <= now + DAY else -math.inf
+    if now >= (recovery_deadline := max(planner.find_recovery_deadline(now), start_deadline)):
         return None
     plan = planner.plan_paid_releases("next_release")
     waiting = WaitingRecords("next_release", plan.waiting.addition_count + len(new_positions), None)
