@@ -10,6 +10,7 @@ Found by an independent test of untried leads, by a model (leads 10).
 checks the log's removed ids in the same way. A list of the current members instead would lock out every credential at each replacement.
 
 `remove-replica` and `replace-replica` write the removal into the credential file that they run with, so the admin's token is protected at once.
+An independent test of that, by a model, found that a refused second id left the first removal unreported and unrecorded (`test_removal_before_a_refused_one_is_recorded`).
 
 **Still open.** Any other credential from before the removal trusts that key until `cluster rotate` replaces it. Its token has to be rotated anyway, since the key's holder may
 already have received it. Learning removals from responses was rejected: the leaked key could then declare the real members removed.

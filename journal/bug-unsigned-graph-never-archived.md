@@ -7,7 +7,8 @@ wait for that upgrade. `verify --trusted-keys` of those graphs stayed at 7.
 
 **Cause.** The leader copied an offer's cohort signatures only for the official roster. The archive waited for every signature, even of a cohort that its site no longer has.
 
-**Fix.** The leader completes every roster. The archive waits only while the site has not left, and its offer signs either that cohort or none.
+**Fix.** The leader completes every roster. The archive waits only while the site is not revoked, and its offer signs either that cohort or none.
+It first did not wait for a withdrawn site either. An independent test of that fix, by a model, let such a site return, and the archived graph could never be verified.
 
 **Cost.** Such a bundle is archived with an unsigned cohort, so `verify --trusted-keys` gives 7, as for any graph of 0.3.0.
 

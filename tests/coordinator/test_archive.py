@@ -211,7 +211,7 @@ def test_search_stays_until_its_cohorts_are_signed(tmp_path):
         assert run_archive(cluster, tmp_path / "archive") == ["old"]
 
 
-@pytest.mark.parametrize("change", ["superseded", "replaced", "revoked"])
+@pytest.mark.parametrize("change", ["superseded", "replaced", "revoked", "withdrawn"])
 def test_search_of_an_earlier_roster_gets_its_signatures_or_moves_without_them(tmp_path, change):
     """The site signs its offers only after the search "old". It still signs a superseded pool."""
     with Cluster(tmp_path / "cluster", DICTIONARY) as cluster, ExitStack() as stack:
@@ -228,7 +228,11 @@ def test_search_of_an_earlier_roster_gets_its_signatures_or_moves_without_them(t
         cluster.wait_for_graph(cluster.submit_search(max_depth=1))
         site.stop()
         content = api.GET_EVIDENCE_BUNDLE.call(cluster.admin, search_id="old")
-        if change == "revoked":
+        if change == "withdrawn":
+            site.send_message("PUT", "/v1/site/offer", build_offer("withdrawn"))
+            with pytest.raises(InputError, match="lacks the cohort signatures of north"):
+                run_archive(cluster, tmp_path / "archive")
+        if change in ("revoked", "withdrawn"):
             api.REVOKE_IDENTITY.call(cluster.admin, name=site.name)
         else:
             earlier_signatures = old_offer.cohort_signatures if change == "superseded" else {}

@@ -149,6 +149,14 @@ def test_operator_sends_no_token_to_the_key_that_it_has_removed(cluster, command
     assert not receive_request(cluster, credential, directories["replica-3"])
 
 
+def test_removal_before_a_refused_one_is_recorded(cluster):
+    cluster.stop_replica("replica-3")
+    with pytest.raises(InputError, match="is the leader"):
+        run_command(cluster, "remove-replica", "replica-3", cluster.find_leader_id())
+    credential = read_credential(cluster.layout.get_credential_path("admin"))
+    assert not receive_request(cluster, credential, cluster.layout.replica_directories["replica-3"])
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

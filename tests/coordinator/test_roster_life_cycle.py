@@ -1,13 +1,18 @@
 """Every published graph is compared with the pooled reference over the roster that it carries."""
 
+import asyncio
 import os
 import signal
 import time
+from contextlib import contextmanager
+from threading import Event
+from unittest import mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.coordinator.searches.attempt import SearchAttempt
 from fedcausal.protocol import api
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.encoding import encode_arrays
@@ -161,6 +166,43 @@ def test_site_that_leaves_is_dropped_although_it_has_answered(cluster, sites, re
         api.REVOKE_IDENTITY.call(cluster.admin, name=sites[0].name)
     script_row_level_work(sites[1], "answer")
     check_graph(cluster, search_id, sites, {sites[0].name: reason})
+
+
+@pytest.mark.parametrize("change", ["excluded_variable", "retracted_approval", "refresh"])
+def test_site_that_restricts_its_approval_is_dropped_although_it_has_answered(cluster, sites, change):
+    start_sites(sites)
+    cluster.wait_for_graph(cluster.submit_search())
+    # Every answer of the next search is stored, so it asks no site.
+    with hold_publication() as is_computed:
+        search_id = cluster.submit_search(quorum=Quorum(0.8, 0.7))
+        wait_until(is_computed.is_set)
+        names = DICTIONARY.names[1:] if change == "excluded_variable" else DICTIONARY.names
+        sites[0].set_tables(create_table(7, variable_names=names))
+        sites[0].send_offer("not_approved" if change == "retracted_approval" else "approved")
+    graph = cluster.wait_for_graph(search_id)
+    expected_exclusions = {} if change == "refresh" else {sites[0].name: "not_approved"}
+    assert {site.name: site.reason for site in graph.excluded_sites} == (
+        cluster.list_revoked_sites() | expected_exclusions
+    )
+    assert set(graph.sites) == {site.name for site in sites} - set(expected_exclusions)
+
+
+@contextmanager
+def hold_publication():
+    """Yield an event that is set once a graph is computed. Its search continues after the block."""
+    is_computed, is_released, compute_graph = Event(), Event(), SearchAttempt.compute_graph
+
+    async def compute_and_wait(attempt):
+        if (graph := await compute_graph(attempt)) is not None:
+            is_computed.set()
+            await asyncio.to_thread(is_released.wait)
+        return graph
+
+    with mock.patch.object(SearchAttempt, "compute_graph", compute_and_wait):
+        try:
+            yield is_computed
+        finally:
+            is_released.set()
 
 
 def test_snapshot_change_excludes_the_site_until_the_next_search(cluster, sites):

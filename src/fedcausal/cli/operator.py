@@ -334,11 +334,16 @@ def remove_replica_command(
                 f"--force needs the authority's key; pass --cluster-directory: {error}"
             ) from error
         force_removal(connection.credential, authority, replica_ids)
-    else:
-        for replica_id in replica_ids:
+    removed_ids = list(replica_ids) if force else []
+    try:
+        for replica_id in () if force else replica_ids:
             api.REMOVE_MEMBER.call(connection, replica_id=replica_id)
-    print_line(f"Removed {', '.join(replica_ids)}.")
-    _distrust_removed_keys(connection, credential)
+            removed_ids.append(replica_id)
+    finally:
+        # A refusal does not undo the removals before it.
+        if removed_ids:
+            print_line(f"Removed {', '.join(removed_ids)}.")
+            _distrust_removed_keys(connection, credential)
 
 
 @cluster_app.command("renew-certificate")

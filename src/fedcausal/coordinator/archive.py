@@ -150,7 +150,7 @@ def _read_archived_graphs(directory: Path) -> list[GraphDocument]:
 
 def _may_be_signed_later(key: CohortKey, site: api.SiteStatus) -> bool:
     """A site that signs other cohorts is upgraded already, and no longer has this one."""
-    if site.state in ("withdrawn", "revoked"):
+    if site.state == "revoked":
         return False
     return not site.signed_cohort_ids or key.cohort_id in site.signed_cohort_ids
 
@@ -171,7 +171,7 @@ def _check_bundle(path: Path, sites: Mapping[str, api.SiteStatus] | None) -> Non
         if unsigned_sites := sorted({key.site for key in awaited}):
             raise InputError(
                 f"its bundle lacks the cohort signatures of {join_names(unsigned_sites)}, which a site sends "
-                "once it runs release 0.4.0 or later"
+                "once it serves with release 0.4.0 or later. If it has left for good, revoke it"
             )
     for check in verify_bundle(path).checks:
         if check.outcome == "failed" and check.name != "copy":

@@ -92,6 +92,17 @@ class Enrolment:
         """No site is assessed while a roster is searched, so that time must not count against one."""
         self._pending_since.clear()
 
+    async def list_restricted_sites(self, roster: Roster) -> list[ExcludedSite]:
+        """Return the sites whose approval no longer covers their answers, even if all are stored."""
+        offers = [(site, self._store.state.sites[site.name].offer) for site in roster.sites]
+        return [
+            self._collector.check_departure(site.name) or restriction
+            for site, offer in offers
+            if offer
+            and any(cohort.cohort_id not in offer.cohort_ids for cohort in site.cohorts)
+            and (restriction := _find_restriction(site, await self._store.read_offer(offer.digest)))
+        ]
+
     async def has_merged(self, site: RosterSite) -> bool:
         """Return whether the site still answers for the first cohort of `site`, but no longer offers it."""
         offer_state, cohort_id = self._store.state.sites[site.name].offer, site.cohorts[0].cohort_id
@@ -161,8 +172,8 @@ class Enrolment:
         offer = await self._store.read_offer(state.offer.digest)
         if obstacle := _find_obstacle(name, state, offer):
             return obstacle
-        if site.variable_names - {variable for cohort in offer.cohorts for variable in cohort.variable_names}:
-            return ExcludedSite(name, "not_approved", "the site no longer offers all the stored variables")
+        if restriction := _find_restriction(site, offer):
+            return restriction
         offered = self._list_usable_cohorts(name, offer.cohorts)
         is_current = [item.cohort_id for item in offered] == [item.cohort_id for item in site.cohorts]
         self.waiting[name] = (
@@ -351,6 +362,12 @@ class Enrolment:
         states = self._store.state.sites[name].cohorts.values()
         counts = (state.noisy_record_count or 0 for state in states if state.number <= max_cohort_number)
         return max(counts, default=0) or None
+
+
+def _find_restriction(site: RosterSite, offer: Offer) -> ExcludedSite | None:
+    if site.variable_names - {name for cohort in offer.cohorts for name in cohort.variable_names}:
+        return ExcludedSite(site.name, "not_approved", "the site no longer offers all the stored variables")
+    return None
 
 
 def _find_obstacle(name: str, site: SiteState, offer: Offer) -> ExcludedSite | None:

@@ -107,7 +107,11 @@ class SearchRun:
         else:
             if graph is not None:
                 counts = msgspec.json.decode(graph, type=_GraphCounts)
-                if not (counts.skipped_tests and await self._renew_merged_sites(roster)):
+                if counts.skipped_tests and await self._renew_merged_sites(roster):
+                    return
+                if restricted_sites := await self._enrolment.list_restricted_sites(roster):
+                    await self._drop_sites(roster, restricted_sites)
+                else:
                     await self._publish_graph(roster, graph, counts)
 
     async def _enroll_sites(self) -> None:

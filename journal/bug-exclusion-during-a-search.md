@@ -1,0 +1,16 @@
+# A running search published a variable that its steward had excluded
+
+**Found by** two independent reviews of the coordinator, each by a model, and then reproduced.
+
+**Symptom.** After `site approve --exclude`, a search that needed no further answer from that site was published with the site's answers about that variable.
+One that needed another answer dropped the site.
+
+**Cause.** Before publication, only a withdrawal or a revocation was checked.
+
+**Fix.** The search also applies the rule of stored-only searches: a site must still offer every variable of its stored answers. A refresh with the same variables changes nothing.
+
+**Cost.** Such a search decides its tests again without the site, or pauses. The same happens if a site loses its approval during a search, as in a recovery.
+
+**Not covered.** An offer that arrives between that check and the commit of the graph counts as later than the graph.
+
+**Test.** `test_site_that_restricts_its_approval_is_dropped_although_it_has_answered`.
