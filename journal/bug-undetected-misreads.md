@@ -18,7 +18,8 @@ random pairs of NHANES, and 7 of 80 of BRFSS, whose counts are mostly 0 already.
 **Open: 0 beside small values, in one variable.** A cost with 10% of zeros and a laboratory value with 10% of codes can be the same bytes. An expected failure shows it, in `tests/site/data/test_ambiguous_exports.py`.
 
 **Open: a cut text file.** A file that is cut at a line end is a valid shorter file. One that is cut in its last field equals a valid
-file without a final line break, which editors and many tools write. No fix is possible from the bytes. Compressed files, Parquet and
+file without a final line break, which editors and many tools write. No fix is possible from the bytes in general. A full disk and most interrupted copies cut at a multiple of 4,096 bytes, so a file of such a size must end with a line break
+(`test_text_file_that_is_cut_at_a_block_boundary_in_its_last_field_is_refused`). Cost: so must 1 in 4,096 complete files that lack one. Compressed files, Parquet and
 `sqlcmd`'s footer show a cut, and a refresh with under half the records is refused.
 
 **Fixed: a ragged row with invalid UTF-8** printed pyarrow's traceback, because pyarrow decodes the row before it calls the handler. Replacing

@@ -531,3 +531,11 @@ def test_refusal_of_an_unquoted_table_of_r_names_the_remedy(tmp_path, delimiter,
 def test_sas_file_of_rare_conditions_may_end_with_zeros(tmp_path):
     flags = [*[0.0] * 9, 1.0] * 20 + [0.0] * 30
     assert read_export(write_files(tmp_path, {"a.sas7bdat": encode_sas({"flag": flags})}))["flag"] == flags
+
+
+def test_text_file_that_is_cut_at_a_block_boundary_in_its_last_field_is_refused(tmp_path):
+    text = "age,dose\n" + "".join(f"{index % 50 + 20},{1000 + index}\n" for index in range(2000))
+    assert text[:8192].endswith(",2022") and read_export(write_files(tmp_path, {"a.csv": text[:-1]}))
+    assert read_export(write_files(tmp_path, {"a.csv": text[:8191] + "\n"}))
+    with pytest.raises(InputError, match="truncated"):
+        read_export(write_files(tmp_path, {"a.csv": text[:8192]}))

@@ -22,10 +22,10 @@ from fedcausal.site.data.blocks import group_into_blocks, weigh_rows
 from fedcausal.site.data.csv_batches import iterate_batches
 from fedcausal.site.data.decompression import open_decompressed
 from fedcausal.site.data.errors import DataError
-from fedcausal.site.data.files import TEXT_PART_SUFFIXES
+from fedcausal.site.data.files import COMPRESSION_SUFFIXES, TEXT_PART_SUFFIXES
 from fedcausal.site.data.invalid_bytes import restore_invalid_bytes
 from fedcausal.site.data.mapping import SiteMapping
-from fedcausal.site.data.part import RowRange, select_columns, translate_read_errors
+from fedcausal.site.data.part import ZERO_BLOCK, RowRange, select_columns, translate_read_errors
 from fedcausal.site.data.text_layout import TranslatedStream, find_layout
 from fedcausal.site.table import BLOCK_ROW_COUNT
 
@@ -59,6 +59,21 @@ def is_empty_part(path: Path) -> bool:
         return False
     with translate_read_errors(path), open_decompressed(path) as stream:
         return not stream.read(1)
+
+
+def _check_file_end(path: Path) -> None:
+    """A full disk or an interrupted copy cuts a file at a block boundary, where few lines end."""
+    with translate_read_errors(path), path.open("rb") as file:
+        size = file.seek(0, io.SEEK_END)
+        if path.suffix.lower() in COMPRESSION_SUFFIXES or size % len(ZERO_BLOCK):
+            return
+        # A character has up to 4 bytes.
+        file.seek(max(size - 4, 0))
+        if not file.read().rstrip(b"\0").endswith((b"\n", b"\r", b"\x1a")):
+            raise DataError(
+                f"{path} seems truncated: its {size:,} bytes are a multiple of {len(ZERO_BLOCK):,}, and its "
+                "last line has no line break; copy it again or, if it is complete, append a line break"
+            )
 
 
 def _find_blank_rows(batch: pa.RecordBatch) -> NDArray[np.bool_]:
@@ -100,6 +115,7 @@ class TextPart:
             )
         if "\ufffd" in "".join(layout.column_names):
             raise encoding_error
+        _check_file_end(path)
         self._layout = layout
         self.column_names = layout.column_names
         self.delimiter: str | None = layout.delimiter
