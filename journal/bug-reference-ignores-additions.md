@@ -14,3 +14,6 @@ roster. It recomputes every count and answer from the records.
 **Rejected.** Splitting one file by the noisy counts: a pool's id depends on the boundaries of its members, whose counts the roster lacks.
 
 **Test.** `tests/cli/test_reference.py`.
+
+**Additions of release 0.3.0** keep their earlier ids, so `reference` refused such a graph. Found by an independent test of clients' records across an upgrade, by a model.
+It now tries each number of leading additions with such ids, which delays the refusal of wrong exports. Test: `test_addition_with_an_id_of_release_0_3_0_is_matched`.

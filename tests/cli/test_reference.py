@@ -8,10 +8,17 @@ import pytest
 
 from fedcausal.client import Client
 from fedcausal.evidence.local_graph import LocalGraph
+from fedcausal.privacy.keys import SiteKeys
+from fedcausal.protocol.roster import NoisePlan, Roster, RosterCohort, RosterSite
+from fedcausal.simulation.added_cohorts import PooledCohorts
 from fedcausal.simulation.local_cluster import create_local_cluster
-from fedcausal.simulation.local_study import open_study
+from fedcausal.simulation.local_study import derive_site_secret, open_study
+from fedcausal.site.data.digest import compute_content_digest
+from fedcausal.site.frozen_cohorts import PlannedCohort, describe_addition
+from fedcausal.site.release_plan import combine_cohorts
 from tests.client.commands import run_command
 from tests.coordinator.harness import wait_until
+from tests.coordinator.scripted_site import DICTIONARY, create_table
 from tests.system.studies import create_study, read_graph
 
 
@@ -65,3 +72,24 @@ def test_graph_with_an_addition_is_reproduced(reference_after_addition):
     assert read_graph(directory / "added") == read_graph(directory / "published")
     result = run_command("reference", directory / "whole", "-o", directory / "repeated", *options)
     assert result.exit_code == 2 and "no exports of site" in result.stderr
+
+
+@pytest.mark.parametrize("is_pooled", [False, True])
+def test_addition_with_an_id_of_release_0_3_0_is_matched(is_pooled):
+    keys, tables = SiteKeys(derive_site_secret(1, "north")), list(map(create_table, range(3)))
+    digests = list(map(compute_content_digest, tables))
+    first, earlier, later = (
+        PlannedCohort(keys.describe_cohort(digest, DICTIONARY, table.variable_names, NoisePlan()), table)
+        for table, digest in zip(tables, digests, strict=True)
+    )
+    additions = [earlier, describe_addition(keys, DICTIONARY, first.cohort, later, digests[2], 0)]
+    if is_pooled:
+        additions = [combine_cohorts(additions, DICTIONARY, keys, NoisePlan())]
+    cohorts = tuple(
+        RosterCohort(item.cohort.cohort_id, item.cohort.variable_names, NoisePlan(), 1)
+        for item in (first, *additions)
+    )
+    roster = Roster(DICTIONARY, (RosterSite("north", cohorts),))
+    source = PooledCohorts(DICTIONARY, {"north": tables[0]}, {"north": tables[1:]}, roster, 1, 1)
+    counts = [cohort.noisy_record_count for cohort in source.build_roster()[0].sites[0].cohorts]
+    assert counts == pytest.approx([item.table.row_count for item in (first, *additions)], abs=150)

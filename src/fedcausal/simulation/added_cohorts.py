@@ -64,17 +64,8 @@ class PooledCohorts(PooledSites):
         self._roster, first_answerers, self._answerers = roster, self._answerers, {}
         for site in roster.sites:
             first, keys = first_answerers[site.name], SiteKeys(derive_site_secret(seed, site.name))
-            frozen, equal_counts = [PlannedCohort(first.cohort, first.table)], Counter[str]()
-            for table in additions.get(site.name, ()):
-                digest = compute_content_digest(table)
-                item = PlannedCohort(
-                    keys.describe_cohort(digest, dictionary, table.variable_names, NoisePlan()), table
-                )
-                frozen.append(
-                    describe_addition(keys, dictionary, first.cohort, item, digest, equal_counts[digest])
-                )
-                equal_counts[digest] += 1
-            for item in _match_cohorts(site, frozen, dictionary, keys):
+            planned = PlannedCohort(first.cohort, first.table)
+            for item in _match_exports(site, planned, additions.get(site.name, ()), dictionary, keys):
                 self._answerers[item.cohort.cohort_id] = CohortAnswerer(
                     item.table,
                     dictionary,
@@ -99,6 +90,34 @@ class PooledCohorts(PooledSites):
 
     def get_answers(self, keys: Sequence[AnswerKey]) -> list[Arrays]:
         return super().get_answers([AnswerKey(key.cohort_id, key.cohort_id, key.query) for key in keys])
+
+
+def _match_exports(
+    site: RosterSite,
+    first: PlannedCohort,
+    tables: Sequence[CohortTable],
+    dictionary: Dictionary,
+    keys: SiteKeys,
+) -> list[PlannedCohort]:
+    """The oldest additions can be from release 0.3.0, which derived their ids from the content alone."""
+    digests = list(map(compute_content_digest, tables))
+    unsalted = [
+        PlannedCohort(keys.describe_cohort(digest, dictionary, table.variable_names, NoisePlan()), table)
+        for table, digest in zip(tables, digests, strict=True)
+    ]
+    errors = []
+    for unsalted_count in range(len(tables) + 1):
+        frozen, equal_counts = [first, *unsalted[:unsalted_count]], Counter[str]()
+        for item, digest in zip(unsalted[unsalted_count:], digests[unsalted_count:], strict=True):
+            frozen.append(
+                describe_addition(keys, dictionary, first.cohort, item, digest, equal_counts[digest])
+            )
+            equal_counts[digest] += 1
+        try:
+            return list(_match_cohorts(site, frozen, dictionary, keys))
+        except InputError as error:
+            errors.append(error)
+    raise errors[0]
 
 
 def _match_cohorts(
