@@ -14,6 +14,9 @@ Of ten variants (3 to 24 causes, 0.7 to 2 log odds, a binary or continuous secon
 **Cost.** Bounds are wider given three or more common causes. On 18 registries with two noise draws each, right marks fell from 135 to 131 a study,
 false separations went from 2.3 to 2.4, and wrong marks did not change. On 118 random networks no count of errors changed.
 
-**Limit.** The bound is still calibrated, not proved. With 24 causes it just covers the effect, so a stronger curvature at larger sites can exceed it.
+**Second fix.** The bound caps the curvature at 1, so a rare outcome and a count kept a false edge in 4 of 22 further studies. `omissions.py` computes the second-order term from
+the pooled correlations, without a cap, and withdraws an edge under twice that. None remains. Taking a count's curvature as 0.4, as the bound does, would have needed a factor of 3.
 
-**Test.** `test_effects_of_one_risk_score_are_not_adjacent` in `tests/accuracy/test_withdrawal_rules.py`.
+**Limit.** The bound is still calibrated, not proved: `test` can call such a pair dependent.
+
+**Test.** `test_effects_of_one_risk_score_are_not_adjacent` in `tests/accuracy/test_withdrawal_rules.py`, and `test_rare_outcome_and_count_of_one_risk_score_are_not_adjacent`.

@@ -83,3 +83,22 @@ def test_interaction_that_nine_effects_share_gives_no_false_claim(is_binary, wei
 
     case = Case(generate_columns, " ".join(f"{a}>{b}" for a in "ab" for b in EFFECTS[:9]) + " y00>y01")
     assert set(find_errors(case, search_case(case, ROW_COUNTS, seed).graph)) <= {"unresolved"}
+
+
+@pytest.mark.parametrize(("cause_count", "slope", "intercept"), [(12, 1.3, -5), (8, 2, -3.5)])
+def test_rare_outcome_and_count_of_one_risk_score_are_not_adjacent(cause_count, slope, intercept):
+    causes = [f"z{index:02}" for index in range(cause_count)]
+
+    def generate_columns(rng, row_count, site_index):
+        columns = {
+            name: rng.random(row_count) < 0.1 if index % 3 else rng.normal(size=row_count)
+            for index, name in enumerate(causes)
+        }
+        score = sum((values - values.mean()) / values.std() for values in columns.values())
+        score *= slope / cause_count**0.5
+        visits = rng.poisson(np.exp(0.4 * score)).astype(float)
+        return columns | {"death": draw_binary(rng, score + intercept), "visits": visits}
+
+    case = Case(generate_columns, " ".join(f"{cause}>death {cause}>visits" for cause in causes))
+    errors = find_errors(case, search_case(case, (250_000,) * 4).graph)
+    assert set(errors) <= {"unresolved"} and len(errors.get("unresolved", ())) <= 3

@@ -78,3 +78,15 @@ def measure_path_shares(
     odds = missing_odds.clip(0) * is_selective[:, None] / np.maximum(weights, 1)
     odds = np.maximum(odds, np.sqrt(odds)) + merged_odds / np.maximum(weights, 1)
     return np.asarray(np.minimum(UNRECORDED_VARIANCE_RATIO * odds, MAX_PATH_SHARE))
+
+
+def pool_curvatures(dictionary: Dictionary, strata: Sequence[Moments]) -> Floats:
+    """Return `Omissions.curvatures`, averaged over the records."""
+    sums, counts = np.zeros((2, len(dictionary.names)))
+    for moments in strata:
+        held = np.flatnonzero(moments.positions != ABSENT)
+        curvatures = moments.curvatures[moments.positions[held]]
+        # A stratum's curvature lacks the skewness of a continuous variable, such as a count.
+        sums[held] += moments.record_count * np.maximum(curvatures, curvatures > 0)
+        counts[held] += moments.record_count
+    return sums / np.maximum(counts, 1)

@@ -106,17 +106,19 @@ class Correlations(NamedTuple):
 
 
 class Omissions(NamedTuple):
-    """What moment tests omit. Both matrices have the shape (variable_count, variable_count)."""
+    """What moment tests omit. The matrices have the shape (variable_count, variable_count)."""
 
     # The share of a path through [a, b]'s a, from b, that a test given a may leave.
     path_shares: NDArray[np.float64]
     # The pair is dependent in polynomials that its tests may lack.
     is_dependent: NDArray[np.bool_]
+    # By variable: the second derivative of its standardized mean in an additive predictor. 0 if it is linear.
+    curvatures: NDArray[np.float64]
 
 
 def create_empty_omissions(variable_count: int) -> Omissions:
     shape = variable_count, variable_count
-    return Omissions(np.zeros(shape), np.zeros(shape, np.bool_))
+    return Omissions(np.zeros(shape), np.zeros(shape, np.bool_), np.zeros(variable_count))
 
 
 class Tester(Protocol):

@@ -4,11 +4,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.graph.bitsets import pack_words
-from fedcausal.method.covariances import Floats
+from fedcausal.method.covariances import Floats, Indices
+from fedcausal.method.matrices import invert_covariance, multiply_matrices
 from fedcausal.method.search.marks import ARROW, Graph
-from fedcausal.method.search.sets import count_members, find_members
+from fedcausal.method.search.sets import convert_to_rows, count_members, find_members
 from fedcausal.method.search.skeleton import Doubt, Skeleton, list_pairs
-from fedcausal.protocol.tester import Verdict
+from fedcausal.protocol.tester import Method, Verdict
 
 # Proxies can cancel the edge of a cause whose features omit this share of its paths.
 _MIN_PROXY_SHARE = 0.25
@@ -16,6 +17,8 @@ _MIN_PROXY_SHARE = 0.25
 _MIN_PROXY_CORRELATION = 0.15
 # A separation with a smaller bound than this share of the pair's dependence is too precise for that.
 _MIN_PROXY_BOUND = 0.1
+# The products of conditioners leave up to this many times the effect of their second-order expansion.
+_MAX_CURVATURE_RATIO = 2.0
 
 
 def check_omissions(skeleton: Skeleton, graph: Graph) -> None:
@@ -24,6 +27,7 @@ def check_omissions(skeleton: Skeleton, graph: Graph) -> None:
     is_incomplete = skeleton.problem.omissions.path_shares > _MIN_PROXY_SHARE
     check_proxy_separators(skeleton, is_incomplete & ~is_parent)
     _check_incomplete_causes(skeleton, graph)
+    _check_curvatures(skeleton)
 
 
 def check_proxy_separators(skeleton: Skeleton, is_affected: NDArray[np.bool_]) -> None:
@@ -82,3 +86,39 @@ def _check_incomplete_causes(skeleton: Skeleton, graph: Graph) -> None:
     is_confirmed = is_exact & find_members(skeleton.confirming_sets[x, y], members)
     is_open = (skeleton.weakest.outcomes.effect[x, y] < bounds) & ~is_confirmed
     skeleton.add_doubts(x[is_open], y[is_open], Doubt.INCOMPLETE, members[is_open])
+
+
+def _check_curvatures(skeleton: Skeleton) -> None:
+    """Doubt an edge that the square of a risk score could explain. See journal/bug-shared-risk-score.md.
+
+    A logistic or skewed variable depends on the square of its additive predictor, and so does the quadratic
+    of any other. That square has all products of the causes, which an additive regression leaves.
+    """
+    problem = skeleton.problem
+    x, y = list_pairs(skeleton.is_edge & (skeleton.weakest.methods == Method.MOMENT))
+    (sets, outcomes), curvatures = skeleton.weakest.get_tests(x, y), problem.omissions.curvatures
+    first, second = curvatures[x], curvatures[y]
+    factors = np.where(outcomes.is_nonlinear, np.maximum(first, second) / np.sqrt(2), first * second / 2)
+    is_open = (factors > 0) & (count_members(sets) > 1) & (sets & ~skeleton.confirming_sets[x, y]).any(axis=1)
+    features, members = problem.correlations.starts[:-1], np.zeros_like(x)
+    matrix = problem.correlations.matrix[np.ix_(features, features)]
+    for row, given in zip(np.flatnonzero(is_open).tolist(), convert_to_rows(sets[is_open]), strict=True):
+        given = given[given >= 0].astype(np.int64)
+        bound = factors[row] * _measure_shared_products(matrix, x[row], y[row], given)
+        is_open[row] = outcomes.effect[row] < _MAX_CURVATURE_RATIO * bound
+        members[row] = given[np.abs(matrix[x[row], given] * matrix[y[row], given]).argmax()]
+    skeleton.add_doubts(x[is_open], y[is_open], Doubt.CURVATURE, members[is_open])
+
+
+def _measure_shared_products(matrix: Floats, x: int, y: int, given: Indices) -> float:
+    """Return half the covariance of the squared linear fits of x and y, given the squares of `given`.
+
+    For normal variables, the covariance of two squares is twice the square of their covariance.
+    """
+
+    def compute_explained_covariance(power: int) -> float:
+        block = matrix[np.ix_([x, y, *given], given)] ** power
+        return float(multiply_matrices(block[:1], invert_covariance(block[2:]), block[1:2].T)[0, 0])
+
+    linear = compute_explained_covariance(1)
+    return abs(linear * linear - compute_explained_covariance(2))

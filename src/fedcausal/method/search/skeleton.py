@@ -156,6 +156,7 @@ class Doubt(IntEnum):
     INCOMPLETE = 11
     INTERACTION = 12
     POLYNOMIALS = 13
+    CURVATURE = 14
 
 
 class Skeleton:
