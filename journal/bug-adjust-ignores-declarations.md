@@ -16,3 +16,6 @@ of that fix, by a model, found it. A set now omits a whole chain of inputs.
 **Cost.** Fewer effects of derived variables are identified. Exports keep two circles on a never-observed pair, which claim nothing.
 
 **Tests.** The last five of `tests/evidence/test_adjustment.py`, and `tests/evidence/test_wording.py`.
+
+**A tier without causes within it** was still ignored for a never-observed pair, which gave `not_identified` for `no_effect`. An independent test of this fix, by a model, found that.
+It now counts like forbidden causes (`test_tier_without_causes_within_applies_to_a_never_observed_pair`).

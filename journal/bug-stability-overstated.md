@@ -20,5 +20,7 @@ In a `registry` study of 60 variables and 6 sites, compared with runs without ea
 
 **Cost.** Up to 8 more searches for each graph, within 200,000 tests, when its stability is first requested: 12 and 38 s in all for two studies of 60 variables and 6 sites, on 3 busy cores.
 
-**Open.** A larger search is repeated for fewer sites or none: 40 repeats of the first user's search, at 15 s each, would outlast a request. Reports and explanations
+On a downloaded graph no request can time out, so there the search is repeated without every site. That costs one search for each site.
+
+**Open.** A cluster repeats a larger search for fewer sites or none, and the command then says for how many: 40 repeats of the first user's search, at 15 s each, would outlast a request. Reports and explanations
 speak of the edge's tests alone. A rule without a repeat, that every site is critical if the support is below 1, found only 7 of the 27. The strict xfail shows the limit.

@@ -85,6 +85,23 @@ def test_mediator_that_is_too_sparse_to_release_leaves_no_adjacent_edge():
     assert "false" not in find_errors(case, search_case(case, MEDIUM).graph)
 
 
+@pytest.mark.parametrize(
+    ("row_counts", "changed_site_count", "shift"),
+    [
+        ((100_000,) * 4, 2, 0.6),
+        pytest.param((100_000,) * 4, 3, 0.6, marks=mark_open("most sites show the dependence")),
+        pytest.param((400_000, 8_000, 8_000), 1, 0.3, marks=mark_open("no other site can contradict it")),
+    ],
+)
+def test_change_of_equipment_within_a_cohort_gives_no_false_edge(row_counts, changed_site_count, shift):
+    def generate_columns(rng, row_count, site_index):
+        is_new = (np.arange(row_count) > 0.7 * row_count) & (site_index < changed_site_count)
+        return {name: add_noise(rng, shift * is_new) for name in "xy"}
+
+    case = Case(generate_columns, "")
+    assert "false" not in find_errors(case, search_case(case, row_counts).graph)
+
+
 def test_confounder_at_a_detection_limit_gives_no_false_edge():
     def generate_columns(rng, row_count, site_index):
         z = np.maximum(np.exp(rng.normal(-5.5, 1, row_count) + 5 * (rng.random(row_count) < 0.03)), 0.01)

@@ -138,6 +138,13 @@ def test_knowledge_applies_to_a_never_observed_pair(knowledge):
     assert find_adjustment(edges, pair="yx", settings=settings, **fields).status == "not_identified"
 
 
+@pytest.mark.parametrize(("closed_tier", "expected"), [(0, "no_effect"), (1, "not_identified")])
+def test_tier_without_causes_within_applies_to_a_never_observed_pair(closed_tier, expected):
+    knowledge = Knowledge(tiers=(("x", "y"), ("a", "b")), forbidden_within_tiers=(closed_tier,))
+    fields = {"never_observed": [("x", "y")], "settings": SearchSettings(knowledge=knowledge)}
+    assert find_adjustment(["x o-> a", "y o-> b"], **fields).status == expected
+
+
 def test_no_path_ends_in_an_earlier_tier():
     edges, settings = ["x o-o a", "a o-o y"], SearchSettings(knowledge=Knowledge(tiers=(("y",), ("x",))))
     assert find_adjustment(edges).status == "not_identified"

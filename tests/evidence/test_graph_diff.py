@@ -91,6 +91,13 @@ def test_change_of_an_approval_is_not_called_a_new_snapshot(variable_names, nois
     assert expected_text in change.description and "snapshot" not in change.description
 
 
+def test_snapshot_with_a_new_variable_and_other_records_names_both():
+    graph, old = parse_document("a --> b"), build_roster("1")
+    site = replace(old.sites[0], cohorts=(RosterCohort("2", ("a", "b"), NoisePlan(), 60_000),))
+    [change] = compare_graphs(graph, graph, old, replace(old, sites=(site,))).input_changes
+    assert "has a new snapshot or more additions, and now releases b" in change.description
+
+
 @pytest.mark.parametrize(
     "declaration", [{"derivations": (Derivation("a", ("b",)),)}, {"subgroups": (Subgroup("a", "b", ("1",)),)}]
 )

@@ -92,19 +92,21 @@ def test_weakest_test_is_the_unadjusted_one_where_paths_partly_cancel(min_effect
 
 
 @pytest.mark.parametrize(
-    "max_test_count",
+    ("max_test_count", "is_bounded"),
     [
-        site_omission.MAX_REPEATED_TEST_COUNT,
+        (site_omission.MAX_REPEATED_TEST_COUNT, True),
+        (0, False),
         pytest.param(
             0,
+            True,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a large search is not repeated for each site"
+                strict=True, raises=AssertionError, reason="a cluster does not repeat a large search"
             ),
         ),
     ],
 )
 def test_edge_beside_a_near_copy_stays_adjacent_without_a_site_that_is_not_critical(
-    monkeypatch, max_test_count
+    monkeypatch, max_test_count, is_bounded
 ):
     monkeypatch.setattr(site_omission, "MAX_REPEATED_TEST_COUNT", max_test_count)
     generator, sites = np.random.default_rng(3), {}
@@ -112,7 +114,7 @@ def test_edge_beside_a_near_copy_stays_adjacent_without_a_site_that_is_not_criti
         cause, marker_noise, noise = generator.normal(size=(3, row_count))
         sites[name] = {"cause": cause, "marker": cause + 0.15 * marker_noise, "outcome": 0.15 * cause + noise}
     result = run_search(sites)
-    entries = assess_edges(result.graph, result.inspector)
+    entries = assess_edges(result.graph, result.inspector, is_bounded)
     graph = run_search({name: sites[name] for name in "ac"}).graph
     adjacent = {(edge.source, edge.target) for edge in graph.edges if edge.status == "adjacent"}
     assert {(entry.test.x, entry.test.y) for entry in entries if "b" not in entry.critical_sites} <= adjacent

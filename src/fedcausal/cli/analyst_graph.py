@@ -213,6 +213,12 @@ def show_stability(
         print_warning(
             f"not assessed: {format_count(concealed_count, 'edge')} of sites that withhold their evidence"
         )
+    site_count = len(source.document.sites)
+    if edges and site_count > 1 and edges[0].repeat_count < site_count:
+        print_warning(
+            f"for {site_count - edges[0].repeat_count} of {site_count} sites only each edge's own tests were "
+            "checked; on a downloaded graph with every site's evidence, the search is repeated without each"
+        )
     if as_json:
         return print_json(edges)
     unstable = [edge for edge in edges if not edge.is_stable]

@@ -89,12 +89,13 @@ class PossibleGraph:
 
         # For each variable: those of earlier tiers.
         self._earlier, earlier = [0] * len(self.names), 0
-        for tier in knowledge.tiers:
+        noneffects = [0] * len(self.names)
+        for index, tier in enumerate(knowledge.tiers):
             members = reduce(or_, map(find_nodes, tier), 0)
             for node in iterate_members(members):
                 self._earlier[node] = earlier
+                noneffects[node] = earlier | members * (index in knowledge.forbidden_within_tiers)
             earlier |= members
-        noneffects = list(self._earlier)
         for cause, effect in set(knowledge.forbidden):
             for node in iterate_members(find_nodes(cause)):
                 noneffects[node] |= find_nodes(effect)

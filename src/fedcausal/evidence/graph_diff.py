@@ -1,5 +1,6 @@
 """What changed between two graphs, and which of their inputs differ."""
 
+import math
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -9,6 +10,9 @@ from fedcausal.graph.formats.pairs import format_leaning, format_marks
 from fedcausal.protocol.dictionary import Derivation, Dictionary, Subgroup, Variable
 from fedcausal.protocol.graph_document import Grade, GraphDocument
 from fedcausal.protocol.roster import Roster, RosterSite
+
+# Two noisy counts of the same records differ by less than one of these.
+_COUNT_TOLERANCES = {"rel_tol": 0.01, "abs_tol": 500}
 
 _MIRRORED_SYMBOLS = str.maketrans("<>", "><")
 # The other settings decide whether a search finishes, not what it finds from a given roster.
@@ -156,6 +160,10 @@ def _describe_snapshot_change(old: RosterSite, new: RosterSite) -> str:
     if has_grown:
         return f"Site {new.name} added patients: {counts}."
     if old.cohorts and new.cohorts and (changes := _list_release_changes(old, new)):
+        if not math.isclose(old.noisy_record_count, new.noisy_record_count, **_COUNT_TOLERANCES):
+            return (
+                f"Site {new.name} has a new snapshot or more additions, and {'; '.join(changes)}: {counts}."
+            )
         return (
             f"Site {new.name} {'; '.join(changes)}. That gives new noise even to the same records: {counts}."
         )

@@ -1,7 +1,7 @@
 """Whether an edge survives leaving out one site, or other thresholds.
 
 Each edge's weakest, adjusted and unadjusted tests are combined and judged again, by the search's own rules.
-`assess_edges` also repeats the search without the largest sites. Marks are not assessed.
+`assess_edges` also repeats the search without each site, or the largest ones. Marks are not assessed.
 """
 
 import math
@@ -42,6 +42,8 @@ class EdgeStability(msgspec.Struct, frozen=True):
     is_dependent: bool = True
     # The critical sites that only a repeated search shows.
     search_critical_sites: tuple[str, ...] = ()
+    # The number of sites that the search was repeated without.
+    repeat_count: int = 0
 
     @property
     def failed_thresholds(self) -> list[ThresholdVerdict]:
@@ -68,13 +70,15 @@ def list_adjacency_keys(edges: Sequence[Edge]) -> list[TestKey]:
     return [test.key for test in tests if test and test.effect is not None]
 
 
-def assess_edges(graph: GraphDocument, inspector: "Inspector") -> list[EdgeStability]:
-    """A graph of another test code version has no entries."""
+def assess_edges(
+    graph: GraphDocument, inspector: "Inspector", is_bounded: bool = True
+) -> list[EdgeStability]:
+    """A graph of another test code version has no entries. `is_bounded` limits the repeated searches."""
     from fedcausal.evidence.site_omission import find_adjacent_pairs, select_omitted_sites
 
     edges = graph.edges if is_recomputable(inspector.roster) else ()
     entries = assess_adjacencies(edges, graph.settings.thresholds, inspector, {})
-    sites = select_omitted_sites(graph, inspector.roster) if entries else []
+    sites = select_omitted_sites(graph, inspector.roster, is_bounded) if entries else []
     adjacent_pairs = {site: find_adjacent_pairs(graph, inspector, site) for site in sites}
     return [_add_search_results(entry, adjacent_pairs) for entry in entries]
 
@@ -88,6 +92,7 @@ def _add_search_results(
         entry,
         critical_sites=tuple(sorted(sites.union(entry.critical_sites))),
         search_critical_sites=tuple(sorted(sites.difference(entry.critical_sites))),
+        repeat_count=len(adjacent_pairs),
     )
 
 
