@@ -117,7 +117,7 @@ def _measure_shared_products(matrix: Floats, x: int, y: int, given: Indices) -> 
     """
 
     def compute_explained_covariance(power: int) -> float:
-        block = matrix[np.ix_([x, y, *given], given)] ** power
+        block = matrix[np.ix_(np.r_[x, y, given], given)] ** power
         return float(multiply_matrices(block[:1], invert_covariance(block[2:]), block[1:2].T)[0, 0])
 
     linear = compute_explained_covariance(1)
