@@ -12,5 +12,6 @@ At sites with under 4 polynomials the quadratic counts for the interval, and tho
 **Cost.** A second read of the moments. At such small sites, a smooth curve gets a step's interval: 0.4 instead of 0.04 for a strong hinge.
 
 **Open.** No polynomial shows steps at every decade. They left an error of about 0.01, which the interval missed on 2 of 5 seeds.
+Nor does one show a season in 20 years (`test_confounding_by_a_season_is_covered`, an expected failure). Add the month as a categorical covariate.
 
 **Test.** `test_confounding_by_a_threshold_of_age_is_covered`.

@@ -44,4 +44,11 @@ With that, one proxy in the set suffices: requiring two left the false separatio
 
 **Cost** of these three changes in the independent registries of seeds 8300 to 8302: 0, 4 and 11 more false unresolved pairs, and 2 fewer plain `adjacent` edges in the last. The false claims and the marks are unchanged.
 
-**Tests** of the last two: `tests/accuracy/test_omissions.py`.
+**A mask that shifts no mean,** found in a sweep: with its high and low, or its central values missing, a cause of binary effects counted as missing at random. In 48 studies that left 23 false edges,
+and its bias cancelled 3 true ones. Where 3 row-level tests refute moment tests given such a cause, `interactions.py` now withdraws the claims within that bias. 2 false edges remain, and 1 on two unused seeds.
+The registry of seed 8303 loses 1 `adjacent` edge and 3 separations, and that of 8304 nothing.
+
+**Open.** Those false edges are too weak for 3 regressions to refute. With only two effects, a common effect can still separate the cause from the other, exactly as a mediator would.
+Both are expected failures in `tests/accuracy/test_known_errors.py`.
+
+**Tests** of the last three: `tests/accuracy/test_omissions.py`.

@@ -10,6 +10,7 @@ from fedcausal.simulation.synthetic.scenarios import get_scenario
 from tests.accuracy.cases import CASES, add_noise, hide_values
 from tests.accuracy.harness import Case, find_errors, search_case
 from tests.accuracy.test_clinical_shapes import EFFECTS, create_season_case, draw_binary, list_false_claims
+from tests.accuracy.test_omissions import create_interaction_case, create_symmetric_mask_case
 from tests.method.search.comparisons import compare_with_iod
 
 MEDIUM = (100_000, 20_000, 50_000)
@@ -51,6 +52,29 @@ def test_interaction_that_many_effects_share_gives_no_false_edge():
 
     case = Case(generate_columns, " ".join(f"{cause}>{name}" for cause in "ab" for name in EFFECTS))
     assert "false" not in find_errors(case, search_case(case, MEDIUM).graph)
+
+
+@mark_open("regressions at small sites lack the power to show the interaction")
+def test_strong_interaction_at_small_sites_gives_no_false_claim():
+    case = create_interaction_case((False, False), 1, draw_binary)
+    for seed in range(8300, 8304):
+        assert list_false_claims(case, search_case(case, (15_000,) * 4, seed).graph) == {}
+
+
+@pytest.mark.parametrize(
+    "parameters",
+    [
+        pytest.param(
+            (False, 0.4, 12), marks=mark_open("the mask shifts no mean, and the bias is barely credible")
+        ),
+        pytest.param((False, 1, 2, False), marks=mark_open("a lone common effect looks like a mediator")),
+    ],
+    ids=["false_edge", "false_separation"],
+)
+def test_cause_whose_high_and_low_values_are_missing_gives_no_false_claim(parameters):
+    case = create_symmetric_mask_case(*parameters)
+    for seed in range(8300, 8308):
+        assert list_false_claims(case, search_case(case, MEDIUM, seed).graph) == {}
 
 
 def test_moderate_season_at_small_sites_gives_no_false_claim():

@@ -62,6 +62,19 @@ def test_cause_that_is_missing_by_its_own_value_is_not_separated_by_its_other_ef
     assert "missed" not in find_errors(case, search_case(case, ROW_COUNTS, seed).graph)
 
 
+def create_interaction_case(is_binary, weight, draw_effect=add_noise):
+    def generate_columns(rng, row_count, site_index):
+        causes = [rng.random(row_count) < 0.5 if item else rng.normal(size=row_count) for item in is_binary]
+        a, b = ((values - values.mean()) / values.std() for values in causes)
+        columns = dict(zip("ab", causes, strict=True))
+        for index, scale in enumerate(0.8 * np.random.default_rng(9).uniform(0.6, 1.2, 9)):
+            mean = scale * (a + (index % 2 * 1.5 - 0.5) * b + weight * a * b)
+            columns[EFFECTS[index]] = draw_effect(rng, mean + 0.5 * columns["y00"] if index == 1 else mean)
+        return columns
+
+    return Case(generate_columns, " ".join(f"{a}>{b}" for a in "ab" for b in EFFECTS[:9]) + " y00>y01")
+
+
 @pytest.mark.parametrize(
     ("is_binary", "weight", "seed"),
     [
@@ -72,16 +85,7 @@ def test_cause_that_is_missing_by_its_own_value_is_not_separated_by_its_other_ef
     ],
 )
 def test_interaction_that_nine_effects_share_gives_no_false_claim(is_binary, weight, seed):
-    def generate_columns(rng, row_count, site_index):
-        causes = [rng.random(row_count) < 0.5 if item else rng.normal(size=row_count) for item in is_binary]
-        a, b = ((values - values.mean()) / values.std() for values in causes)
-        columns = dict(zip("ab", causes, strict=True))
-        for index, scale in enumerate(0.8 * np.random.default_rng(9).uniform(0.6, 1.2, 9)):
-            mean = scale * (a + (index % 2 * 1.5 - 0.5) * b + weight * a * b)
-            columns[EFFECTS[index]] = add_noise(rng, mean + 0.5 * columns["y00"] if index == 1 else mean)
-        return columns
-
-    case = Case(generate_columns, " ".join(f"{a}>{b}" for a in "ab" for b in EFFECTS[:9]) + " y00>y01")
+    case = create_interaction_case(is_binary, weight)
     assert set(find_errors(case, search_case(case, ROW_COUNTS, seed).graph)) <= {"unresolved"}
 
 
@@ -102,3 +106,27 @@ def test_rare_outcome_and_count_of_one_risk_score_are_not_adjacent(cause_count, 
     case = Case(generate_columns, " ".join(f"{cause}>death {cause}>visits" for cause in causes))
     errors = find_errors(case, search_case(case, (250_000,) * 4).graph)
     assert set(errors) <= {"unresolved"} and len(errors.get("unresolved", ())) <= 3
+
+
+def create_symmetric_mask_case(is_center_missing, slope, effect_count, is_binary=True):
+    """The cause is missing by its absolute value, so its records hardly shift the mean of an effect."""
+    names = EFFECTS[:effect_count]
+
+    def generate_columns(rng, row_count, site_index):
+        z = rng.normal(size=row_count)
+        missing_log_odds = 1.5 - 2 * np.abs(z) if is_center_missing else 3 * np.abs(z) - 3
+        columns = {"z": hide_values(z, draw_binary(rng, missing_log_odds))}
+        for name, scale in zip(names, slope * np.random.default_rng(12).uniform(0.6, 1.2, 12), strict=False):
+            mean = scale * z + (0.5 * columns["y00"] if name == "y01" else 0)
+            columns[name] = draw_binary(rng, mean - 1) if is_binary else add_noise(rng, mean)
+        return columns
+
+    return Case(generate_columns, " ".join(f"z>{name}" for name in names) + " y00>y01")
+
+
+@pytest.mark.parametrize(
+    ("slope", "effect_count"), [(0.4, 12), (1, 4)], ids=["false_edges", "cancelled_edge"]
+)
+def test_bias_of_an_incomplete_cause_that_regressions_show_gives_no_false_claim(slope, effect_count):
+    case = create_symmetric_mask_case(True, slope, effect_count)
+    assert set(find_errors(case, search_case(case, ROW_COUNTS, 8300).graph)) <= {"unresolved"}

@@ -12,7 +12,12 @@ from fedcausal.method.description import TestDescription, describe_estimates
 from fedcausal.method.kernel.batch import BatchRunner
 from fedcausal.method.moments import ABSENT, Moments, build_moments, count_slots, read_covariances
 from fedcausal.method.notes import collect_notes
-from fedcausal.method.path_shares import measure_clipped_shares, measure_path_shares, pool_curvatures
+from fedcausal.method.path_shares import (
+    find_incomplete_variables,
+    measure_clipped_shares,
+    measure_path_shares,
+    pool_curvatures,
+)
 from fedcausal.method.polynomials import PolynomialCells, PolynomialPool, read_polynomial_cells
 from fedcausal.method.pooling import CorrelationPool
 from fedcausal.method.records import RECORD_DTYPE, Records
@@ -76,6 +81,7 @@ class TestEngine:
             measure_path_shares(dictionary, self.moments, clipped_shares, polynomials.is_selective),
             is_periodic | is_periodic.T | polynomials.find_dependent_squares(),
             pool_curvatures(dictionary, self.moments),
+            find_incomplete_variables(dictionary, self.moments),
         )
         if irregular_names is None:
             irregular_names = [dictionary.names[i] for i in np.flatnonzero(self.is_irregular.any(axis=1))]

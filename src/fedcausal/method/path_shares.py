@@ -15,6 +15,7 @@ from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.roster import Cohort
 
 _POINT_COUNT = 200
+_MIN_COMPLETE_SHARE = 0.9
 
 
 def measure_clipped_shares(dictionary: Dictionary, cohort: Cohort, marginal_answer: Arrays) -> Floats:
@@ -90,3 +91,15 @@ def pool_curvatures(dictionary: Dictionary, strata: Sequence[Moments]) -> Floats
         sums[held] += moments.record_count * np.maximum(curvatures, curvatures > 0)
         counts[held] += moments.record_count
     return sums / np.maximum(counts, 1)
+
+
+def find_incomplete_variables(dictionary: Dictionary, strata: Sequence[Moments]) -> NDArray[np.bool_]:
+    """Return `Omissions.is_incomplete`."""
+    counts, totals = np.zeros((2, len(dictionary.names)))
+    for moments in strata:
+        held = np.flatnonzero(moments.positions != ABSENT)
+        inverse_counts = moments.inverse_counts.diagonal()[moments.positions[held]].astype(np.float64)
+        counts[held] += (inverse_counts > 0) / np.maximum(inverse_counts, 1e-30)
+        totals[held] += moments.record_count
+    totals[[dictionary.get_index(subgroup.name) for subgroup in dictionary.subgroups]] = 0
+    return np.asarray(counts < _MIN_COMPLETE_SHARE * totals)

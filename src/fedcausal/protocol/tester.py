@@ -114,11 +114,18 @@ class Omissions(NamedTuple):
     is_dependent: NDArray[np.bool_]
     # By variable: the second derivative of its standardized mean in an additive predictor. 0 if it is linear.
     curvatures: NDArray[np.float64]
+    # By variable: over a tenth of the records lack it, although it has no `applies_if`.
+    is_incomplete: NDArray[np.bool_]
 
 
 def create_empty_omissions(variable_count: int) -> Omissions:
     shape = variable_count, variable_count
-    return Omissions(np.zeros(shape), np.zeros(shape, np.bool_), np.zeros(variable_count))
+    return Omissions(
+        np.zeros(shape),
+        np.zeros(shape, np.bool_),
+        np.zeros(variable_count),
+        np.zeros(variable_count, np.bool_),
+    )
 
 
 class Tester(Protocol):

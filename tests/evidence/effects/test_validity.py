@@ -616,3 +616,15 @@ def test_noise_of_many_covariates_does_not_inflate_a_slope():
 
     effect = create_estimator(draw_columns).estimate_effects("dose", "pressure", names[:30])[-1]
     check_effect(effect, -2, max_error=0.05, max_margin=0.25)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no polynomial shows 20 periods")
+def test_confounding_by_a_season_is_covered():
+    def draw_columns(rng):
+        time = rng.uniform(2004, 2024, ROW_COUNT)
+        season = 0.3 * np.cos(2 * np.pi * time)
+        dose = rng.normal(season)
+        return {"time": time, "dose": dose, "stay": rng.normal(season + 0.1 * dose)}
+
+    effect = create_estimator(draw_columns).estimate_effects("dose", "stay", ["time"])[-1]
+    assert effect.combined.lower < 0.1 < effect.combined.upper

@@ -4,13 +4,14 @@ One regression given both causes measures that bias for the whole clique.
 See journal/bug-shared-interaction.md.
 """
 
+from collections import defaultdict
 from dataclasses import replace
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.method.covariances import Floats
-from fedcausal.method.parameters import MIN_SUBSTITUTE_CORRELATION, REFUTED_BIAS_RATIO
+from fedcausal.method.parameters import MAX_PATH_SHARE, MIN_SUBSTITUTE_CORRELATION, REFUTED_BIAS_RATIO
 from fedcausal.method.search.omissions import check_proxy_separators, compute_slopes
 from fedcausal.method.search.row_level import RowLevelKey, request_keys
 from fedcausal.method.search.sets import find_members
@@ -64,6 +65,7 @@ def list_interaction_probes(skeleton: Skeleton) -> list[RowLevelKey]:
 def check_interactions(skeleton: Skeleton) -> Steps[None]:
     """Where a row-level test shows a bias beyond the bound, doubt the edges that it could explain."""
     slopes, (first, second) = compute_slopes(skeleton), list_pairs(skeleton.is_edge)
+    yield from _check_refuted_causes(skeleton, slopes)
     weakest_effects = skeleton.weakest.outcomes.effect[first, second]
     is_irregular = skeleton.problem.is_irregular.copy()
     for (a, b), ratio in (yield from _measure_biases(skeleton, slopes)).items():
@@ -106,3 +108,34 @@ def _measure_biases(skeleton: Skeleton, slopes: Floats) -> Steps[dict[tuple[int,
         if is_distinct[a, b] and ratio < _MAX_PATH_RATIO:
             ratios[a, b] = max(ratios.get((a, b), 0.0), ratio)
     return ratios
+
+
+def _check_refuted_causes(skeleton: Skeleton, slopes: Floats) -> Steps[None]:
+    """Row-level tests also show the bias of an incomplete cause, even if its records shift no mean.
+
+    That bias can create an edge between any two of its effects, or cancel one.
+    """
+    is_incomplete, weakest = skeleton.problem.omissions.is_incomplete, skeleton.weakest
+    keys = [RowLevelKey(*key) for key in skeleton.row_level_effects if is_incomplete[list(key[2])].any()]
+    moments, ratios = (yield request_keys(keys, len(slopes), Method.MOMENT)), defaultdict(list)
+    for key, effect in zip(keys, (moments.effect * moments.is_significant).tolist(), strict=True):
+        paths = slopes[key.x] * slopes[key.y]
+        cause, bias = (
+            max(sorted(key.given), key=paths.__getitem__),
+            effect - skeleton.row_level_effects[key[:3]],
+        )
+        if is_incomplete[cause] and 0 < bias < MAX_PATH_SHARE * paths[cause]:
+            ratios[cause].append(bias / float(paths[cause]))
+    x, y = list_pairs((skeleton.is_edge | skeleton.is_separated) & (weakest.methods == Method.MOMENT))
+    sets, outcomes = weakest.get_tests(x, y)
+    for cause, values in sorted(ratios.items()):
+        if len(values) >= _MIN_CLIQUE_EDGE_COUNT:
+            causes, loadings = np.full_like(x, cause), slopes[cause] * skeleton.is_edge[cause]
+            biases = max(values) * loadings[x] * loadings[y]
+            rows = np.where(
+                skeleton.is_edge[x, y],
+                (outcomes.effect < REFUTED_BIAS_RATIO * biases)
+                & ~find_members(skeleton.confirming_sets[x, y], causes),
+                (outcomes.effect_upper < 2 * biases) & find_members(sets, causes),
+            )
+            skeleton.add_doubts(x[rows], y[rows], Doubt.INCOMPLETE, cause)
