@@ -15,6 +15,6 @@ replaces the offer by an empty one. So does a service that fails before it has s
 
 **Cost.** A site that restricts its approval while its service is stopped leaves new graphs until it serves again, and a search pauses if the quorum needs it.
 
-**Not covered.** `approve` still needs room for `site.json`, and fails without a change. A hung service, or one that is just starting and then fails, holds the lock that `approve` takes as a sign of life.
+**Not covered.** `approve` still needs room for `site.json`, and fails without a change.
 
 **Tests.** `tests/site/test_disk_faults.py`.

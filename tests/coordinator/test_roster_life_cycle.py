@@ -19,7 +19,7 @@ from fedcausal.protocol.encoding import encode_arrays
 from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.queries import CountQuery, MomentQuery
 from fedcausal.protocol.settings import Quorum, Thresholds
-from fedcausal.protocol.site_messages import CohortQuota
+from fedcausal.protocol.site_messages import CONSENT_PATH, CohortQuota, Consent, decode_message
 from tests.coordinator.harness import wait_until
 from tests.coordinator.scripted_site import DICTIONARY, compute_reference, create_table, is_row_level
 
@@ -351,3 +351,15 @@ def test_dictionary_update_needs_a_new_approval(cluster, create_site):
         assert api.GET_GRAPH_ROSTER.call(cluster.analyst, search_id=search_id).dictionary == extended
     finally:
         api.SET_DICTIONARY.call(cluster.admin, DICTIONARY)
+
+
+def test_site_reads_what_its_stored_offer_permits(create_site):
+    def read_consent():
+        return decode_message(site.connection.send_request("GET", CONSENT_PATH).content, Consent)
+
+    site = create_site(create_table(0, variable_names=DICTIONARY.names[1:]))
+    assert read_consent() == Consent((), False)
+    site.send_offer()
+    assert read_consent() == Consent(tuple(sorted(DICTIONARY.names[1:])), True)
+    site.send_offer("not_approved", allows_evidence_bundles=False)
+    assert read_consent() == Consent((), False)

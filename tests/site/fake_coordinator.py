@@ -122,6 +122,8 @@ class FakeCoordinator:
                 response = 200, encode_message(messages.Study(self.dictionary))
             elif url.path == messages.OFFER_PATH:
                 self.offer, response = decode_message(content, messages.Offer), (204, b"")
+            elif url.path == messages.CONSENT_PATH:
+                response = 200, encode_message(self._get_consent())
             elif url.path == messages.WORK_PATH:
                 response = 200, self._poll_work(decode_message(content, messages.WorkPoll))
             elif url.path == messages.ANSWERS_PATH:
@@ -133,6 +135,12 @@ class FakeCoordinator:
             self.condition.notify_all()
         self.hook("after", method, url.path)
         return response
+
+    def _get_consent(self):
+        if self.offer is None:
+            return messages.Consent()
+        names = tuple(name for cohort in self.offer.cohorts for name in cohort.variable_names)
+        return messages.Consent(names, self.offer.allows_evidence_bundles)
 
     def _get_head_digest(self):
         return self.entries[-1].digest if self.entries else ""

@@ -8,7 +8,7 @@ import pytest
 
 from fedcausal.protocol.errors import InputError
 from fedcausal.site import directory as directory_module
-from fedcausal.site import replicated_ledger
+from fedcausal.site import enrolment, replicated_ledger
 from fedcausal.site.enrolment import enrol_site, withdraw_site
 from tests.site.fake_coordinator import get_refusal_reason
 from tests.site.harness import SCREENING_QUERIES, generate_table
@@ -75,6 +75,32 @@ def test_restriction_retracts_the_offer_of_a_site_that_cannot_serve(
     assert run_command("approve", site.path, "--yes", *options).exit_code == 0
     assert (coordinator.offer.status, coordinator.offer.cohorts) == ("not_approved", ())
     assert coordinator.offer.allows_evidence_bundles == ("--no-evidence" not in options)
+
+
+@pytest.mark.parametrize("options", [("--no-evidence",), ("--exclude", "crp")])
+def test_restriction_returns_once_the_running_service_has_sent_it(network, coordinator, options):
+    site = network.create_site().start()
+    coordinator.wait_for_offer()
+    assert "warning" not in run_command("approve", site.path, "--yes", *options).output.lower()
+    offer = coordinator.offer
+    assert offer.status == "approved"
+    assert offer.allows_evidence_bundles == ("--no-evidence" not in options)
+    assert ("crp" in offer.cohorts[0].variable_names) == ("crp" not in options)
+
+
+@pytest.mark.parametrize("is_reachable", [True, False])
+def test_restriction_that_a_running_service_does_not_send_is_retracted_or_reported(
+    network, coordinator, monkeypatch, is_reachable
+):
+    site = network.create_site()
+    pay_for_offer(site, coordinator)
+    monkeypatch.setattr(enrolment, "_DELIVERY_TIMEOUT", 0)
+    if not is_reachable:
+        monkeypatch.setattr(coordinator, "token", "other")
+    with site.directory.hold_lock("serve"):
+        output = run_command("approve", site.path, "--yes", "--exclude", "crp").output
+    assert ("earlier approval" in output) != is_reachable
+    assert coordinator.offer.status == ("not_approved" if is_reachable else "approved")
 
 
 def test_other_approval_of_a_stopped_site_keeps_the_offer(network, coordinator):

@@ -264,7 +264,9 @@ def approve_study(
     serve_command = f"`fedcausal site serve {site_directory}`"
     try:
         if is_restriction and enrolment.retract_offer(directory, _OUTPUT_LEDGER_TIMEOUT, can_serve=can_serve):
-            return print_line(f"Approved. No new graph uses this site until {serve_command} runs.")
+            return print_line(f"Approved. No new graph uses this site until {serve_command} has sent it.")
+        if is_restriction:
+            return print_line("Approved, and the coordinator has confirmed the restriction.")
     except FedcausalError as error:
         print_warning(f"the coordinator still has the earlier approval: {error}")
     print_line(f"Approved. The coordinator learns of it only while {serve_command} runs.")

@@ -6,6 +6,7 @@ MessagePack. Every request is idempotent. Any replica serves a GET; a follower a
     GET  LEADER_PATH?known_url=URL           -> LeaderReport
     GET  STUDY_PATH                          -> Study
     PUT  OFFER_PATH    OrderedOffer          -> 204 once committed, or 409
+    GET  CONSENT_PATH                        -> Consent (a linearizable read)
     GET  LEDGER_PATH?after=SEQUENCE_NUMBER   -> LedgerPage (a linearizable read)
     POST LEDGER_PATH   SignedLedgerEntry     -> 204 once committed, or 409
     POST WORK_PATH     WorkPoll              -> WorkUpdate
@@ -32,6 +33,7 @@ from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 LEADER_PATH = "/v1/site/leader"
 STUDY_PATH = "/v1/site/study"
 OFFER_PATH = "/v1/site/offer"
+CONSENT_PATH = "/v1/site/consent"
 LEDGER_PATH = "/v1/site/ledger"
 WORK_PATH = "/v1/site/work"
 ANSWERS_PATH = "/v1/site/answers"
@@ -229,6 +231,13 @@ class EndorsedLedgerEntry(SignedLedgerEntry, frozen=True):
 
     # The pinned key's signature of `encode_endorsement(digest)`. Not needed if `public_key` is that key.
     endorsement: Annotated[bytes, Meta(max_length=64)] = b""
+
+
+class Consent(msgspec.Struct, frozen=True):
+    """What the site's stored offer permits."""
+
+    variable_names: tuple[str, ...] = ()
+    allows_evidence_bundles: bool = False
 
 
 class LedgerPage(msgspec.Struct, frozen=True):

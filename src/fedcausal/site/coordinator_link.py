@@ -75,6 +75,9 @@ class CoordinatorLink:
     def get_study(self) -> messages.Study:
         return messages.decode_message(self._send_message("GET", messages.STUDY_PATH)[1], messages.Study)
 
+    def get_consent(self) -> messages.Consent:
+        return messages.decode_message(self._send_message("GET", messages.CONSENT_PATH)[1], messages.Consent)
+
     def put_offer(
         self,
         get_offer: Callable[[], messages.Offer],

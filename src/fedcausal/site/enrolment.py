@@ -1,6 +1,7 @@
 """The steward's changes that read no records: enrolment, approval and withdrawal."""
 
 import secrets
+import time
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
@@ -10,7 +11,7 @@ from fedcausal.privacy.keys import SECRET_BYTE_COUNT, SiteKeys
 from fedcausal.privacy.ledger import LedgerError, read_entries
 from fedcausal.protocol.connection import Credential, write_credential
 from fedcausal.protocol.encoding import compute_digest
-from fedcausal.protocol.errors import FedcausalError, InputError
+from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError
 from fedcausal.protocol.files import write_atomically
 from fedcausal.protocol.site_messages import Offer
 from fedcausal.site.coordinator_link import CoordinatorLink
@@ -26,6 +27,10 @@ from fedcausal.site.directory import (
 from fedcausal.site.ledger_marker import read_marker, write_marker
 from fedcausal.site.offer import build_empty_offer
 from fedcausal.site.replicated_ledger import Checkpoint, read_checkpoint, read_intact_chain, write_checkpoint
+
+# In seconds: how long a running service gets to send a restricted approval.
+_DELIVERY_TIMEOUT = 30.0
+_DELIVERY_CHECK_INTERVAL = 0.1
 
 
 class _ApprovedAgainError(InputError):
@@ -155,19 +160,36 @@ def withdraw_site(site_directory: Path, retry_timeout: float = 30.0) -> None:
 
 
 def retract_offer(directory: SiteDirectory, retry_timeout: float, *, can_serve: bool) -> bool:
-    """Replace the coordinator's offer by an empty one, unless a service runs that can send the new one.
+    """Replace the coordinator's offer by an empty one, unless a running service sends the new one in time.
 
     Return whether it did. New graphs would otherwise use stored answers that the approval now withholds.
     """
     with directory.hold_lock("ledger"), ExitStack() as stack:
+        link = stack.enter_context(closing(CoordinatorLink(directory.credential_path, retry_timeout)))
         try:
             stack.enter_context(directory.hold_lock("serve", should_wait=False))
         except LockedError:
-            if can_serve:
+            if can_serve and _wait_for_restriction(directory, link):
                 return False
-        with closing(CoordinatorLink(directory.credential_path, retry_timeout)) as link:
-            link.put_offer(lambda: build_empty_offer(directory.read_config(), directory.read_keys()))
+        link.put_offer(lambda: build_empty_offer(directory.read_config(), directory.read_keys()))
         return True
+
+
+def _wait_for_restriction(directory: SiteDirectory, link: CoordinatorLink) -> bool:
+    """Return whether the coordinator's offer came to permit no more than the approval."""
+    deadline = time.monotonic() + _DELIVERY_TIMEOUT
+    # A coordinator of an earlier release cannot tell.
+    with suppress(NotFoundError):
+        while True:
+            consent, approval = link.get_consent(), directory.read_config().approval
+            if approval and not approval.restricts_consent(
+                consent.variable_names, consent.allows_evidence_bundles
+            ):
+                return True
+            if time.monotonic() >= deadline:
+                break
+            time.sleep(_DELIVERY_CHECK_INTERVAL)
+    return False
 
 
 def _recover_snapshots(directory: SiteDirectory, site_name: str) -> SiteConfig | None:

@@ -43,6 +43,15 @@ async def record_offer(context: Context, offer: messages.OrderedOffer) -> None:
     await context.node.get_leader().site_service.record_offer(context.caller, context.token_hash, offer)
 
 
+@router.serve(_define_endpoint("GET", messages.CONSENT_PATH, None), Consistency.QUORUM)
+async def get_consent(context: Context) -> messages.Consent:
+    if (offer_state := context.state.sites[context.caller].offer) is None:
+        return messages.Consent()
+    offer = await context.node.store.read_offer(offer_state.digest)
+    names = {name for cohort in offer.cohorts for name in cohort.variable_names}
+    return messages.Consent(tuple(sorted(names)), offer.allows_evidence_bundles)
+
+
 @router.serve(_define_endpoint("GET", messages.LEDGER_PATH, LedgerRequest), Consistency.QUORUM)
 async def get_ledger_page(context: Context, request: LedgerRequest) -> messages.LedgerPage:
     page = await context.node.services.ledgers.read_page(context.caller, request.after)
