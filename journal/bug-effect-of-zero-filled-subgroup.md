@@ -11,4 +11,11 @@ That does not repair a numeric outcome, whose slope is still divided by the expo
 
 **Cost.** No estimate for a numeric outcome that every site fills with zeros. A zero-filled exposure has a wide interval, because the adjustment is large. A site that lacks the selector is not checked.
 
-**Tests.** The two `test_zeros_outside_a_subgroup_` tests in `tests/evidence/effects/test_validity.py`.
+**Two further faults,** found by an independent test of this fix, by a model:
+
+- A regression: the outcome was refused even if the exposure has the same subgroup, and so no variance outside it. Those cohorts are now kept.
+- Gestational weeks of 38 ± 2, filled with zeros, got a third of their slope, and the interval missed. The selector leaves 0.4% of the variance, and the estimate of that share was about 1% too large.
+  Such an exposure is now refused below 5%. In a sweep, 12 of 41 intervals missed before, and 1 of 199 does in a larger one. **Cost:** some right estimates between 2% and 5% are refused too.
+  **Failed attempt:** fitting the value on more points within the subgroup narrowed some intervals, but left 9 of the misses.
+
+**Tests.** `test_exposure_whose_zeros_lie_far_from_its_values_is_refused`, the one before it, and the two `test_zeros_outside_a_subgroup_` tests in `tests/evidence/effects/test_validity.py`.

@@ -628,3 +628,34 @@ def test_confounding_by_a_season_is_covered():
 
     effect = create_estimator(draw_columns).estimate_effects("dose", "stay", ["time"])[-1]
     assert effect.combined.lower < 0.1 < effect.combined.upper
+
+
+def create_delivery_estimator(mean_weeks, is_filled=True):
+    """The export has 0 for the birth weight outside the subgroup, and with `is_filled` for the weeks too."""
+
+    def draw_columns(rng):
+        delivered, excess = draw_binary(rng, -0.8), rng.normal(0, 2, ROW_COUNT)
+        return {
+            "delivered": delivered,
+            "weeks": np.ma.array((mean_weeks + excess) * delivered, mask=~delivered & (not is_filled)),
+            "weight": rng.normal(3 + 0.25 * excess) * delivered,
+            "pressure": rng.normal(-0.2 * excess * delivered),
+        }
+
+    return create_estimator(
+        draw_columns, [Subgroup(name, "delivered", ("1",)) for name in ("weeks", "weight")]
+    )
+
+
+@pytest.mark.parametrize("is_filled", [False, True])
+def test_zeros_of_an_outcome_are_harmless_if_the_exposure_has_the_same_subgroup(is_filled):
+    effect = create_delivery_estimator(6, is_filled).estimate_effects("weeks", "weight")[-1]
+    assert "per unit" in effect.title
+    check_effect(effect, 0.25, max_error=0.03, max_margin=0.15)
+
+
+def test_exposure_whose_zeros_lie_far_from_its_values_is_refused():
+    with pytest.raises(InputError, match="delivered explains nearly all variance of weeks"):
+        create_delivery_estimator(38).estimate_effects("weeks", "pressure")
+    effect = create_delivery_estimator(38, is_filled=False).estimate_effects("weeks", "pressure")[-1]
+    check_effect(effect, -0.2, max_error=0.01, max_margin=0.05)

@@ -23,7 +23,7 @@ from fedcausal.evidence.effects.moments import (
     create_subgroups,
 )
 from fedcausal.evidence.effects.odds_ratios import LogisticModel, estimate_log_odds_ratios
-from fedcausal.evidence.effects.regression import EXPOSURE, OUTCOME, Regression
+from fedcausal.evidence.effects.regression import EXPOSURE, OUTCOME, Regression, is_exposure_fixed
 from fedcausal.evidence.effects.restriction import restrict_to_pair
 from fedcausal.evidence.effects.results import (
     AbsentSite,
@@ -112,6 +112,7 @@ class EffectEstimator:
             cohorts[~is_filled],
         )
         covariates = self._add_selectors(names, cohorts)
+        self._check_exposure_gap(names, cohorts)
         all_names = [exposure, outcome, *covariates]
         widths = self._get_feature_counts(all_names).max(axis=0).tolist()
         for index, name in enumerate(covariates, start=2):
@@ -146,6 +147,28 @@ class EffectEstimator:
         if not estimated and (fixed_names := list(compress(names, regression.find_fixed_ends()))):
             raise EffectRefusedError(wording.describe_fixed_ends(fixed_names))
         return estimated
+
+    def _check_exposure_gap(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> None:
+        """Refuse a numeric exposure that a selector or a binary covariate nearly fixes, as zeros can.
+
+        Its features resolve the gap between the two groups, but not the variance within them.
+        """
+        dictionary, exposure = self._roster.dictionary, names[EXPOSURE]
+        if not is_numeric(dictionary.get_variable(exposure)):
+            return
+        candidates = [self._subgroups[name].selector for name in names[:2] if name in self._subgroups]
+        candidates += [name for name in names[2:] if len(dictionary.get_variable(name).levels) == 2]
+        self.load_scales([exposure])
+        for name in dict.fromkeys(candidates):
+            counts = self._get_feature_counts([exposure, name])
+            held = cohorts[counts[cohorts].all(axis=1)]
+            if name != exposure and len(held):
+                variables = list(map(dictionary.get_index, (exposure, name)))
+                moments = self._table.read_moments(
+                    held, variables, counts.max(axis=0).tolist(), create_subgroups(len(held), 2)
+                )
+                if is_exposure_fixed(moments, select_cohorts(self._scales[exposure], held)):
+                    raise EffectRefusedError(wording.describe_exposure_gap(exposure, name))
 
     def _estimate_omitted_covariances(
         self, names: Sequence[str], cohorts: NDArray[np.intp], subgroups: Subgroups, scales: Sequence[Scale]
@@ -222,11 +245,19 @@ class EffectEstimator:
     def _find_filled_cohorts(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> NDArray[np.bool_]:
         """Return the cohorts whose outcome has values outside its subgroup that no covariate excludes.
 
-        They add the exposure's variance outside the subgroup to a slope's denominator.
+        They add the exposure's variance outside the subgroup to a slope's denominator, if it has any.
         """
-        subgroup = self._subgroups.get(names[OUTCOME])
-        if subgroup and (
-            is_numeric(self._roster.dictionary.get_variable(subgroup.name)) or subgroup.selector in names[:2]
+        subgroup, own = self._subgroups.get(names[OUTCOME]), self._subgroups.get(names[EXPOSURE])
+        is_shared = (
+            own and subgroup and own.selector == subgroup.selector and {*own.levels} <= {*subgroup.levels}
+        )
+        if (
+            subgroup
+            and not is_shared
+            and (
+                is_numeric(self._roster.dictionary.get_variable(subgroup.name))
+                or subgroup.selector in names[:2]
+            )
         ):
             return self._find_outside_values(subgroup.name, subgroup, cohorts)
         return np.zeros(len(cohorts), bool)

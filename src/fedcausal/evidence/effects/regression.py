@@ -258,6 +258,18 @@ class Regression:
         return results[0], results[1], results[3]
 
 
+def is_exposure_fixed(moments: Moments, scale: Scale) -> bool:
+    """Return whether the second variable of `moments` nearly fixes the first, which is numeric."""
+    (own, other), covariances = moments.blocks, moments.covariances
+    products = np.einsum("ci,cij->cj", scale.coefficients, covariances[:, own, other])
+    inverse = invert_covariances(covariances[:, other, other], moments.noise[:, other, other])
+    variances = _apply_form(covariances[:, own, own], scale.coefficients, scale.coefficients)
+    shares = 1 - _apply_form(inverse, products, products) / np.maximum(variances, 1e-300)
+    return bool(
+        moments.record_counts @ (np.where(variances > 0, shares.clip(0), 1) - _MAX_FIXED_VARIANCE_SHARE) < 0
+    )
+
+
 def _limit_extrapolation(omitted: Array, partial: Array, blocks: Sequence[slice]) -> Array:
     """Scale each cohort's `omitted` covariances so that they leave both ends a variance."""
     shares = [

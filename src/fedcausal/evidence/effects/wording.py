@@ -81,6 +81,13 @@ def describe_fixed_ends(names: Sequence[str]) -> str:
     return f"the covariates leave too little of the variance of {join_some_names(names)} for an estimate"
 
 
+def describe_exposure_gap(exposure: str, name: str) -> str:
+    return (
+        f"{isolate_name(name)} explains nearly all variance of {isolate_name(exposure)}, so the "
+        "sites' features cannot resolve the rest; if an export has 0 for an absent value, leave it empty"
+    )
+
+
 def describe_selective_covariates(names: Sequence[str]) -> str:
     return (
         f"the records that have {join_some_names(names)} differ from the others in the exposure or outcome, "
