@@ -9,7 +9,8 @@ One that needed another answer dropped the site.
 
 **Fix.** The search also applies the rule of stored-only searches: a site must still offer every variable of its stored answers. A refresh with the same variables changes nothing.
 
-**Cost.** Such a search decides its tests again without the site, or pauses. The same happens if a site loses its approval during a search, as in a recovery.
+**Cost.** Such a search decides its tests again without the site, or pauses. The same happens if a site loses its approval during a search, as in a recovery, or repeats its snapshot after `set-dictionary` has removed a variable.
+An independent test of this fix, by a model, reported the latter. It stays: the offer cannot show whether the steward has also excluded that variable.
 
 **Not covered.** An offer that arrives between that check and the commit of the graph counts as later than the graph.
 

@@ -1,5 +1,6 @@
 """P10: a graph states the records that it rests on, and added records reach it in time."""
 
+import math
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from fedcausal.protocol.site_messages import Offer
 
 # Additions are released every 14 nights.
 MAX_WAITING_ADDITION_COUNT = 14
+_MAX_ADDITIONS_PER_FAULT = 2
 # With more records than this, a pool is large enough to release, for the checker's variables.
 _MAX_WITHHELD_RECORD_COUNT = 4000
 # For each cohort: 7 standard deviations of a pool's count.
@@ -41,11 +43,12 @@ def check_records(observations: Observations, exports: Exports) -> Iterator[str]
             is_outdated = (
                 graph["settings"]["kind"] == "stored_only" and waiting.get("reason") == "next_search"
             )
-            if not is_outdated and not any(
+            is_held_back = any(_is_held_back(observations, name, offer, waiting) for offer in offers)
+            if not (is_outdated or is_held_back) and not any(
                 _is_waiting_stated(exports, offer, paths, waiting) for offer in offers
             ):
                 yield f"graph {search_id} misstates the records that wait at {name}: {waiting}"
-            if _is_overdue(waiting):
+            if _is_overdue(waiting) and not is_held_back:
                 yield f"graph {search_id} leaves out additions of {name} for too long: {waiting}"
             yield from _check_due_records(observations, search_id, name, paths)
         if (test := tests.get(graph["roster_version"])) and (
@@ -65,6 +68,35 @@ def _is_waiting_stated(exports: Exports, offer: Offer, used_paths: set[Path], wa
         used_paths <= frozen_paths
         and len(absent_paths) == waiting.get("addition_count", 0)
         and (stated_count is None or abs(stated_count - count) <= _COUNT_TOLERANCE * len(absent_paths) ** 0.5)
+    )
+
+
+def _is_held_back(observations: Observations, site: str, offer: Offer, waiting: Json) -> bool:
+    """A site that has lost charged additions states only the number of new ones, for 14 nights of its clock.
+
+    A run adds many nights' records within that time. `_check_due_records` applies once it has passed.
+    """
+    frozen_ids = [item.cohort_id for item in offer.frozen_cohorts or offer.cohorts]
+    listed_times = [
+        exchange.start
+        for exchange, other in observations.offers
+        if exchange.actor == site
+        and [item.cohort_id for item in other.frozen_cohorts[:1]] == frozen_ids[:1]
+        and any(item.cohort_id not in frozen_ids for item in other.frozen_cohorts)
+    ]
+    faults = [fault for fault in observations.history.faults if fault.node == site]
+    losses = [
+        item.time
+        for item in faults
+        if "wipe" in (item.kind, item.detail) and item.time > min(listed_times, default=math.inf)
+    ]
+    added_count = sum(
+        item.kind == "added_cohort" and item.time > min(losses, default=math.inf) for item in faults
+    )
+    count = offer.waiting.addition_count
+    return (
+        waiting == {"reason": "next_release", "addition_count": count, "noisy_record_count": None}
+        and 0 < count <= _MAX_ADDITIONS_PER_FAULT * added_count
     )
 
 

@@ -681,6 +681,19 @@ def keep_additions_waiting(editor):
     editor.append_search()
 
 
+@register_violation("P10", "misstates the records that wait")
+def hold_back_additions_without_a_loss(editor):
+    statement = next(
+        item for item in editor.graph["site_records"] if item["name"] not in editor.plan.growing_sites
+    )
+    statement["waiting"] = {"reason": "next_release", "addition_count": 2, "noisy_record_count": None}
+    offer = editor.observations.list_valid_offers(editor.search_id, statement["name"])[0]
+    offer = replace(offer, waiting=msgspec.convert(statement["waiting"], type(offer.waiting)))
+    editor.history.faults.append(Fault(editor.time, "added_cohort", statement["name"]))
+    editor.append_exchange(statement["name"], "PUT", messages.OFFER_PATH, messages.encode_message(offer), 204)
+    editor.append_search()
+
+
 @register_violation("P10", "lacks 2 nights of records")
 def miss_release_day(editor):
     editor.plan_changes["night_count"] = 2
