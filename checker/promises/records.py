@@ -43,7 +43,11 @@ def check_records(observations: Observations, exports: Exports) -> Iterator[str]
             is_outdated = (
                 graph["settings"]["kind"] == "stored_only" and waiting.get("reason") == "next_search"
             )
-            is_held_back = any(_is_held_back(observations, name, offer, waiting) for offer in offers)
+            is_held_back = any(
+                _is_held_back(observations, name, offer, waiting)
+                and paths <= _get_frozen_paths(exports, offer)
+                for offer in offers
+            )
             if not (is_outdated or is_held_back) and not any(
                 _is_waiting_stated(exports, offer, paths, waiting) for offer in offers
             ):
@@ -58,10 +62,12 @@ def check_records(observations: Observations, exports: Exports) -> Iterator[str]
             yield f"graph {search_id} rests on {total_count} records, but its tests weigh {test_count}"
 
 
+def _get_frozen_paths(exports: Exports, offer: Offer) -> set[Path]:
+    return {path for item in offer.frozen_cohorts or offer.cohorts for path in exports.paths[item.cohort_id]}
+
+
 def _is_waiting_stated(exports: Exports, offer: Offer, used_paths: set[Path], waiting: Json) -> bool:
-    frozen_paths = {
-        path for item in offer.frozen_cohorts or offer.cohorts for path in exports.paths[item.cohort_id]
-    }
+    frozen_paths = _get_frozen_paths(exports, offer)
     absent_paths = frozen_paths - used_paths
     stated_count, count = waiting.get("noisy_record_count", 0), sum(map(exports.count_records, absent_paths))
     return (
@@ -84,7 +90,9 @@ def _is_held_back(observations: Observations, site: str, offer: Offer, waiting: 
         and [item.cohort_id for item in other.frozen_cohorts[:1]] == frozen_ids[:1]
         and any(item.cohort_id not in frozen_ids for item in other.frozen_cohorts)
     ]
-    faults = [fault for fault in observations.history.faults if fault.node == site]
+    # A later fault cannot justify `offer`.
+    offer_time = next(exchange.start for exchange, other in observations.offers if other is offer)
+    faults = [item for item in observations.history.faults if item.node == site and item.time < offer_time]
     losses = [
         item.time
         for item in faults
