@@ -82,3 +82,33 @@ def test_derived_variable_and_one_input_do_not_cause_the_effects_of_an_omitted_i
     errors = find_errors(case, search_case(case, SITES[:2], settings=settings).graph)
 
     assert not errors.keys() & {"false", "wrong_marks"}
+
+
+@pytest.mark.parametrize(
+    ("treatment_count", "is_binary", "seed"), [(1, False, 4), (3, True, 43)], ids=["one_end", "both_ends"]
+)
+def test_treatment_of_one_sex_is_not_adjacent_to_other_effects_of_its_indication(
+    treatment_count, is_binary, seed
+):
+    treatments, others = (
+        [f"t{index}" for index in range(treatment_count)],
+        [f"u{index}" for index in range(8)],
+    )
+
+    def generate_columns(rng, row_count, site_index):
+        is_female, age = rng.random(row_count) < 0.5, rng.normal(size=row_count)
+        has_disease = draw_binary(rng, -2 + 0.5 * age - 0.6 * is_female)
+        log_odds = 3.2 * has_disease + 0.5 * age
+        columns = {name: is_female & draw_binary(rng, log_odds - 2) for name in treatments}
+        for name in others:
+            columns[name] = (
+                draw_binary(rng, log_odds - 4 + 0.8 * is_female)
+                if is_binary
+                else add_noise(rng, 0.96 * has_disease + 0.8 * is_female + 0.3 * age)
+            )
+        return columns | {"f": is_female, "age": age, "d": has_disease}
+
+    edges = " ".join(f"{cause}>{name}" for cause in ("f", "d", "age") for name in treatments + others)
+    case = Case(generate_columns, f"f>d age>d {edges}")
+
+    assert "false" not in find_errors(case, search_case(case, (300_000,) * 3, seed).graph)

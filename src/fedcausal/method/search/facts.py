@@ -7,7 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.method.covariances import Floats, Indices
-from fedcausal.method.parameters import CONFLICT_RATIO, CREDIBLE_Z, UNEXPECTED_FACT_ODDS
+from fedcausal.method.parameters import (
+    CONFLICT_RATIO,
+    CREDIBLE_Z,
+    NEGLIGIBLE_CORRELATION,
+    UNEXPECTED_FACT_ODDS,
+)
 from fedcausal.method.search.sets import Sets, convert_to_rows, count_members, create_singletons, find_members
 from fedcausal.method.search.skeleton import Skeleton, Steps, order_pairs, request_tests, select_least
 from fedcausal.protocol.tester import NO_VARIABLE, Method, TestOutcomes, Verdict
@@ -120,10 +125,14 @@ def find_rival_edges(skeleton: Skeleton, rival: Skeleton) -> NDArray[np.bool_]:
 
 
 def discount_facts(skeleton: Skeleton, facts: Facts, rivals: Sequence[Skeleton]) -> Facts:
-    """Lower the odds of each fact whose ends another local optimum joins by an edge."""
+    """Lower the odds of each fact whose separation may be a cancellation."""
     x, _, y = facts.triples.T
     is_disputed = np.any([find_rival_edges(skeleton, rival)[x, y] for rival in rivals], axis=0)
     strengths = facts.strengths * np.where(is_disputed, UNEXPECTED_FACT_ODDS, 1)
+    # The bias bound is a worst case, so an effect that only the bound excuses may be the rest of an edge.
+    separations = skeleton.weakest.get_tests(x, y)[1]
+    has_remainder = separations.effect > np.maximum(CREDIBLE_Z * separations.error, NEGLIGIBLE_CORRELATION)
+    strengths *= np.where(has_remainder, UNEXPECTED_FACT_ODDS, 1)
     return facts._replace(strengths=np.where(strengths > CONFLICT_RATIO, strengths, 0.0))
 
 

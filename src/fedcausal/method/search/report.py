@@ -51,7 +51,7 @@ _WITHDRAWAL_TEMPLATES = {
     Doubt.CURVATURE: "a curved dependence of both on {} and their other common causes could explain it",
     Doubt.POLYNOMIALS: "a test separates the pair, but higher polynomials show a dependence",
     Doubt.SPARSE: "too few records have {}, which could explain the dependence",
-    Doubt.SUBGROUP: "both seem to occur at only one level of {}, which applies_if could declare",
+    Doubt.SUBGROUP: "an end seems to occur at only one level of {}, which applies_if could declare",
     Doubt.SUBGROUP_VARIANCE: "no row-level test within the pair's subgroup adjusts for {}",
     Doubt.RIVAL: "another causal order that fits the data gives the opposite answer",
     Doubt.BOUND: "a test separates the pair, but its bound allows a notable effect",

@@ -383,14 +383,18 @@ def _check_undeclared_subgroups(skeleton: Skeleton) -> None:
     differences = np.sqrt(np.maximum(1 - 4 * problem.deviations**2, 0))
     roots = np.sqrt((1 - differences) / (1 + differences))
     weakest = skeleton.weakest.outcomes
-    # The bias bound has the term of such a product, but allows for only a fifth of it.
-    is_weak = skeleton.is_edge & (weakest.effect < np.maximum(MAX_PROPOSED_BOUND, 5 * weakest.bias))
+    # The bias bound has the term of such a product, but allows for as little as a tenth of it.
+    is_weak = skeleton.is_edge & (weakest.effect < np.maximum(MAX_PROPOSED_BOUND, 10 * weakest.bias))
+    # Any other effect of the selector has a smaller such product, if its risk or polynomials are curved.
+    is_near_bound = weakest.effect < 2.5 * weakest.bias
+    is_near_bound |= is_near_bound.T
     for selector in np.flatnonzero(is_binary & (differences < 0.5)).tolist():
         ratios = problem.marginals.effect[selector] / np.outer([roots[selector], 1 / roots[selector]], roots)
         is_confined = is_binary & (np.abs(ratios - 1) < 0.1).any(axis=0) & skeleton.is_edge[selector]
         is_member = is_confined | problem.knowledge.is_declared[selector]
         is_undeclared = is_confined & ~problem.knowledge.is_declared[selector]
         is_pair = np.outer(is_undeclared, is_member)
+        is_pair |= np.outer(is_undeclared, skeleton.is_edge[selector]) & is_near_bound
         # A declared subgroup's variable that depends on `selector` has a product of both selectors.
         for other, is_inside in problem.knowledge.subgroups:
             is_pair |= np.outer(
