@@ -6,8 +6,8 @@
 
 **Cause.** Only a steward's command wrote [the copy](bug-old-configuration-undoes-commands.md), and `enrol` took only the snapshots from it.
 
-**Fix.** The service writes a missing copy when it starts, and `enrol` keeps a withdrawal.
+**Fix.** The service writes a missing copy when it starts, and `enrol` keeps a withdrawal, also one that a full disk recorded as a link.
 
 **Cost.** After a rollback to 0.4.0 and a change of the approval, the next upgrade [needs an `approve`](bug-rollback-revives-configuration.md), even if only the service ran under the first.
 
-**Tests.** The last two in `tests/site/test_configuration_recovery.py`.
+**Tests.** `test_old_configuration_undoes_no_withdrawal_from_before_an_upgrade` and the next in `tests/site/test_configuration_recovery.py`, and `test_lost_configuration_undoes_no_withdrawal_on_a_full_disk`.

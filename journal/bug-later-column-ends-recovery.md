@@ -8,6 +8,9 @@
 
 **Fix.** An approval that changes the variables marks the additions that exist, and so does a recovery of `site.json`. Only marked ones can stand for absent ones.
 
+**A regression,** found by an independent test of the fix. `approve` computed its cost before it marked the additions, and so omitted the refresh. It now plans with the marks
+(`test_approval_states_the_cost_of_a_variable_that_only_additions_have`).
+
 **Cost.** A new field in `site.json`. An addition from before a change of the variables during the recovery still ends the wait.
 
 **Rejected, not built.** Computing the ids under earlier approvals: there is one for each subset of the later columns, and each takes a pass over the records.

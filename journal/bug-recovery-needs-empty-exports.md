@@ -9,7 +9,10 @@
 **Fix.** The id of an empty addition follows from the secret, the first cohort and the variables' names. If every absent addition has such an id, the site restores them itself.
 It restores none earlier, since that would show the coordinator which ones were empty.
 
-**Cost.** A service that runs during the recovery still shows which additions returned without a command. Later empty exports take the restored ids first, so the coordinator sees no addition on those nights.
-Empty exports with columns that no other export has must still be repeated, and so must all of them after a loss of `cohorts/` alone, where `site.json` lists them. With the restored ones, an addition beyond the 400th costs a refresh.
+**Two regressions,** found by an independent test of the fix. The restored additions were not in `site.json`. So later empty exports took their paid ids, and the coordinator saw which nights had a patient.
+And approving a column of the additions kept them out of the graph. The next `approve`, or `--add` of a file written since the recovery began, now freezes them.
 
-**Tests.** The last two in `tests/site/test_empty_additions.py`.
+**Cost.** A service that runs during the recovery still shows which additions returned without a command. An empty export that is repeated after that counts as a new addition.
+Empty exports with columns that no other export has must still be repeated, and so must all of them after a loss of `cohorts/` alone, where `site.json` lists them.
+
+**Tests.** `test_recovery_needs_no_empty_export` and the next ones in `tests/site/test_empty_additions.py`.

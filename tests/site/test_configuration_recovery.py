@@ -286,3 +286,38 @@ def test_new_addition_after_the_restore_of_an_old_directory_costs_no_refresh(net
         offer = pay_for_offer(backup, coordinator)
     assert {verify_ledger_entry(entry).snapshot_index for entry in coordinator.entries} == {0}
     assert offer.cohorts[:-1] == expected.cohorts
+
+
+def test_approval_states_the_cost_of_a_variable_that_only_additions_have(network, coordinator):
+    columns = generate_columns()
+    del columns["crp"]
+    site = network.create_site(MemoryTable(columns), variable_names=tuple(sorted(columns)))
+    add_tables(site, generate_table(1, 5000))
+    pay_for_offer(site, coordinator)
+    assert (
+        "of which 3 are reserved" in run_command("approve", site.path, "--yes", "--variables", "all").output
+    )
+
+
+@pytest.mark.parametrize("is_rollback", [True, False], ids=["rollback", "old_file"])
+def test_stricter_limits_and_the_current_checkpoint_outlast_a_rollback(approved_site, tmp_path, is_rollback):
+    directory, old_content = approved_site.directory, approved_site.directory.read_config_content()
+    run_command("approve", approved_site.path, "--yes", "--lifetime-rho", 0.3, "--min-record-count", 50)
+    run_command("enrol", approved_site.path, tmp_path / "invitation.json", "--checkpoint", tmp_path / "head")
+    expected, content = directory.read_config(), directory.read_config_content()
+    if is_rollback:
+        (copy_path,) = directory.cohorts_directory.glob("*/configuration.json")
+        copy_path.unlink()
+        copy_path.write_bytes(old_content)
+    directory.config_path.write_bytes(remove_history(content if is_rollback else old_content))
+    run_command("approve", approved_site.path, "--yes")
+    assert directory.read_config() == expected
+
+
+def test_addition_gains_a_column_after_a_declined_first_approval(site, tmp_path):
+    run_command("snapshot", site.path, write_export(tmp_path / "export.csv"))
+    run_command("snapshot", site.path, write_export(tmp_path / "night.csv", 10_000), "--add")
+    assert run_command("approve", site.path, user_input="n\n").exit_code
+    export = write_export(tmp_path / "night.csv", 10_000, bmi=generate_columns(7, 6000)["bmi"])
+    run_command("snapshot", site.path, export, "--add")
+    assert "bmi" in site.directory.open_cohort(site.directory.read_snapshot().cohorts[1]).variable_names

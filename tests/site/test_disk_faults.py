@@ -149,3 +149,13 @@ def test_full_checkpoint_disk_delays_answers_and_causes_no_second_charge(
         assert not coordinator.released_bodies
     site.start()
     assert len(coordinator.wait_for_outcome(batch_id)) == len(coordinator.charges) == 3
+
+
+def test_lost_configuration_undoes_no_withdrawal_on_a_full_disk(network, coordinator, monkeypatch):
+    site = network.create_site()
+    with monkeypatch.context() as patch:
+        patch.setattr(directory_module, "write_atomically", raise_disk_full)
+        withdraw_site(site.path)
+    site.directory.config_path.unlink()
+    enrol_site(site.path, coordinator.invitation)
+    assert site.directory.read_config().is_withdrawn

@@ -4,11 +4,14 @@ import os
 import shutil
 import time
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from fedcausal.protocol.site_messages import verify_ledger_entry
+from fedcausal.site.table import MemoryTable
 from tests.site import test_steward_commands
-from tests.site.harness import generate_table
+from tests.site.harness import generate_columns, generate_table
 from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
 from tests.site.test_steward_commands import run_command, write_export
 
@@ -63,3 +66,34 @@ def test_offer_does_not_show_which_awaited_additions_were_empty(network, coordin
     add_tables(site, generate_table(1, 5000))
     offer = restart_site(site, coordinator)
     assert len(offer.frozen_cohorts or offer.cohorts) == 2
+
+
+def recover_without_empty_export(network, coordinator):
+    """Only the additions have `crp`, and it is not approved."""
+    columns = generate_columns()
+    del columns["crp"]
+    options = {"table": MemoryTable(columns), "variable_names": tuple(sorted(columns))}
+    site = network.create_site(**options)
+    add_tables(site, generate_table(1, 5000), generate_table(2, 0))
+    pay_for_offer(site, coordinator)
+    site = network.create_site(**options)
+    add_tables(site, generate_table(1, 5000))
+    assert len(pay_for_offer(site, coordinator).frozen_cohorts) == 3
+    return site
+
+
+@pytest.mark.parametrize("row_count", [0, 1])
+def test_ledger_shows_only_that_the_job_ran_after_a_recovery(network, coordinator, tmp_path, row_count):
+    site, columns = recover_without_empty_export(network, coordinator), generate_columns(5, row_count)
+    del columns["grade"]
+    pq.write_table(pa.table(columns | {"grade": ["low"] * row_count}), tmp_path / "night.parquet")
+    charge_count = len(coordinator.charges)
+    run_command("snapshot", site.path, tmp_path / "night.parquet", "--add", "--assume-disjoint")
+    assert len(restart_site(site, coordinator).frozen_cohorts) == 4
+    assert len(coordinator.charges) == charge_count + 1
+
+
+def test_approval_of_a_later_column_after_a_recovery_keeps_the_additions(network, coordinator):
+    site = recover_without_empty_export(network, coordinator)
+    run_command("approve", site.path, "--yes", "--variables", "all")
+    assert len(restart_site(site, coordinator).cohorts) == 2

@@ -213,9 +213,10 @@ def approve_study(
     from fedcausal.site import enrolment
     from fedcausal.site.directory import SiteDirectory
     from fedcausal.site.ledger_marker import read_marker
-    from fedcausal.site.snapshots import commit_approval
+    from fedcausal.site.snapshots import commit_approval, complete_recovery
 
     directory = SiteDirectory(site_directory)
+    complete_recovery(directory)
     config = directory.read_config()
     needs_ledger = config.approval or config.waiting_snapshot
     is_spending_known = _fetch_ledger(directory, _LEDGER_TIMEOUT if needs_ledger else _OUTPUT_LEDGER_TIMEOUT)
@@ -354,7 +355,9 @@ def _review_approval(
     from fedcausal.site.reports import build_outlook
 
     site_output.print_approval(approval)
-    site_output.print_outlook(build_outlook(directory.path, approval))
+    site_output.print_outlook(
+        build_outlook(directory.path, approval, config.apply_approval(approval).snapshot)
+    )
     waiting = config.waiting_snapshot
     is_installed = bool(
         waiting and is_spending_known and build_outlook(directory.path, approval, waiting).is_affordable

@@ -64,6 +64,21 @@ class Approval(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         is_evidence_withheld = allows_evidence_bundles and not self.allows_evidence_bundles
         return is_evidence_withheld or not set(variable_names).issubset(self.variable_names)
 
+    def intersect_approval(self, other: "Approval") -> "Approval":
+        """Return the stricter value of each field. Without a shared variable, keep this one's variables."""
+        budgets, plans = (self.budget, other.budget), (self.noise_plan, other.noise_plan)
+        return Approval(
+            tuple(name for name in self.variable_names if name in other.variable_names)
+            or self.variable_names,
+            Budget(
+                min(budget.lifetime_rho for budget in budgets),
+                min(budget.exploratory_fraction for budget in budgets),
+                max(budget.planned_refresh_count for budget in budgets),
+            ),
+            NoisePlan(min(plan.search_rho for plan in plans), max(plan.min_record_count for plan in plans)),
+            self.allows_evidence_bundles and other.allows_evidence_bundles,
+        )
+
 
 class CohortEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Under the site's cohorts/ directory.
@@ -265,17 +280,13 @@ class SiteDirectory:
             self.has_first_cohort(config) and not self.has_first_cohort(copy)
         )
         approval, other = config.approval, copy.approval
-        is_narrower = (
-            approval
-            and other
-            and approval.restricts_consent(other.variable_names, other.allows_evidence_bundles)
-        )
-        narrower = config if is_narrower else copy
+        paths = filter(None, (copy.checkpoint_path, config.checkpoint_path))
         return replace(
             config if has_other_cohorts else copy,
             is_withdrawn=config.is_withdrawn or copy.is_withdrawn or approval != other,
-            approval=narrower.approval,
-            approved_variables=narrower.approved_variables,
+            approval=approval.intersect_approval(other) if approval and other else approval or other,
+            approved_variables=tuple(v for v in copy.approved_variables if v in config.approved_variables),
+            checkpoint_path=max(paths, key=_read_modification_time, default=None),
             history=copy.history,
         )
 
@@ -354,6 +365,12 @@ class SiteDirectory:
             except BlockingIOError as error:
                 raise LockedError(f"another `fedcausal site {purpose}` is running in {self.path}") from error
             yield
+
+
+def _read_modification_time(path: str) -> float:
+    with suppress(OSError):
+        return Path(path).stat().st_mtime
+    return 0.0
 
 
 def _encode_config(config: SiteConfig, previous_history: str) -> bytes:

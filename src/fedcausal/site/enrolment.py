@@ -72,7 +72,10 @@ def enrol_site(
             _check_checkpoint_path(checkpoint_path)
         if is_enrolled and config is None:
             write_atomically(site_directory / "site.json.damaged", directory.read_config_content(), 0o600)
+        has_marker = config is None and bool(directory.list_withdrawal_markers())
         config = config or _recover_snapshots(directory, invitation.name)
+        if has_marker:
+            config = replace(config or SiteConfig(site_name=invitation.name), is_withdrawn=True)
         if new_secret:
             if config:
                 directory.write_config(config := _record_earlier_key(directory, config))

@@ -29,6 +29,8 @@ class PlannedCohort:
     member_ids: tuple[str, ...] = ()
     # Of an addition with a column that the first cohort lacks. An approval can change its id alone.
     has_extra_columns: bool = False
+    # Of an empty addition that only the ledger has: the approved columns of its export.
+    restored_names: tuple[str, ...] = ()
 
 
 def compute_addition_digest(first_id: str, content_digest: str, equal_count: int) -> str:
@@ -131,7 +133,7 @@ def _find_empty_additions(
         for equal_count in count():
             item = describe_addition(keys, dictionary, first, empty, digest, equal_count)
             if (cohort_id := item.cohort.cohort_id) in absent_ids:
-                found[cohort_id] = item
+                found[cohort_id] = PlannedCohort(item.cohort, item.table, restored_names=names)
             elif cohort_id not in opened_ids:
                 break
     is_complete = found.keys() == absent_ids and len(opened_ids) + len(found) <= MAX_COHORT_COUNT

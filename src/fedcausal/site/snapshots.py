@@ -8,6 +8,7 @@ from collections.abc import Collection, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.protocol.dictionary import Dictionary
@@ -40,10 +41,11 @@ from fedcausal.site.equal_cohorts import (
     list_compared_names,
     read_hashes,
 )
+from fedcausal.site.frozen_cohorts import open_frozen_cohorts
 from fedcausal.site.ledger_marker import read_marker
-from fedcausal.site.replicated_ledger import fetch_lost_ledger
+from fedcausal.site.replicated_ledger import fetch_lost_ledger, read_intact_chain
 from fedcausal.site.reports import build_outlook
-from fedcausal.site.table import CohortTable, ProjectedTable
+from fedcausal.site.table import CohortTable, MemoryTable, ProjectedTable
 
 _STUDY_TIMEOUT = 30.0
 # A complete cohort, or the staging directory of an interrupted freeze.
@@ -138,6 +140,10 @@ def add_cohort(
     """
     directory = SiteDirectory(site_directory)
     with _change_cohorts(directory):
+        first = directory.read_snapshot().cohorts[0]
+        # An export from before the recovery can be one of the restored additions.
+        if not (isinstance(table, Source) and table.path.stat().st_mtime < first.frozen_at):
+            _record_restored_additions(directory)
         snapshot = directory.read_newest_snapshot()
         # Patients who are new since a waiting refresh wait with it.
         field = "waiting_snapshot" if directory.read_config().waiting_snapshot else "snapshot"
@@ -158,8 +164,9 @@ def add_cohort(
             # Another approved column would change the cohort's id, and so cost a refresh.
             records, approval = directory.open_cohort(entry), directory.read_config().approval
             new_names = set(records.variable_names) - set(list_compared_names(directory, records, repeated))
-            # With a ledger and no approval, site.json was lost, and any of them may have been approved.
-            assumed_names = new_names if directory.ledger_path.exists() else ()
+            # With a charge and no approval, site.json was lost, and any of them may have been approved.
+            is_charged = read_intact_chain(directory, directory.read_config().site_name).head_sequence_number
+            assumed_names = new_names if is_charged else ()
             omitted_names = new_names.intersection(approval.variable_names if approval else assumed_names)
             renewed = replace(
                 _omit_columns(directory, entry, omitted_names),
@@ -183,6 +190,46 @@ def add_cohort(
             snapshots = {field: replace(snapshot, cohorts=cohorts)}
             directory.write_config(replace(directory.read_config(), **snapshots))
         return repeated is None
+
+
+def complete_recovery(directory: SiteDirectory) -> None:
+    """Precedes an approval, which can change the ids of the restored additions. No failure prevents it."""
+    with suppress(FedcausalError, OSError):
+        if _list_restored_additions(directory, directory.read_config()):
+            with _change_cohorts(directory):
+                _record_restored_additions(directory)
+
+
+def _list_restored_additions(
+    directory: SiteDirectory, config: SiteConfig
+) -> list[tuple[tuple[str, ...], int]]:
+    """Return the columns and the `frozen_at` of each empty addition that only the ledger has."""
+    # While a cohort is lost, the recovery is not complete.
+    with suppress(FedcausalError):
+        if config.approval and config.snapshot:
+            keys, chain = directory.read_keys(), read_intact_chain(directory, config.site_name)
+            frozen, snapshot = open_frozen_cohorts(
+                directory, keys, config.approval, config.snapshot, chain.accountant
+            )
+            pairs = zip(frozen, snapshot.cohorts, strict=False)
+            return [(item.restored_names, entry.frozen_at) for item, entry in pairs if item.restored_names]
+    return []
+
+
+def _record_restored_additions(directory: SiteDirectory) -> None:
+    """A later empty export would otherwise take one's paid id, and so show that it has no patient."""
+    config, snapshot, entries = directory.read_config(), directory.read_snapshot(), []
+    for names, frozen_at in _list_restored_additions(directory, config):
+        variables = map(snapshot.dictionary.get_variable, names)
+        columns = {v.name: np.empty(0, np.uint8 if v.is_discrete else np.float32) for v in variables}
+        entry = _freeze_entry(directory, MemoryTable(columns), None)
+        if has_identifiers := snapshot.cohorts[-1].has_identifiers:
+            hashes = read_hashes(directory, snapshot.cohorts[-1])[:0]
+            write_identifier_hashes(directory.get_cohort_path(entry) / IDENTIFIERS_FILE_NAME, hashes)
+        entries.append(replace(entry, frozen_at=frozen_at, has_identifiers=has_identifiers))
+    if entries:
+        snapshot = replace(snapshot, cohorts=(*snapshot.cohorts, *entries))
+        directory.swap_config(config, replace(config, snapshot=snapshot))
 
 
 def commit_approval(
