@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.method.decided_tests import DecidedTests
 from fedcausal.method.description import TestDescription
@@ -136,9 +137,12 @@ class Inspector:
         return self.decided_tests.find_records(batch)[1]
 
     def create_verdict_rule(
-        self, thresholds: Thresholds, get_records: Callable[[TestBatch], Records]
+        self,
+        thresholds: Thresholds,
+        get_records: Callable[[TestBatch], Records],
+        is_usable: NDArray[np.bool_] | None = None,
     ) -> VerdictRule:
-        return VerdictRule(len(self.roster.dictionary.names), get_records, thresholds)
+        return VerdictRule(len(self.roster.dictionary.names), get_records, thresholds, is_usable)
 
     def _summarize_batch(
         self, batch: TestBatch, thresholds: Thresholds, get_records: Callable[[TestBatch], Records]

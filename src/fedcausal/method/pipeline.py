@@ -45,7 +45,9 @@ def create_tester(
 ) -> Tester:
     """Return a tester that decides every test that it runs."""
     engine = inspector.load_engine()
-    rule = inspector.create_verdict_rule(thresholds, decide_batch or inspector.decide_batch)
+    rule = inspector.create_verdict_rule(
+        thresholds, decide_batch or inspector.decide_batch, engine.site_variables.any(axis=0)
+    )
     return _AnswerTester(
         engine.site_variables,
         engine.row_level.table_precisions,

@@ -16,7 +16,7 @@ from fedcausal.method.parameters import (
     MIN_RESIDUAL_VARIANCE,
     NOTABLE_Z,
 )
-from fedcausal.method.randomness import convert_to_normal, draw_keys, mix_key
+from fedcausal.method.randomness import assign_draw_keys, convert_to_normal, draw_keys, mix_key
 from fedcausal.protocol.tester import Correlations
 from fedcausal.runtime.kernels import compile_cached
 
@@ -74,9 +74,12 @@ class CorrelationPool:
             # A Bayesian bootstrap whose weights have mean 1 and variance 1, and are never 0.
             weights = np.where(draw_keys(replicate, self._site_keys) % np.uint64(5) == 0, 3.0, 0.5)
         sums = np.zeros((3, self._starts[-1], self._starts[-1]))
+        is_usable = np.zeros(self._starts[-1], np.bool_)
         for projection, weight in zip(self._projections, weights, strict=True):
             _add_stratum(projection, weight, sums)
-        return Correlations(self._starts, *_divide_sums(sums, self._starts, replicate))
+            is_usable[projection.features] = True
+        keys = assign_draw_keys(is_usable)
+        return Correlations(self._starts, *_divide_sums(sums, self._starts, keys, replicate))
 
     def _project_strata(self, strata: Sequence[Moments], directions: Sequence[Floats]) -> None:
         self._starts = np.append(0, np.cumsum([len(rows) for rows in directions]))
@@ -175,14 +178,14 @@ def _add_stratum(projection: _Projection, weight: float, sums: Floats) -> None:
 
 
 @compile_cached(error_model="numpy")
-def _divide_sums(sums: Floats, starts: Indices, replicate: int) -> tuple[Floats, Floats]:
+def _divide_sums(sums: Floats, starts: Indices, keys: Indices, replicate: int) -> tuple[Floats, Floats]:
     matrix, errors = np.eye(sums.shape[1]), np.zeros(sums.shape[1:])
     for variable in range(len(starts) - 1):
         for i in range(starts[variable], starts[variable + 1]):
-            state = mix_key(mix_key(np.uint64(1), replicate), i)
+            state = mix_key(mix_key(np.uint64(1), replicate), keys[i])
             for j in range(starts[variable]):
                 error = errors[i, j] = errors[j, i] = 1 / math.sqrt(sums[2, i, j])
                 if error < np.inf:
-                    draw = convert_to_normal(mix_key(state, j)) if replicate else 0.0
+                    draw = convert_to_normal(mix_key(state, keys[j])) if replicate else 0.0
                     matrix[i, j] = matrix[j, i] = sums[0, i, j] / sums[1, i, j] + error * draw
     return matrix, errors

@@ -7,6 +7,11 @@ from fedcausal.runtime.compilation import compile_subroutine
 from fedcausal.runtime.kernels import compile_cached
 
 
+def assign_draw_keys(is_usable: NDArray[np.bool_]) -> NDArray[np.int64]:
+    """Number only the usable items, so that an empty or constant column changes no other variable's draws."""
+    return np.cumsum(is_usable, dtype=np.int64) - is_usable
+
+
 @compile_subroutine
 def mix_key(state: np.uint64, key: int) -> np.uint64:
     """Return the SplitMix64 output for `state` advanced by `key` + 1 steps."""

@@ -15,7 +15,7 @@ from fedcausal.method.parameters import (
     OUTLIER_RATIO,
     POWER_LOSS_RATIO,
 )
-from fedcausal.method.randomness import convert_to_normal, mix_key
+from fedcausal.method.randomness import assign_draw_keys, convert_to_normal, mix_key
 from fedcausal.method.records import COMPONENT_NAMES, Records
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.graph_document import TestSummary, VerdictName
@@ -35,8 +35,16 @@ class VerdictRule:
     """Judges records. It also reads the unconditional moment test of each pair that it tests."""
 
     def __init__(
-        self, variable_count: int, get_records: Callable[[TestBatch], Records], thresholds: Thresholds
+        self,
+        variable_count: int,
+        get_records: Callable[[TestBatch], Records],
+        thresholds: Thresholds,
+        is_usable: NDArray[np.bool_] | None = None,
     ) -> None:
+        """`is_usable` marks the variables with data, by default all. Only replicates depend on it."""
+        self._draw_keys = assign_draw_keys(
+            np.ones(variable_count, np.bool_) if is_usable is None else is_usable
+        )
         self.get_records = get_records
         self._thresholds = thresholds
         comparison_count = max(variable_count * (variable_count - 1) // 2, 1) * len(COMPONENT_NAMES)
@@ -118,6 +126,7 @@ class VerdictRule:
             np.require(records, requirements=("C", "W")),
             *batch.get_columns()[:3],
             np.zeros(len(batch), np.uint8) if replicates is None else replicates,
+            self._draw_keys,
             self._pair_effects,
             self._pair_errors,
             (self.critical_z, float(thresholds.min_effect), float(thresholds.max_undetected_effect)),
@@ -153,6 +162,7 @@ def _fill_outcomes(
     y: NDArray[np.int16],
     z: NDArray[np.int16],
     replicates: NDArray[np.uint8],
+    draw_keys: NDArray[np.int64],
     pair_effects: NDArray[np.float32],
     pair_errors: NDArray[np.float32],
     limits: tuple[float, float, float],
@@ -165,9 +175,10 @@ def _fill_outcomes(
         # The margin of the lower bound: exact for one cell, and conservative for more.
         unit = effect / z_score if z_score > NOTABLE_Z else error
         if replicates[row] and record.site_count:
-            state = mix_key(mix_key(mix_key(np.uint64(2), replicates[row]), x[row]), y[row])
+            state = mix_key(np.uint64(2), replicates[row])
+            state = mix_key(mix_key(state, draw_keys[x[row]]), draw_keys[y[row]])
             for column in range(z.shape[1]):
-                state = state if z[row, column] == NO_VARIABLE else mix_key(state, z[row, column])
+                state = state if z[row, column] == NO_VARIABLE else mix_key(state, draw_keys[z[row, column]])
             # To first order, resampling the sites adds the variance of their mean.
             share = min(record.heterogeneity / record.site_count, 1 / critical_z**2)
             effect = abs(effect + math.sqrt(unit * unit + share * effect * effect) * convert_to_normal(state))

@@ -14,6 +14,7 @@ from fedcausal.method.search.refinement import refine_draft
 from fedcausal.method.search.row_level import RowLevelKey, apply_row_level_tests, pack_sets
 from fedcausal.method.search.run import draft_graph, finish_graph, search_orders
 from fedcausal.method.search.skeleton import Doubt, create_outcomes
+from fedcausal.method.search.withdrawals import withdraw_claims
 from fedcausal.method.verdicts import VerdictRule
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.settings import SearchSettings, Thresholds
@@ -160,3 +161,16 @@ def test_fact_whose_separation_leaves_an_effect_needs_higher_odds(effect, is_kep
     facts = discount_facts(draft.skeleton, draft.facts._replace(strengths=np.array([15.0])), [])
 
     assert (facts.strengths > 0).tolist() == [is_kept]
+
+
+@pytest.mark.parametrize(("effect", "doubt"), [(0.03, Doubt.NONE), (0.06, Doubt.BOUND)])
+def test_wide_bias_bound_excuses_no_large_share_of_the_unconditional_effect(effect, doubt):
+    tester = create_gaussian_tester(create_weights("abc", {"ac": 0.6, "cb": 0.6}))
+    driver, draft = create_draft(tester, Dictionary(tuple(Variable(name, "continuous") for name in "abc")))
+    outcomes = draft.skeleton.weakest.outcomes
+    outcomes.effect[0, 1], outcomes.error[0, 1], outcomes.bias[0, 1] = effect, 0.002, 0.13
+    outcomes.effect_upper[0, 1] = effect + 0.14
+
+    driver.run_steps(withdraw_claims(draft.skeleton, draft.is_parent, draft.graph, []))
+
+    assert draft.skeleton.doubts[0, 1] == doubt

@@ -267,7 +267,10 @@ def _check_parents(skeleton: Skeleton, parents: Sets) -> Steps[None]:
     lacks_cause = (causes & ~separators).any(axis=1)
     is_larger = is_table[:, 0] & (outcomes.effect > separations.effect + 2 * separations.error)
     is_disputed = lacks_cause & (is_larger | (outcomes.effect_lower > separations.effect_upper))
-    is_disputed[~is_moment] |= _find_later_members(skeleton, x[~is_moment], y[~is_moment])
+    # A table of an end with more than two levels has several effects, which do not cancel together.
+    has_levels = skeleton.problem.is_discrete & (skeleton.problem.deviations >= 1)
+    may_cancel = ~is_moment & ~(is_table[:, 0] & (has_levels[x] | has_levels[y]))
+    is_disputed[may_cancel] |= _find_later_members(skeleton, x[may_cancel], y[may_cancel])
     rows &= is_moment | is_disputed
     skeleton.add_doubts(x[rows], y[rows], Doubt.PARENTS)
     rows = is_moment & _find_notable_remainders(skeleton, x, y, outcomes)
@@ -302,10 +305,14 @@ def _check_bounds(skeleton: Skeleton, x: Indices, y: Indices) -> None:
     """Additive regressions miss the products in logistic risks, which can cancel a binary pair's edge."""
     problem, outcomes = skeleton.problem, skeleton.weakest.get_tests(x, y)[1]
     first, second = problem.deviations[x], problem.deviations[y]
-    rows = (first < 1) & (second < 1) & (problem.marginals.verdict[x, y] == Verdict.DEPENDENT)
+    is_dependent = problem.marginals.verdict[x, y] == Verdict.DEPENDENT
+    rows = (first < 1) & (second < 1) & is_dependent
     rows &= outcomes.bias > np.maximum(NEGLIGIBLE_CORRELATION, CREDIBLE_Z * outcomes.error)
     rows &= outcomes.bias > MAX_BIAS_LOG_ODDS * first * second
     rows |= _find_notable_remainders(skeleton, x, y, outcomes)
+    # A set with a common effect can shrink an edge into the bias bound.
+    limits = np.maximum(problem.marginals.effect[x, y] / 10, MAX_EXCUSED_LOG_ODDS * first * second)
+    rows |= is_dependent & outcomes.is_significant & (outcomes.effect > limits)
     skeleton.add_doubts(x[rows], y[rows], Doubt.BOUND)
 
 
