@@ -267,9 +267,9 @@ def _check_parents(skeleton: Skeleton, parents: Sets) -> Steps[None]:
     lacks_cause = (causes & ~separators).any(axis=1)
     is_larger = is_table[:, 0] & (outcomes.effect > separations.effect + 2 * separations.error)
     is_disputed = lacks_cause & (is_larger | (outcomes.effect_lower > separations.effect_upper))
-    # A table of an end with more than two levels has several effects, which do not cancel together.
-    has_levels = skeleton.problem.is_discrete & (skeleton.problem.deviations >= 1)
-    may_cancel = ~is_moment & ~(is_table[:, 0] & (has_levels[x] | has_levels[y]))
+    # A table has several effects if an end has several pooled features. They do not cancel together.
+    has_several = np.diff(skeleton.problem.correlations.starts) > 1
+    may_cancel = ~is_moment & ~(is_table[:, 0] & (has_several[x] | has_several[y]))
     is_disputed[may_cancel] |= _find_later_members(skeleton, x[may_cancel], y[may_cancel])
     rows &= is_moment | is_disputed
     skeleton.add_doubts(x[rows], y[rows], Doubt.PARENTS)
