@@ -46,7 +46,7 @@ def create_tester(
     """Return a tester that decides every test that it runs."""
     engine = inspector.load_engine()
     rule = inspector.create_verdict_rule(
-        thresholds, decide_batch or inspector.decide_batch, engine.site_variables.any(axis=0)
+        thresholds, decide_batch or inspector.decide_batch, engine.site_variables.sum(axis=0) > 0
     )
     return _AnswerTester(
         engine.site_variables,
