@@ -503,9 +503,9 @@ def create_dose_estimator(filled_site_count):
 @pytest.mark.parametrize("filled_site_count", [0, 2, 4])
 def test_zeros_outside_a_subgroup_do_not_count_as_exposures_or_binary_outcomes(filled_site_count):
     estimator = create_dose_estimator(filled_site_count)
-    pressure, nausea = (
-        estimator.estimate_effects(*pair)[-1] for pair in (("dose", "pressure"), ("severity", "nausea"))
-    )
+    pressure = estimator.estimate_effects("dose", "pressure")[-1]
+    nausea = estimator.estimate_effects("severity", "nausea", ["treated"] * (filled_site_count == 4))[-1]
+    assert all(effect.title.endswith(", where treated is 1") for effect in (pressure, nausea))
     assert "per 10 units" in pressure.title and len(pressure.sites) == len(nausea.sites) == 4
     check_effect(pressure, 0.2, max_error=0.04, max_margin=0.3)
     check_effect(nausea, 0.5, max_error=0.04, max_margin=0.15)
@@ -659,3 +659,21 @@ def test_exposure_whose_zeros_lie_far_from_its_values_is_refused():
         create_delivery_estimator(38).estimate_effects("weeks", "pressure")
     effect = create_delivery_estimator(38, is_filled=False).estimate_effects("weeks", "pressure")[-1]
     check_effect(effect, -0.2, max_error=0.01, max_margin=0.05)
+
+
+def test_effect_on_a_zero_filled_outcome_includes_the_path_through_its_selector():
+    samples = []
+
+    def draw_columns(rng):
+        drug, severity = draw_binary(rng, 0), rng.normal(size=ROW_COUNT)
+        icu = draw_binary(rng, 1.5 * severity - 1.2 * drug - 1)
+        samples.append((drug, icu, icu & draw_binary(rng, 1.5 * severity - 1.5)))
+        return dict(zip(("drug", "icu", "ventilated"), samples[-1], strict=True))
+
+    estimator = create_estimator(draw_columns, [Subgroup("ventilated", "icu", ("1",))])
+    drug, icu, ventilated = np.hstack(samples)
+    for given, rows, suffix in (([], slice(None), "for drug"), (["icu"], icu, "for drug, where icu is 1")):
+        effect = estimator.estimate_effects("drug", "ventilated", given)[-1]
+        expected = sm.Logit(ventilated[rows], sm.add_constant(1.0 * drug[rows])).fit(disp=False).params[1]
+        assert effect.title.endswith(suffix)
+        check_effect(effect, expected, max_error=0.05, max_margin=0.2)

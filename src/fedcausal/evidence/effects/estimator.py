@@ -136,6 +136,8 @@ class EffectEstimator:
         moments, scales = restrict_to_pair(moments, scales)
         regression = Regression(moments, scales, omitted_covariances, variance_errors)
         contrasts = list(self._list_contrasts(regression, exposure, outcome, scales, max_count))
+        suffix = wording.describe_restrictions(self._list_restrictions(names, cohorts))
+        contrasts = [contrast._replace(title=contrast.title + suffix) for contrast in contrasts]
         effects = (
             self._combine_cohorts(contrast, cohorts, moments.record_counts, names, filled_sites)
             for contrast in contrasts
@@ -196,7 +198,8 @@ class EffectEstimator:
             if subgroup := self._subgroups.get(name):
                 if subgroup.selector in names[:2] and (index > OUTCOME or len(subgroup.levels) == 1):
                     raise EffectRefusedError(wording.describe_fixed_selector(subgroup))
-                is_needed = index > OUTCOME or self._find_outside_values(name, subgroup, cohorts).any()
+                is_needed = index > OUTCOME or bool(self._find_outside_values(name, subgroup, cohorts).any())
+                is_needed &= index != OUTCOME or not self._is_outcome_unrestricted(names, cohorts)
                 is_new = is_needed and subgroup.selector not in names
                 if is_new and self._get_feature_counts([subgroup.selector])[cohorts].any():
                     names.append(subgroup.selector)
@@ -209,6 +212,28 @@ class EffectEstimator:
                     constant_names.add(subgroup.selector)
                 subgroup = self._subgroups.get(subgroup.selector)
         return [name for name in names[2:] if name not in constant_names]
+
+    def _is_outcome_unrestricted(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> bool:
+        """Return whether every cohort has the outcome outside its subgroup, and no name needs its selector.
+
+        The effect is then that over all records, since the selector may be a mediator and a collider.
+        """
+        subgroup = self._subgroups[names[OUTCOME]]
+        others = [names[EXPOSURE], *names[2:]]
+        others += [self._subgroups[name].selector for name in others if name in self._subgroups]
+        held = cohorts[self._get_feature_counts([subgroup.selector])[cohorts, 0] > 0]
+        return subgroup.selector not in others and bool(
+            self._find_outside_values(subgroup.name, subgroup, held).all()
+        )
+
+    def _list_restrictions(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> list[Subgroup]:
+        """Return the subgroups that the effect is estimated in."""
+        return [
+            subgroup
+            for index, name in enumerate(names[:2])
+            if (subgroup := self._subgroups.get(name))
+            and (index != OUTCOME or not self._is_outcome_unrestricted(names, cohorts))
+        ]
 
     def _is_selector_constant(self, name: str, subgroup: Subgroup, cohorts: NDArray[np.intp]) -> bool:
         """Return whether it is, in the records that have `name`."""

@@ -73,6 +73,15 @@ def describe_outside_values(subgroup: Subgroup) -> str:
     )
 
 
+def describe_restrictions(subgroups: Sequence[Subgroup]) -> str:
+    """Return the end of a title, which is empty without `subgroups`."""
+    conditions = dict.fromkeys(
+        f"{isolate_name(item.selector)} is {' or '.join(map(isolate_name, item.levels))}"
+        for item in subgroups
+    )
+    return f", where {' and '.join(conditions)}" if conditions else ""
+
+
 def describe_filled_site(site: str, outcome: str) -> AbsentSite:
     return AbsentSite(site, "lacks_pair", f"has values of {isolate_name(outcome)} outside its subgroup")
 
