@@ -9,7 +9,7 @@ from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.data.missing_codes import check_missing_codes
 from fedcausal.site.data.source import open_source
-from fedcausal.site.table import MemoryTable
+from fedcausal.site.table import MemoryTable, load_table
 from tests.site import test_steward_commands
 from tests.site.data.test_misreads import FORMATS, read_export, write_files, write_frame
 from tests.site.test_steward_commands import run_command, write_export
@@ -201,3 +201,81 @@ def test_few_values_beyond_a_declared_limit_are_accepted(tmp_path):
     results = np.r_[np.random.default_rng(0).lognormal(3.4, 0.5, 20_000).round(), [500] * 600, [600] * 3]
     path = write_frame(tmp_path, "csv", {"dose": results}, "variables.dose.valid = [500]")
     assert max(read_export(path)["dose"]) == 600
+
+
+def check_clipped_columns(directory, columns, bounds, mapping_text="", earlier_columns=None):
+    """`bounds` maps a name to (lower, upper). `earlier_columns` are frozen without a check."""
+    dictionary = build_dictionary(
+        Variable(name, "continuous", lower=lower, upper=upper)
+        for name in columns
+        for lower, upper in [bounds.get(name, (None, None))]
+    )
+
+    def open_columns(values):
+        path = write_frame(directory, "csv", values, f'out_of_bounds = "clip"\n{mapping_text}')
+        return open_source(path, dictionary)
+
+    earlier_records = load_table(open_columns(earlier_columns)) if earlier_columns else None
+    source = open_columns(columns)
+    check_missing_codes(source, load_table(source), earlier_records)
+
+
+@pytest.mark.parametrize(
+    "bounds", [{"age": (0.5, 500)}, {"age": (0.1, None), "dose": (1, 7)}], ids=["one", "both"]
+)
+def test_clipping_hides_no_shared_zeros(tmp_path, bounds):
+    columns = draw_zeroed_columns()
+    columns["age"][::50] = np.nan
+    with pytest.raises(InputError, match="'age' has 0 in the same rows as 'dose'"):
+        check_clipped_columns(tmp_path, columns, bounds)
+    with pytest.raises(InputError, match="'age' has 0 in the same rows as 'dose'"):
+        check_clipped_columns(tmp_path, columns, bounds, earlier_columns=draw_zeroed_columns(0))
+    check_clipped_columns(tmp_path, columns, bounds, "variables.age.valid = [0]")
+    check_clipped_columns(tmp_path, draw_zeroed_columns(is_shared=False), bounds)
+
+
+def test_clipped_zeros_are_accepted_if_known_related_or_missing_in_the_other_variable(tmp_path):
+    columns, bounds = draw_zeroed_columns(0.3), {"age": (0.1, 20), "dose": (0.5, 20)}
+    check_clipped_columns(tmp_path, columns, bounds, earlier_columns=draw_zeroed_columns(0.4))
+    check_clipped_columns(tmp_path, columns, bounds, 'variables.dose.out_of_bounds = "missing"')
+    columns["dose"] = columns["dose"] * columns["age"] ** 0.5
+    columns["age"][0] = 100_000  # Before clipping, this outlier hides the correlation.
+    check_clipped_columns(tmp_path, columns, bounds)
+
+
+@pytest.mark.parametrize("code", [-99, -9, -1, 99])
+@pytest.mark.parametrize("is_addition", [False, True])
+def test_code_is_refused_if_all_real_values_are_declared(tmp_path, code, is_addition):
+    scores = np.random.default_rng(0).integers(1, 6, 2000)
+    texts = [f"grade {score}" for score in scores]
+    mapping_text = "[variables.dose.codes]\n" + "".join(f'"grade {n}" = {n}\n' for n in range(1, 6))
+    earlier = MemoryTable({"dose": scores.astype(np.float32)}) if is_addition else None
+    for real_text in ("0", "3", "6"):
+        path = write_frame(tmp_path, "csv", {"dose": texts + [real_text] * 500}, mapping_text)
+        assert read_export(path, earlier)
+    with pytest.raises(InputError, match=f"'dose' has {code} in 20% of its values; the others are 1 to 5"):
+        read_export(write_frame(tmp_path, "csv", {"dose": texts + [str(code)] * 500}, mapping_text), earlier)
+
+
+def test_signed_score_with_declared_upper_values_is_accepted(tmp_path):
+    scores = np.random.default_rng(0).binomial(6, 0.5, 2000) - 3
+    path = write_frame(tmp_path, "csv", {"dose": scores}, "variables.dose.valid = [0, 1, 2, 3]")
+    assert min(read_export(path)["dose"]) == -3
+
+
+@pytest.mark.parametrize(
+    ("has_tail", "added_values", "is_accepted"),
+    [
+        (True, [99], True),
+        (True, [99] * 3, False),
+        (True, [999], False),
+        (True, [-9], False),
+        (False, [99], False),
+    ],
+)
+def test_addition_may_continue_a_clipped_tail(tmp_path, has_tail, added_values, is_accepted):
+    stays = np.random.default_rng(0).lognormal(1.6, 1, 20_000).round()
+    earlier_columns = {"stay": stays if has_tail else stays % 31}
+    columns = {"stay": np.r_[stays[stays < 30][:30], added_values]}
+    with nullcontext() if is_accepted else pytest.raises(InputError, match=f"has {added_values[0]} in"):
+        check_clipped_columns(tmp_path, columns, {"stay": (0, 30)}, earlier_columns=earlier_columns)

@@ -5,6 +5,7 @@ journal/missing-codes.md has the measurements behind the thresholds.
 
 import re
 from collections.abc import Collection, Mapping
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -48,6 +49,12 @@ _MIN_SHARED_ZERO_VALUE_COUNT = 4
 _MIN_TAIL_VALUE_COUNT = 5
 # The rows of its second quarter over those of the lowest.
 _MIN_TAIL_RATIO = 3
+# A clipped tail leaves this many times the rows of the next lower value at the bound.
+_MIN_CLIPPED_HEAP_RATIO = 3
+# Such a tail explains single values up to this multiple of the bound: 99 above 30, but not 999 above 100.
+_MAX_CLIPPED_TAIL_FACTOR = 5
+# This many distinct declared values are a scale of their own.
+_MIN_DECLARED_SCALE_VALUE_COUNT = 3
 _MAX_REPORTED_VARIABLE_COUNT = 20
 
 
@@ -78,7 +85,8 @@ def check_missing_codes(
     for name, column in (columns | unclipped).items():
         earlier_column = earlier_columns.get(name, column[:0])
         variable, allows_zero = source.dictionary.get_variable(name), name in subgroup_names
-        if finding := _describe_spikes(variable, mappings[name], column, earlier_column, allows_zero):
+        describe = partial(_describe_spikes, variable, mappings[name], column, earlier_column, allows_zero)
+        if finding := describe() or describe(uses_declared_range=True):
             findings[name] = finding
     exempt_names = subgroup_names | {derivation.name for derivation in source.dictionary.derivations}
     zero_mappings = {
@@ -86,9 +94,17 @@ def check_missing_codes(
         for name, mapping in mappings.items()
         if name not in exempt_names and not _spans_scale(source.dictionary.get_variable(name), columns[name])
     }
-    for name, other_name in sorted(_find_shared_zeros(zero_mappings, columns)):
+    pairs = _find_shared_zeros(zero_mappings, columns)
+    pairs |= _find_shared_zeros(
+        zero_mappings, _sample_clipped_zeros(source, zero_mappings, columns, unclipped)
+    )
+    for name, other_name in sorted(pairs):
+        frozen_zeros = {
+            key: _clip_values(source.dictionary.get_variable(key), np.array(mappings[key].offset, np.float32))
+            for key in (name, other_name)
+        }
         # The steward has frozen such records before, and a small addition meets the thresholds by chance.
-        if not _are_zeros_known({key: mappings[key] for key in (name, other_name)}, columns, earlier_columns):
+        if not _are_zeros_known(frozen_zeros, columns, earlier_columns):
             findings.setdefault(name, f"0 in the same rows as {other_name!r}")
     if findings:
         lines = [f"  {name!r} has {finding}" for name, finding in findings.items()]
@@ -101,16 +117,53 @@ def check_missing_codes(
         )
 
 
-def _are_zeros_known(
+def _sample_clipped_zeros(
+    source: Source,
     mappings: Mapping[str, VariableMapping],
+    columns: Mapping[str, Column],
+    unclipped: Mapping[str, Column],
+) -> dict[str, Column]:
+    """Return aligned samples of the variables with zeros, with 0 unclipped, if clipping hides any zeros."""
+    zeros = {name: np.float32(mapping.offset) for name, mapping in mappings.items()}
+    bounded_names = [name for name, zero in zeros.items() if (columns[name] == zero).any()]
+    clipped_names = [
+        name
+        for name, zero in zeros.items()
+        if name in unclipped
+        and name not in bounded_names
+        and (unclipped[name] == zero).sum() >= _MIN_COUNT_CODE_ROW_COUNT
+    ]
+    names = clipped_names + bounded_names
+    if not clipped_names or len(names) < 2:
+        return {}
+    samples = _sample_columns(source.remove_bounds(clipped_names, bounded_names), names)
+    return {
+        name: np.where(
+            column == zeros[name], column, _clip_values(source.dictionary.get_variable(name), column)
+        )
+        for name, column in samples.items()
+    }
+
+
+def _clip_values(variable: Variable, column: Column) -> Column:
+    lower = -np.inf if variable.lower is None else variable.lower
+    upper = np.inf if variable.upper is None else variable.upper
+    return column.clip(np.float32(lower), np.float32(upper))
+
+
+def _are_zeros_known(
+    frozen_zeros: Mapping[str, Column],
     columns: Mapping[str, Column],
     earlier_columns: Mapping[str, Column],
 ) -> bool:
-    """Return whether the variables of `mappings` share most zeros in `earlier_columns`, about as often."""
-    if not mappings.keys() <= earlier_columns.keys():
+    """Return whether the variables share most zeros in `earlier_columns`, about as often.
+
+    `frozen_zeros` has the value that a 0 of each variable becomes by conversion and clipping.
+    """
+    if not frozen_zeros.keys() <= earlier_columns.keys():
         return False
     zeros, earlier_zeros = (
-        np.array([part[name] == np.float32(mapping.offset) for name, mapping in mappings.items()])
+        np.array([part[name] == zero for name, zero in frozen_zeros.items()])
         for part in (columns, earlier_columns)
     )
     is_shared = earlier_zeros.all(axis=0)
@@ -133,14 +186,24 @@ def _has_bound(variable: Variable, column: Column) -> bool:
 
 
 def _describe_spikes(
-    variable: Variable, mapping: VariableMapping, column: Column, earlier_column: Column, allows_zero: bool
+    variable: Variable,
+    mapping: VariableMapping,
+    column: Column,
+    earlier_column: Column,
+    allows_zero: bool,
+    uses_declared_range: bool = False,
 ) -> str:
+    """`uses_declared_range` compares a few undeclared values, possibly all codes, with all declared ones."""
+
     def find_codes(row_counts: NDArray[np.intp]) -> set[int]:
         row_counts = _flatten_declared_heaps(row_counts, declared_indices)
         present = np.flatnonzero(row_counts)
         codes = find_spikes(values[present], row_counts[present])
         if not allows_zero:
             codes += _find_isolated_zero(values[present], row_counts[present])
+        if uses_declared_range:
+            is_declared = np.isin(present, list(declared_indices))
+            codes += _find_codes_below_declared(values[present], row_counts[present], is_declared)
         real_indices = _find_scale_ends(variable, mapping, values[present], row_counts[present], codes)
         return set(present[list(set(codes) - real_indices)].tolist()) - declared_indices
 
@@ -155,10 +218,14 @@ def _describe_spikes(
     others = both[np.isfinite(both) & ~np.isin(both, declared)]
     if not len(others):
         return ""
-    # A declared value between the others stays, since its removal would leave a gap.
-    column, earlier_column = (
-        part[(part >= others.min()) & (part <= others.max())] for part in (column, earlier_column)
-    )
+    if uses_declared_range:
+        if not np.isin(both, declared).any() or len(np.unique(others)) > _MAX_SERIES_CODE_COUNT:
+            return ""
+        lowest, highest = np.nanmin(both), np.nanmax(both)
+    else:
+        # A declared value between the others stays, since its removal would leave a gap.
+        lowest, highest = others.min(), others.max()
+    column, earlier_column = (part[(part >= lowest) & (part <= highest)] for part in (column, earlier_column))
     both = np.r_[column, earlier_column]
     values, indices = np.unique(_convert_to_site_unit(mapping, both), return_inverse=True)
     declared_indices = set(np.unique(indices[np.isin(both, declared)]).tolist())
@@ -173,7 +240,8 @@ def _describe_spikes(
         spikes -= set(np.flatnonzero(is_frequent & has_similar_share).tolist()) - find_codes(earlier_counts)
         # One row of a code is enough, if it is a notable share of a small addition.
         pooled_counts = counts + earlier_counts
-        for index in np.flatnonzero((counts >= max(1, _MIN_ROW_SHARE * len(column))) & (earlier_counts == 0)):
+        is_new = (earlier_counts == 0) & ~_find_clipped_tail(variable, mapping, values, earlier_counts)
+        for index in np.flatnonzero((counts >= max(1, _MIN_ROW_SHARE * len(column))) & is_new):
             if _CONVENTIONAL_CODE.fullmatch(_format_number(values[index])):
                 pooled_counts[index] = max(counts[index], _MIN_CONVENTIONAL_ROW_COUNT)
         spikes |= {index for index in find_codes(pooled_counts) if not earlier_counts[index]}
@@ -185,6 +253,37 @@ def _describe_spikes(
         f"{float(f'{100 * counts[list(spikes)].sum() / counts.sum():.2g}'):g}% of its values"
         + (f"; the others are {other_values[0]:.6g} to {other_values[-1]:.6g}" if len(other_values) else "")
     )
+
+
+def _find_clipped_tail(
+    variable: Variable,
+    mapping: VariableMapping,
+    values: NDArray[np.float64],
+    earlier_counts: NDArray[np.intp],
+) -> NDArray[np.bool_]:
+    """Return which of the ascending `values` the earlier records may have had before clipping."""
+    present = np.flatnonzero(earlier_counts)
+    largest_value, largest_count = values[present[-1]], earlier_counts[present[-1]]
+    bounds = _convert_to_site_unit(mapping, np.array([variable.lower, variable.upper], np.float32))
+    min_count = max(
+        _MIN_ROW_COUNT,
+        _MIN_ROW_SHARE * earlier_counts.sum(),
+        _MIN_CLIPPED_HEAP_RATIO * earlier_counts[present[-2:][0]],
+    )
+    has_heap = largest_value in bounds and largest_count >= min_count
+    return has_heap & (values > largest_value) & (values <= _MAX_CLIPPED_TAIL_FACTOR * largest_value)
+
+
+def _find_codes_below_declared(
+    values: NDArray[np.float64], counts: NDArray[np.intp], is_declared: NDArray[np.bool_]
+) -> list[int]:
+    """Return the frequent negative integers, if the declared values are exactly those from 0 upwards."""
+    if is_declared.sum() < _MIN_DECLARED_SCALE_VALUE_COUNT or (is_declared != (values >= 0)).any():
+        return []
+    # These continue a signed score.
+    if np.isin([-2, -1, 0], values).all():
+        return []
+    return np.flatnonzero(~is_declared & (values % 1 == 0) & (counts >= _MIN_ROW_COUNT)).tolist()
 
 
 def _flatten_declared_heaps(counts: NDArray[np.intp], declared_indices: Collection[int]) -> NDArray[np.intp]:

@@ -146,13 +146,12 @@ class Source:
     def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
         return self._get_indexed_table().read_block(block_index, variable_names)
 
-    def remove_bounds(self, variable_names: Sequence[str]) -> "Source":
-        """Return these variables as the export has them, before `out_of_bounds` applies."""
-        variables = (Variable(name, "continuous") for name in variable_names)
+    def remove_bounds(self, variable_names: Sequence[str], bounded_names: Sequence[str] = ()) -> "Source":
+        """Return `variable_names` before `out_of_bounds` applies, and `bounded_names` unchanged."""
+        variables = [Variable(name, "continuous") for name in variable_names]
+        variables += map(self.dictionary.get_variable, bounded_names)
         parts = [
-            replace(
-                matched, variable_columns={name: matched.variable_columns[name] for name in variable_names}
-            )
+            replace(matched, variable_columns={v.name: matched.variable_columns[v.name] for v in variables})
             for matched in self.parts
         ]
         return Source(self.path, parts, build_dictionary(variables), self.mapping)
