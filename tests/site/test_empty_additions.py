@@ -36,7 +36,8 @@ def test_offer_and_ledger_show_only_that_the_job_ran(approved_site, coordinator,
 
 @pytest.mark.parametrize("repeated_nights", [(1, 3), (3, 2, 1)], ids=["none_repeated", "one_repeated"])
 def test_recovery_needs_no_empty_export(approved_site, coordinator, tmp_path, repeated_nights):
-    site, row_counts = approved_site, {1: 700, 2: 0, 3: 700, 4: 0, 5: 0, 6: 700}
+    # The secret is random. Noise must neither make one night large (750) nor two too few for a pool (953).
+    site, row_counts = approved_site, {1: 620, 2: 0, 3: 620, 4: 0, 5: 0, 6: 620}
 
     def add_exports(nights):
         for night in nights:
