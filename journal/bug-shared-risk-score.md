@@ -20,3 +20,5 @@ the pooled correlations, without a cap, and withdraws an edge under twice that. 
 **Limit.** The bound is still calibrated, not proved: `test` can call such a pair dependent.
 
 **Test.** `test_effects_of_one_risk_score_are_not_adjacent` in `tests/accuracy/test_withdrawal_rules.py`, and `test_rare_outcome_and_count_of_one_risk_score_are_not_adjacent`.
+
+**A further cost,** found by an independent test of this fix, by a model: beside 15 shared causes, true effects of 0.06, 0.10 and 0.15 deviations became `unresolved`. It is open, and has no test.

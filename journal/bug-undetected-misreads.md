@@ -26,3 +26,5 @@ file without a final line break, which editors and many tools write. No fix is p
 invalid bytes would make distinct binary identifiers equal, so `invalid_bytes.py` escapes them, and restores them in the columns that are read.
 
 **Tests.** `test_code_near_real_values_or_in_every_row_is_refused` and the two after it in `tests/site/data/test_misreads.py`. The open case is an expected failure.
+
+**Open: a small code beside a short scale,** such as 9 beside 1 to 5. Doses of 1 to 5 and 9 have the same bytes, so only a declared bound tells them apart. The same file has the expected failure.

@@ -56,6 +56,13 @@ def test_zero_beside_small_values_in_one_variable_is_refused(tmp_path):
         read_export(write_frame(tmp_path, "csv", {"age": draw_zeroed_columns()["age"]}))
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="such a 9 can be a real amount")
+def test_small_code_beside_a_short_scale_is_refused(tmp_path):
+    doses = np.random.default_rng(0).choice([1, 2, 3, 4, 5, 9], 3000)
+    with pytest.raises(InputError, match="'dose' has 9"):
+        read_export(write_frame(tmp_path, "csv", {"dose": doses}))
+
+
 def test_each_variable_can_have_its_own_decimal_mark(tmp_path):
     files = {
         "a.csv": 'age,dose\n41.250,"1,125"\n52.125,"2,500"\n',
