@@ -16,6 +16,8 @@ false separations went from 2.3 to 2.4, and wrong marks did not change. On 118 r
 
 **Second fix.** The bound caps the curvature at 1, so a rare outcome and a count kept a false edge in 4 of 22 further studies. `omissions.py` computes the second-order term from
 the pooled correlations, without a cap, and withdraws an edge under twice that. None remains. Taking a count's curvature as 0.4, as the bound does, would have needed a factor of 3.
+An independent test by a model found two more costs. Beside 15 shared causes, true effects of 0.06 to 0.15 residual deviations were `adjacent` and are now `unresolved`, even in an additive outcome.
+And the wider bound excused a true edge, which a restored check now withholds (`bug-weak-edges-decide-the-order.md`).
 
 **Limit.** The bound is still calibrated, not proved: `test` can call such a pair dependent.
 
