@@ -26,7 +26,7 @@ from fedcausal.site.answering import CohortAnswerer
 from fedcausal.site.directory import Approval
 from fedcausal.site.enrolment import approve_study, enrol_site
 from fedcausal.site.snapshots import take_snapshot
-from fedcausal.site.table import MemoryTable
+from fedcausal.site.table import MISSING_CODE, MemoryTable
 from tests.accuracy.cases import create_random_network
 from tests.accuracy.harness import build_study
 from tests.coordinator.harness import Cluster, wait_until
@@ -206,6 +206,72 @@ def test_gated_level_is_not_determined_by_subtraction(site, coordinator):
     ]
     answers = request_permitted_answers(coordinator, queries)
     assert 10 <= compute_average_deviation(answers) / 0.98**2 < 11
+
+
+@pytest.mark.parametrize(
+    ("common_names", "offset_sets"),
+    # No two sets of rare variables share a pair.
+    [((), ((0, 1, 4), (0, 2, 9), (0, 5, 11))), (("b",), ((0, 1), (0, 2), (0, 3)))],
+    ids=["whole_cohort", "cell_of_dense_set"],
+)
+def test_records_that_lack_a_variable_are_not_determined_by_subtraction(
+    site, coordinator, common_names, offset_sets
+):
+    """A table without `a`, minus the same with `a`, counts them in the slice without rare levels."""
+    generator, names = np.random.default_rng(3), [f"z{index:02}" for index in range(19)]
+    columns = {name: (generator.random(200_000) < 0.01).view(np.uint8) for name in names}
+    columns["a"] = (generator.random(200_000) < 0.4).view(np.uint8)
+    columns["a"][:3] = MISSING_CODE
+    variables = [Variable(name, "binary", ("0", "1")) for name in columns]
+    columns["b"] = generator.integers(4, size=200_000, dtype=np.uint8)
+    dictionary = build_dictionary([*variables, Variable("b", "categorical", tuple("0123"))])
+    start_site(site, coordinator.invitation, MemoryTable(columns), dictionary)
+    name_sets = [
+        [*common_names, *sorted(names[(start + offset) % 19] for offset in offsets)]
+        for start in range(19)
+        for offsets in offset_sets
+    ]
+    queries = [RowLevelQuery("a", first, tuple(others)) for first, *others in name_sets]
+    # The slice has two cells, and omits 1% of the records for each rare variable.
+    deviation = compute_average_deviation(request_permitted_answers(coordinator, queries)) * 2**0.5
+    assert 10 <= deviation / 0.99 ** len(offset_sets[0]) < 11
+
+
+def measure_dose_cell_deviation(site, coordinator, x, y, baseline=0, **plan):
+    """Return the deviation of the cell with both x and y, from all permitted regressions of that pair."""
+    generator, names = np.random.default_rng(4), [f"z{index:02}" for index in range(17)]
+    columns = {name: generator.standard_normal(100_000, np.float32) for name in names}
+    for name in ("dose", "duration"):
+        columns[name] = np.where(generator.random(100_000) < 0.2, 20, baseline).astype(np.float32)
+    variables = [DICTIONARY.get_variable("a"), *(Variable(name, "continuous") for name in columns)]
+    columns["a"] = (generator.random(100_000) < 0.2).view(np.uint8)
+    start_site(site, coordinator.invitation, MemoryTable(columns), build_dictionary(variables), **plan)
+    queries, precision = [RowLevelQuery(x, y, (name,)) for name in names], 0.0
+    answers = request_permitted_answers(coordinator, queries[:1], kind="exploratory")
+    assert len(answers) == 1
+    for answer in answers + request_permitted_answers(coordinator, queries[1:]):
+        # Each feature is linear in an indicator with a variance of 0.16.
+        squared_slopes = np.diag(answer["covariance"]) / 0.16
+        deviations = answer["product_deviations"] * answer["record_count"]
+        precision += np.sum(np.outer(*np.split(squared_slopes, [len(deviations)])) / deviations**2)
+    return precision**-0.5
+
+
+@pytest.mark.parametrize("pair", [("a", "dose"), ("dose", "duration")])
+def test_regressions_of_a_mostly_zero_variable_keep_the_noise_floor(site, coordinator, pair):
+    assert 10 <= measure_dose_cell_deviation(site, coordinator, *pair) < 25
+
+
+@mark_open_limit("a regression with a continuous response has less noise than a stricter plan assumes")
+def test_regressions_of_a_mostly_zero_variable_keep_a_higher_noise_floor(site, coordinator):
+    if (deviation := measure_dose_cell_deviation(site, coordinator, "a", "dose", min_record_count=50)) < 50:
+        raise PrivacyLimitError(f"the cell with a = 1 and a dose has a deviation of {deviation:.1f}")
+
+
+@mark_open_limit("the marginals release the count of a tied value only if that value is 0")
+def test_regressions_of_a_variable_with_two_nonzero_values_keep_the_noise_floor(site, coordinator):
+    if (deviation := measure_dose_cell_deviation(site, coordinator, "a", "dose", baseline=10)) < 10:
+        raise PrivacyLimitError(f"the cell with a = 1 and dose = 20 has a deviation of {deviation:.1f}")
 
 
 def test_exploratory_searches_leave_most_of_the_precision(site, coordinator):

@@ -31,11 +31,12 @@ class CountPrecision:
     The bound holds for every estimate of a cell of the variables V that follows a change of V's cells,
     if the changed records have the other variables in the shares of `level_counts`. So it includes
     estimates that use margins, that omit rare levels, or both. If V is dense, it includes only those that
-    follow any change of the records.
+    follow any change of the records, and those of the records that lack one of V's variables.
 
     `level_counts` has each variable's released counts, with 0 for a gated level. A variable without any is
     treated as constant. `unknown_precision` is the total of further tables whose variables are unknown.
-    Every cell of each of `dense_sets` is known to hold many records.
+    Every cell of each of `dense_sets` is known to hold many records. Few records may lack a variable of
+    `gated_missing_names`.
     """
 
     def __init__(
@@ -44,6 +45,7 @@ class CountPrecision:
         level_counts: Mapping[str, NDArray[np.int64]],
         unknown_precision: float = 0.0,
         dense_sets: Collection[tuple[str, ...]] = (),
+        gated_missing_names: Collection[str] = (),
     ) -> None:
         self._unknown_precision = unknown_precision
         # Every subset of a table's variables has an index. Bit i of a position in a row selects variable i.
@@ -56,6 +58,9 @@ class CountPrecision:
         self._cell_counts, self._effective_cell_counts = _count_cells(indices, level_counts)
         gated_sets = {(name,) for name, counts in level_counts.items() if not counts.all()}
         self._has_gated_level = np.array([subset in gated_sets for subset in indices])
+        self._has_gated_missing_count = np.array(
+            [len(subset) == 1 and subset[0] in gated_missing_names for subset in indices]
+        )
         is_dense = np.array([subset in dense_sets for subset in indices])
         self._dense_matrices = _build_subset_matrices(rows, is_dense & (self._variable_counts > 1))
         self._sparse_matrices = _build_subset_matrices(rows, ~is_dense & (self._variable_counts > 1))
@@ -67,6 +72,7 @@ class CountPrecision:
         table_precisions = precisions * [table.has_margins for table in tables]
         self._total_precisions = table_precisions / self._cell_counts[full_sets]
         self._effective_precisions = precisions / self._effective_cell_counts[full_sets]
+        self._effective_table_precisions = table_precisions / self._effective_cell_counts[full_sets]
         self._regression_precisions = precisions - table_precisions
 
     def compute_max_precision(
@@ -88,10 +94,13 @@ class CountPrecision:
         totals, effective_totals = map(sum_supersets, (self._total_precisions, self._effective_precisions))
         regressions = sum_supersets(self._regression_precisions)
         averages = effective_totals * self._effective_cell_counts + self._unknown_precision
+        table_averages = sum_supersets(self._effective_table_precisions) * self._effective_cell_counts
+        table_averages += self._unknown_precision
         # Other tables' complete cases minus these give a gated level, or the records that lack the variable.
-        complete_cases = np.where(
-            self._has_gated_level,
-            averages / self._cell_counts,
+        # If that group may be small, omitting other variables' rare levels biases its estimate little.
+        complete_cases = np.select(
+            [self._has_gated_level, self._has_gated_missing_count],
+            [averages / self._cell_counts, table_averages / self._cell_counts],
             totals + self._unknown_precision / self._cell_counts,
         )
         precisions = [complete_cases[is_affected & (self._variable_counts == 1)]]
@@ -99,6 +108,9 @@ class CountPrecision:
             subsets = matrix[is_affected[matrix[:, 1:]].any(axis=1)]
             cells = self._compute_cell_precisions(subsets, totals, self._cell_counts)
             precisions.append(cells + regressions[subsets[:, -1]])
+            # In a cell of a dense set's other variables, few records may lack one variable.
+            variables = subsets[:, 1 << np.arange(subsets.shape[1].bit_length() - 1)]
+            precisions.append(table_averages[subsets[:, -1]] / self._cell_counts[variables].min(axis=1))
         for matrix in self._sparse_matrices:
             subsets = matrix[is_affected[matrix[:, 1:]].any(axis=1)]
             cells = self._compute_cell_precisions(subsets, effective_totals, self._effective_cell_counts)

@@ -1,11 +1,11 @@
 """Keeps the noise on a count at `min_record_count` or more, however row-level answers are combined."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import combinations
 
-from fedcausal.answers.marginals import decode_marginals
+from fedcausal.answers.marginals import Marginal, decode_marginals
 from fedcausal.privacy.count_precision import CountPrecision, NoisyTable, select_excess_tables
 from fedcausal.privacy.query_history import QueryHistory, RowLevelCharge
 from fedcausal.protocol.encoding import decode_arrays
@@ -22,6 +22,8 @@ _EXPLORATORY_SHARE = 0.4
 _MIN_AVERAGED_COUNT = 4
 # Each cell of a dense set exceeds `min_record_count` by this many standard deviations of its noise.
 _DENSE_MARGIN = 6
+# On a regression's precision, for each mostly zero response, whose magnitude feature gives the cell too.
+_MOSTLY_ZERO_GAIN = 1.5
 
 
 def find_dense_sets(
@@ -48,6 +50,31 @@ def find_dense_sets(
                 yield subset
 
 
+def _decode_cohort_marginals(answerer: CohortAnswerer, marginal_body: bytes) -> dict[str, Marginal]:
+    variables = list(map(answerer.dictionary.get_variable, answerer.cohort.variable_names))
+    return {item.variable.name: item for item in decode_marginals(variables, decode_arrays(marginal_body))}
+
+
+def _count_mostly_zero_responses(marginals: Mapping[str, Marginal], query: RowLevelQuery) -> int:
+    """Return 0 unless each response is mostly zero or discrete, so that their product counts a cell."""
+    responses = [marginals.get(name) for name in (query.x, query.y)]
+    if all(item and (item.zero_count or item.variable.is_discrete) for item in responses):
+        return sum(bool(item and item.zero_count) for item in responses)
+    return 0
+
+
+def select_counted_queries(
+    answerer: CohortAnswerer, marginal_body: bytes, rhos: Mapping[RowLevelQuery, float]
+) -> dict[RowLevelQuery, float]:
+    """Return the part of `rhos` whose answers give a cell count."""
+    marginals = _decode_cohort_marginals(answerer, marginal_body)
+    return {
+        query: rho
+        for query, rho in rhos.items()
+        if is_cell_query(answerer.dictionary, query) or _count_mostly_zero_responses(marginals, query)
+    }
+
+
 def select_excess_queries(
     answerer: CohortAnswerer,
     marginal_body: bytes,
@@ -58,15 +85,15 @@ def select_excess_queries(
     kind: SearchKind,
     rhos: Mapping[RowLevelQuery, float],
 ) -> list[RowLevelQuery]:
-    """Return those of the unpaid cell queries in `rhos` that would take a count's noise under the floor.
+    """Return those of the unpaid counted queries in `rhos` that would take a count's noise under the floor.
 
     `frozen_ids` are the members of the answerer's cohort. The result depends on the records only through
     `marginal_body`, `dense_sets` and the cohort's `paid_tables`, which must come from charged answers.
     """
     dictionary, cohort = answerer.dictionary, answerer.cohort
-    variables = list(map(dictionary.get_variable, cohort.variable_names))
-    marginals = decode_marginals(variables, decode_arrays(marginal_body))
-    level_counts = {marginal.variable.name: marginal.level_counts for marginal in marginals}
+    marginals = _decode_cohort_marginals(answerer, marginal_body)
+    level_counts = {name: marginal.level_counts for name, marginal in marginals.items()}
+    gated_missing_names = {name for name, marginal in marginals.items() if not marginal.missing_count}
     max_precision = cohort.noise_plan.min_record_count**-2
 
     def describe_query(query: RowLevelQuery, rho: float, is_capped: bool = True) -> list[NoisyTable]:
@@ -78,18 +105,39 @@ def select_excess_queries(
             return [NoisyTable((query.x, query.y), MAX_PRODUCT_RHO_SHARE * precision, has_margins=False)]
         return []
 
+    def compute_pair_precision(query: RowLevelQuery, rho: float) -> float:
+        """Of the cell that a regression with a mostly zero response gives. No table has that cell.
+
+        Its noise is never capped, but it counts as if it were. Otherwise a site with a stricter plan would
+        refuse most of them. See journal/bug-floor-omits-small-groups.md.
+        """
+        response_count = _count_mostly_zero_responses(marginals, query)
+        gain = _MOSTLY_ZERO_GAIN**response_count if response_count else 0.0
+        return gain * MAX_PRODUCT_RHO_SHARE * 2 * rho * answerer.cell_query_rho_share
+
     def remove_excess(charges: Iterable[RowLevelCharge], limit: float) -> list[RowLevelQuery]:
         tables, unknown_precision = list[NoisyTable](), 0.0
+        pair_precisions = defaultdict[tuple[str, str], float](float)
         for charge in charges:
             if paid_query := history.get_query(charge.query_id):
                 tables += describe_query(paid_query, charge.rho, charge.is_capped)
+                pair_precisions[paid_query.x, paid_query.y] += compute_pair_precision(paid_query, charge.rho)
             else:
                 unknown_precision += 2 * CELL_RHO_SHARE * charge.rho
-        paid_count = len(tables)
-        tables += [table for query in accepted for table in describe_query(query, rhos[query])]
-        precision = CountPrecision(tables, level_counts, unknown_precision, dense_sets)
+        paid_count, cell_queries, regressions = len(tables), [], []
+        for query in accepted:
+            total = pair_precisions[query.x, query.y] + compute_pair_precision(query, rhos[query])
+            if is_cell_query(dictionary, query):
+                cell_queries.append(query)
+            elif total <= limit:
+                pair_precisions[query.x, query.y] = total
+                regressions.append(query)
+        tables += [table for query in cell_queries for table in describe_query(query, rhos[query])]
+        precision = CountPrecision(tables, level_counts, unknown_precision, dense_sets, gated_missing_names)
         excess = set(select_excess_tables(precision, len(tables), paid_count, limit))
-        return [query for index, query in enumerate(accepted, paid_count) if index not in excess]
+        return regressions + [
+            query for index, query in enumerate(cell_queries, paid_count) if index not in excess
+        ]
 
     # The count gate empties most tables of a small cohort. They give no count.
     empty_keys = {

@@ -21,7 +21,6 @@ from fedcausal.protocol.queries import (
 )
 from fedcausal.protocol.rowlevel_queries import (
     RowLevelQuery,
-    is_cell_query,
     is_permuted_table,
     is_table_query,
 )
@@ -34,7 +33,7 @@ from fedcausal.protocol.site_messages import (
 )
 from fedcausal.site.answer_store import AnswerStore
 from fedcausal.site.answering import CohortAnswerer, add_prerequisites
-from fedcausal.site.noise_floor import find_dense_sets, select_excess_queries
+from fedcausal.site.noise_floor import find_dense_sets, select_counted_queries, select_excess_queries
 from fedcausal.site.offer import OfferedSnapshot, RefusalError
 from fedcausal.site.queries import executor
 from fedcausal.site.replicated_ledger import ReplicatedLedger
@@ -109,7 +108,7 @@ class Releaser:
         )
         row_level_queries = [query for query in rhos if isinstance(query, RowLevelQuery)]
         chain.query_history.identify_queries([*batch.paid_queries, *row_level_queries])
-        if any(is_cell_query(answerer.dictionary, query) for query in row_level_queries):
+        if row_level_queries:
             row_level_queries += (paid_tables := self._list_paid_tables(answerer))
             query_ids.update((query, compute_query_id(query)) for query in paid_tables)
         uncapped_queries = frozenset(
@@ -154,16 +153,12 @@ class Releaser:
         answerer, member_ids = snapshot.get_answerer(batch.cohort_id), snapshot.member_ids[batch.cohort_id]
         kind = _get_charged_kind(batch, next(iter(unpaid)))
         queries = [query for query in unpaid if _get_charged_kind(batch, query) == kind]
-        cell_rhos = {
-            query: charge.rho
-            for query, charge in unpaid.items()
-            if isinstance(query, RowLevelQuery) and is_cell_query(answerer.dictionary, query)
-        }
+        rhos = {query: charge.rho for query, charge in unpaid.items() if isinstance(query, RowLevelQuery)}
         dense_sets: tuple[tuple[str, ...], ...] = ()
-        if cell_rhos and MarginalQuery() in unpaid:
+        if rhos and MarginalQuery() in unpaid:
             # The noise floor depends on the marginal answer, so that is charged first.
             queries = [query for query in queries if not isinstance(query, RowLevelQuery)]
-        elif cell_rhos:
+        elif rhos and (cell_rhos := select_counted_queries(answerer, computed.bodies[MarginalQuery()], rhos)):
             frozen_ids = member_ids or (batch.cohort_id,)
             excess, dense_sets = self._check_noise_floor(computed, answerer, frozen_ids, cell_rhos)
             queries = [query for query in queries if query not in excess]
@@ -180,7 +175,7 @@ class Releaser:
         frozen_ids: tuple[str, ...],
         rhos: Mapping[RowLevelQuery, float],
     ) -> tuple[set[RowLevelQuery], tuple[tuple[str, ...], ...]]:
-        """Return the excess among the unpaid cell queries, and the dense sets that the ledger lacks.
+        """Return the excess among the unpaid counted queries, and the dense sets that the ledger lacks.
 
         The batch is refused only if all are in excess: once paid, the others may be empty or show dense sets.
         """
