@@ -45,7 +45,7 @@ def check_records(observations: Observations, exports: Exports) -> Iterator[str]
             )
             is_held_back = any(
                 _is_held_back(observations, name, offer, waiting)
-                and paths <= _get_frozen_paths(exports, offer)
+                and paths == {path for item in offer.cohorts for path in exports.paths[item.cohort_id]}
                 for offer in offers
             )
             if not (is_outdated or is_held_back) and not any(

@@ -3,9 +3,10 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from checker.history import Exchange, Fault
-from checker.promises.records import _is_held_back
+from checker.promises.records import _is_held_back, check_records
 from fedcausal.protocol.roster import Cohort, NoisePlan, WaitingRecords
 from fedcausal.protocol.site_messages import OFFER_PATH, Offer
 
@@ -38,3 +39,26 @@ def test_only_an_earlier_loss_justifies_unlisted_additions(wipe_time, addition_t
     observations = SimpleNamespace(offers=offers, history=SimpleNamespace(faults=faults))
     waiting = {"reason": "next_release", "addition_count": count, "noisy_record_count": None}
     assert _is_held_back(observations, "north", offers[1][1], waiting) == expected
+
+
+@pytest.mark.parametrize(("used_ids", "violation_count"), [(["first", "repeated"], 0), (["first"], 1)])
+def test_unlisted_additions_do_not_justify_an_omitted_cohort(used_ids, violation_count):
+    repeated = replace(ADDITION, cohort_id="repeated")
+    exchange, offer = create_offer(OFFER_TIME, waiting=WaitingRecords("next_release", 2, None))
+    offer = replace(offer, cohorts=(FIRST, repeated))
+    waiting = {"reason": "next_release", "addition_count": 2, "noisy_record_count": None}
+    statement = {"name": "north", "noisy_record_count": 5000 * len(used_ids), "waiting": waiting}
+    graph = {"roster_version": "roster", "settings": {"kind": "official"}, "site_records": [statement]}
+    site = {"name": "north", "cohorts": [{"cohort_id": cohort_id} for cohort_id in used_ids]}
+    faults = [Fault(12, "wipe", "north"), Fault(14, "added_cohort", "north")]
+    observations = SimpleNamespace(
+        offers=[create_offer(LISTING_TIME, frozen_cohorts=(FIRST, repeated, ADDITION)), (exchange, offer)],
+        history=SimpleNamespace(faults=faults, conditions=[]),
+        current_graphs={"search": graph},
+        rosters={"roster": {"sites": [site]}},
+        test_reads=[],
+        list_valid_offers=lambda search_id, name: [offer],
+        get_submission_interval=lambda search_id: (OFFER_TIME, OFFER_TIME),
+    )
+    exports = SimpleNamespace(paths={"first": ["a"], "repeated": ["b"]}, count_records=lambda path: 5000)
+    assert len(list(check_records(observations, exports))) == violation_count
