@@ -11,11 +11,27 @@ from tests.accuracy.harness import Case, build_study, find_errors, search_case
 from tests.accuracy.test_clinical_shapes import SITES, draw_binary, get_status
 
 
-def test_imprecise_separator_is_replaced_by_a_tighter_one():
-    case = create_random_network("mixed", 15, 7005)
-    sites = PooledSites(*build_study(case, (100_000, 20_000, 50_000), seed=1), seed=0, thread_count=1)
+@pytest.mark.parametrize(
+    ("kind", "seed", "row_counts", "pair"),
+    [
+        ("mixed", 7005, (100_000, 20_000, 50_000), ("v06", "v08")),
+        ("linear", 7017, (30_000, 20_000, 25_000), ("v01", "v07")),
+        pytest.param(
+            "mixed",
+            7012,
+            (100_000, 20_000, 50_000),
+            ("v09", "v10"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a pair without an edge stays unresolved"
+            ),
+        ),
+    ],
+)
+def test_imprecise_separator_is_replaced_by_a_tighter_one(kind, seed, row_counts, pair):
+    case = create_random_network(kind, 15, seed)
+    sites = PooledSites(*build_study(case, row_counts, seed=1), seed=0, thread_count=1)
 
-    assert get_status(run_reference(sites).graph, "v06", "v08") == "separated"
+    assert get_status(run_reference(sites).graph, *pair) == "separated"
 
 
 def test_threshold_flag_separates_its_input_from_its_effect():

@@ -120,6 +120,14 @@ def test_exploratory_search_and_diff(client, graph):
     assert "already ended" in run_command("search", "cancel", "large-effects").stderr
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the official search's tables have reached a noise floor"
+)
+def test_exploratory_search_after_an_official_search_skips_no_test(client):
+    graph = client.run_search(search_id="no-skipped-tests", kind="exploratory", min_effect=0.2)
+    assert not graph.document.skipped_tests
+
+
 def test_exact_iod(client, graph):
     variables = f"{graph.document.edges[0].source},{graph.document.edges[0].target}"
     arguments = ["--id", "iod", "--exploratory", "--algorithm", "iod", "--variables", variables]

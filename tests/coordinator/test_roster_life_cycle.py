@@ -260,6 +260,7 @@ def test_site_that_refuses_to_answer_for_its_merge_stays_in_the_search(cluster, 
     search_id = merge_during_search(cluster, sites, "over_budget")
     graph = cluster.wait_for_graph(search_id)
     assert graph.skipped_tests
+    assert {site.name: site.reason for site in graph.excluded_sites} == cluster.list_revoked_sites()
     assert set(graph.sites) == {site.name for site in sites}
     assert len(cluster.get_status(search_id).roster_versions) == 1
 

@@ -131,6 +131,9 @@ def test_nightly_additions_do_not_prolong_the_wait_for_absent_ones(network, coor
     add_tables(site, tables[0], tables[2])
     assert restart_site(site, coordinator).waiting.addition_count == 1
     add_tables(site, generate_table(4, 5000))
+    set_addition_ages(site, [15, 13, 0])
+    offer = restart_site(site, coordinator)
+    assert (len(offer.cohorts), offer.waiting.addition_count) == (2, 2)
     set_addition_ages(site, [15, 15, 0])
     assert len(restart_site(site, coordinator).cohorts) == 4
 

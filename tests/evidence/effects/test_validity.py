@@ -511,6 +511,16 @@ def test_zeros_outside_a_subgroup_do_not_count_as_exposures_or_binary_outcomes(f
     check_effect(nausea, 0.5, max_error=0.04, max_margin=0.15)
 
 
+def test_default_effect_on_an_outcome_that_every_site_fills_covers_all_records():
+    rng = np.random.default_rng(0)
+    severity = rng.normal(size=1_000_000)
+    probabilities = 1 / (1 + np.exp(1 - 0.3 * severity)) / (1 + np.exp(1 - 0.5 * severity))
+    expected = sm.Logit(probabilities, sm.add_constant(severity)).fit(disp=False).params[1]
+    effect = create_dose_estimator(4).estimate_effects("severity", "nausea")[-1]
+    assert "where" not in effect.title and len(effect.sites) == 4
+    check_effect(effect, expected, max_error=0.04, max_margin=0.15)
+
+
 @pytest.mark.parametrize("given", [[], ["treated"]])
 def test_zeros_outside_a_subgroup_do_not_count_as_numeric_outcomes(given):
     effect = create_dose_estimator(2).estimate_effects("severity", "dose", given)[-1]
