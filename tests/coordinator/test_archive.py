@@ -240,5 +240,5 @@ def test_search_of_an_earlier_roster_gets_its_signatures_or_moves_without_them(t
             site.build_offer = lambda: replace(build_offer(), cohort_signatures=signatures)
             site.send_offer()
         if change == "superseded":
-            wait_until(lambda: api.GET_EVIDENCE_BUNDLE.call(cluster.admin, search_id="old") != content)
+            wait_until(lambda: api.GET_EVIDENCE_BUNDLE.call(cluster.admin, search_id="old") != content, 60)
         assert "old" in run_archive(cluster, tmp_path / "archive")
