@@ -264,6 +264,32 @@ def test_code_is_refused_if_all_real_values_are_declared(tmp_path, code, is_addi
         read_export(write_frame(tmp_path, "csv", {"dose": texts + [str(code)] * 500}, mapping_text), earlier)
 
 
+@pytest.mark.parametrize(
+    ("declared_values", "other_values"),
+    [
+        ([21], [24, 28, 30, 32, 35, 36, 40, 50, 60, 100]),
+        ([0, 10], [20, 40, 80, 160, 320, 640, 1280, 2560, 5120]),
+        ([0, 5, 10], [20, 40, 80, 160, 320, 640, 1280, 2560]),
+        ([0], [10, 20, 40, 60, 80, 120, 160, 240, 250, 500]),
+    ],
+)
+@pytest.mark.parametrize("is_addition", [False, True])
+def test_few_doses_beside_declared_values_are_accepted(tmp_path, declared_values, other_values, is_addition):
+    doses = np.repeat(declared_values * 10 + other_values, 100)
+    earlier = MemoryTable({"dose": doses.astype(np.float32)}) if is_addition else None
+    texts = [f"text {dose}" if dose in declared_values else str(dose) for dose in doses]
+    mapping_text = "[variables.dose.codes]\n" + "".join(f'"text {n}" = {n}\n' for n in declared_values)
+    path = write_frame(tmp_path, "csv", {"dose": texts}, mapping_text)
+    assert max(read_export(path, earlier)["dose"]) == other_values[-1]
+
+
+def test_unconventional_code_is_refused_beside_ten_declared_values(tmp_path):
+    scores = list(range(1, 11))
+    columns = {"dose": np.repeat([*scores, 1000], 100)}
+    with pytest.raises(InputError, match="'dose' has 1000 in"):
+        read_export(write_frame(tmp_path, "csv", columns, f"variables.dose.valid = {scores}"))
+
+
 def test_signed_score_with_declared_upper_values_is_accepted(tmp_path):
     scores = np.random.default_rng(0).binomial(6, 0.5, 2000) - 3
     path = write_frame(tmp_path, "csv", {"dose": scores}, "variables.dose.valid = [0, 1, 2, 3]")

@@ -203,6 +203,13 @@ def _describe_spikes(
             codes += _find_isolated_zero(values[present], row_counts[present])
         if uses_declared_range:
             is_declared = np.isin(present, list(declared_indices))
+            if is_declared.sum() < _MIN_MEASURED_VALUE_COUNT:
+                # The undeclared values may be doses or titres, whose largest is isolated too.
+                codes = [
+                    index
+                    for index, value in zip(codes, values[present[codes]], strict=True)
+                    if value < 0 or _CONVENTIONAL_CODE.fullmatch(_format_number(value))
+                ]
             codes += _find_codes_below_declared(values[present], row_counts[present], is_declared)
         real_indices = _find_scale_ends(variable, mapping, values[present], row_counts[present], codes)
         return set(present[list(set(codes) - real_indices)].tolist()) - declared_indices
