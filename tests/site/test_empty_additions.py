@@ -9,9 +9,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedcausal.protocol.site_messages import verify_ledger_entry
-from fedcausal.site.table import MemoryTable
+from fedcausal.site.snapshots import take_snapshot
+from fedcausal.site.table import MemoryTable, load_table
 from tests.site import test_steward_commands
-from tests.site.harness import generate_columns, generate_table
+from tests.site.harness import DICTIONARY, generate_columns, generate_table
 from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
 from tests.site.test_steward_commands import run_command, write_export
 
@@ -98,3 +99,22 @@ def test_approval_of_a_later_column_after_a_recovery_keeps_the_additions(network
     site = recover_without_empty_export(network, coordinator)
     run_command("approve", site.path, "--yes", "--variables", "all")
     assert len(restart_site(site, coordinator).cohorts) == 2
+
+
+def test_restored_empty_addition_is_recovered_after_a_loss_of_the_cohorts(network, coordinator, tmp_path):
+    site = recover_without_empty_export(network, coordinator)
+    first_table = load_table(site.directory.open_cohort(site.directory.read_snapshot().cohorts[0]))
+    # It lacks the unapproved column, and so matches the restored addition too.
+    narrow_export = tmp_path / "narrow.csv"
+    narrow_export.write_text(",".join(first_table.variable_names) + "\n")
+    run_command("snapshot", site.path, narrow_export, "--add", "--assume-disjoint")
+    expected, charges = pay_for_offer(site, coordinator), coordinator.charges
+    site.stop()
+    shutil.rmtree(site.directory.cohorts_directory)
+    take_snapshot(site.path, first_table, DICTIONARY, may_shrink=False)
+    add_tables(site, generate_table(1, 5000))
+    run_command("snapshot", site.path, narrow_export, "--add", "--assume-disjoint")
+    add_tables(site, generate_table(2, 0))
+    assert pay_for_offer(site, coordinator) == expected and coordinator.charges == charges
+    add_tables(site, generate_table(4, 5000))
+    assert len(pay_for_offer(site, coordinator).frozen_cohorts) == 5

@@ -96,7 +96,7 @@ class CohortEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     is_salted: bool = False
     # An addition whose records are gone, until the steward adds them again.
     is_lost: bool = False
-    # Variables that the export may have, and the frozen copy lacks because of a later change of dictionary.
+    # Variables that the export may have, and the frozen copy lacks after a new dictionary or a recovery.
     omitted_names: tuple[str, ...] = ()
     # Other variables may have been approved since it was frozen, so the ledger may have it under another id.
     has_earlier_approval: bool = False

@@ -86,6 +86,8 @@ def find_repeated_cohort(
     if not records.row_count:
         # Each empty export is an addition. Otherwise an addition would show that the site had a new patient.
         same_path = [other for other in equal if other.export_path == entry.export_path]
+        # A lost addition with more `omitted_names` can also match another export.
+        lost.sort(key=lambda other: len(other.omitted_names))
         return next(iter(lost or [other for other in same_path if not _was_rewritten(other)]), None)
     unidentified = [other for other in equal if not (other.is_lost or can_compare_identifiers(entry, other))]
     for other in equal:

@@ -219,6 +219,8 @@ def _list_restored_additions(
 def _record_restored_additions(directory: SiteDirectory) -> None:
     """A later empty export would otherwise take one's paid id, and so show that it has no patient."""
     config, snapshot, entries = directory.read_config(), directory.read_snapshot(), []
+    approved_names = config.approval.variable_names if config.approval else ()
+    unapproved_names = set(snapshot.dictionary.names).difference(approved_names)
     for names, frozen_at in _list_restored_additions(directory, config):
         variables = map(snapshot.dictionary.get_variable, names)
         columns = {v.name: np.empty(0, np.uint8 if v.is_discrete else np.float32) for v in variables}
@@ -226,7 +228,9 @@ def _record_restored_additions(directory: SiteDirectory) -> None:
         if has_identifiers := snapshot.cohorts[-1].has_identifiers:
             hashes = read_hashes(directory, snapshot.cohorts[-1])[:0]
             write_identifier_hashes(directory.get_cohort_path(entry) / IDENTIFIERS_FILE_NAME, hashes)
-        entries.append(replace(entry, frozen_at=frozen_at, has_identifiers=has_identifiers))
+        entry = replace(entry, frozen_at=frozen_at, has_identifiers=has_identifiers)
+        # The ledger does not show which unapproved columns the export has.
+        entries.append(_omit_columns(directory, entry, unapproved_names))
     if entries:
         snapshot = replace(snapshot, cohorts=(*snapshot.cohorts, *entries))
         directory.swap_config(config, replace(config, snapshot=snapshot))
