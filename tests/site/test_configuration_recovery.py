@@ -324,3 +324,26 @@ def test_addition_gains_a_column_after_a_declined_first_approval(site, tmp_path)
     export = write_export(tmp_path / "night.csv", 10_000, bmi=generate_columns(7, 6000)["bmi"])
     run_command("snapshot", site.path, export, "--add")
     assert "bmi" in site.directory.open_cohort(site.directory.read_snapshot().cohorts[1]).variable_names
+
+
+@pytest.mark.parametrize("is_rollback", [True, False], ids=["rollback", "old_file"])
+def test_evidence_stays_withheld_if_only_the_outdated_file_has_an_approval(
+    approved_site, coordinator, tmp_path, is_rollback
+):
+    directory = approved_site.directory
+    run_command("approve", approved_site.path, "--yes", "--exclude", "crp")
+    old_content = directory.read_config_content()
+    run_command("approve", approved_site.path, "--yes", "--no-evidence")
+    expected = directory.read_config().approval
+    directory.config_path.unlink()
+    run_command("enrol", approved_site.path, tmp_path / "invitation.json")
+    content = directory.read_config_content()
+    if is_rollback:
+        (copy_path,) = directory.cohorts_directory.glob("*/configuration.json")
+        copy_path.unlink()
+        copy_path.write_bytes(old_content)
+    directory.config_path.write_bytes(remove_history(content if is_rollback else old_content))
+    approved_site.start()
+    assert not coordinator.wait_for_offer(lambda offer: offer.status == "withdrawn").allows_evidence_bundles
+    run_command("approve", approved_site.path, "--yes")
+    assert directory.read_config().approval == expected

@@ -280,11 +280,17 @@ class SiteDirectory:
             self.has_first_cohort(config) and not self.has_first_cohort(copy)
         )
         approval, other = config.approval, copy.approval
+        stricter = approval or other
+        if approval and other:
+            stricter = approval.intersect_approval(other)
+        elif stricter:
+            # A site without an approval withholds its evidence, and a withdrawal alone does not.
+            stricter = replace(stricter, allows_evidence_bundles=False)
         paths = filter(None, (copy.checkpoint_path, config.checkpoint_path))
         return replace(
             config if has_other_cohorts else copy,
             is_withdrawn=config.is_withdrawn or copy.is_withdrawn or approval != other,
-            approval=approval.intersect_approval(other) if approval and other else approval or other,
+            approval=stricter,
             approved_variables=tuple(v for v in copy.approved_variables if v in config.approved_variables),
             checkpoint_path=max(paths, key=_read_modification_time, default=None),
             history=copy.history,
