@@ -52,6 +52,7 @@ class FakeCoordinator:
         self.raw_update = None
         self.condition = threading.Condition()
         self._batch_count = 0
+        self._offer_count = 0
         self._uploads = Uploads()
         self._server = self._start_server(directory)
 
@@ -122,6 +123,7 @@ class FakeCoordinator:
                 response = 200, encode_message(messages.Study(self.dictionary))
             elif url.path == messages.OFFER_PATH:
                 self.offer, response = decode_message(content, messages.Offer), (204, b"")
+                self._offer_count += not decode_message(content, messages.OrderedOffer).is_repeat
             elif url.path == messages.CONSENT_PATH:
                 response = 200, encode_message(self._get_consent())
             elif url.path == messages.WORK_PATH:
@@ -146,8 +148,10 @@ class FakeCoordinator:
         return self.entries[-1].digest if self.entries else ""
 
     def _read_ledger(self, after):
-        page = tuple(self.entries[after : after + 2])
-        return encode_message(messages.LedgerPage(page, len(self.entries), self._get_head_digest()))
+        page, tag = tuple(self.entries[after : after + 2]), str(self._offer_count)
+        return encode_message(
+            messages.LedgerPage(page, len(self.entries), self._get_head_digest(), offer_tag=tag)
+        )
 
     def _append_entry(self, signed_entry):
         if messages.verify_ledger_entry(signed_entry).previous_digest == self._get_head_digest():

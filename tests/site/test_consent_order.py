@@ -10,12 +10,14 @@ from fedcausal.protocol import api
 from fedcausal.protocol import site_messages as messages
 from fedcausal.protocol.connection import Connection
 from fedcausal.protocol.errors import InputError
+from fedcausal.site import enrolment
 from fedcausal.site.coordinator_link import CoordinatorLink
 from fedcausal.site.enrolment import approve_study, get_default_approval, withdraw_site
 from fedcausal.site.snapshots import add_cohort
 from tests.coordinator.harness import wait_until
 from tests.site import test_restored_coordinator
 from tests.site.harness import generate_table
+from tests.site.test_steward_commands import run_command
 
 deployment = test_restored_coordinator.deployment
 
@@ -80,6 +82,31 @@ def test_delayed_offer_does_not_undo_an_exclusion(deployment, delay_offer):
     site.stop()
     assert deliver_offer(site, request) == 409
     assert deployment.get_site_status().cohorts[0].variable_names == ("age", "bmi")
+
+
+def test_delayed_offer_does_not_undo_a_restriction_that_the_stored_offer_satisfies(
+    deployment, delay_offer, monkeypatch
+):
+    site = deployment.site
+    run_command("approve", site.path, "--yes", "--no-evidence")
+    site.stop()
+    run_command("approve", site.path, "--yes", "--evidence")
+    request = delay_offer()
+    assert request.allows_evidence_bundles
+    monkeypatch.setattr(enrolment, "_DELIVERY_TIMEOUT", 0)
+    with site.directory.hold_lock("serve"):
+        run_command("approve", site.path, "--yes", "--no-evidence")
+    assert deliver_offer(site, request) == 409
+
+
+def test_running_service_confirms_a_restriction_that_changes_no_offer(deployment):
+    site, tags = deployment.site, set()
+    with closing(CoordinatorLink(site.directory.credential_path, 60)) as link:
+        for _ in range(3):
+            assert "has confirmed" in run_command("approve", site.path, "--yes", "--no-evidence").output
+            assert deployment.get_site_status().cohorts
+            tags.add(link.get_offer_tag())
+    assert len(tags) == 3
 
 
 def test_offer_to_the_lost_cluster_does_not_confirm_the_restored_one(deployment, delay_offer):

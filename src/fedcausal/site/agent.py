@@ -173,6 +173,8 @@ class SiteAgent:
             self._upload_refusal(refusal)
 
     def _publish_offer(self, snapshot: OfferedSnapshot) -> None:
+        if self._loader.take_offer_request():
+            self._sent_offer = None
         offer, previous_offer = snapshot.offer, self._sent_offer
         if offer != previous_offer or time.monotonic() >= self._next_offer_time:
             # After a failure, the coordinator may hold either offer.

@@ -78,6 +78,9 @@ class CoordinatorLink:
     def get_consent(self) -> messages.Consent:
         return messages.decode_message(self._send_message("GET", messages.CONSENT_PATH)[1], messages.Consent)
 
+    def get_offer_tag(self) -> str:
+        return self.get_ledger_page(_LAST_SEQUENCE_NUMBER).offer_tag
+
     def put_offer(
         self,
         get_offer: Callable[[], messages.Offer],
@@ -95,7 +98,7 @@ class CoordinatorLink:
                 raise _OutdatedOfferError
 
         while True:
-            tag = self.get_ledger_page(_LAST_SEQUENCE_NUMBER).offer_tag
+            tag = self.get_offer_tag()
             offer = get_offer()
             request = messages.OrderedOffer(
                 **msgspec.structs.asdict(offer), expected_tag=tag, is_repeat=offer == repeated_offer

@@ -201,6 +201,11 @@ class SiteDirectory:
     def answers_path(self) -> Path:
         return self.state_directory / "answers.sqlite"
 
+    @property
+    def offer_request_path(self) -> Path:
+        """The service deletes this empty file and then commits its offer, even if that is unchanged."""
+        return self.path / ".offer-request"
+
     def get_cohort_path(self, entry: CohortEntry) -> Path:
         return self.cohorts_directory / entry.directory_name
 

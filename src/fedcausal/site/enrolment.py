@@ -179,14 +179,22 @@ def retract_offer(directory: SiteDirectory, retry_timeout: float, *, can_serve: 
 
 
 def _wait_for_restriction(directory: SiteDirectory, link: CoordinatorLink) -> bool:
-    """Return whether the coordinator's offer came to permit no more than the approval."""
+    """Return whether the coordinator committed a new offer that permits no more than the approval.
+
+    Until the offer tag changes, a wider offer that is in flight can still replace the stored one.
+    """
     deadline = time.monotonic() + _DELIVERY_TIMEOUT
-    # A coordinator of an earlier release cannot tell.
-    with suppress(NotFoundError):
+    # A coordinator of an earlier release cannot tell, and a full disk may refuse the request file.
+    with suppress(NotFoundError, OSError):
+        earlier_tag = link.get_offer_tag()
+        directory.offer_request_path.touch()
         while True:
+            has_new_offer = link.get_offer_tag() != earlier_tag
             consent, approval = link.get_consent(), directory.read_config().approval
-            if approval and not approval.restricts_consent(
-                consent.variable_names, consent.allows_evidence_bundles
+            if (
+                has_new_offer
+                and approval
+                and not approval.restricts_consent(consent.variable_names, consent.allows_evidence_bundles)
             ):
                 return True
             if time.monotonic() >= deadline:

@@ -131,6 +131,14 @@ class SnapshotLoader:
     def build_empty_offer(self) -> Offer:
         return build_empty_offer(self._directory.read_config(), self._keys)
 
+    def take_offer_request(self) -> bool:
+        """Return whether a steward's command has requested a new offer since the previous call."""
+        try:
+            self._directory.offer_request_path.unlink()
+        except OSError:
+            return False
+        return True
+
     def is_outdated_consent(self, offer: Offer) -> bool:
         """Return whether the current approval withholds something that `offer` permits."""
         names = {name for cohort in offer.cohorts for name in cohort.variable_names}
