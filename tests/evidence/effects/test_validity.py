@@ -687,3 +687,91 @@ def test_effect_on_a_zero_filled_outcome_includes_the_path_through_its_selector(
         expected = sm.Logit(ventilated[rows], sm.add_constant(1.0 * drug[rows])).fit(disp=False).params[1]
         assert effect.title.endswith(suffix)
         check_effect(effect, expected, max_error=0.05, max_margin=0.2)
+
+
+def create_icu_estimator(filled_names, filled_sites=range(4), selector_sites=range(4), missing_share=0.0):
+    """`filled_sites` export `filled_names` as 0 outside the subgroup. Only `selector_sites` have `icu`."""
+    site_indices = iter(range(4))
+
+    def draw_columns(rng):
+        site, severity, icu = next(site_indices), rng.normal(size=ROW_COUNT), draw_binary(rng, -0.85)
+        steroid = draw_binary(rng, 1.2 * severity)
+        inside = {
+            "steroid": steroid,
+            "days": rng.normal(4 + 0.7 * severity - 0.15 * steroid),
+            "delirium": draw_binary(rng, severity - 0.4 * steroid - 1),
+            "score": severity,
+        }
+        is_missing = icu & (rng.random(ROW_COUNT) < missing_share)
+        columns = {"severity": severity, "icu": np.ma.array(icu, mask=site not in selector_sites)}
+        # `create_estimator` reads the levels from the unmasked values.
+        columns["icu"][0] = True
+        for name, values in inside.items():
+            is_filled = name in filled_names and site in filled_sites
+            columns[name] = np.ma.array(values * icu, mask=is_missing | ~(icu | is_filled))
+        return columns
+
+    names = "steroid", "days", "delirium", "score"
+    return create_estimator(draw_columns, [Subgroup(name, "icu", ("1",)) for name in names])
+
+
+@pytest.mark.parametrize(
+    ("filled_names", "outcome", "covariate", "expected"),
+    [
+        (["steroid", "days"], "days", "severity", -0.15),
+        (["steroid"], "days", "severity", -0.15),
+        (["days"], "days", "severity", -0.15),
+        (["delirium"], "delirium", "severity", -0.4),
+        (["steroid", "delirium"], "delirium", "score", -0.4),
+    ],
+)
+def test_zero_filled_end_is_not_adjusted_for_a_further_covariate(filled_names, outcome, covariate, expected):
+    question = "steroid", outcome, [covariate]
+    effect = create_icu_estimator(filled_names, filled_sites=[0]).estimate_effects(*question)[-1]
+    check_effect(effect, expected, max_error=0.04, max_margin=0.25)
+    assert [(site.site, site.description) for site in effect.absent_sites] == [
+        ("0", f"has values of {filled_names[0]} outside its subgroup")
+    ]
+    with pytest.raises(InputError, match=f"{filled_names[0]} exists only where icu is 1, but the sites'"):
+        create_icu_estimator(filled_names).estimate_effects(*question)
+
+
+@pytest.mark.parametrize("missing_share", [0, 0.5])
+@pytest.mark.parametrize("name", ["steroid", "days"])
+def test_site_without_the_selector_is_left_out_only_if_it_fills_an_end(name, missing_share):
+    estimator = create_icu_estimator([name], [0], selector_sites=[3], missing_share=missing_share)
+    effect = estimator.estimate_effects("steroid", "days", ["severity"])[-1]
+    check_effect(effect, -0.15, max_error=0.03, max_margin=0.1)
+    assert effect.title.endswith("where icu is 1")
+    assert [(site.site, site.reason) for site in effect.absent_sites] == [("0", "lacks_pair")]
+
+
+def test_zeros_are_refused_if_no_site_has_the_selector():
+    question = "steroid", "days", ["severity"]
+    with pytest.raises(InputError, match="days exists only where icu is 1, but the sites'"):
+        create_icu_estimator(["days"], selector_sites=[], missing_share=0.5).estimate_effects(*question)
+    effect = create_icu_estimator([], selector_sites=[]).estimate_effects(*question)[-1]
+    check_effect(effect, -0.15, max_error=0.03, max_margin=0.1)
+    assert "where" not in effect.title
+
+
+def test_effect_over_all_records_is_not_pooled_with_subgroups_of_sites_without_the_selector():
+    estimator = create_icu_estimator(["delirium"], filled_sites=[2, 3], selector_sites=[2, 3])
+    effect, expected = (
+        item.estimate_effects("severity", "delirium")[-1] for item in (estimator, create_icu_estimator([]))
+    )
+    assert effect.title == expected.title
+    check_effect(effect, math.log(expected.combined.estimate), max_error=0.05, max_margin=0.2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no moment is a product of three variables")
+def test_confounder_that_acts_on_the_outcome_only_in_the_exposures_subgroup_is_covered():
+    def draw_columns(rng):
+        severity, icu = rng.normal(size=ROW_COUNT), draw_binary(rng, -0.85)
+        steroid = draw_binary(rng, 1.2 * severity)
+        stay = rng.normal(icu * (0.7 * severity - 0.15 * steroid))
+        return {"severity": severity, "icu": icu, "steroid": np.ma.array(steroid, mask=~icu), "stay": stay}
+
+    estimator = create_estimator(draw_columns, [Subgroup("steroid", "icu", ("1",))])
+    effect = estimator.estimate_effects("steroid", "stay", ["severity"])[-1]
+    assert effect.combined.lower < -0.15 < effect.combined.upper

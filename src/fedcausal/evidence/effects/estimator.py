@@ -1,7 +1,7 @@
 """From a roster's stored answers to the effects of one variable on another."""
 
 import math
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import cached_property
 from itertools import compress, product
 from typing import NamedTuple
@@ -104,13 +104,14 @@ class EffectEstimator:
         cohorts = np.flatnonzero(self._get_feature_counts(names).all(axis=1))
         if not len(cohorts):
             return []
-        is_filled = self._find_filled_cohorts(names, cohorts)
-        if is_filled.all():
-            raise EffectRefusedError(wording.describe_outside_values(self._subgroups[outcome]))
-        filled_sites, cohorts = (
-            {self._strata[row].site_name for row in cohorts[is_filled]},
-            cohorts[~is_filled],
-        )
+        # For each site with a cohort that is left out: the variable that has values outside its subgroup.
+        filled_sites: dict[str, str] = {}
+        for side, name in enumerate(names[:2]):
+            is_filled = self._find_filled_cohorts(names, side, cohorts)
+            if is_filled.all():
+                raise EffectRefusedError(wording.describe_outside_values(self._subgroups[name]))
+            filled_sites |= {self._strata[row].site_name: name for row in cohorts[is_filled]}
+            cohorts = cohorts[~is_filled]
         covariates = self._add_selectors(names, cohorts)
         self._check_exposure_gap(names, cohorts)
         all_names = [exposure, outcome, *covariates]
@@ -148,6 +149,9 @@ class EffectEstimator:
         estimated = _note_omissions([effect for effect in effects if effect], contrast_count, clipped_name)
         if not estimated and (fixed_names := list(compress(names, regression.find_fixed_ends()))):
             raise EffectRefusedError(wording.describe_fixed_ends(fixed_names))
+        if not estimated and filled_sites:
+            subgroup = self._subgroups[min(filled_sites.values())]
+            raise EffectRefusedError(wording.describe_outside_values(subgroup))
         return estimated
 
     def _check_exposure_gap(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> None:
@@ -222,16 +226,19 @@ class EffectEstimator:
         others = [names[EXPOSURE], *names[2:]]
         others += [self._subgroups[name].selector for name in others if name in self._subgroups]
         held = cohorts[self._get_feature_counts([subgroup.selector])[cohorts, 0] > 0]
+        lacking = cohorts[self._measure_observed_shares(subgroup.selector)[cohorts] == 0]
         return subgroup.selector not in others and bool(
             self._find_outside_values(subgroup.name, subgroup, held).all()
+            and self._find_excess_values(subgroup, lacking).all()
         )
 
     def _list_restrictions(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> list[Subgroup]:
-        """Return the subgroups that the effect is estimated in."""
+        """Return the subgroups that the effect is estimated in, unless no cohort has their selector."""
         return [
             subgroup
             for index, name in enumerate(names[:2])
             if (subgroup := self._subgroups.get(name))
+            and self._measure_observed_shares(subgroup.selector).any()
             and (index != OUTCOME or not self._is_outcome_unrestricted(names, cohorts))
         ]
 
@@ -267,25 +274,63 @@ class EffectEstimator:
         has_values[has_values.copy()] = (remaining > limits) & (moments.record_counts > 0)
         return has_values
 
-    def _find_filled_cohorts(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> NDArray[np.bool_]:
-        """Return the cohorts whose outcome has values outside its subgroup that no covariate excludes.
+    def _find_excess_values(self, subgroup: Subgroup, cohorts: NDArray[np.intp]) -> NDArray[np.bool_]:
+        """Return which cohorts lack the selector, and have more values than the subgroup has elsewhere.
 
-        They add the exposure's variance outside the subgroup to a slope's denominator, if it has any.
+        If no cohort has both variables, the values must be nearly complete or mostly 0.
         """
-        subgroup, own = self._subgroups.get(names[OUTCOME]), self._subgroups.get(names[EXPOSURE])
-        is_shared = (
-            own and subgroup and own.selector == subgroup.selector and {*own.levels} <= {*subgroup.levels}
+        shares, selector_shares = map(self._measure_observed_shares, (subgroup.name, subgroup.selector))
+        if selector_shares[cohorts].all():
+            return np.zeros(len(cohorts), bool)
+        if len(references := np.flatnonzero(shares * selector_shares)):
+            outside_shares = 1 - self._measure_observed_shares(subgroup.selector, subgroup.levels)[references]
+            outside_shares *= self._find_outside_values(subgroup.name, subgroup, references)
+            expected = np.median(shares[references] - outside_shares)
+            has_excess = shares > expected + _MAX_OUTSIDE_SHARE * (1 - expected)
+        else:
+            has_excess = shares > 1 - _MAX_OUTSIDE_SHARE
+            for row, marginal in self._list_marginals(subgroup.name):
+                has_excess[row] |= marginal.zero_count > 0
+        return np.asarray((has_excess & (selector_shares == 0))[cohorts])
+
+    def _measure_observed_shares(self, name: str, levels: Sequence[str] = ()) -> Array:
+        """Return the share of each cohort's records that have `name`, with one of `levels` if given."""
+        shares = np.zeros(len(self._strata))
+        for row, marginal in self._list_marginals(name):
+            count = marginal.observed_count
+            if levels:
+                count = int(marginal.level_counts[np.isin(marginal.variable.levels, levels)].sum())
+            shares[row] = count / max(marginal.observed_count + marginal.missing_count, 1)
+        return shares
+
+    def _list_marginals(self, name: str) -> Iterator[tuple[int, Marginal]]:
+        """Yield the index and the marginal of each cohort that holds `name`."""
+        for row, (stratum, (marginals, _)) in enumerate(zip(self._strata, self._marginals, strict=True)):
+            if name in stratum.cohort.variable_names:
+                yield row, marginals[stratum.cohort.variable_names.index(name)]
+
+    def _find_filled_cohorts(
+        self, names: Sequence[str], side: int, cohorts: NDArray[np.intp]
+    ) -> NDArray[np.bool_]:
+        """Return the cohorts whose values of `names[side]` outside its subgroup would bias the effect.
+
+        As a covariate, the selector removes their mean. But the slope on any other covariate is 0 outside
+        the subgroup, so an additive fit removes only part of its confounding. A numeric outcome's slope on
+        the exposure shrinks in the same way, if the exposure varies there.
+        """
+        subgroup, own = self._subgroups.get(names[side]), self._subgroups.get(names[EXPOSURE])
+        if not subgroup:
+            return np.zeros(len(cohorts), bool)
+        is_shared = own and own.selector == subgroup.selector and {*own.levels} <= {*subgroup.levels}
+        is_biased = subgroup.selector in names[:2] or (
+            not is_shared and is_numeric(self._roster.dictionary.get_variable(subgroup.name))
         )
-        if (
-            subgroup
-            and not is_shared
-            and (
-                is_numeric(self._roster.dictionary.get_variable(subgroup.name))
-                or subgroup.selector in names[:2]
-            )
-        ):
-            return self._find_outside_values(subgroup.name, subgroup, cohorts)
-        return np.zeros(len(cohorts), bool)
+        if side == OUTCOME and not is_biased and self._is_outcome_unrestricted(names, cohorts):
+            return np.zeros(len(cohorts), bool)
+        is_filled = self._find_excess_values(subgroup, cohorts)
+        if is_biased or {*names[2:]} - {subgroup.selector}:
+            is_filled |= self._find_outside_values(subgroup.name, subgroup, cohorts)
+        return is_filled
 
     def _find_subgroups(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> Subgroups:
         subgroups = create_subgroups(len(cohorts), len(names))
@@ -414,7 +459,7 @@ class EffectEstimator:
         cohorts: NDArray[np.intp],
         record_counts: Array,
         names: Sequence[str],
-        filled_sites: Collection[str],
+        filled_sites: Mapping[str, str],
     ) -> Effect | None:
         measure, title, estimates, _ = contrast
         site_indices, sites = pool_cohorts(estimates, self._site_indices[cohorts])
@@ -450,11 +495,12 @@ class EffectEstimator:
         )
 
     def _list_absent_sites(
-        self, present_sites: Collection[str], names: Sequence[str], filled_sites: Collection[str]
+        self, present_sites: Collection[str], names: Sequence[str], filled_sites: Mapping[str, str]
     ) -> Iterator[AbsentSite]:
         for site, held_names in self._site_variables.items():
             if site in filled_sites and site not in present_sites:
-                yield wording.describe_filled_site(site, names[OUTCOME])
+                subgroup = self._subgroups[filled_sites[site]]
+                yield wording.describe_filled_site(site, subgroup, subgroup.selector in held_names)
             elif site not in present_sites:
                 lacking = [name for name in names if name not in held_names]
                 yield wording.describe_absence(site, lacking, names[:2], site in self._withheld_sites)

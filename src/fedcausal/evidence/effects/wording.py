@@ -82,8 +82,13 @@ def describe_restrictions(subgroups: Sequence[Subgroup]) -> str:
     return f", where {' and '.join(conditions)}" if conditions else ""
 
 
-def describe_filled_site(site: str, outcome: str) -> AbsentSite:
-    return AbsentSite(site, "lacks_pair", f"has values of {isolate_name(outcome)} outside its subgroup")
+def describe_filled_site(site: str, subgroup: Subgroup, has_selector: bool) -> AbsentSite:
+    name, selector = isolate_name(subgroup.name), isolate_name(subgroup.selector)
+    if has_selector:
+        return AbsentSite(site, "lacks_pair", f"has values of {name} outside its subgroup")
+    return AbsentSite(
+        site, "lacks_pair", f"does not hold {selector}, and may have values of {name} outside its subgroup"
+    )
 
 
 def describe_fixed_ends(names: Sequence[str]) -> str:
