@@ -145,6 +145,16 @@ def test_change_that_a_graph_or_a_schedule_confirmed_outlasts_a_cancellation(rep
     assert get_official_depth(replica) == 1
 
 
+def test_new_time_of_a_schedule_confirms_no_change_of_the_official_settings(replica):
+    publish_search(replica, "first", max_depth=5)
+    replica.commit(searches.SetSchedule("nightly", Schedule("02:00", SearchSettings(max_depth=5))))
+    submit_search(replica, "change", 1, changes_official=True)
+    replica.commit(searches.SetSchedule("nightly", Schedule("03:00", SearchSettings(max_depth=1))))
+    replica.commit(searches.CancelSearch("change"))
+    assert get_official_depth(replica) == 5
+    assert replica.state.schedules["nightly"].schedule == Schedule("03:00", SearchSettings(max_depth=5))
+
+
 def test_cancelled_return_to_the_graphs_settings_is_undone_at_once(replica):
     publish_search(replica, "first")
     submit_search(replica, "change", 1, changes_official=True)

@@ -3,7 +3,8 @@
 import pytest
 
 from fedcausal.protocol import api
-from fedcausal.protocol.settings import Thresholds
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.settings import SearchSettings, Thresholds
 from tests.coordinator.harness import Cluster, wait_until
 from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
 
@@ -46,6 +47,22 @@ def test_searches_cannot_bisect_a_concealed_statistic(cluster, site, graph, kind
     assert f"the evidence of {site.name} is withheld" in cluster.wait_for_state(search_id, "failed").error
     for thresholds in (OFFICIAL_THRESHOLDS, Thresholds(min_effect=0.05)):
         cluster.wait_for_graph(cluster.submit_search(kind=kind, max_depth=0, thresholds=thresholds))
+
+
+@pytest.mark.parametrize("kind", ["exploratory", "official"])
+def test_schedule_whose_searches_would_fail_for_their_thresholds_is_refused(cluster, site, graph, kind):
+    def set_schedule(thresholds):
+        settings = SearchSettings(kind=kind, max_depth=0, thresholds=thresholds)
+        request = api.ScheduleRequest("02:00", settings, changes_official=kind == "official")
+        api.SET_SCHEDULE.call(cluster.analyst, request, name="nightly")
+        api.DELETE_SCHEDULE.call(cluster.analyst, name="nightly")
+
+    site.send_offer(allows_evidence_bundles=False)
+    expected = api.LIST_OFFICIAL_SETTINGS.call(cluster.analyst)
+    with pytest.raises(InputError, match=f"the evidence of {site.name} is withheld"):
+        set_schedule(Thresholds(alpha=0.005))
+    assert api.LIST_OFFICIAL_SETTINGS.call(cluster.analyst) == expected
+    set_schedule(OFFICIAL_THRESHOLDS)
 
 
 def test_site_is_concealed_after_a_restore_until_it_confirms_its_consent(cluster, site, graph):

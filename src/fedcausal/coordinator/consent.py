@@ -1,5 +1,7 @@
 """Marks a read with the sites whose stewards withhold their evidence, so that the worker conceals them."""
 
+from collections.abc import Sequence
+
 from msgspec.structs import replace
 
 from fedcausal.coordinator.state.store import Store
@@ -7,7 +9,6 @@ from fedcausal.coordinator.workers.messages import GraphReference, RosterView
 from fedcausal.evidence.concealment import STANDARD_THRESHOLDS_TEXT, is_standard
 from fedcausal.evidence.wording import join_some_names
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import SearchSettings
 
 
@@ -45,14 +46,14 @@ async def conceal_tests(store: Store, roster_version: str, view: RosterView) -> 
     return await conceal_roster(store, roster_version, view)
 
 
-async def check_thresholds(store: Store, roster: Roster, settings: SearchSettings) -> None:
+async def check_thresholds(store: Store, site_names: Sequence[str], settings: SearchSettings) -> None:
     """Refuse a search whose verdicts, with those of others like it, would give away a concealed statistic.
 
     The official thresholds stay permitted. The first official search to get a roster sets them.
     """
     if is_standard(settings.thresholds):
         return
-    withheld = [site.name for site in roster.sites if not await allows_evidence(store, site.name)]
+    withheld = [name for name in site_names if not await allows_evidence(store, name)]
     running = (
         s for s in store.state.iterate_active_searches() if s.replaces_official and s.status.roster_version
     )
@@ -65,5 +66,5 @@ async def check_thresholds(store: Store, roster: Roster, settings: SearchSetting
     if withheld and not is_official:
         raise InputError(
             f"the evidence of {join_some_names(withheld)} is withheld, and verdicts under freely chosen "
-            f"thresholds would reveal it; use the official thresholds, or {STANDARD_THRESHOLDS_TEXT}"
+            f"thresholds would reveal it; use those of the official graph, or {STANDARD_THRESHOLDS_TEXT}"
         )

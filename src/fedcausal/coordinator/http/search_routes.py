@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 from starlette.responses import Response
 
+from fedcausal.coordinator.consent import check_thresholds
 from fedcausal.coordinator.http.deletion import delete_copied_search
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router, build_json_response
 from fedcausal.coordinator.searches.costs import estimate_site_costs
@@ -144,6 +145,13 @@ async def set_schedule(context: Context, request: api.ScheduleRequest) -> None:
     name, schedule = context.path["name"], api.Schedule(request.utc_time, request.settings)
     api.check_name(f"{name}-YYYY-MM-DD-HHMM")
     await _check_settings(context, schedule.settings, request.changes_official)
+    site_names = [
+        site_name
+        for site_name, site in sorted(context.state.sites.items())
+        if site.offer and site.offer.status == "approved"
+        if not (site.is_offer_unconfirmed or context.state.has_left(site_name))
+    ]
+    await check_thresholds(context.node.store, site_names, schedule.settings)
     await context.commit(commands.SetSchedule(name, schedule, context.caller, request.changes_official))
 
 

@@ -197,7 +197,7 @@ class SearchRun:
         return outcome if isinstance(outcome, RosterSite) else site
 
     async def _commit_roster(self, roster: Roster, excluded: Sequence[ExcludedSite]) -> None:
-        await check_thresholds(self._store, roster, self._status.settings)
+        await check_thresholds(self._store, [site.name for site in roster.sites], self._status.settings)
         await record_signatures(self._writer, roster, self._services.proposed_bundle_key)
         content = await asyncio.to_thread(encode_pack, [encode_canonical(roster)])
         waiting = self._store.state.get_search(self._search_id).waiting | self._enrolment.waiting

@@ -278,8 +278,9 @@ class SetSchedule(Command, frozen=True):
             is_changed = previous is None or previous.schedule != self.schedule
             if self.schedule.settings.kind == "official" and state.format_version > 1:
                 self._record_settings(state, self.schedule.settings)
-                # A schedule follows a search's change of the settings, so repeating it confirms nothing.
-                if is_changed or self.changes_official or state.format_version < 5:
+                # A schedule follows a search's change of the settings, so editing it confirms nothing.
+                is_new = previous is None or previous.schedule.settings.kind != "official"
+                if is_new or self.changes_official or state.format_version < 5:
                     state.fallback_settings.clear()
             if is_changed:
                 state.schedules[self.name] = ScheduleState(self.schedule, state.clock, self.set_by)
