@@ -113,6 +113,16 @@ def test_other_graph_is_kept_and_blocks_no_older_search(cluster, search_id, tmp_
     assert (tmp_path / newer_id / "evidence.zip").read_bytes() == path.read_bytes()
 
 
+def test_outdated_copy_of_the_graph_beside_its_bundle_is_replaced(cluster, search_id, tmp_path):
+    """Before its DELETE is refused, release 0.3.0 writes graph.json without the fields that it lacks."""
+    path = save_bundle(cluster, search_id, tmp_path)
+    graph = cluster.wait_for_graph(search_id)
+    assert graph.site_records
+    path.with_name("graph.json").write_bytes(msgspec.json.encode(replace(graph, site_records=())))
+    assert run_archive(cluster, tmp_path) == [search_id]
+    assert {check.outcome for check in verify_bundle(path.parent).checks} == {"passed"}
+
+
 def test_ids_that_exceed_a_file_name_get_distinct_directories(cluster, search_id, tmp_path):
     long_ids = [publish_search(cluster, "\u7cd6" * 90 + suffix) for suffix in "ab"]
     assert set(run_archive(cluster, tmp_path)) == {search_id, *long_ids}

@@ -5,17 +5,21 @@ import shutil
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from fedcausal.coordinator import setup
+from fedcausal.coordinator.searches.collection import AnswerCollector
+from fedcausal.coordinator.state.commands.searches import SubmitSearch
 from fedcausal.coordinator.state.commands.sites import AppendLedgerEntry, RecordOffer, get_offer_tag
 from fedcausal.coordinator.state.records import Identity, LedgerSegment, OfferState, SiteState, State
 from fedcausal.coordinator.storage.backup import mark_restored
 from fedcausal.protocol import api
 from fedcausal.protocol.connection import read_credential
 from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
+from fedcausal.protocol.settings import SearchSettings
 from tests.coordinator.harness import HOST, TIMEOUT, Cluster, wait_until
 from tests.coordinator.scripted_site import DICTIONARY
 from tests.coordinator.test_replicas import format_address, run_command
@@ -101,6 +105,25 @@ def test_restore_is_refused_while_a_replica_runs(cluster, tmp_path):
     assert not (tmp_path / "new").exists()
 
 
+@pytest.mark.parametrize("address_source", ["replicas/replica-4/replica.json", "credentials/admin.json"])
+def test_restore_is_refused_while_a_replica_from_after_the_backup_runs(cluster, tmp_path, address_source):
+    run_command(cluster, "backup", tmp_path / "backup")
+    address = format_address(cluster.reserve_address())
+    run_command(cluster, "create-replica", cluster.directory, "replica-4", address)
+    cluster.start_replica("replica-4")
+    cluster.stop_replica("replica-3")
+    run_command(cluster, "replace-replica", cluster.directory, "replica-3", "replica-4")
+    for number in (1, 2):
+        cluster.stop_replica(f"replica-{number}")
+    directory = tmp_path / "operator"
+    (directory / address_source).parent.mkdir(parents=True)
+    for name in ("authority.json", address_source):
+        shutil.copy(cluster.directory / name, directory / name)
+    option = f"--replica={format_address(cluster.addresses[0])}"
+    with pytest.raises(InputError, match="are running at"):
+        run_command(cluster, "restore", tmp_path / "backup", directory, "-o", tmp_path / "new", option)
+
+
 def test_restored_cluster_refuses_the_keys_of_earlier_replicas_and_admits_new_ones(cluster, tmp_path):
     run_command(cluster, "backup", tmp_path / "backup")
     _, credential_path = restore_cluster(cluster, tmp_path / "backup")
@@ -181,11 +204,14 @@ def test_id_of_a_search_after_the_backup_is_refused_after_a_restore(cluster, tmp
         api.SUBMIT_SEARCH.call(connection, api.SearchRequest(max_depth=1), search_id="later")
 
 
-def test_restored_state_counts_the_charges_of_a_cohort_that_is_offered_after_its_ledger():
+@pytest.mark.parametrize("is_in_backup", [True, False])
+def test_restored_state_counts_the_charges_of_a_cohort_that_is_offered_after_its_ledger(is_in_backup):
     state = State(
         "dictionary", {"site": Identity("site", "hash")}, {"site": SiteState(public_key=b"key")}, {}
     )
     mark_restored(state, now=1.0)
+    if not is_in_backup:
+        state.sites["site"] = SiteState(public_key=b"key")
     for number in (1, 2):
         previous_digest, segment = state.sites["site"].ledger_head_digest, LedgerSegment("digest", number, 1)
         charges = {"cohort": 0.25}, {"cohort": 0.125}
@@ -196,3 +222,28 @@ def test_restored_state_counts_the_charges_of_a_cohort_that_is_offered_after_its
     RecordOffer("site", "hash", b"key", offer, get_offer_tag(state.sites["site"])).apply(state)
     cohort = state.sites["site"].cohorts["cohort"]
     assert (cohort.spent_rho, cohort.row_level_rho, cohort.exploratory_rho) == (0.5, 0.25, 0.125)
+
+
+def restore_state_with_withdrawn_site():
+    site = SiteState(public_key=b"key", offer=OfferState("offer", "withdrawn", ()))
+    state = State("dictionary", {"site": Identity("site", "hash")}, {"site": site}, {})
+    mark_restored(state, now=1.0)
+    return state
+
+
+def test_exclusion_says_that_a_withdrawal_is_from_the_backup():
+    state = restore_state_with_withdrawn_site()
+    collector, site = (
+        AnswerCollector(SimpleNamespace(state=state), None, SearchSettings()),
+        state.sites["site"],
+    )
+    assert "backup" in collector.check_departure("site").detail
+    RecordOffer("site", "hash", b"key", site.offer, get_offer_tag(site)).apply(state)
+    assert collector.check_departure("site").detail == "the steward withdrew from the study"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore trusts the backup's withdrawals")
+def test_site_that_may_have_rejoined_after_the_backup_counts_towards_the_quorum():
+    state = restore_state_with_withdrawn_site()
+    SubmitSearch("restored", SearchSettings(), "analyst").apply(state)
+    assert "site" in state.searches["restored"].baseline

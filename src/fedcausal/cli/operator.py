@@ -384,11 +384,13 @@ def restore_command(
 ) -> None:
     """Write new replica directories from a backup. Every replica must be stopped or lost."""
     from fedcausal.coordinator.operations import parse_replica_address
-    from fedcausal.coordinator.setup import read_authority
+    from fedcausal.coordinator.setup import list_recorded_urls, read_authority
     from fedcausal.coordinator.storage.backup import RESTORE_ADMIN_NAME, restore_backup
 
     addresses = [parse_replica_address(text) for text in replicas]
-    layout = restore_backup(backup_directory, read_authority(directory), addresses, output)
+    layout = restore_backup(
+        backup_directory, read_authority(directory), addresses, output, list_recorded_urls(directory)
+    )
     rows = [(path, layout.replica_urls[name]) for name, path in layout.replica_directories.items()]
     print_table(["Replica directory", "URL"], rows)
     print_line(

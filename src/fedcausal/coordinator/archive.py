@@ -136,16 +136,21 @@ def _copy_search(connection: Connection, search_id: str, directory: Path) -> Non
 
 
 def _read_archived_graphs(directory: Path) -> list[GraphDocument]:
-    """A damaged bundle is left out only if graph.json identifies the graph."""
+    """A damaged bundle is left out only if graph.json identifies the graph.
+
+    A graph.json with its bundle's roster and settings is a copy, possibly re-encoded by an earlier release.
+    """
     graph_path, bundle_path = directory / GRAPH_NAME, directory / _BUNDLE_NAME
     graphs = [read_graph_file(graph_path)] if graph_path.exists() else []
     try:
         with BundleReader(bundle_path) as bundle:
-            graphs.append(bundle.read_graph())
+            bundled = bundle.read_graph()
     except InputError:
         if bundle_path.exists() and not graphs:
             raise
-    return graphs
+        return graphs
+    inputs = bundled.roster_version, bundled.settings
+    return [bundled, *(graph for graph in graphs if (graph.roster_version, graph.settings) != inputs)]
 
 
 def _may_be_signed_later(key: CohortKey, site: api.SiteStatus) -> bool:

@@ -67,10 +67,14 @@ def _fetch_confirmed_status(connection: Connection) -> api.ClusterStatus:
 
 
 def record_removed_replicas(connection: Connection, credential_path: Path) -> None:
-    """Make the connection's credential file refuse the keys of all removed replicas."""
+    """Make the connection's credential file refuse the keys of all removed replicas, and list all members."""
     status = _fetch_confirmed_status(connection)
+    urls = [*connection.credential.urls, *(member.url for member in status.members if member.url)]
     credential = replace(
-        connection.credential, generation=status.generation, removed_replicas=status.removed_replicas
+        connection.credential,
+        urls=tuple(dict.fromkeys(urls)),
+        generation=status.generation,
+        removed_replicas=status.removed_replicas,
     )
     write_credential(credential_path.resolve(), credential)
 

@@ -2,6 +2,7 @@
 
 import secrets
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -115,6 +116,18 @@ def read_authority(cluster_directory: Path) -> Authority:
 
 def read_replica_settings(replica_directory: Path) -> ReplicaSettings:
     return _read_configuration(replica_directory / SETTINGS_FILE_NAME, ReplicaSettings)
+
+
+def list_recorded_urls(cluster_directory: Path) -> set[str]:
+    """Return the replica URLs in the directory's readable replica settings and credentials."""
+    urls = set()
+    for path in cluster_directory.glob("replicas/*"):
+        with suppress(InputError):
+            urls.add(read_replica_settings(path).address.url)
+    for path in cluster_directory.glob("credentials/*.json"):
+        with suppress(InputError):
+            urls.update(read_credential(path).urls)
+    return urls
 
 
 def init_cluster(

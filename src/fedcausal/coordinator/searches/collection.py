@@ -100,6 +100,9 @@ class AnswerCollector:
         state = self._store.state
         if state.is_revoked(site):
             return ExcludedSite(site, "revoked", "the site's credential was revoked")
+        if state.has_left(site) and state.sites[site].is_offer_unconfirmed:
+            detail = "the site is withdrawn in the backup, and has sent no offer since the restore"
+            return ExcludedSite(site, "withdrawn", detail)
         if state.has_left(site):
             return ExcludedSite(site, "withdrawn", "the steward withdrew from the study")
         return None

@@ -2,7 +2,7 @@
 
 import datetime
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -97,18 +97,24 @@ def write_backup(connection: Connection, directory: Path) -> tuple[int, int]:
 
 
 def restore_backup(
-    backup_directory: Path, authority: Authority, replicas: Sequence[ReplicaAddress], output_directory: Path
+    backup_directory: Path,
+    authority: Authority,
+    replicas: Sequence[ReplicaAddress],
+    output_directory: Path,
+    recorded_urls: Iterable[str] = (),
 ) -> ClusterLayout:
     """Write new replicas that start from the backup, and the credential of `RESTORE_ADMIN_NAME`.
 
     Every other token is suspended, and every earlier replica's certificate is refused.
+    `recorded_urls` can name replicas that joined after the backup. They must be stopped too.
     """
     manifest = _read_manifest(backup_directory)
     if manifest.cluster_id != authority.cluster_id:
         raise InputError(f"the backup is of cluster {manifest.cluster_id}, not {authority.cluster_id}")
     state = decode_state(manifest.state)
     _decrypt_bundle_key(state, authority)
-    _check_cluster_is_stopped(authority, {*state.replica_urls.values(), *(item.url for item in replicas)})
+    urls = {*state.replica_urls.values(), *recorded_urls, *(item.url for item in replicas)}
+    _check_cluster_is_stopped(authority, urls)
     now, token = time.time(), create_token()
     mark_restored(state, now)
     _suspend_tokens(state, hash_token(token))

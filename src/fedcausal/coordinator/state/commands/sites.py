@@ -102,7 +102,9 @@ def _find_spending(state: State, site: SiteState, cohort_id: str) -> CohortState
     """The result is discarded for a cohort that has expired."""
     if cohort_id in site.cohorts:
         return site.cohorts[cohort_id]
-    if site.is_ledger_unconfirmed and state.format_version > 3:
+    # A site that is invited again after a restore also resends its ledger before it offers a cohort.
+    is_new_site = site.next_cohort_number == 0 and state.format_version > 4
+    if is_new_site or (site.is_ledger_unconfirmed and state.format_version > 3):
         return site.unoffered_spending.setdefault(cohort_id, CohortSpending())
     return CohortSpending()
 
