@@ -182,6 +182,8 @@ def freeze_data(
             site_directory, source, dictionary, mapping_path=mapping, may_shrink=may_shrink, is_trial=False
         )
     _print_snapshot(directory)
+    if directory.read_config().approval and _confirm_delivery(directory):
+        print_line("The coordinator has confirmed the site's offer.")
 
 
 @site_app.command("approve")
@@ -270,6 +272,8 @@ def approve_study(
             return print_line("Approved, and the coordinator has confirmed the restriction.")
     except FedcausalError as error:
         print_warning(f"the coordinator still has the earlier approval: {error}")
+    if not is_restriction and _confirm_delivery(directory):
+        return print_line("Approved, and the coordinator has confirmed it.")
     print_line(f"Approved. The coordinator learns of it only while {serve_command} runs.")
 
 
@@ -324,6 +328,17 @@ def withdraw_site(site_directory: SiteArgument) -> None:
         "Published graphs remain, but this site's evidence is withheld, because no approval allows it. "
         "To allow it, run `fedcausal site approve` with --evidence, and then withdraw again."
     )
+
+
+def _confirm_delivery(directory: "SiteDirectory") -> bool:
+    """Return whether the next search sees the command's change, which is saved in any case."""
+    from fedcausal.site.enrolment import wait_for_delivery
+
+    try:
+        return wait_for_delivery(directory, _OUTPUT_LEDGER_TIMEOUT)
+    except FedcausalError as error:
+        print_warning(f"the coordinator has not confirmed the change, so a search may omit it: {error}")
+        return False
 
 
 def _fetch_ledger(directory: "SiteDirectory", timeout: float) -> bool:

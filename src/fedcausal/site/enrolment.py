@@ -11,7 +11,7 @@ from fedcausal.privacy.keys import SECRET_BYTE_COUNT, SiteKeys
 from fedcausal.privacy.ledger import LedgerError, read_entries
 from fedcausal.protocol.connection import Credential, write_credential
 from fedcausal.protocol.encoding import compute_digest
-from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError
+from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.files import write_atomically
 from fedcausal.protocol.site_messages import Offer
 from fedcausal.site.coordinator_link import CoordinatorLink
@@ -28,7 +28,7 @@ from fedcausal.site.ledger_marker import read_marker, write_marker
 from fedcausal.site.offer import build_empty_offer
 from fedcausal.site.replicated_ledger import Checkpoint, read_checkpoint, read_intact_chain, write_checkpoint
 
-# In seconds: how long a running service gets to send a restricted approval.
+# In seconds: how long a running service gets to send a changed approval or snapshot.
 _DELIVERY_TIMEOUT = 30.0
 _DELIVERY_CHECK_INTERVAL = 0.1
 
@@ -176,6 +176,20 @@ def retract_offer(directory: SiteDirectory, retry_timeout: float, *, can_serve: 
                 return False
         link.put_offer(lambda: build_empty_offer(directory.read_config(), directory.read_keys()))
         return True
+
+
+def wait_for_delivery(directory: SiteDirectory, retry_timeout: float) -> bool:
+    """Wait until a running service has sent the offer of site.json. Return False if no service runs."""
+    with (
+        suppress(LockedError),
+        directory.hold_lock("ledger"),
+        directory.hold_lock("serve", should_wait=False),
+    ):
+        return False
+    with closing(CoordinatorLink(directory.credential_path, retry_timeout)) as link:
+        if not _wait_for_restriction(directory, link):
+            raise UnavailableError(f"the service sent no offer within {_DELIVERY_TIMEOUT:g} s")
+    return True
 
 
 def _wait_for_restriction(directory: SiteDirectory, link: CoordinatorLink) -> bool:

@@ -1,0 +1,13 @@
+# The search after a completed `--add` neither used nor listed the addition
+
+Found by an independent check of clients' requests, by a model.
+
+**Symptom.** A script ran `site snapshot --add` and then submitted a search. In 6 of 6 trials the graph had the earlier count, and no waiting records.
+
+**Cause.** The command only wrote `site.json`. The service reads that after its current poll, up to 1 s later. A refresh and an approval had the same gap.
+
+**Fix.** If a service runs, `snapshot` and `approve` wait until it has committed a new offer, as [a restriction](bug-late-offer-undoes-restriction.md) does.
+
+**Cost.** Up to one poll for each command, and up to 30 s with a hung service. Each command commits an offer, even an unchanged one.
+
+**Tests.** `tests/site/test_offer_delivery.py`.
