@@ -165,6 +165,15 @@ def test_cancelled_return_to_the_graphs_settings_is_undone_at_once(replica):
     assert get_official_depth(replica) is None
 
 
+@pytest.mark.parametrize("start_search", [submit_search, publish_search])
+def test_older_unfinished_search_keeps_no_cancelled_change(replica, start_search):
+    submit_search(replica, "older")
+    start_search(replica, "change", max_depth=1, changes_official=True)
+    submit_search(replica, "return", changes_official=True)
+    replica.commit(searches.CancelSearch("return"))
+    assert get_official_depth(replica) == 1
+
+
 def test_cancelled_first_change_leaves_no_official_settings(replica):
     submit_search(replica, "first", 1, changes_official=True)
     replica.commit(searches.CancelSearch("first"))

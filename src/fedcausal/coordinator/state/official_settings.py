@@ -79,6 +79,11 @@ def restore_fallback_settings(state: State, changed_by: str) -> None:
     """Undo each change of the official settings that has no graph and no unfinished search."""
 
     def is_in_use(settings: SearchSettings) -> bool:
+        if state.format_version >= 5:
+            # Only the last submitted search will have the official graph.
+            for search in reversed(state.searches.values()):
+                if search.replaces_official and (search.is_active or search.publication):
+                    return not _list_differences(search.status.settings, settings)
         return _has_official_graph(state, settings) or any(
             search.replaces_official and not _list_differences(search.status.settings, settings)
             for search in state.iterate_active_searches()
