@@ -44,6 +44,8 @@ _PAGE_SIZE = 1000
 _RESPONSE_TIMEOUT = 10.0
 # For a response that a replica computes from a roster's answers and tests.
 _COMPUTE_TIMEOUT = 300.0
+# A report explains every listed pair, and stability repeats the search. Each can take many minutes.
+_WHOLE_GRAPH_TIMEOUT = 3600.0
 _PROBE_INTERVAL = 2.0
 _PROBE_TIMEOUT = 5.0
 
@@ -351,7 +353,9 @@ class Client:
         The first outcome counts, so a repeated request does not extend the timeout of an earlier one.
         """
         connection, slow_ids = self._connection, set()
-        send_request = partial(endpoint.call, connection, request, _COMPUTE_TIMEOUT, **path)
+        is_whole_graph = endpoint.path in (endpoints.GET_REPORT.path, endpoints.GET_STABILITY.path)
+        timeout = _WHOLE_GRAPH_TIMEOUT if is_whole_graph else _COMPUTE_TIMEOUT
+        send_request = partial(endpoint.call, connection, request, timeout, **path)
         responses = [_run_in_background(send_request)]
         while not (done := futures.wait(responses, _PROBE_INTERVAL, futures.FIRST_COMPLETED).done):
             url = connection.url

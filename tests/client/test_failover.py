@@ -6,7 +6,7 @@ from tests.client.commands import start_small_cluster
 
 def test_slow_request_fails_over_when_its_replica_freezes(tmp_path, monkeypatch):
     # Longer than the test's own timeout, so only the probe can end the first attempt.
-    monkeypatch.setattr("fedcausal.client._COMPUTE_TIMEOUT", 3600.0)
+    monkeypatch.setattr("fedcausal.client._WHOLE_GRAPH_TIMEOUT", 3600.0)
     with (
         start_small_cluster(tmp_path, replica_count=3) as cluster,
         Client(cluster.read_credential()) as client,

@@ -128,6 +128,14 @@ def test_exploratory_search_after_an_official_search_skips_no_test(client):
     assert not graph.document.skipped_tests
 
 
+def test_report_and_stability_outlast_the_timeout_of_one_pair(cluster, graph, tmp_path, monkeypatch):
+    monkeypatch.setattr("fedcausal.client._COMPUTE_TIMEOUT", 1e-9)
+    with fedcausal.Client(cluster.get_credential_path(), retry_timeout=0) as client:
+        client.download_report(tmp_path / "report.html", graph.search_id)
+        assert client.get_stability(graph.search_id)
+    assert (tmp_path / "report.html").stat().st_size
+
+
 def test_exact_iod(client, graph):
     variables = f"{graph.document.edges[0].source},{graph.document.edges[0].target}"
     arguments = ["--id", "iod", "--exploratory", "--algorithm", "iod", "--variables", variables]
