@@ -31,7 +31,7 @@ The other edges become `unresolved`. Those refusals are needed. In three such st
 and down to 6.8: honest searches were under the floor.
 
 An exploratory search after an official one skips a test in the small study of `test_exploratory_search_and_diff`, whose official search has bought many tables of that pair.
-That test now expects the diff to name the skipped test, and compares the whole descriptions.
+That test now expects the diff to name the skipped test, and compares the whole descriptions. A reviewer judged that weaker, and restored the old claim as the expected failure `test_exploratory_search_after_an_official_search_skips_no_test`.
 
 ## One small site skipped tests for all
 
