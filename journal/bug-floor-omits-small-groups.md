@@ -20,7 +20,7 @@ Dense sets had the same mistake: all cells of (a, b) can be large while few reco
 **Cause.** The floor counted a regression only if the dictionary declared both responses discrete.
 
 **Fix.** A regression counts if each response is discrete or has a released `zero_count`. No table has its cell, so the precisions of one pair simply add up. Each mostly zero response multiplies the precision by 1.5,
-because the residual and its magnitude both give the cell. With prevalences of 1.5% to 45%, one answer had a deviation of at least 23 with one such response and 21 with two. The floor assumes 20 and 17.
+because the residual and its magnitude both give the cell. With prevalences of 1.5% to 45%, one answer had a deviation of at least 23 with one such response and 21 with two. The floor assumes 20 and 17. [Other conditioners](bug-floor-skips-dose-regressions.md) give less than 21.
 
 **Result.** On real processes 4 regressions are answered, and the deviation is 27. At `--min-record-count 50` it is 48.
 

@@ -14,6 +14,7 @@ from fedcausal.site.table import MemoryTable, load_table
 from tests.site import test_steward_commands
 from tests.site.harness import DICTIONARY, generate_columns, generate_table
 from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
+from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
 from tests.site.test_steward_commands import run_command, write_export
 
 site, approved_site = test_steward_commands.site, test_steward_commands.approved_site
@@ -118,3 +119,24 @@ def test_restored_empty_addition_is_recovered_after_a_loss_of_the_cohorts(networ
     assert pay_for_offer(site, coordinator) == expected and coordinator.charges == charges
     add_tables(site, generate_table(4, 5000))
     assert len(pay_for_offer(site, coordinator).frozen_cohorts) == 5
+
+
+@mark_open_limit("after a loss of the disk, an empty export that was written again equals a new one")
+def test_empty_export_that_is_written_again_during_a_recovery_counts_once(
+    approved_site, coordinator, tmp_path
+):
+    site, export = approved_site, write_export(tmp_path / "night.csv", 10_000, 0)
+    run_command("snapshot", site.path, export, "--add")
+    pay_for_offer(site, coordinator)
+    charges = coordinator.charges
+    shutil.copy(site.directory.secret_path, tmp_path / "secret")
+    shutil.rmtree(site.path)
+    run_command("enrol", site.path, tmp_path / "invitation.json", "--secret", tmp_path / "secret")
+    run_command("snapshot", site.path, tmp_path / "export.csv")
+    run_command("approve", site.path, "--yes")
+    written_at = site.directory.read_snapshot().cohorts[0].frozen_at
+    os.utime(export, (written_at, written_at))
+    run_command("snapshot", site.path, export, "--add")
+    restart_site(site, coordinator)
+    if coordinator.charges != charges:
+        raise PrivacyLimitError("the ledger shows that the repeated export was empty")

@@ -381,3 +381,57 @@ def test_unknown_tables_of_an_earlier_release_exclude_no_table_of_other_variable
     site.start()
     if not request_permitted_answers(coordinator, [query := RowLevelQuery("e", "f", ("g", "h"))]):
         raise PrivacyLimitError(f"{query} was refused")
+
+
+def generate_threshold_network(kinds, weights, thresholds, row_count):
+    """Return a dictionary and a table. A kind is "binary", "dose" (mostly zero) or "continuous"."""
+    generator, columns, variables, scores = np.random.default_rng(0), {}, [], []
+    for index, kind in enumerate(kinds):
+        latent = generator.standard_normal(row_count, np.float32)
+        for parent in np.flatnonzero(weights[:, index]):
+            latent += weights[parent, index] * scores[parent]
+        is_positive, name = latent > thresholds[index] * latent.std(), f"v{index:03}"
+        if kind == "binary":
+            variables.append(Variable(name, "binary", ("0", "1")))
+            values = is_positive.view(np.uint8)
+        else:
+            variables.append(Variable(name, "continuous"))
+            amounts = generator.lognormal(2 + 0.4 * latent, 0.5).astype(np.float32)
+            values = is_positive * amounts if kind == "dose" else latent
+        columns[name] = values
+        score = np.log1p(values) if kind == "dose" else values
+        scores.append(((score - score.mean()) / score.std()).astype(np.float32))
+    return build_dictionary(variables), MemoryTable(columns)
+
+
+def check_search_skips_no_test(site, directory, dictionary, table):
+    with Cluster(directory / "cluster", dictionary) as cluster, Client(cluster.analyst.credential) as client:
+        start_site(site, cluster.invite("north"), table, dictionary)
+        wait_until(lambda: client.list_sites()[0].cohorts)
+        skipped_tests = client.run_search().document.skipped_tests
+    if skipped_tests:
+        raise PrivacyLimitError(f"the first search skipped {len(skipped_tests)} tests")
+
+
+@mark_open_limit("a search plans its tables without the noise floor")
+def test_search_of_120_variables_with_shared_causes_skips_no_table(site, tmp_path):
+    generator, size = np.random.default_rng(2), 120
+    weights = np.triu(generator.random((size, size)) < 2 / size, 1) * generator.uniform(
+        0.1, 0.3, (size, size)
+    )
+    weights[:3, 3:] = (generator.random((3, size - 3)) < 0.6) * generator.uniform(0.15, 0.4, (3, size - 3))
+    thresholds = generator.uniform(0.5, 1.6, size) * (np.arange(size) >= 3)
+    study = generate_threshold_network(["binary"] * size, weights, thresholds, 1_000_000)
+    check_search_skips_no_test(site, tmp_path, *study)
+
+
+@mark_open_limit("a search can plan 3 regressions of two mostly zero variables, and the floor permits 2")
+def test_search_of_mostly_zero_variables_skips_no_regression(site, tmp_path):
+    generator = np.random.default_rng(7)
+    size = int(generator.integers(7, 15))
+    kinds = generator.choice(["continuous", "dose", "binary"], size, p=[0.25, 0.6, 0.15])
+    kinds[0], shape = "continuous", (size, size)
+    weights = np.triu(generator.random(shape) < 3.5 / size, 1) * generator.uniform(0.3, 0.9, shape)
+    weights *= generator.choice([-1, 1, 1], shape)
+    study = generate_threshold_network(kinds, weights, generator.uniform(0.5, 1.6, size), 150_000)
+    check_search_skips_no_test(site, tmp_path, *study)
