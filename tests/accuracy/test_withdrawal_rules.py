@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedcausal.protocol.dictionary import Derivation, Subgroup
-from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.settings import Knowledge, SearchSettings
 from fedcausal.simulation.reference import PooledSites, run_reference
 from tests.accuracy.cases import add_noise, create_random_network, hide_values
 from tests.accuracy.harness import Case, build_study, find_errors, search_case
@@ -128,3 +128,56 @@ def test_treatment_of_one_sex_is_not_adjacent_to_other_effects_of_its_indication
     case = Case(generate_columns, f"f>d age>d {edges}")
 
     assert "false" not in find_errors(case, search_case(case, (300_000,) * 3, seed).graph)
+
+
+@pytest.mark.parametrize("derive", [np.subtract, np.divide])
+@pytest.mark.parametrize(
+    ("slopes", "expected"),
+    [
+        ((0.3, 0.1, 0), ["unresolved"] * 3),
+        ((0.1, 0.3, 0), ["unresolved"] * 3),
+        ((0.3, 0, 0), ["adjacent", "separated", "separated"]),
+        ((0, 0, 0.3), ["separated", "separated", "adjacent"]),
+    ],
+)
+def test_derived_variable_does_not_replace_two_inputs_that_both_have_an_effect(derive, slopes, expected):
+    def generate_columns(rng, row_count, site_index):
+        first, second, other = rng.normal(size=(3, row_count))
+        sbp, dbp = 130 + 18 * first, 80 + 11 * (0.7 * first + 0.71 * second)
+        columns = {"sbp": sbp, "dbp": dbp, "pressure": derive(sbp, dbp)}
+        mean = np.dot(slopes, [values / values.std() for values in columns.values()]) + 0.4 * other
+        return columns | {"other": other, "outcome": add_noise(rng, mean)}
+
+    case = Case(generate_columns, "", derivations=(Derivation("pressure", ("dbp", "sbp")),))
+    graph = search_case(case, (150_000,) * 3).graph
+
+    assert [get_status(graph, name, "outcome") for name in ("sbp", "dbp", "pressure")] == expected
+
+
+@pytest.mark.parametrize("seed", [3, 8])
+def test_derived_cause_is_not_separated_by_the_inputs_that_fix_it(seed):
+    def generate_columns(rng, row_count, site_index):
+        sbp, dbp, other, error = rng.normal(size=(4, row_count))
+        is_treated = (sbp > 0.55) | (dbp > 0.9)
+        outcome = 0.3 * sbp + 0.3 * dbp - 0.5 * is_treated + 0.4 * other + error
+        return {"sbp": sbp, "dbp": dbp, "treated": is_treated, "other": other, "outcome": outcome}
+
+    case = Case(generate_columns, "", derivations=(Derivation("treated", ("dbp", "sbp")),))
+    graph = search_case(case, (3000,) * 4, seed).graph
+
+    assert [item for item in graph.separated if item.effect_upper == 0] == []
+
+
+@pytest.mark.filterwarnings("error::RuntimeWarning")
+@pytest.mark.parametrize("log_odds_ratio", [0.04, 0.06, 0.08])
+def test_table_planner_skips_a_separation_whose_set_fixes_an_end(log_odds_ratio):
+    def generate_columns(rng, row_count, site_index):
+        cause = rng.random(row_count) < 0.5
+        first, second = draw_binary(rng, log_odds_ratio * cause), draw_binary(rng, 1.5 * cause - 1)
+        return {"cause": cause, "first": first, "second": second, "both": first & second}
+
+    case = Case(generate_columns, "", derivations=(Derivation("both", ("first", "second")),))
+    settings = SearchSettings(knowledge=Knowledge(tiers=(("cause",), ("first", "second", "both"))))
+    graph = search_case(case, (300_000,) * 2, settings=settings).graph
+
+    assert get_status(graph, "both", "cause") == "separated"

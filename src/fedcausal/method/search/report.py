@@ -53,6 +53,8 @@ _WITHDRAWAL_TEMPLATES = {
     Doubt.SPARSE: "too few records have {}, which could explain the dependence",
     Doubt.SUBGROUP: "an end seems to occur at only one level of {}, which applies_if could declare",
     Doubt.SUBGROUP_VARIANCE: "no row-level test within the pair's subgroup adjusts for {}",
+    Doubt.DERIVED_PATH: "the tests cannot tell this edge from a path through {}, which is derived",
+    Doubt.DETERMINED: "only a set that fixes {} separates the pair, so no test bounds its effect",
     Doubt.RIVAL: "another causal order that fits the data gives the opposite answer",
     Doubt.BOUND: "a test separates the pair, but its bound allows a notable effect",
 }
@@ -161,7 +163,7 @@ class Reporter:
         elif self._run.obstacles[x, y] == DEPTH_OBSTACLE:
             reason = f"a separating set may need more than {skeleton.problem.max_depth} variables (max_depth)"
         elif self._run.obstacles[x, y] != NO_OBSTACLE:
-            reason = f"no site holds the pair together with {self._names[self._run.obstacles[x, y]]}"
+            reason = self._describe_obstacle(x, y)
         elif support < MIN_SUPPORT:
             reason, doubtful_test = "too many replicates find no dependence", weakest_test
         elif self._is_borderline[x, y]:
@@ -196,6 +198,13 @@ class Reporter:
             target_support=target_support,
             doubtful_test=doubtful_test,
         )
+
+    def _describe_obstacle(self, x: int, y: int) -> str:
+        obstacle = int(self._run.obstacles[x, y])
+        name = self._names[obstacle]
+        if self._skeleton.problem.coverage.site_variables[:, [x, y, obstacle]].all(axis=1).any():
+            return f"no site has enough records of the pair with {name} and its other possible causes"
+        return f"no site holds the pair together with {name}"
 
     def _describe_end(
         self, a: int, b: int

@@ -157,6 +157,8 @@ class Doubt(IntEnum):
     INTERACTION = 12
     POLYNOMIALS = 13
     CURVATURE = 14
+    DERIVED_PATH = 15
+    DETERMINED = 16
 
 
 class Skeleton:

@@ -135,6 +135,8 @@ class TablePlanner:
         is_near = (is_weak | is_weak.T).astype(np.float32) @ skeleton.is_edge.astype(np.float32) > 0
         is_near = (is_near | is_near.T) & skeleton.problem.marginals.is_significant
         is_open = (is_near | weakest.outcomes.is_significant) & np.outer(is_discrete, is_discrete)
+        # A bound of 0 means that the set fixes a derived end, so no table could show a dependence.
+        is_open &= weakest.outcomes.effect_upper > 0
         is_open &= skeleton.is_separated & (weakest.methods == Method.MOMENT)
         for x, y in np.column_stack(list_pairs(is_open)).tolist():
             members = list_set_members(weakest.sets[x, y])

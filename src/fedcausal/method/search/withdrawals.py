@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.graph.bitsets import pack_words, unpack_words
+from fedcausal.graph.bitsets import compute_closure, pack_words, unpack_words
 from fedcausal.method.covariances import Indices
 from fedcausal.method.parameters import (
     CREDIBLE_Z,
@@ -75,6 +75,8 @@ def withdraw_claims(
     _check_undeclared_subgroups(skeleton)
     _check_subgroup_conditioners(skeleton, graph)
     yield from _check_rivals(skeleton, graph, rivals)
+    _check_exchangeable_inputs(skeleton)
+    _check_determined_ends(skeleton)
     skeleton.restore_doubted_pairs()
 
 
@@ -89,21 +91,30 @@ def replace_imprecise_separators(
     yield from _check_substitutes(skeleton, np.append(x, y), np.append(y, x))
     yield from _check_lost_sites(skeleton, x, y)
     _check_bounds(skeleton, x, y)
+    _check_determined_ends(skeleton)
     x, y = np.nonzero(skeleton.is_separated & (skeleton.doubts != Doubt.NONE))
     skeleton.doubts[:] = Doubt.NONE
     parents, is_replaced = pack_words(is_parent), np.zeros_like(skeleton.is_edge)
+    # A derived variable's parents fix it, so the parents of its main input replace that input.
+    for variable in skeleton.problem.knowledge.inputs:
+        chain = _list_main_inputs(skeleton, variable)
+        is_cause = np.asarray(is_parent[chain].any(axis=0, keepdims=True))
+        is_cause[:, chain] = False
+        parents[variable] = pack_words(is_cause)[0]
     for _ in range(_MAX_REPLACEMENT_COUNT):
         separators, separations = skeleton.weakest.get_tests(x, y)
         rows, members = np.nonzero(unpack_words(separators, len(is_parent)))
         sets = separators[rows] ^ create_singletons(members, skeleton.problem.word_count)
         sets = np.vstack((sets, parents[x], parents[y], parents[x] | parents[y]))
         rows = np.append(rows, np.tile(np.arange(len(x)), 3))
-        x, y, limits = x[rows], y[rows], separations.effect_upper[rows]
+        is_determined = skeleton.find_determined(x, separators) | skeleton.find_determined(y, separators)
+        x, y, limits = x[rows], y[rows], np.where(is_determined, 1, separations.effect_upper)[rows]
         sets = _restrict_sets(skeleton, x, y, sets)
         outcomes = yield from _run_tests(skeleton, x, y, sets)
         is_tighter = (outcomes.verdict == Verdict.INDEPENDENT) & (outcomes.effect_upper < limits)
         is_tighter &= ~(skeleton.find_determined(x, sets) | skeleton.find_determined(y, sets))
-        is_tighter &= outcomes.effect < NOTABLE_Z * outcomes.error
+        # A pair's first measured test needs only to pass `withdraw_claims`, like any other separation.
+        is_tighter &= (outcomes.effect < NOTABLE_Z * outcomes.error) | is_determined[rows]
         rows = np.flatnonzero(is_tighter & ~outcomes.site_specific)
         rows = rows[select_least(x[rows], y[rows], outcomes.effect_upper[rows])]
         x, y = x[rows], y[rows]
@@ -146,6 +157,15 @@ def _check_selectors(skeleton: Skeleton, graph: Graph) -> None:
             skeleton.add_doubts(x[rows], y[rows], Doubt.SUBSTITUTE, member)
 
 
+def _list_main_inputs(skeleton: Skeleton, variable: int) -> list[int]:
+    """Return `variable`, the input that it depends on most, and so on while that is derived."""
+    chain, problem = [variable], skeleton.problem
+    while chain[-1] in problem.knowledge.inputs:
+        candidates = problem.knowledge.inputs[chain[-1]]
+        chain.append(int(candidates[problem.marginals.effect[chain[-1], candidates].argmax()]))
+    return chain
+
+
 def _check_derived_variables(skeleton: Skeleton, parents: Sets) -> Steps[None]:
     """Its inputs fix a derived variable, so a test given them shows nothing about its effects.
 
@@ -153,10 +173,7 @@ def _check_derived_variables(skeleton: Skeleton, parents: Sets) -> Steps[None]:
     """
     problem, inputs = skeleton.problem, skeleton.problem.knowledge.inputs
     for variable in inputs:
-        chain = [variable]
-        while chain[-1] in inputs:
-            candidates = inputs[chain[-1]]
-            chain.append(int(candidates[problem.marginals.effect[chain[-1], candidates].argmax()]))
+        chain = _list_main_inputs(skeleton, variable)
         is_input = problem.knowledge.is_declared[:, chain[:-1]].any(axis=1)
         y = np.flatnonzero(
             skeleton.is_separated[variable] & problem.knowledge.may_precede[variable] & ~is_input
@@ -192,6 +209,39 @@ def _check_derived_copy(skeleton: Skeleton, variable: int, main_input: int) -> S
     )
     rows = outcomes.verdict >= Verdict.INCONCLUSIVE
     skeleton.add_doubts(variables[rows], y[rows], Doubt.SUBSTITUTE, main_input)
+
+
+def _check_exchangeable_inputs(skeleton: Skeleton) -> None:
+    """Among a continuous derived variable and its inputs, any one is fixed by the others.
+
+    So all but any one of them explain an effect equally well. If the derived variable is not separated
+    from it, none of their pairs is decided, unless an input's separator lacks one of the others.
+    """
+    problem, is_doubted = skeleton.problem, (skeleton.doubts + skeleton.doubts.T) != Doubt.NONE
+    for variable, inputs in problem.knowledge.inputs.items():
+        if problem.is_discrete[variable] or len(inputs) < 2:
+            continue
+        members = np.append(variable, inputs)
+        is_open = skeleton.is_edge[members] | is_doubted[members]
+        y = np.flatnonzero(is_open[0] & problem.knowledge.may_precede[variable])
+        for index, member in enumerate(inputs.tolist(), start=1):
+            sets = skeleton.weakest.get_tests(np.full_like(y, member), y)[0]
+            is_fixed = unpack_words(sets, len(is_doubted))[:, members].sum(axis=1) == len(inputs)
+            y = y[is_open[index, y] | is_fixed]
+        skeleton.add_doubts(np.full_like(y, variable), y, Doubt.SUBSTITUTE, int(inputs[0]))
+        # An input is an ancestor of the effect on either path, so its facts stay valid.
+        for member in inputs.tolist():
+            skeleton.add_doubts(np.full_like(y, member), y, Doubt.DERIVED_PATH, variable)
+
+
+def _check_determined_ends(skeleton: Skeleton) -> None:
+    """Given its inputs, a derived variable is independent of everything, including its own effects."""
+    knowledge = skeleton.problem.knowledge
+    is_derived = np.isin(np.arange(len(skeleton.is_edge)), list(knowledge.inputs))
+    may_cause = knowledge.may_precede & ~compute_closure(knowledge.is_required).T
+    x, y = np.nonzero(skeleton.is_separated & may_cause & np.outer(is_derived, ~is_derived))
+    rows = skeleton.find_determined(x, skeleton.weakest.get_tests(x, y)[0])
+    skeleton.add_doubts(x[rows], y[rows], Doubt.DETERMINED, x[rows])
 
 
 def _check_substitutes(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None]:
