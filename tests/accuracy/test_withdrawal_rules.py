@@ -181,3 +181,16 @@ def test_table_planner_skips_a_separation_whose_set_fixes_an_end(log_odds_ratio)
     graph = search_case(case, (300_000,) * 2, settings=settings).graph
 
     assert get_status(graph, "both", "cause") == "separated"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one variable fits the sum within the noise")
+def test_weighted_mean_does_not_replace_inputs_whose_effects_are_nearly_proportional_to_its_weights():
+    def generate_columns(rng, row_count, site_index):
+        first, second, other, error = rng.normal(size=(4, row_count))
+        a, b = 130 + 18 * first, 80 + 11 * second
+        outcome = 0.3 * first + 0.3 * second + 0.4 * other + error
+        return {"a": a, "b": b, "d": (a + 2 * b) / 3, "o": other, "y": outcome}
+
+    case = Case(generate_columns, "", derivations=(Derivation("d", ("a", "b")),))
+
+    assert get_status(search_case(case, (10_000,) * 3, seed=77).graph, "d", "y") != "adjacent"
