@@ -174,6 +174,17 @@ def test_older_unfinished_search_keeps_no_cancelled_change(replica, start_search
     assert get_official_depth(replica) == 1
 
 
+@pytest.mark.parametrize("start_search", [submit_search, publish_search])
+def test_cancelled_search_does_not_undo_the_change_of_a_schedule(replica, start_search):
+    start_search(replica, "first", max_depth=3)
+    replica.commit(
+        searches.SetSchedule("nightly", Schedule("02:00", SearchSettings(max_depth=5)), "bob", True)
+    )
+    submit_search(replica, "return", 3, changes_official=True)
+    replica.commit(searches.CancelSearch("return"))
+    assert get_official_depth(replica) == replica.state.schedules["nightly"].schedule.settings.max_depth == 5
+
+
 def test_cancelled_first_change_leaves_no_official_settings(replica):
     submit_search(replica, "first", 1, changes_official=True)
     replica.commit(searches.CancelSearch("first"))

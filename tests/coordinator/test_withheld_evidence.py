@@ -49,15 +49,30 @@ def test_searches_cannot_bisect_a_concealed_statistic(cluster, site, graph, kind
         cluster.wait_for_graph(cluster.submit_search(kind=kind, max_depth=0, thresholds=thresholds))
 
 
-@pytest.mark.parametrize("kind", ["exploratory", "official"])
-def test_schedule_whose_searches_would_fail_for_their_thresholds_is_refused(cluster, site, graph, kind):
+def test_site_without_a_usable_cohort_restricts_no_schedule(cluster, site, create_site):
+    small_site = create_site(create_table(1, 5)).start()
+    graph = cluster.wait_for_graph(cluster.submit_search(max_depth=0, thresholds=OFFICIAL_THRESHOLDS))
+    assert graph.sites == (site.name,)
+    small_site.send_offer(allows_evidence_bundles=False)
+    settings = SearchSettings(kind="exploratory", thresholds=Thresholds(alpha=0.005))
+    api.SET_SCHEDULE.call(cluster.analyst, api.ScheduleRequest("02:00", settings), name="nightly")
+    assert api.LIST_SCHEDULES.call(cluster.analyst)["nightly"].settings == settings
+    api.DELETE_SCHEDULE.call(cluster.analyst, name="nightly")
+
+
+@pytest.mark.parametrize(
+    ("kind", "status"), [("exploratory", "approved"), ("official", "approved"), ("official", "not_approved")]
+)
+def test_schedule_whose_searches_would_fail_for_their_thresholds_is_refused(
+    cluster, site, graph, kind, status
+):
     def set_schedule(thresholds):
         settings = SearchSettings(kind=kind, max_depth=0, thresholds=thresholds)
         request = api.ScheduleRequest("02:00", settings, changes_official=kind == "official")
         api.SET_SCHEDULE.call(cluster.analyst, request, name="nightly")
         api.DELETE_SCHEDULE.call(cluster.analyst, name="nightly")
 
-    site.send_offer(allows_evidence_bundles=False)
+    site.send_offer(status, allows_evidence_bundles=False)
     expected = api.LIST_OFFICIAL_SETTINGS.call(cluster.analyst)
     with pytest.raises(InputError, match=f"the evidence of {site.name} is withheld"):
         set_schedule(Thresholds(alpha=0.005))

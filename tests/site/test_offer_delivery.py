@@ -1,10 +1,18 @@
 """A search that is submitted after a steward's command has returned sees its change."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import pyarrow
 import pyarrow.parquet
 import pytest
 
+from fedcausal.protocol.errors import NotFoundError
+from fedcausal.protocol.site_messages import OFFER_PATH
 from fedcausal.site import enrolment
+from fedcausal.site.coordinator_link import CoordinatorLink
+from tests.coordinator.harness import wait_until
+from tests.site.fake_coordinator import WAIT_TIMEOUT
 from tests.site.harness import generate_columns
 from tests.site.test_steward_commands import run_command
 
@@ -39,3 +47,35 @@ def test_snapshot_that_a_hung_service_does_not_offer_is_reported(network, coordi
     monkeypatch.setattr(enrolment, "_DELIVERY_TIMEOUT", 0)
     with site.directory.hold_lock("serve"):
         assert "has not confirmed" in freeze_export(site, tmp_path)
+
+
+def test_offer_from_before_the_snapshot_does_not_confirm_it(network, coordinator, tmp_path):
+    site = network.create_site().start()
+    earlier_cohorts, is_in_flight = coordinator.wait_for_offer().cohorts, threading.Event()
+
+    def refresh_during_offer():
+        assert is_in_flight.wait(WAIT_TIMEOUT)
+        freeze_export(site, tmp_path)
+        return coordinator.offer.cohorts
+
+    def delay_offer(stage, method, path):
+        if (stage, path) == ("before", OFFER_PATH) and is_in_flight.is_set():
+            wait([refresh], timeout=1)
+        elif (stage, path) == ("before", OFFER_PATH):
+            is_in_flight.set()
+            wait_until(lambda: site.directory.offer_request_path.exists() or refresh.done())
+
+    with ThreadPoolExecutor(1) as executor:
+        refresh, coordinator.hook = executor.submit(refresh_during_offer), delay_offer
+        site.directory.offer_request_path.touch()
+        assert refresh.result() != earlier_cohorts
+
+
+def test_coordinator_of_an_earlier_release_is_not_reported_as_a_timeout(network, tmp_path, monkeypatch):
+    def raise_not_found(link):
+        raise NotFoundError("Not Found")
+
+    site = network.create_site()
+    monkeypatch.setattr(CoordinatorLink, "get_consent", raise_not_found)
+    with site.directory.hold_lock("serve"):
+        assert "earlier release" in " ".join(freeze_export(site, tmp_path).split())

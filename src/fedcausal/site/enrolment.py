@@ -172,7 +172,7 @@ def retract_offer(directory: SiteDirectory, retry_timeout: float, *, can_serve: 
         try:
             stack.enter_context(directory.hold_lock("serve", should_wait=False))
         except LockedError:
-            if can_serve and _wait_for_restriction(directory, link):
+            if can_serve and _wait_for_restriction(directory, link, time.monotonic() + _DELIVERY_TIMEOUT):
                 return False
         link.put_offer(lambda: build_empty_offer(directory.read_config(), directory.read_keys()))
         return True
@@ -187,17 +187,27 @@ def wait_for_delivery(directory: SiteDirectory, retry_timeout: float) -> bool:
     ):
         return False
     with closing(CoordinatorLink(directory.credential_path, retry_timeout)) as link:
-        if not _wait_for_restriction(directory, link):
+        deadline = time.monotonic() + _DELIVERY_TIMEOUT
+        try:
+            link.get_consent()
+            directory.offer_request_path.touch()
+        except NotFoundError as error:
+            raise NotFoundError("the replicas run an earlier release, which cannot confirm it") from error
+        except OSError as error:
+            raise InputError(f"cannot create {directory.offer_request_path}: {error.strerror}") from error
+        # Until the service takes the request, it may be sending an offer from before the change.
+        while (is_pending := directory.offer_request_path.exists()) and time.monotonic() < deadline:
+            time.sleep(_DELIVERY_CHECK_INTERVAL)
+        if is_pending or not _wait_for_restriction(directory, link, deadline):
             raise UnavailableError(f"the service sent no offer within {_DELIVERY_TIMEOUT:g} s")
     return True
 
 
-def _wait_for_restriction(directory: SiteDirectory, link: CoordinatorLink) -> bool:
+def _wait_for_restriction(directory: SiteDirectory, link: CoordinatorLink, deadline: float) -> bool:
     """Return whether the coordinator committed a new offer that permits no more than the approval.
 
     Until the offer tag changes, a wider offer that is in flight can still replace the stored one.
     """
-    deadline = time.monotonic() + _DELIVERY_TIMEOUT
     # A coordinator of an earlier release cannot tell, and a full disk may refuse the request file.
     with suppress(NotFoundError, OSError):
         earlier_tag = link.get_offer_tag()

@@ -145,14 +145,18 @@ async def set_schedule(context: Context, request: api.ScheduleRequest) -> None:
     name, schedule = context.path["name"], api.Schedule(request.utc_time, request.settings)
     api.check_name(f"{name}-YYYY-MM-DD-HHMM")
     await _check_settings(context, schedule.settings, request.changes_official)
-    site_names = [
-        site_name
-        for site_name, site in sorted(context.state.sites.items())
-        if site.offer and site.offer.status == "approved"
-        if not (site.is_offer_unconfirmed or context.state.has_left(site_name))
-    ]
-    await check_thresholds(context.node.store, site_names, schedule.settings)
+    await check_thresholds(context.node.store, _list_expected_sites(context.state), schedule.settings)
     await context.commit(commands.SetSchedule(name, schedule, context.caller, request.changes_official))
+
+
+def _list_expected_sites(state: State) -> list[str]:
+    """A site that offers nothing, as after a restriction without a service, counts by its earlier cohorts."""
+    return [
+        name
+        for name, site in sorted(state.sites.items())
+        if site.offer and not state.has_left(name)
+        if any(not site.cohorts[key].has_too_few_records for key in site.offer.cohort_ids or site.cohorts)
+    ]
 
 
 @router.serve(api.DELETE_SCHEDULE, Consistency.LEADER)

@@ -83,7 +83,8 @@ def restore_fallback_settings(state: State, changed_by: str) -> None:
             # Only the last submitted search will have the official graph.
             for search in reversed(state.searches.values()):
                 if search.replaces_official and (search.is_active or search.publication):
-                    return not _list_differences(search.status.settings, settings)
+                    differences = _list_differences(search.status.settings, settings)
+                    return not (differences or search.precedes_scheduled_settings)
         return _has_official_graph(state, settings) or any(
             search.replaces_official and not _list_differences(search.status.settings, settings)
             for search in state.iterate_active_searches()

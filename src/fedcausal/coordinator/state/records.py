@@ -152,6 +152,8 @@ class SearchRecord(msgspec.Struct):
     # For a scheduled search: the identity that had set the schedule.
     scheduled_by: str = ""
     changes_official: bool = False
+    # A schedule has set the official settings since, so this search keeps no later change of them.
+    precedes_scheduled_settings: bool = False
 
     @property
     def replaces_official(self) -> bool:

@@ -282,6 +282,8 @@ class SetSchedule(Command, frozen=True):
                 is_new = previous is None or previous.schedule.settings.kind != "official"
                 if is_new or self.changes_official or state.format_version < 5:
                     state.fallback_settings.clear()
+                    for search in state.searches.values():
+                        search.precedes_scheduled_settings = state.format_version >= 5
             if is_changed:
                 state.schedules[self.name] = ScheduleState(self.schedule, state.clock, self.set_by)
 
