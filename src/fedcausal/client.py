@@ -356,15 +356,16 @@ class Client:
         is_whole_graph = endpoint.path in (endpoints.GET_REPORT.path, endpoints.GET_STABILITY.path)
         timeout = _WHOLE_GRAPH_TIMEOUT if is_whole_graph else _COMPUTE_TIMEOUT
         send_request = partial(endpoint.call, connection, request, timeout, **path)
+        url = connection.url
         responses = [_run_in_background(send_request)]
         while not (done := futures.wait(responses, _PROBE_INTERVAL, futures.FIRST_COMPLETED).done):
-            url = connection.url
             health = api.GET_HEALTH.call(connection, None, _PROBE_TIMEOUT)
             # A replica with a hung disk answers the probe, but not the request.
             if health.replica_id in health.slow_replicas and health.replica_id not in slow_ids:
                 slow_ids.add(health.replica_id)
                 connection.switch_replica()
             if url != connection.url and not any(response.done() for response in responses):
+                url = connection.url
                 responses.append(_run_in_background(send_request))
         return min(done, key=lambda response: response.exception() is not None).result()
 

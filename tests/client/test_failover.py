@@ -1,10 +1,13 @@
 import threading
 
+import pytest
+
 from fedcausal.client import Client
 from tests.client.commands import start_small_cluster
 
 
-def test_slow_request_fails_over_when_its_replica_freezes(tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_other_thread_switched", [False, True])
+def test_slow_request_fails_over_when_its_replica_freezes(tmp_path, monkeypatch, has_other_thread_switched):
     # Longer than the test's own timeout, so only the probe can end the first attempt.
     monkeypatch.setattr("fedcausal.client._WHOLE_GRAPH_TIMEOUT", 3600.0)
     with (
@@ -19,6 +22,8 @@ def test_slow_request_fails_over_when_its_replica_freezes(tmp_path, monkeypatch)
             if request.url.path.endswith("/stability") and not has_frozen.is_set():
                 has_frozen.set()
                 replica.pause()
+                if has_other_thread_switched:
+                    connection.switch_replica()
 
         connection._client.event_hooks["request"].append(freeze_replica)
         adjacent_count = sum(edge.status == "adjacent" for edge in graph.document.edges)

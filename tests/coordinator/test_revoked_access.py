@@ -17,7 +17,7 @@ from fedcausal.coordinator.state.commands.sites import AppendLedgerEntry, Record
 from fedcausal.coordinator.state.records import Identity, LedgerSegment, OfferState, SiteState, State
 from fedcausal.coordinator.storage.backup import mark_restored
 from fedcausal.protocol import api
-from fedcausal.protocol.connection import read_credential
+from fedcausal.protocol.connection import read_credential, write_credential
 from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
 from fedcausal.protocol.settings import SearchSettings
 from tests.coordinator.harness import HOST, TIMEOUT, Cluster, wait_until
@@ -119,6 +119,9 @@ def test_restore_is_refused_while_a_replica_from_after_the_backup_runs(cluster, 
     (directory / address_source).parent.mkdir(parents=True)
     for name in ("authority.json", address_source):
         shutil.copy(cluster.directory / name, directory / name)
+    credential = replace(cluster.admin.credential, urls=(f"https://{HOST}:port",))
+    (directory / "credentials").mkdir(exist_ok=True)
+    write_credential(directory / "credentials/malformed.json", credential)
     option = f"--replica={format_address(cluster.addresses[0])}"
     with pytest.raises(InputError, match="are running at"):
         run_command(cluster, "restore", tmp_path / "backup", directory, "-o", tmp_path / "new", option)

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
 
+import httpx
 from msgspec.structs import replace
 
 from fedcausal.protocol import api
@@ -95,7 +96,10 @@ def fetch_health_reports(credential: Credential, urls: Iterable[str]) -> dict[st
     """Return the report of each URL at which a replica of the credential's cluster answers."""
 
     def get_health(url: str) -> api.Health | None:
-        with closing(connect_to_replica(credential, url)) as connection, suppress(UnavailableError):
+        with (
+            closing(connect_to_replica(credential, url)) as connection,
+            suppress(UnavailableError, httpx.InvalidURL),
+        ):
             return api.GET_HEALTH.call(connection, timeout=INSPECTION_TIMEOUT)
         return None
 
