@@ -183,3 +183,33 @@ def test_graph_does_not_depend_on_the_queries_of_earlier_searches():
 def test_nearly_deterministic_chain_is_resolved():
     case = CASES["strong_chain_0.999"]
     assert find_errors(case, search_case(case, MEDIUM).graph) == {}
+
+
+@mark_open("the bound of an incomplete cause counts the path over the edge itself")
+def test_strong_edge_is_adjacent_beside_an_incomplete_variable_that_cannot_explain_it():
+    slopes = {f"y{index}": {"lab": 0.6} for index in range(3)}
+    slopes |= {f"y{index}": {"age": 0.3, "lab": 0.06} for index in range(3, 6)}
+    slopes |= {f"y{index}": {"age": 0.3, "y0": 0.1} for index in range(6, 9)}
+    slopes = {"lab": {"age": 0.6}} | slopes
+
+    def generate_columns(rng, row_count, site_index):
+        columns = {"age": rng.normal(size=row_count)}
+        for name, causes in slopes.items():
+            columns[name] = add_noise(rng, sum(slope * columns[cause] for cause, slope in causes.items()))
+        return columns | {"lab": hide_values(columns["lab"], draw_binary(rng, 0.7 * columns["age"]))}
+
+    case = Case(generate_columns, " ".join(f"{cause}>{name}" for name in slopes for cause in slopes[name]))
+    edges = search_case(case, MEDIUM, 8600).graph.edges
+    adjacent_pairs = {frozenset((edge.source, edge.target)) for edge in edges if edge.status == "adjacent"}
+    assert {frozenset(("age", name)) for name in ("y3", "y4", "y5")} <= adjacent_pairs
+
+
+@mark_open("moments lack the effect's variance among the records that have the cause")
+def test_cause_that_is_recorded_above_a_threshold_of_its_effect_gives_no_false_claim():
+    def generate_columns(rng, row_count, site_index):
+        z = rng.normal(size=row_count)
+        effects = {f"y{index:02}": add_noise(rng, 0.4 * z) for index in range(8)}
+        return effects | {"z": hide_values(z, effects["y00"] < 0)}
+
+    case = Case(generate_columns, " ".join(f"z>y{index:02}" for index in range(8)))
+    assert list_false_claims(case, search_case(case, MEDIUM, 8600).graph) == {}
