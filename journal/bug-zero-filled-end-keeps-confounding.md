@@ -24,3 +24,13 @@ The fit needs the covariance of outcome and confounder within the subgroup. That
 A site without the selector whose zeros are hidden by many more missing values than other sites have is not detected.
 
 **Tests.** `test_zero_filled_end_is_not_adjusted_for_a_further_covariate` and the next three in `tests/evidence/effects/test_validity.py`. The fifth is the open case, and is expected to fail.
+
+## Records with an empty selector
+
+An independent test of that fix, by a model, got an odds ratio of 11 for a true 0.67 where sites exported the selector as 1 or empty. That was a regression. With zeros outside the selector's own subgroup it got 8.2, as before the fix.
+Both checks had ignored a cohort's records with an empty selector. Each cohort's share of values is now compared with the subgroup's share by its own selector:
+`test_zeros_in_records_with_an_empty_selector_are_detected`. Zeros in under a tenth of the records are not detected there.
+
+**Cost.** A site that has only the subgroup, and lacks the selector in over a tenth of its records, is left out.
+Correct exports without the selector are still refused if the only site with it has many missing values. Comparing with the subgroup's share instead would miss filled exports with as many missing values,
+so the refusal stays. It now states a suspicion, and names the remedy of exporting the selector.

@@ -775,3 +775,37 @@ def test_confounder_that_acts_on_the_outcome_only_in_the_exposures_subgroup_is_c
     estimator = create_estimator(draw_columns, [Subgroup("steroid", "icu", ("1",))])
     effect = estimator.estimate_effects("steroid", "stay", ["severity"])[-1]
     assert effect.combined.lower < -0.15 < effect.combined.upper
+
+
+def create_partial_selector_estimator(kind, filled_sites):
+    """`icu` is empty in some records outside the subgroup, where `filled_sites` export both ends as 0."""
+    site_indices = iter(range(4))
+
+    def draw_columns(rng):
+        site, severity, admitted = next(site_indices), rng.normal(size=ROW_COUNT), draw_binary(rng, 0)
+        icu, steroid = admitted & draw_binary(rng, 0.4), draw_binary(rng, 1.2 * severity)
+        death = draw_binary(rng, 0.8 * severity - 0.4 * steroid)
+        is_empty = {"checkbox": ~icu, "nested": ~admitted, "random": draw_binary(rng, 0)}[kind]
+        mask = ~(icu | (is_empty & (site in filled_sites)))
+        return {
+            "severity": severity,
+            "admitted": admitted,
+            "icu": np.ma.array(icu, mask=is_empty),
+            "steroid": np.ma.array(steroid & icu, mask=mask),
+            "death": np.ma.array(death & icu, mask=mask),
+        }
+
+    subgroups = [Subgroup(name, "icu", ("1",)) for name in ("steroid", "death")]
+    return create_estimator(
+        draw_columns, subgroups + [Subgroup("icu", "admitted", ("1",))] * (kind == "nested")
+    )
+
+
+@pytest.mark.parametrize("kind", ["checkbox", "nested", "random"])
+def test_zeros_in_records_with_an_empty_selector_are_detected(kind):
+    question = "steroid", "death", ["severity"]
+    effect = create_partial_selector_estimator(kind, [0]).estimate_effects(*question)[-1]
+    check_effect(effect, -0.4, max_error=0.05, max_margin=0.25)
+    assert [site.site for site in effect.absent_sites] == ["0"]
+    with pytest.raises(InputError, match="steroid exists only where icu is 1"):
+        create_partial_selector_estimator(kind, range(4)).estimate_effects(*question)

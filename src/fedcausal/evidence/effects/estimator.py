@@ -226,7 +226,8 @@ class EffectEstimator:
         others = [names[EXPOSURE], *names[2:]]
         others += [self._subgroups[name].selector for name in others if name in self._subgroups]
         held = cohorts[self._get_feature_counts([subgroup.selector])[cohorts, 0] > 0]
-        lacking = cohorts[self._measure_observed_shares(subgroup.selector)[cohorts] == 0]
+        is_incomplete = self._measure_observed_shares(subgroup.selector)[cohorts] < 1 - _MAX_OUTSIDE_SHARE
+        lacking = np.setdiff1d(cohorts[is_incomplete], held)
         return subgroup.selector not in others and bool(
             self._find_outside_values(subgroup.name, subgroup, held).all()
             and self._find_excess_values(subgroup, lacking).all()
@@ -275,23 +276,42 @@ class EffectEstimator:
         return has_values
 
     def _find_excess_values(self, subgroup: Subgroup, cohorts: NDArray[np.intp]) -> NDArray[np.bool_]:
-        """Return which cohorts lack the selector, and have more values than the subgroup has elsewhere.
+        """Return which cohorts have more values in records without the selector than the subgroup explains.
 
-        If no cohort has both variables, the values must be nearly complete or mostly 0.
+        A cohort that lacks the selector is compared with the others. If no cohort has both variables, the
+        values must be nearly complete or mostly 0.
         """
         shares, selector_shares = map(self._measure_observed_shares, (subgroup.name, subgroup.selector))
-        if selector_shares[cohorts].all():
+        if (selector_shares[cohorts] > 1 - _MAX_OUTSIDE_SHARE).all():
             return np.zeros(len(cohorts), bool)
         if len(references := np.flatnonzero(shares * selector_shares)):
+            has_outside_values = self._find_outside_values(subgroup.name, subgroup, references)
             outside_shares = 1 - self._measure_observed_shares(subgroup.selector, subgroup.levels)[references]
-            outside_shares *= self._find_outside_values(subgroup.name, subgroup, references)
-            expected = np.median(shares[references] - outside_shares)
+            subgroup_shares = self._estimate_selected_shares(subgroup)[references]
+            inside_shares = shares[references] - outside_shares * has_outside_values
+            expected = np.median(np.minimum(inside_shares, subgroup_shares))
             has_excess = shares > expected + _MAX_OUTSIDE_SHARE * (1 - expected)
+            has_excess[references] = inside_shares > subgroup_shares + _MAX_OUTSIDE_SHARE
         else:
             has_excess = shares > 1 - _MAX_OUTSIDE_SHARE
             for row, marginal in self._list_marginals(subgroup.name):
                 has_excess[row] |= marginal.zero_count > 0
-        return np.asarray((has_excess & (selector_shares == 0))[cohorts])
+        return np.asarray(has_excess[cohorts])
+
+    def _estimate_selected_shares(self, subgroup: Subgroup) -> Array:
+        """Return each cohort's share of records in `subgroup`, from its selector alone.
+
+        A selector with only one level is read as a checkbox, whose empty values lie outside the subgroup.
+        """
+        selector = subgroup.selector
+        inside_shares = self._measure_observed_shares(selector, subgroup.levels)
+        applicable_shares = np.array([shares.get(selector, 1.0) for shares in self._subgroup_shares])
+        return np.divide(
+            inside_shares * applicable_shares,
+            self._measure_observed_shares(selector),
+            out=inside_shares,
+            where=self._get_feature_counts([selector])[:, 0] > 0,
+        )
 
     def _measure_observed_shares(self, name: str, levels: Sequence[str] = ()) -> Array:
         """Return the share of each cohort's records that have `name`, with one of `levels` if given."""

@@ -69,7 +69,8 @@ def describe_outside_values(subgroup: Subgroup) -> str:
     name, selector = isolate_name(subgroup.name), isolate_name(subgroup.selector)
     return (
         f"{name} exists only where {selector} is {' or '.join(map(isolate_name, subgroup.levels))}, but the "
-        "sites' exports have values of it in other records too, such as 0; leave those values empty"
+        "sites' exports seem to have values of it in other records too, such as 0; leave those values empty, "
+        f"and export {selector} for every record that it applies to"
     )
 
 
