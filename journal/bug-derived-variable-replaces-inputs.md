@@ -17,4 +17,7 @@ On an unused seed 1 has: the inputs' effects were nearly proportional to their w
 **Failed attempts.** Dropping the facts at the inputs' edges, as for other stand-ins, cost 8 marks in two of those registries, although an input is an ancestor on either path.
 Applying the rule where the inputs separate the derived variable withdrew more edges; [a measured test](bug-derived-cause-has-bound-zero.md) decides those pairs instead.
 
-**Test.** `test_derived_variable_does_not_replace_two_inputs_that_both_have_an_effect` in `tests/accuracy/test_withdrawal_rules.py`. The last test there is the open case, and is expected to fail.
+**Test.** `test_derived_variable_does_not_replace_two_inputs_that_both_have_an_effect` in `tests/accuracy/test_withdrawal_rules.py`. The open case is an expected failure there.
+
+**Ordinal sums.** An independent test of this fix, by a model, showed the same false edge for a count of three conditions. The rule now includes a discrete variable with more levels than each of its discrete inputs.
+In 120 unused studies of that test's generator, false `adjacent` edges fell from 3 to 1, and true ones from 752 to 735. The test is `test_ordinal_count_does_not_replace_the_conditions_that_it_counts`.

@@ -194,3 +194,20 @@ def test_weighted_mean_does_not_replace_inputs_whose_effects_are_nearly_proporti
     case = Case(generate_columns, "", derivations=(Derivation("d", ("a", "b")),))
 
     assert get_status(search_case(case, (10_000,) * 3, seed=77).graph, "d", "y") != "adjacent"
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("slopes", "expected"), [((0.32, 0.25, -0.17, 0), "unresolved"), ((0, 0, 0, 0.3), "adjacent")]
+)
+def test_ordinal_count_does_not_replace_the_conditions_that_it_counts(slopes, expected, seed):
+    def generate_columns(rng, row_count, site_index):
+        a, b, c, other = rng.normal(size=(4, row_count))
+        columns = {"a": a > 0.4, "b": 0.7 * a + 0.71 * b > 0.4, "c": c > 0.4}
+        columns["d"] = sum(values.astype(float) for values in columns.values())
+        mean = np.dot(slopes, [values / values.std() for values in columns.values()]) + 0.4 * other
+        return columns | {"o": other, "y": add_noise(rng, mean)}
+
+    case = Case(generate_columns, "", {"d": ("ordinal", 4)}, derivations=(Derivation("d", ("a", "b", "c")),))
+
+    assert get_status(search_case(case, (200_000,) * 3, seed).graph, "d", "y") == expected

@@ -85,6 +85,7 @@ def define_problem(tester: Tester, dictionary: Dictionary, settings: SearchSetti
         is_observed=marginals.verdict != Verdict.UNTESTABLE,
         marginals=marginals,
         is_discrete=np.array([variable.is_discrete for variable in dictionary.variables]),
+        level_counts=np.array([len(variable.levels) for variable in dictionary.variables], np.int64),
         deviations=tester.deviations,
         is_irregular=tester.is_irregular,
         omissions=tester.omissions,

@@ -57,6 +57,8 @@ class Problem:
     is_observed: NDArray[np.bool_]
     marginals: TestOutcomes
     is_discrete: NDArray[np.bool_]
+    # As declared, so 0 for a continuous variable.
+    level_counts: NDArray[np.int64]
     # See `Tester`.
     deviations: NDArray[np.float64]
     is_irregular: NDArray[np.bool_]

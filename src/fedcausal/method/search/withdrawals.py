@@ -212,14 +212,17 @@ def _check_derived_copy(skeleton: Skeleton, variable: int, main_input: int) -> S
 
 
 def _check_exchangeable_inputs(skeleton: Skeleton) -> None:
-    """Among a continuous derived variable and its inputs, any one is fixed by the others.
+    """Among a continuous derived variable, or a discrete sum, and its inputs, any one is fixed by the others.
 
     So all but any one of them explain an effect equally well. If the derived variable is not separated
     from it, none of their pairs is decided, unless an input's separator lacks one of the others.
     """
     problem, is_doubted = skeleton.problem, (skeleton.doubts + skeleton.doubts.T) != Doubt.NONE
     for variable, inputs in problem.knowledge.inputs.items():
-        if problem.is_discrete[variable] or len(inputs) < 2:
+        # A discrete sum or difference has more levels than each input. A flag or a grade loses information.
+        counts = problem.level_counts[inputs]
+        is_sum = ((counts > 0) & (counts < problem.level_counts[variable])).all()
+        if (problem.is_discrete[variable] and not is_sum) or len(inputs) < 2:
             continue
         members = np.append(variable, inputs)
         is_open = skeleton.is_edge[members] | is_doubted[members]
