@@ -1,6 +1,6 @@
 # The fault campaign before release 0.5.0
 
-A small campaign on one machine, with up to two runs at a time on 4 cores. `upgrade` started from 13145bf.
+A small campaign on one machine, with up to four runs at a time. `upgrade` started from 13145bf.
 
 | Product | Checker | No violation | Violation |
 |---|---|---|---|
@@ -10,6 +10,7 @@ A small campaign on one machine, with up to two runs at a time on 4 cores. `upgr
 | f192404 | New rules | `archive` 50028, `upgrade` 50002 | `none` 50001 |
 | ad2f5e1 | New rules | 25 runs of 14 profiles, seeds 60000 to 60012 and 60101 to 60113 | `combined` 60102 |
 | 0d41275 | With the rule for wiped sites | `combined` 60200, 60301; `mixed` 60202, 60302; `nightly` 60201, 60303; `site_failures` 60304 | |
+| 5c157b2 | With that rule narrowed | 18 runs of all 14 profiles with faults, seeds 61001 to 61018: 484 faults and 479 graphs, 224 of them with skipped tests | |
 
 `archive` 50020 moved no search and 50028 one, because their first graphs took 132 and 84 s.
 
@@ -18,7 +19,7 @@ A small campaign on one machine, with up to two runs at a time on 4 cores. `upgr
 | Finding | Outcome |
 |---|---|
 | 40014, 50001, 50016, 50018: searches paused with "no available site holds planted_sparse". Two runs had no graph | Fixed for a site that is over budget (`bug-quorum-undercounts-a-missing-site.md`), and for one with any answer about its snapshot. **Open** otherwise. Every site offers that variable with 9 values. Since 53c612a, a site that is absent before its first answer is taken to measure all that it offers, which prevents a false edge. So a column that is unusable everywhere pauses each search of that variable until the site answers. The rule is unchanged, and reports it |
-| `combined` 60102: additions arrived late (P10) | The checker's error. A wiped site holds new additions back while it awaits the charged ones. The rule now accepts that, and a reviewer narrowed it to faults before the offer |
+| `combined` 60102: additions arrived late (P10) | The checker's error. A wiped site holds new additions back while it awaits the charged ones. The rule now accepts that, and a reviewer narrowed it to faults before the offer. A second reviewer found it still weaker than before: it has no deadline, and accepts an understated number of additions. Only the site's tests check those |
 | `upgrade` 50002: a refusal was "not exactly a message of the protocol" (P3) | The checker's error. It let an earlier release omit only top-level fields, and `Refusal` has a new one. An unknown field is still reported at any depth |
 | `mixed` 40012, [the late exit](fault-campaign-of-0.4.0.md) | Did not recur in one run. Still not traced. The recorded time is when the single-threaded supervisor noticed the exit, which can be later than the exit |
 | `slow_parts` 40014, the unnamed link | Still not traced: the pause above ended the run before any fault |

@@ -6,6 +6,8 @@ and 2 on a harness error, which is no pass. `--control` leaves the trigger out. 
 Every port exits with 0 on 6fd7cf5, also with `--control` where it has one. Every port outside `faults/` exits with 1 on 0.3.0, except `privacy_campaign`. Its records are random, and
 in the one run on 0.3.0 neither the port nor the original checker found a violation. The three `faults/restore_*` scripts were not run on 0.3.0, where their edit has no effect.
 
+An independent review of these descriptions, by a model, judged three kinds weaker than their originals: the forgeries, `worker_faults` (no limit of crashes), and the table scripts without `--canonical`. It ran none of them.
+
 ## After a restore
 
 - **`restore_backup`** in the harnesses of `operator/`, `sites/`, `leads/` and `faults/`. Before the wait for health, if the restored directory has `credentials/restore-admin.json`,
