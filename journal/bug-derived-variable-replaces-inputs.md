@@ -21,3 +21,4 @@ Applying the rule where the inputs separate the derived variable withdrew more e
 
 **Ordinal sums.** An independent test of this fix, by a model, showed the same false edge for a count of three conditions. The rule now includes a discrete variable with more levels than each of its discrete inputs.
 In 120 unused studies of that test's generator, false `adjacent` edges fell from 3 to 1, and true ones from 752 to 735. The test is `test_ordinal_count_does_not_replace_the_conditions_that_it_counts`.
+A further test showed that the edge remains if an input is declared continuous, or with as many levels as the sum. The declarations do not tell that from a grade. No fix was tried.

@@ -12,3 +12,4 @@ Found by an independent check of clients' requests, by a model.
 
 **A second case,** from a test of this fix: a schedule changed A to B, and a search's change back to A was cancelled before B had a graph. The graph of A kept that change.
 A search from before a schedule's settings now keeps none: `test_cancelled_search_does_not_undo_the_change_of_a_schedule`.
+A further test showed the same mistake where a second change decides whether the first has a graph. That is fixed too.

@@ -34,3 +34,7 @@ Both checks had ignored a cohort's records with an empty selector. Each cohort's
 **Cost.** A site that has only the subgroup, and lacks the selector in over a tenth of its records, is left out.
 Correct exports without the selector are still refused if the only site with it has many missing values. Comparing with the subgroup's share instead would miss filled exports with as many missing values,
 so the refusal stays. It now states a suspicion, and names the remedy of exporting the selector.
+
+A third test showed that a checkbox can have two levels, a few explicit zeros, or be the outer selector. A selector now counts as one if over 90% of its values lie in the subgroup.
+It also showed a failed attempt: requiring detected zeros at every checkbox site for an effect over all records. One site's missing values hid its zeros, and its effect was given as the subgroup's. That is undone.
+As a further cost, a correct export is refused if its selector is missing mostly within the subgroup.

@@ -175,12 +175,16 @@ def test_older_unfinished_search_keeps_no_cancelled_change(replica, start_search
 
 
 @pytest.mark.parametrize("start_search", [submit_search, publish_search])
-def test_cancelled_search_does_not_undo_the_change_of_a_schedule(replica, start_search):
+@pytest.mark.parametrize("has_second_change", [False, True])
+def test_cancelled_search_does_not_undo_the_change_of_a_schedule(replica, start_search, has_second_change):
     start_search(replica, "first", max_depth=3)
     replica.commit(
         searches.SetSchedule("nightly", Schedule("02:00", SearchSettings(max_depth=5)), "bob", True)
     )
     submit_search(replica, "return", 3, changes_official=True)
+    if has_second_change:
+        submit_search(replica, "second", 2, changes_official=True)
+        replica.commit(searches.CancelSearch("second"))
     replica.commit(searches.CancelSearch("return"))
     assert get_official_depth(replica) == replica.state.schedules["nightly"].schedule.settings.max_depth == 5
 

@@ -782,14 +782,21 @@ def create_partial_selector_estimator(kind, filled_sites):
     site_indices = iter(range(4))
 
     def draw_columns(rng):
-        site, severity, admitted = next(site_indices), rng.normal(size=ROW_COUNT), draw_binary(rng, 0)
+        site, severity = next(site_indices), rng.normal(size=ROW_COUNT)
+        admitted = draw_binary(rng, 1.6 if kind == "nested_checkbox" else 0)
         icu, steroid = admitted & draw_binary(rng, 0.4), draw_binary(rng, 1.2 * severity)
         death = draw_binary(rng, 0.8 * severity - 0.4 * steroid)
-        is_empty = {"checkbox": ~icu, "nested": ~admitted, "random": draw_binary(rng, 0)}[kind]
+        is_empty = {
+            "checkbox": ~icu,
+            "nested": ~admitted,
+            "nested_checkbox": ~admitted,
+            "random": draw_binary(rng, 0),
+            "few_zeros": ~icu & draw_binary(rng, 4.5),
+        }[kind]
         mask = ~(icu | (is_empty & (site in filled_sites)))
         return {
             "severity": severity,
-            "admitted": admitted,
+            "admitted": np.ma.array(admitted, mask=~admitted & (kind == "nested_checkbox")),
             "icu": np.ma.array(icu, mask=is_empty),
             "steroid": np.ma.array(steroid & icu, mask=mask),
             "death": np.ma.array(death & icu, mask=mask),
@@ -797,11 +804,11 @@ def create_partial_selector_estimator(kind, filled_sites):
 
     subgroups = [Subgroup(name, "icu", ("1",)) for name in ("steroid", "death")]
     return create_estimator(
-        draw_columns, subgroups + [Subgroup("icu", "admitted", ("1",))] * (kind == "nested")
+        draw_columns, subgroups + [Subgroup("icu", "admitted", ("1",))] * ("nested" in kind)
     )
 
 
-@pytest.mark.parametrize("kind", ["checkbox", "nested", "random"])
+@pytest.mark.parametrize("kind", ["checkbox", "nested", "nested_checkbox", "random", "few_zeros"])
 def test_zeros_in_records_with_an_empty_selector_are_detected(kind):
     question = "steroid", "death", ["severity"]
     effect = create_partial_selector_estimator(kind, [0]).estimate_effects(*question)[-1]
@@ -809,3 +816,19 @@ def test_zeros_in_records_with_an_empty_selector_are_detected(kind):
     assert [site.site for site in effect.absent_sites] == ["0"]
     with pytest.raises(InputError, match="steroid exists only where icu is 1"):
         create_partial_selector_estimator(kind, range(4)).estimate_effects(*question)
+
+
+def test_missing_outcomes_at_one_site_with_a_checkbox_do_not_restrict_the_effect():
+    site_indices = iter(range(4))
+
+    def draw_columns(rng):
+        site, smoker = next(site_indices), draw_binary(rng, 0)
+        icu = draw_binary(rng, 2 * smoker - 0.5)
+        death = np.ma.array(icu & draw_binary(rng, -0.3 * smoker), mask=draw_binary(rng, -0.6) & (site == 0))
+        return {"smoker": smoker, "icu": np.ma.array(icu, mask=~icu), "death": death}
+
+    estimator = create_estimator(draw_columns, [Subgroup("death", "icu", ("1",))])
+    effect = estimator.estimate_effects("smoker", "death")[-1]
+    risks = 1 / (1 + np.exp([0.5, -1.5])) / (1 + np.exp([0, 0.3]))
+    assert "where" not in effect.title and len(effect.sites) == 4
+    check_effect(effect, np.diff(np.log(risks / (1 - risks)))[0], max_error=0.05, max_margin=0.2)

@@ -101,7 +101,7 @@ def _has_official_graph(state: State, settings: SearchSettings) -> bool:
     """A graph does not count if an unfinished search with other settings is about to replace it."""
     for search in reversed(state.searches.values()):
         if search.replaces_official and (search.is_active or search.publication):
-            if _list_differences(search.status.settings, settings):
+            if search.precedes_scheduled_settings or _list_differences(search.status.settings, settings):
                 return False
             if search.publication:
                 return True

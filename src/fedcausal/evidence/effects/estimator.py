@@ -226,8 +226,7 @@ class EffectEstimator:
         others = [names[EXPOSURE], *names[2:]]
         others += [self._subgroups[name].selector for name in others if name in self._subgroups]
         held = cohorts[self._get_feature_counts([subgroup.selector])[cohorts, 0] > 0]
-        is_incomplete = self._measure_observed_shares(subgroup.selector)[cohorts] < 1 - _MAX_OUTSIDE_SHARE
-        lacking = np.setdiff1d(cohorts[is_incomplete], held)
+        lacking = cohorts[self._measure_observed_shares(subgroup.selector)[cohorts] == 0]
         return subgroup.selector not in others and bool(
             self._find_outside_values(subgroup.name, subgroup, held).all()
             and self._find_excess_values(subgroup, lacking).all()
@@ -286,6 +285,7 @@ class EffectEstimator:
             return np.zeros(len(cohorts), bool)
         if len(references := np.flatnonzero(shares * selector_shares)):
             has_outside_values = self._find_outside_values(subgroup.name, subgroup, references)
+            has_outside_values &= ~self._find_checkboxes(subgroup)[references]
             outside_shares = 1 - self._measure_observed_shares(subgroup.selector, subgroup.levels)[references]
             subgroup_shares = self._estimate_selected_shares(subgroup)[references]
             inside_shares = shares[references] - outside_shares * has_outside_values
@@ -298,20 +298,23 @@ class EffectEstimator:
                 has_excess[row] |= marginal.zero_count > 0
         return np.asarray(has_excess[cohorts])
 
-    def _estimate_selected_shares(self, subgroup: Subgroup) -> Array:
-        """Return each cohort's share of records in `subgroup`, from its selector alone.
+    def _find_checkboxes(self, subgroup: Subgroup) -> NDArray[np.bool_]:
+        """Return which cohorts have hardly any value of the selector outside the levels of `subgroup`."""
+        inside_shares = self._measure_observed_shares(subgroup.selector, subgroup.levels)
+        return inside_shares > (1 - _MAX_OUTSIDE_SHARE) * self._measure_observed_shares(subgroup.selector)
 
-        A selector with only one level is read as a checkbox, whose empty values lie outside the subgroup.
+    def _estimate_selected_shares(self, subgroup: Subgroup) -> Array:
+        """Return each cohort's share of records in `subgroup` by its selector, or 1 if it lacks that.
+
+        An empty selector is missing at random, unless it is a checkbox or outside its own subgroup.
         """
-        selector = subgroup.selector
-        inside_shares = self._measure_observed_shares(selector, subgroup.levels)
-        applicable_shares = np.array([shares.get(selector, 1.0) for shares in self._subgroup_shares])
-        return np.divide(
-            inside_shares * applicable_shares,
-            self._measure_observed_shares(selector),
-            out=inside_shares,
-            where=self._get_feature_counts([selector])[:, 0] > 0,
-        )
+        inside_shares = self._measure_observed_shares(subgroup.selector, subgroup.levels)
+        observed_shares = self._measure_observed_shares(subgroup.selector)
+        outer = self._subgroups.get(subgroup.selector)
+        applicable_shares = np.maximum(self._estimate_selected_shares(outer) if outer else 1, observed_shares)
+        shares = np.ones(len(self._strata))
+        np.divide(inside_shares * applicable_shares, observed_shares, out=shares, where=observed_shares > 0)
+        return np.where(self._find_checkboxes(subgroup), inside_shares, shares)
 
     def _measure_observed_shares(self, name: str, levels: Sequence[str] = ()) -> Array:
         """Return the share of each cohort's records that have `name`, with one of `levels` if given."""
