@@ -1,6 +1,6 @@
 # A cause that is recorded only above a threshold of its effect gives false claims
 
-Open. Found by a model, in the sweep for [the bound of an incomplete cause](bug-incomplete-cause-bound.md).
+Partly fixed. Found by a model, in the sweep for [the bound of an incomplete cause](bug-incomplete-cause-bound.md).
 
 **Symptoms.** Z has eight effects with slopes of 0.4, and is recorded only where the first is positive, as a follow-up test would be.
 In each of seeds 8600 to 8602, with 170,000 rows, Z is `separated` from that effect, which has three false `adjacent` edges.
@@ -18,9 +18,22 @@ In 1,020 studies of the sweep, 60 for each mask, the search gives 763 false `adj
 | Its low values | 11 | 6 |
 | Each of the other ten masks | At most 6 | At most 6 |
 
-**Likely cause** of the first row. A covariance with Z is from Z's records, but the effect's variance is from all. The threshold shrinks the covariance, so the other effects can cancel the edge.
-`_check_incomplete_causes` then no longer counts Z as a common neighbour.
+**Cause** of the first three rows. Z's records lack most of the variance of the variable that selects them, so the slope between the two shrinks, often to about 0.
+`_check_incomplete_causes` then missed Z as a common neighbour, or bounded its path with that slope.
 
-**Fix.** None was attempted.
+**Fix.** `measure_path_shares` gives a pair an infinite share if one variable correlates above 0.7 with the indicator that the other is recorded.
+Such a pair is not `separated`, and counts as an edge with a slope of at least 0.5. In seeds 20000 to 20203 of the sweep, 12 for each mask, without and with the rule:
 
-**Test.** `test_cause_that_is_recorded_above_a_threshold_of_its_effect_gives_no_false_claim` in `tests/accuracy/test_known_errors.py`, an expected failure.
+| Z is missing by | False `adjacent` edges | Missed edges | True `adjacent` edges |
+|---|---|---|---|
+| A threshold of an effect | 31, 0 | 13, 10 | 157, 156 |
+| Sex | 21, 1 | 18, 10 | 171, 140 |
+| A threshold of age | 11, 0 | 9, 6 | 206, 179 |
+| The other 14 masks | 47, 47 | 65, 65 | 2,899, 2,899 |
+
+Seed 7741 of `registry` keeps its 769 true `adjacent` edges and 1,671 marks. With the rule, the independent generator misses two limits:
+152.2 false `unresolved` pairs against at most 150, and 398 correct marks in the control against at least 420. It was not rerun without the rule.
+
+**Open.** A mask by Z's own values is not detected. Without central values, the draft mostly orients Z as a collider of its effects, so the bound is skipped.
+
+**Test.** `test_cause_that_is_recorded_above_a_threshold_of_its_effect_gives_no_false_claim` in `tests/accuracy/test_known_errors.py`.

@@ -204,7 +204,6 @@ def test_strong_edge_is_adjacent_beside_an_incomplete_variable_that_cannot_expla
     assert {frozenset(("age", name)) for name in ("y3", "y4", "y5")} <= adjacent_pairs
 
 
-@mark_open("moments lack the effect's variance among the records that have the cause")
 def test_cause_that_is_recorded_above_a_threshold_of_its_effect_gives_no_false_claim():
     def generate_columns(rng, row_count, site_index):
         z = rng.normal(size=row_count)

@@ -16,6 +16,8 @@ from fedcausal.protocol.roster import Cohort
 
 _POINT_COUNT = 200
 _MIN_COMPLETE_SHARE = 0.9
+# A normal variable correlates 0.8 with a threshold at its median, and 0.6 with a logistic mask of slope 2.
+_MIN_THRESHOLD_CORRELATION = 0.7
 
 
 def measure_clipped_shares(dictionary: Dictionary, cohort: Cohort, marginal_answer: Arrays) -> Floats:
@@ -60,9 +62,10 @@ def measure_path_shares(
 
     Two effects of a have their covariance from all their records, but a has its variance from its own.
     That is another variance if a is missing by its own value. A mask that shifts no mean counts as random.
+    The share [a, b] is infinite if b nearly determines where a is recorded, so no test measures their slope.
     """
     size = len(dictionary.names)
-    missing_odds, merged_odds, weights = np.zeros((3, size, size))
+    missing_odds, merged_odds, mask_correlations, weights = np.zeros((4, size, size))
     is_categorical = np.array([item.type == "categorical" for item in dictionary.variables])
     for moments, shares in zip(strata, clipped_shares, strict=True):
         held = np.flatnonzero(moments.positions != ABSENT)
@@ -71,14 +74,27 @@ def measure_path_shares(
         counts = (inverse_counts > 0) / np.maximum(inverse_counts, 1e-30)
         weights[cells] += counts
         missing_odds[cells] += (counts.diagonal() - counts) * (counts > 0)
+        shifts = moments.pair_shifts[np.ix_(positions, positions)].astype(np.float64)
+        mask_correlations[cells] += counts * _compute_mask_correlations(counts, shifts)
         # The tail weight of a level contrast is twice the odds of a merged level.
         tail_weights = moments.tail_weights[moments.starts[positions]] * is_categorical[held]
         merged_odds[cells] += counts * (tail_weights + shares[held])[:, None]
     missing_odds[[dictionary.get_index(subgroup.name) for subgroup in dictionary.subgroups]] = 0
     # The further out a few missing values are, the more of the variance they have.
     odds = missing_odds.clip(0) * is_selective[:, None] / np.maximum(weights, 1)
+    is_truncated = (odds > 0) & (mask_correlations > _MIN_THRESHOLD_CORRELATION * weights)
     odds = np.maximum(odds, np.sqrt(odds)) + merged_odds / np.maximum(weights, 1)
-    return np.asarray(np.minimum(UNRECORDED_VARIANCE_RATIO * odds, MAX_PATH_SHARE))
+    return np.where(is_truncated, np.inf, np.minimum(UNRECORDED_VARIANCE_RATIO * odds, MAX_PATH_SHARE))
+
+
+def _compute_mask_correlations(counts: Floats, shifts: Floats) -> Floats:
+    """Return [a, b]: the correlation of b with the indicator that a is recorded.
+
+    `shifts` is symmetric, so a pair's shift is attributed to the mask of the variable with fewer records.
+    """
+    totals = counts.diagonal()
+    is_masked = (totals[:, None] < totals) & (counts < _MIN_COMPLETE_SHARE * totals)
+    return np.asarray(is_masked * shifts * np.sqrt(counts / np.maximum(totals - counts, 1)))
 
 
 def pool_curvatures(dictionary: Dictionary, strata: Sequence[Moments]) -> Floats:

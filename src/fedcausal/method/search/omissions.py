@@ -6,6 +6,7 @@ from numpy.typing import NDArray
 from fedcausal.graph.bitsets import pack_words
 from fedcausal.method.covariances import Floats, Indices
 from fedcausal.method.matrices import invert_covariance, multiply_matrices
+from fedcausal.method.parameters import MAX_PATH_SHARE
 from fedcausal.method.search.marks import ARROW, Graph
 from fedcausal.method.search.sets import convert_to_rows, count_members, find_members
 from fedcausal.method.search.skeleton import Doubt, Skeleton, list_pairs
@@ -19,6 +20,8 @@ _MIN_PROXY_CORRELATION = 0.15
 _MIN_PROXY_BOUND = 0.1
 # The products of conditioners leave up to this many times the effect of their second-order expansion.
 _MAX_CURVATURE_RATIO = 2.0
+# The least slope that is assumed between a variable and one that determines where it is recorded.
+_MIN_TRUNCATED_SLOPE = 0.5
 
 
 def check_omissions(skeleton: Skeleton, graph: Graph) -> None:
@@ -26,6 +29,7 @@ def check_omissions(skeleton: Skeleton, graph: Graph) -> None:
     is_parent = skeleton.is_edge & (graph.marks.T == ARROW)
     is_incomplete = skeleton.problem.omissions.path_shares > _MIN_PROXY_SHARE
     check_proxy_separators(skeleton, is_incomplete & ~is_parent)
+    _check_truncated_pairs(skeleton)
     _check_incomplete_causes(skeleton, graph)
     _check_curvatures(skeleton)
 
@@ -66,17 +70,30 @@ def _check_polynomials(skeleton: Skeleton) -> None:
     skeleton.add_doubts(x[rows], y[rows], Doubt.POLYNOMIALS)
 
 
+def _find_truncated_pairs(skeleton: Skeleton) -> NDArray[np.bool_]:
+    """Return the pairs in which one variable nearly determines where the other is recorded."""
+    is_truncated = np.isinf(skeleton.problem.omissions.path_shares)
+    return np.asarray(is_truncated | is_truncated.T)
+
+
+def _check_truncated_pairs(skeleton: Skeleton) -> None:
+    """The joint records of such a pair lack most of one variable's variance, so a test has no power."""
+    skeleton.add_doubts(*list_pairs(skeleton.is_separated & _find_truncated_pairs(skeleton)), Doubt.BOUND)
+
+
 def _check_incomplete_causes(skeleton: Skeleton, graph: Graph) -> None:
     """Doubt an edge that is within the unadjusted share of the path through a common neighbour."""
     (x, y), slopes, shares = (
         list_pairs(skeleton.is_edge),
         compute_slopes(skeleton),
-        skeleton.problem.omissions.path_shares,
+        np.minimum(skeleton.problem.omissions.path_shares, MAX_PATH_SHARE),
     )
-    may_cause = graph.marks != ARROW
+    is_truncated = _find_truncated_pairs(skeleton)
+    slopes = np.maximum(slopes, _MIN_TRUNCATED_SLOPE * is_truncated)
+    may_cause = (graph.marks != ARROW) | is_truncated
     is_withdrawn = (skeleton.doubts + skeleton.doubts.T) != Doubt.NONE
     is_withdrawn &= skeleton.problem.marginals.effect > _MIN_PROXY_CORRELATION
-    is_linked = (skeleton.is_edge | is_withdrawn) & (shares.T > 0)
+    is_linked = (skeleton.is_edge | is_withdrawn | is_truncated) & (shares.T > 0)
     rows, members = np.nonzero(is_linked[x] & is_linked[y] & (may_cause[x] | may_cause[y]))
     x, y = x[rows], y[rows]
     bounds = np.minimum(shares[members, x], shares[members, y]) * slopes[members, x] * slopes[members, y]
