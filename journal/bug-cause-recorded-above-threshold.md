@@ -32,7 +32,7 @@ Such a pair is not `separated`, and counts as an edge with a slope of at least 0
 | The other 14 masks | 47, 47 | 65, 65 | 2,899, 2,899 |
 
 Seed 7741 of `registry` keeps its 769 true `adjacent` edges and 1,671 marks. With the rule, the independent generator misses two limits:
-152.2 false `unresolved` pairs against at most 150, and 398 correct marks in the control against at least 420. It was not rerun without the rule.
+152.2 false `unresolved` pairs against at most 150, and 398 correct marks in the control against at least 420. Without the rule, those seeds (1 to 5) give 149.8 and 398. It stays, since false edges are worse.
 
 **Open.** A mask by Z's own values is not detected. Without central values, the draft mostly orients Z as a collider of its effects, so the bound is skipped.
 
