@@ -31,7 +31,13 @@ from tests.evidence.test_verification import get_problems, rewrite_members
 from tests.formats.create_fixture import ADDRESSES, SEED
 from tests.system.studies import list_charges, read_graph, run_fedcausal
 
-EARLIER_COMMITS = {"0.1.0": "5bd2c7f", "0.2.0": "b5d498b", "0.3.0": "226c72b", "0.4.0": "13145bf"}
+EARLIER_COMMITS = {
+    "0.1.0": "5bd2c7f",
+    "0.2.0": "b5d498b",
+    "0.3.0": "226c72b",
+    "0.4.0": "13145bf",
+    "0.5.0": "7fe1edd",
+}
 RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in Path(__file__).parent.glob("*.tar.xz"))
 
 

@@ -4,7 +4,13 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import TEST_CODE_VERSION, Roster
 
 # The last release of each earlier test code version.
-_RELEASES = {1: "commit 5bd2c7f", 2: "commit b5d498b", 3: "commit 226c72b", 4: "commit 13145bf"}
+_RELEASES = {
+    1: "commit 5bd2c7f",
+    2: "commit b5d498b",
+    3: "commit 226c72b",
+    4: "commit 13145bf",
+    5: "commit 7fe1edd",
+}
 
 
 def is_recomputable(roster: Roster) -> bool:

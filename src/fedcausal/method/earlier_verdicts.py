@@ -1,4 +1,4 @@
-"""The summaries of stored tests of test code versions 1 to 4, by the rules of those versions.
+"""The summaries of stored tests of test code versions 1 to 5, by the rules of those versions.
 
 A decided test reads the same in every later release. So the rules and constants here belong to the stored
 format, share nothing with `verdicts.py` or `parameters.py`, and never change.
@@ -18,7 +18,7 @@ from fedcausal.protocol.settings import Thresholds
 from fedcausal.protocol.test_keys import list_keys
 from fedcausal.protocol.tester import TestBatch
 
-LAST_EARLIER_VERSION = 4
+LAST_EARLIER_VERSION = 5
 
 
 class _Bounds(NamedTuple):
@@ -51,6 +51,11 @@ def summarize_earlier_tests(
     has_lost_power &= effect + 2 * error > pair_effect
     excused = np.maximum(0.2 * pair_effect * is_pair_dependent, 0.01)
     is_inconclusive = has_lost_power | bounds.is_too_wide | (bounds.shrunk_effect > excused + min_effect)
+    overall_lower = _shrink_effects(records["all_sites_effect"], records["all_sites_z_score"], critical_z)
+    is_left_out = (records["all_sites_z_score"] != records["z_score"]) & (overall_lower > min_effect)
+    is_small = records["effect"] - records["misfit"] < np.maximum(3 * error, overall_lower / 4)
+    is_site_specific = is_left_out & is_small
+    is_inconclusive |= is_left_out & ~is_small & (version >= 5)
     is_discounted = (records["misfit"] == records["effect"]) & (effect > 0) & (version >= 4)
     verdicts: list[VerdictName] = np.select(
         [~is_testable, is_discounted, lower > min_effect, is_inconclusive],
@@ -58,9 +63,6 @@ def summarize_earlier_tests(
         "independent",
     ).tolist()
 
-    overall_lower = _shrink_effects(records["all_sites_effect"], records["all_sites_z_score"], critical_z)
-    is_site_specific = (records["all_sites_z_score"] != records["z_score"]) & (overall_lower > min_effect)
-    is_site_specific &= records["effect"] - records["misfit"] < np.maximum(3 * error, overall_lower / 4)
     is_heterogeneous = (records["heterogeneity"] > 0.5) | (records["has_opposite_signs"] > 0)
     upper = np.where(is_testable, np.minimum(bounds.upper, 1), 1)
     net_z_scores, summaries = _compute_net_z_scores(records, min_effect).tolist(), []
@@ -105,7 +107,7 @@ def _bound_version_1(records: Records, critical_z: float, thresholds: Thresholds
 
 
 def _bound_version_2(records: Records, critical_z: float, thresholds: Thresholds) -> _Bounds:
-    """Versions 3 and 4 have the same bounds."""
+    """Versions 3 to 5 have the same bounds."""
     effect, z_score, error = (records[n].astype(float) for n in ("effect", "z_score", "standard_error"))
     unit = np.where(z_score > 3, effect / np.maximum(z_score, 3), error)
     upper = effect + critical_z * error + records["misfit"]
