@@ -1,14 +1,21 @@
 import math
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from fedcausal.evidence.explanation import PairExplainer
 from fedcausal.evidence.stability import assess_edges, assess_tests, describe_stability
 from fedcausal.evidence.wording import format_p_value
+from fedcausal.method.decided_tests import DecidedTests
+from fedcausal.method.inspection import Inspector
+from fedcausal.method.pipeline import build_graph
+from fedcausal.protocol.dictionary import Subgroup, Variable, build_dictionary
 from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.graph_document import Conflict, MarkReason, TestKey
 from fedcausal.protocol.settings import SearchSettings, Thresholds
+from fedcausal.simulation.reference import PooledSites
+from fedcausal.site.table import MemoryTable
 from tests.evidence.signed_search import run_small_search
 from tests.graph.formats.documents import (
     build_document,
@@ -101,14 +108,20 @@ def test_support_and_leaning_stay_with_their_ends():
     assert "graded doubtful" in explainer.explain_pair("b", "c").support_sentence
 
 
-def test_unresolved_edge_starts_with_its_doubtful_test():
+@pytest.mark.parametrize(
+    "reason",
+    ["too many replicates find no dependence", "another draw of the privacy noise could separate the pair"],
+)
+def test_unresolved_edge_starts_with_its_doubtful_test(reason):
     search = run_small_search()
     edge = next(edge for edge in search.graph.edges if edge.weakest_test.key.given)
     key = TestKey(edge.weakest_test.key.x, edge.weakest_test.key.y)
-    graph = replace(search.graph, edges=(replace(edge, status="unresolved", doubtful_test=key),))
+    edge = replace(edge, status="unresolved", status_reason=reason, doubtful_test=key)
+    graph = replace(search.graph, edges=(edge,))
     explanation = PairExplainer(graph, search.inspector).explain_pair(edge.source, edge.target)
     first, second = explanation.tests
-    assert first.summary.verdict == "dependent" and "The doubt comes from the replicates" in first.sentence
+    assert first.summary.verdict == "dependent" and first.sentence.endswith(f"all the same: {reason}.")
+    assert ("replicates" in first.sentence) == ("replicates" in reason)
     assert "None separated it" not in " ".join(explanation.paragraphs)
     assert (first.title, first.summary.key, second.title) == ("Doubtful test", key, "Weakest test")
 
@@ -129,3 +142,27 @@ def test_borderline_separation_says_so():
     document = build_document([], extra_variables="ab")
     document = replace(document, separated=(replace(document.separated[0], borderline=True),))
     assert "Without the privacy noise" in PairExplainer(document).explain_pair("a", "b").paragraphs[-1]
+
+
+def test_explanation_names_the_cause_of_a_refused_effect():
+    rng = np.random.default_rng(1)
+    icu, severity = rng.random(50_000) < 0.5, rng.normal(size=50_000)
+    columns = {
+        "icu": icu.astype(np.uint8),
+        "severity": severity.astype(np.float32),
+        "days": (icu * rng.normal(5 + severity)).astype(np.float32),
+    }
+    variables = [
+        Variable("icu", "binary", ("0", "1")),
+        Variable("severity", "continuous"),
+        Variable("days", "continuous"),
+    ]
+    dictionary = build_dictionary(variables, subgroups=[Subgroup("days", "icu", ("1",))])
+    sites = PooledSites(dictionary, {"site": MemoryTable(columns)}, seed=1, thread_count=1)
+    inspector = Inspector(sites.build_roster()[0], sites, DecidedTests(), thread_count=1)
+    graph = build_graph(inspector, (), SearchSettings())
+    explanation = PairExplainer(graph, inspector).explain_pair("severity", "days")
+    assert not explanation.effects
+    assert explanation.notices[-1].startswith(
+        "There is no unadjusted estimate: days exists only where icu is 1"
+    )

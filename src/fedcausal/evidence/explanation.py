@@ -2,7 +2,6 @@
 
 import difflib
 from collections.abc import Collection, Sequence
-from contextlib import suppress
 from functools import cached_property
 from typing import TYPE_CHECKING
 
@@ -175,20 +174,28 @@ class PairExplainer:
         return replace(adjustment, effects=tuple(effects))
 
     def _complete_explanation(self, explanation: Explanation, finding: Finding | None) -> Explanation:
-        x, y, effects = explanation.x, explanation.y, list(explanation.effects)
+        x, y = explanation.x, explanation.y
         if isinstance(finding, Separation):
-            effects += self._estimate_effects(x, y, finding.given)
+            explanation = self._add_effects(explanation, finding.given)
         if finding and _get_adjusted_set(finding):
-            effects += self._estimate_effects(x, y, ())
+            explanation = self._add_effects(explanation, ())
         adjustments = self._estimate_adjustment(x, y), self._estimate_adjustment(y, x)
-        return replace(explanation, effects=tuple(effects), adjustments=adjustments)
+        return replace(explanation, adjustments=adjustments)
 
-    def _estimate_effects(self, exposure: str, outcome: str, given: Sequence[str]) -> list[Effect]:
-        """Return no effect where `estimate_effects` would refuse."""
-        with suppress(EffectRefusedError):
-            if self._estimator:
-                return self._estimator.estimate_effects(exposure, outcome, given, _MAX_CONTRAST_COUNT)
-        return []
+    def _add_effects(self, explanation: Explanation, given: Sequence[str]) -> Explanation:
+        """Add a notice with the cause where `estimate_effects` would refuse."""
+        if self._estimator is None:
+            return explanation
+        try:
+            effects = self._estimator.estimate_effects(
+                explanation.x, explanation.y, given, _MAX_CONTRAST_COUNT
+            )
+        except EffectRefusedError as error:
+            subject = (
+                f"estimate adjusted for {wording.join_some_names(given)}" if given else "unadjusted estimate"
+            )
+            return replace(explanation, notices=(*explanation.notices, f"There is no {subject}: {error}."))
+        return replace(explanation, effects=(*explanation.effects, *effects))
 
     def _explain_edge(self, edge: Edge, evidence: Evidence) -> Explanation:
         pair, marks = orient_pair(edge), evidence.explain_marks(edge)
@@ -202,14 +209,13 @@ class PairExplainer:
             pair.source, pair.target, edge.status, format_edge(pair), paragraphs
         )
         return replace(
-            explanation,
+            self._add_effects(explanation, _get_adjusted_set(edge)),
             marks_symbol=format_marks(pair.source_mark, pair.target_mark),
             support=edge.support,
             grade=edge.grade,
             support_sentence=wording.describe_edge_support(edge),
             marks=tuple(marks),
             tests=evidence.explain_tests(edge, explanation.holding_sites),
-            effects=tuple(self._estimate_effects(pair.source, pair.target, _get_adjusted_set(edge))),
             stability=stability,
             stability_sentences=tuple(describe_stability(stability)) if stability else (),
         )

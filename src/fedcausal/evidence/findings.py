@@ -99,7 +99,7 @@ class Evidence:
             titles.setdefault(self._row_level_keys.get((key.x, key.y), key), _ROW_LEVEL_TITLE)
             titles.setdefault(TestKey(key.x, key.y), "Before adjustment")
         return tuple(
-            self._explain_test(title, key, holding_sites)
+            self._explain_test(finding, title, key, holding_sites)
             for key, title in titles.items()
             if key in self._summaries
         )
@@ -147,17 +147,16 @@ class Evidence:
             support_sentence=wording.describe_mark_support(mark, leaning, support),
         )
 
-    def _explain_test(self, title: str, key: TestKey, holding_sites: Collection[str]) -> ExplainedTest:
+    def _explain_test(
+        self, finding: Finding, title: str, key: TestKey, holding_sites: Collection[str]
+    ) -> ExplainedTest:
         summary, description = self._summaries[key], self._descriptions.get(key)
         sites = tuple(map(_convert_to_strength, description.sites if description else ()))
         sentence = wording.describe_test(summary, self._thresholds)
         if title == _ROW_LEVEL_TITLE and summary.verdict == "independent":
             sentence += " It could have missed the effect that the other tests show, so the edge stays."
-        if title == _DOUBTFUL_TITLE and summary.verdict == "dependent":
-            sentence += (
-                " No test of the pair comes closer to failing. The doubt comes from the replicates: with "
-                "resampled sites and other noise, too many find no dependence."
-            )
+        if isinstance(finding, Edge) and title == _DOUBTFUL_TITLE and summary.verdict == "dependent":
+            sentence += f" The edge is in doubt all the same: {finding.status_reason.rstrip('.')}."
         absent_sites = sorted({*holding_sites} - {row.site for row in sites}) if sites else []
         site_sentence = wording.describe_absent_sites(summary, len(holding_sites), absent_sites)
         return ExplainedTest(title, wording.describe_key(key), sentence, summary, sites, site_sentence)

@@ -832,3 +832,76 @@ def test_missing_outcomes_at_one_site_with_a_checkbox_do_not_restrict_the_effect
     risks = 1 / (1 + np.exp([0.5, -1.5])) / (1 + np.exp([0, 0.3]))
     assert "where" not in effect.title and len(effect.sites) == 4
     check_effect(effect, np.diff(np.log(risks / (1 - risks)))[0], max_error=0.05, max_margin=0.2)
+
+
+def estimate_checkbox_effect(
+    filled_sites, missing_shares=(0,) * 4, unchecked_share=0.0, icu_shares=(0.2, 0.6)
+):
+    """`icu` is 1 or empty. Return the effect, and the log odds ratio in the records that its title names."""
+    site_indices = iter(range(4))
+
+    def draw_columns(rng):
+        site, smoker = next(site_indices), draw_binary(rng, 0)
+        icu = rng.random(ROW_COUNT) < np.take(icu_shares, smoker)
+        is_missing = (rng.random(ROW_COUNT) < missing_shares[site]) | ~(icu | (site in filled_sites))
+        return {
+            "smoker": smoker,
+            "icu": np.ma.array(icu, mask=~icu | (rng.random(ROW_COUNT) < unchecked_share)),
+            "death": np.ma.array(icu & draw_binary(rng, -0.5 * smoker), mask=is_missing),
+        }
+
+    estimator = create_estimator(draw_columns, [Subgroup("death", "icu", ("1",))])
+    effect = estimator.estimate_effects("smoker", "death")[-1]
+    risks = icu_shares / (1 + np.exp([0, 0.5]))
+    return effect, -0.5 if "where icu is 1" in effect.title else np.diff(np.log(risks / (1 - risks)))[0]
+
+
+@pytest.mark.parametrize("icu_shares", [(0.2, 0.6), (0.86, 0.98)])
+@pytest.mark.parametrize(("filled_count", "missing_share"), [(0, 0), (0, 0.2), (1, 0), (1, 0.03), (3, 0)])
+def test_outcome_that_is_empty_outside_a_checkbox_gives_the_effect_in_the_subgroup(
+    filled_count, missing_share, icu_shares
+):
+    effect, _ = estimate_checkbox_effect(range(filled_count), [missing_share] * 4, icu_shares=icu_shares)
+    assert effect.title.endswith("where icu is 1") and len(effect.absent_sites) == filled_count
+    check_effect(effect, -0.5, max_error=0.05, max_margin=0.15)
+
+
+def test_outcome_that_is_filled_outside_a_common_checkbox_gives_the_effect_over_all_records():
+    effect, expected = estimate_checkbox_effect(range(4), icu_shares=(0.86, 0.98))
+    assert "where" not in effect.title and len(effect.sites) == 4
+    check_effect(effect, expected, max_error=0.05, max_margin=0.15)
+
+
+@pytest.mark.parametrize(
+    ("filled_count", "missing_shares", "unchecked_share"),
+    [(4, [0.55] * 4, 0), (0, [0] * 4, 0.11), (4, [0.7, 0, 0, 0], 0)],
+)
+def test_outcome_whose_count_fits_both_readings_of_a_checkbox_is_refused(
+    filled_count, missing_shares, unchecked_share
+):
+    with pytest.raises(InputError, match="death exists only where icu is 1"):
+        estimate_checkbox_effect(range(filled_count), missing_shares, unchecked_share)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no answer counts the records that have a checkbox and a value"
+)
+def test_zeros_that_missing_values_hide_at_every_site_with_a_checkbox_are_detected():
+    effect, expected = estimate_checkbox_effect(range(4), [0.7] * 4)
+    check_effect(effect, expected, max_error=0.05, max_margin=0.15)
+
+
+@pytest.mark.parametrize("icu_share", [0.85, 0.93, 0.98])
+def test_selector_of_a_large_subgroup_that_is_missing_at_random_is_no_checkbox(icu_share):
+    def draw_columns(rng):
+        smoker, icu = draw_binary(rng, 0), rng.random(ROW_COUNT) < icu_share
+        return {
+            "smoker": smoker,
+            "icu": np.ma.array(icu, mask=rng.random(ROW_COUNT) < 0.25),
+            "death": np.ma.array(draw_binary(rng, -0.5 * smoker), mask=~icu),
+        }
+
+    estimator = create_estimator(draw_columns, [Subgroup("death", "icu", ("1",))])
+    effect = estimator.estimate_effects("smoker", "death")[-1]
+    assert effect.title.endswith("where icu is 1") and len(effect.sites) == 4
+    check_effect(effect, -0.5, max_error=0.03, max_margin=0.1)

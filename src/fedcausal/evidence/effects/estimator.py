@@ -67,6 +67,10 @@ _MAX_CLIPPED_SHARE = 2 / 3
 _CLIPPED_BIAS_RATIO, _MAX_CLIPPED_BIAS_SHARE = 4.0, 0.7
 # A variable exists only in its subgroup if it has under this share of the records outside.
 _MAX_OUTSIDE_SHARE = 0.1
+# A variable can have this share of its values in records without its checkbox.
+_MAX_UNCHECKED_SHARE = 0.02
+# A selector is missing at random if the records without it differ by under this many standard deviations.
+_MAX_RANDOM_DIFFERENCE = 0.1
 # Beyond this mean of `Moments.uncorrected_shifts`, the bias can exceed any useful interval.
 _MAX_UNCORRECTED_SHIFT = 0.2
 
@@ -226,10 +230,12 @@ class EffectEstimator:
         others = [names[EXPOSURE], *names[2:]]
         others += [self._subgroups[name].selector for name in others if name in self._subgroups]
         held = cohorts[self._get_feature_counts([subgroup.selector])[cohorts, 0] > 0]
-        lacking = cohorts[self._measure_observed_shares(subgroup.selector)[cohorts] == 0]
+        fill_rates = self._measure_checkbox_fill_rates(subgroup)[cohorts]
         return subgroup.selector not in others and bool(
             self._find_outside_values(subgroup.name, subgroup, held).all()
-            and self._find_excess_values(subgroup, lacking).all()
+            and self._find_excess_values(subgroup, np.setdiff1d(cohorts, held)).all()
+            # A small excess can also come from a checkbox that is missing within the subgroup.
+            and (not fill_rates.any() or np.median(fill_rates[fill_rates != 0]) > 0.5)
         )
 
     def _list_restrictions(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> list[Subgroup]:
@@ -281,8 +287,9 @@ class EffectEstimator:
         values must be nearly complete or mostly 0.
         """
         shares, selector_shares = map(self._measure_observed_shares, (subgroup.name, subgroup.selector))
+        exceeds_checkbox = self._measure_checkbox_fill_rates(subgroup)[cohorts] > 0
         if (selector_shares[cohorts] > 1 - _MAX_OUTSIDE_SHARE).all():
-            return np.zeros(len(cohorts), bool)
+            return exceeds_checkbox
         if len(references := np.flatnonzero(shares * selector_shares)):
             has_outside_values = self._find_outside_values(subgroup.name, subgroup, references)
             has_outside_values &= ~self._find_checkboxes(subgroup)[references]
@@ -296,12 +303,44 @@ class EffectEstimator:
             has_excess = shares > 1 - _MAX_OUTSIDE_SHARE
             for row, marginal in self._list_marginals(subgroup.name):
                 has_excess[row] |= marginal.zero_count > 0
-        return np.asarray(has_excess[cohorts])
+        return np.asarray(has_excess[cohorts] | exceeds_checkbox)
+
+    def _measure_checkbox_fill_rates(self, subgroup: Subgroup) -> Array:
+        """Return each cohort's count of values less the subgroup's, as a share of the other records.
+
+        It is 0 if the counts are about equal, or unless the selector has a single level. Such a selector
+        has no features, so the moments do not show which records have it.
+        """
+        shares = self._measure_observed_shares(subgroup.name)
+        inside_shares = self._measure_observed_shares(subgroup.selector, subgroup.levels)
+        tolerances = _MAX_UNCHECKED_SHARE * shares
+        for row, (marginals, noise_factor) in enumerate(self._marginals):
+            noise = noise_factor * math.sqrt(2 * len(marginals))
+            tolerances[row] += (
+                MIN_SIGNAL_TO_NOISE * noise / max(self._strata[row].cohort.noisy_record_count, 1)
+            )
+        is_measured = (inside_shares > 0) & (self._get_feature_counts([subgroup.selector])[:, 0] == 0)
+        is_measured &= np.abs(shares - inside_shares) > tolerances
+        return np.where(is_measured, (shares - inside_shares) / np.maximum(1 - inside_shares, tolerances), 0)
 
     def _find_checkboxes(self, subgroup: Subgroup) -> NDArray[np.bool_]:
-        """Return which cohorts have hardly any value of the selector outside the levels of `subgroup`."""
+        """Return which cohorts have hardly any value of the selector outside the levels of `subgroup`.
+
+        The subgroup is merely large if its variable has the same mean in the records without the selector.
+        """
+        names = [subgroup.name, subgroup.selector]
+        shares, selector_shares = map(self._measure_observed_shares, names)
         inside_shares = self._measure_observed_shares(subgroup.selector, subgroup.levels)
-        return inside_shares > (1 - _MAX_OUTSIDE_SHARE) * self._measure_observed_shares(subgroup.selector)
+        is_checkbox = inside_shares > (1 - _MAX_OUTSIDE_SHARE) * selector_shares
+        if len(cohorts := np.flatnonzero(is_checkbox & self._get_feature_counts(names).all(axis=1))):
+            variables = list(map(self._roster.dictionary.get_index, names))
+            moments = self._table.read_moments(cohorts, variables, [1, 1], create_subgroups(len(cohorts), 2))
+            bounds = np.abs(moments.mask_shifts[:, 0, 1]) + 2 * np.sqrt(moments.mask_shift_variances[:, 0, 1])
+            empty_shares = 1 - selector_shares[cohorts] / shares[cohorts]
+            deviations = np.sqrt(moments.own_variances[:, 0].clip(0))
+            is_random = bounds < _MAX_RANDOM_DIFFERENCE * deviations * empty_shares
+            is_checkbox[cohorts] = ~is_random | (moments.record_counts == 0)
+        return is_checkbox
 
     def _estimate_selected_shares(self, subgroup: Subgroup) -> Array:
         """Return each cohort's share of records in `subgroup` by its selector, or 1 if it lacks that.
@@ -351,6 +390,9 @@ class EffectEstimator:
         if side == OUTCOME and not is_biased and self._is_outcome_unrestricted(names, cohorts):
             return np.zeros(len(cohorts), bool)
         is_filled = self._find_excess_values(subgroup, cohorts)
+        if is_filled.mean() > 0.5 and (self._measure_checkbox_fill_rates(subgroup)[cohorts] < 0).any():
+            # Missing values can hide the zeros that most cohorts have.
+            return np.ones(len(cohorts), bool)
         if is_biased or {*names[2:]} - {subgroup.selector}:
             is_filled |= self._find_outside_values(subgroup.name, subgroup, cohorts)
         return is_filled
