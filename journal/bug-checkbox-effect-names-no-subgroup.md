@@ -19,4 +19,4 @@ A selector with two levels is no checkbox if the variable's mean is the same, wi
 **Open.** If missing values leave most sites with no more values than their subgroup has records, their counts equal those of a correct export, and the zeros are not detected.
 A mask for a selector with one level would show them, but changes the answers.
 
-**Tests.** The last five of `tests/evidence/effects/test_validity.py`. The fourth is the open case, and is expected to fail.
+**Tests.** The five tests after `estimate_checkbox_effect` in `tests/evidence/effects/test_validity.py`. The fourth is the open case, and is expected to fail.

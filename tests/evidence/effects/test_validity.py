@@ -905,3 +905,24 @@ def test_selector_of_a_large_subgroup_that_is_missing_at_random_is_no_checkbox(i
     effect = estimator.estimate_effects("smoker", "death")[-1]
     assert effect.title.endswith("where icu is 1") and len(effect.sites) == 4
     check_effect(effect, -0.5, max_error=0.03, max_margin=0.1)
+
+
+@pytest.mark.parametrize("missing_shares", [(0.85, 0), (0.4, 0), (0, 0.4)])
+def test_zeros_are_not_adjusted_by_a_selector_that_is_missing_by_its_value(missing_shares):
+    site_indices = iter(range(4))
+
+    def draw_columns(rng):
+        site, icu, steroid = next(site_indices), draw_binary(rng, -0.85), draw_binary(rng, 0)
+        is_missing = rng.random(ROW_COUNT) < np.take(missing_shares, icu) * (site > 0)
+        return {
+            "icu": np.ma.array(icu, mask=is_missing),
+            "steroid": icu & steroid,
+            "death": icu & draw_binary(rng, -0.4 * steroid),
+        }
+
+    estimator = create_estimator(
+        draw_columns, [Subgroup(name, "icu", ("1",)) for name in ("steroid", "death")]
+    )
+    effect = estimator.estimate_effects("steroid", "death")[-1]
+    check_effect(effect, -0.4, max_error=0.05, max_margin=0.5)
+    assert len(effect.absent_sites) == 3

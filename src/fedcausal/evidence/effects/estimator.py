@@ -328,19 +328,27 @@ class EffectEstimator:
 
         The subgroup is merely large if its variable has the same mean in the records without the selector.
         """
-        names = [subgroup.name, subgroup.selector]
-        shares, selector_shares = map(self._measure_observed_shares, names)
+        shares, selector_shares = map(self._measure_observed_shares, (subgroup.name, subgroup.selector))
         inside_shares = self._measure_observed_shares(subgroup.selector, subgroup.levels)
-        is_checkbox = inside_shares > (1 - _MAX_OUTSIDE_SHARE) * selector_shares
-        if len(cohorts := np.flatnonzero(is_checkbox & self._get_feature_counts(names).all(axis=1))):
+        shifts, errors = self._measure_selector_shifts(subgroup)
+        is_random = (shifts + 2 * errors) * shares < _MAX_RANDOM_DIFFERENCE * (shares - selector_shares)
+        return np.asarray((inside_shares > (1 - _MAX_OUTSIDE_SHARE) * selector_shares) & ~is_random)
+
+    def _measure_selector_shifts(self, subgroup: Subgroup) -> tuple[Array, Array]:
+        """Return how far the variable's mean moves in the records with the selector, and the standard error.
+
+        The unit is a standard deviation. A cohort without moments of the pair has an error of 1.
+        """
+        names = [subgroup.name, subgroup.selector]
+        shifts, errors = np.zeros(len(self._strata)), np.ones(len(self._strata))
+        if len(cohorts := np.flatnonzero(self._get_feature_counts(names).all(axis=1))):
             variables = list(map(self._roster.dictionary.get_index, names))
             moments = self._table.read_moments(cohorts, variables, [1, 1], create_subgroups(len(cohorts), 2))
-            bounds = np.abs(moments.mask_shifts[:, 0, 1]) + 2 * np.sqrt(moments.mask_shift_variances[:, 0, 1])
-            empty_shares = 1 - selector_shares[cohorts] / shares[cohorts]
-            deviations = np.sqrt(moments.own_variances[:, 0].clip(0))
-            is_random = bounds < _MAX_RANDOM_DIFFERENCE * deviations * empty_shares
-            is_checkbox[cohorts] = ~is_random | (moments.record_counts == 0)
-        return is_checkbox
+            rows = np.flatnonzero((moments.record_counts > 0) & (moments.own_variances[:, 0] > 0))
+            deviations = np.sqrt(moments.own_variances[rows, 0])
+            shifts[cohorts[rows]] = np.abs(moments.mask_shifts[rows, 0, 1]) / deviations
+            errors[cohorts[rows]] = np.sqrt(moments.mask_shift_variances[rows, 0, 1]) / deviations
+        return shifts, errors
 
     def _estimate_selected_shares(self, subgroup: Subgroup) -> Array:
         """Return each cohort's share of records in `subgroup` by its selector, or 1 if it lacks that.
@@ -393,9 +401,12 @@ class EffectEstimator:
         if is_filled.mean() > 0.5 and (self._measure_checkbox_fill_rates(subgroup)[cohorts] < 0).any():
             # Missing values can hide the zeros that most cohorts have.
             return np.ones(len(cohorts), bool)
-        if is_biased or {*names[2:]} - {subgroup.selector}:
-            is_filled |= self._find_outside_values(subgroup.name, subgroup, cohorts)
-        return is_filled
+        has_outside_values = self._find_outside_values(subgroup.name, subgroup, cohorts)
+        if has_outside_values.any() and not is_biased and {*names[2:]} <= {subgroup.selector}:
+            # A selector that is missing mostly inside or outside the subgroup removes only part of the mean.
+            shifts, errors = self._measure_selector_shifts(subgroup)
+            has_outside_values &= (shifts > MIN_SIGNAL_TO_NOISE * errors)[cohorts]
+        return is_filled | has_outside_values
 
     def _find_subgroups(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> Subgroups:
         subgroups = create_subgroups(len(cohorts), len(names))
