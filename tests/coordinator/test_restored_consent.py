@@ -85,3 +85,35 @@ def test_backup_holds_the_bundle_key_only_for_the_authority(cluster, site, tmp_p
     paths = [path for path in (tmp_path / "backup").rglob("*") if path.is_file()]
     assert paths and not any(key.signing_key in path.read_bytes() for path in paths)
     assert cluster.nodes["replica-1"].store.state.bundle_key == key
+
+
+@pytest.mark.parametrize(
+    ("backup_status", "resolution"),
+    [
+        *(("withdrawn", item) for item in ("approved", "withdrawn", "confirm-consent", "revoke")),
+        ("not_approved", "approved"),
+    ],
+)
+def test_search_pauses_for_a_site_that_may_have_approved_since_the_backup(
+    cluster, site, tmp_path, backup_status, resolution
+):
+    site.send_offer(status=backup_status)
+    back_up_and_restore(cluster, tmp_path / "backup")
+    assert [item.state for item in api.LIST_SITES.call(cluster.admin)] == ["unconfirmed"]
+    other = ScriptedSite(cluster.invite("south"), create_table(1)).start()
+    try:
+        search_id = cluster.submit_search(max_depth=0, site_timeout=1)
+        exclusions = cluster.wait_for_state(search_id, "paused").excluded_sites
+        assert (exclusions[0].name, exclusions[0].reason) == (site.name, "unconfirmed")
+        if resolution == "approved":
+            site.start()
+        elif resolution == "withdrawn":
+            site.send_offer(status="withdrawn")
+        else:
+            run_command(cluster, resolution, site.name)
+        expected_sites = ("north", "south") if resolution == "approved" else ("south",)
+        assert cluster.wait_for_graph(search_id).sites == expected_sites
+    finally:
+        site.stop()
+        other.stop()
+        other.connection.close()

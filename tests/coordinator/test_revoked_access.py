@@ -245,7 +245,6 @@ def test_exclusion_says_that_a_withdrawal_is_from_the_backup():
     assert collector.check_departure("site").detail == "the steward withdrew from the study"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore trusts the backup's withdrawals")
 def test_site_that_may_have_rejoined_after_the_backup_counts_towards_the_quorum():
     state = restore_state_with_withdrawn_site()
     SubmitSearch("restored", SearchSettings(), "analyst").apply(state)

@@ -210,12 +210,13 @@ def confirm_consent_command(
     names: Annotated[
         list[str],
         typer.Argument(
-            help="Withdrawn or revoked sites that have not withheld their evidence since the backup."
+            help="Withdrawn or revoked sites that have neither rejoined nor withheld their evidence since "
+            "the backup."
         ),
     ],
     credential: AdminCredential,
 ) -> None:
-    """After a restore, serve the evidence of a site that has left, if its consent in the backup allows it."""
+    """After a restore, stop waiting for a site that has left, and serve the evidence that it allowed."""
     from fedcausal.protocol import api
 
     connection = _connect(credential)
@@ -399,7 +400,10 @@ def restore_command(
         "each identity whose token was not revoked or rotated after the backup."
     )
     print_line("A site takes part again once it has connected. Searches that were unfinished have failed.")
-    print_line("The evidence of a site that has left is concealed until `cluster confirm-consent`.")
+    print_line(
+        "Until `cluster confirm-consent`, the evidence of a site that has left is concealed, and a withdrawn "
+        "site that does not connect counts in the quorum."
+    )
 
 
 @cluster_app.command("archive")

@@ -248,9 +248,11 @@ async def _describe_site(context: Context, name: str) -> api.SiteStatus:
 
 async def _classify_site(context: Context, name: str, offer: Offer) -> api.SiteStateName:
     site = context.state.sites[name]
+    if site.is_offer_unconfirmed and context.state.counts_in_quorum(name):
+        return "unconfirmed"
     if offer.status != "approved":
         return offer.status
-    if site.is_offer_unconfirmed or site.public_key is None:
+    if site.public_key is None:
         return "unconfirmed"
     if offer.answer_code_version != ANSWER_CODE_VERSION:
         return "other_release"

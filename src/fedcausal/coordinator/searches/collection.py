@@ -102,6 +102,9 @@ class AnswerCollector:
             return ExcludedSite(site, "revoked", "the site's credential was revoked")
         if state.has_left(site) and state.sites[site].is_offer_unconfirmed:
             detail = "the site is withdrawn in the backup, and has sent no offer since the restore"
+            if state.sites[site].may_have_rejoined:
+                remedy = "if it has not rejoined, the operator runs `fedcausal cluster confirm-consent`"
+                return ExcludedSite(site, "unconfirmed", f"{detail}; {remedy} or `revoke`")
             return ExcludedSite(site, "withdrawn", detail)
         if state.has_left(site):
             return ExcludedSite(site, "withdrawn", "the steward withdrew from the study")

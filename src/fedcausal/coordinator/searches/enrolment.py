@@ -258,14 +258,15 @@ class Enrolment:
         return names | await self._history.find_measured_names(name, last.cohorts if last else ())
 
     async def _assess_site(self, name: str, dictionary_digest: str) -> RosterSite | Readiness | ExcludedSite:
-        if departure := self._collector.check_departure(name):
+        departure = self._collector.check_departure(name)
+        if departure and departure.reason != "unconfirmed":
             return departure
         offer_state = self._store.state.sites[name].offer
         if offer_state is None:
             since = self._waiting_since.setdefault(name, time.monotonic())
             return self._collector.check_timeout(name, since, "is invited but sent no offer")
         offer = await self._store.read_offer(offer_state.digest)
-        if obstacle := _find_obstacle(name, self._store.state.sites[name], offer):
+        if obstacle := departure or _find_obstacle(name, self._store.state.sites[name], offer):
             since = self._waiting_since.setdefault(name, time.monotonic())
             return self._collector.wait_for_contact(obstacle, since)
         self._waiting_since.pop(name, None)
@@ -332,7 +333,7 @@ class Enrolment:
         """Return the site's part of the roster as submitted, or None if it does not count."""
         states = self._store.state.sites[name].cohorts
         if offer_state is None:
-            if self._store.state.has_left(name):
+            if not self._store.state.counts_in_quorum(name):
                 return None
             # A site that has lost its approval, as during a recovery, still holds its earlier variables.
             last = await self._history.find_last_roster_site(name)
@@ -372,11 +373,11 @@ def _find_restriction(site: RosterSite, offer: Offer) -> ExcludedSite | None:
 
 def _find_obstacle(name: str, site: SiteState, offer: Offer) -> ExcludedSite | None:
     """Return why the stored offer cannot be used until the site replaces it."""
-    if offer.status != "approved":
-        return None
     if site.is_offer_unconfirmed:
         detail = "the site has not confirmed its approval since the cluster was restored from a backup"
         return ExcludedSite(name, "unconfirmed", detail)
+    if offer.status != "approved":
+        return None
     if site.public_key is None:
         detail = "the site has not confirmed its approval since its token was replaced"
         return ExcludedSite(name, "unconfirmed", detail)

@@ -91,6 +91,12 @@ class SiteState(msgspec.Struct):
     offer_tag: str = ""
     # The evidence of a site that has left follows its unconfirmed offer. A restore clears it.
     is_consent_confirmed_by_admin: bool = False
+    # Set by a restore if the site is withdrawn in the backup, until the site or an admin confirms that.
+    may_have_rejoined: bool = False
+
+    @property
+    def is_withdrawn(self) -> bool:
+        return self.offer is not None and self.offer.status == "withdrawn"
 
     @property
     def ledger_entry_count(self) -> int:
@@ -244,8 +250,11 @@ class State(msgspec.Struct):
 
     def has_left(self, site_name: str) -> bool:
         """Return whether the site has withdrawn or its credential is revoked."""
-        offer = self.sites[site_name].offer
-        return self.is_revoked(site_name) or (offer is not None and offer.status == "withdrawn")
+        return self.is_revoked(site_name) or self.sites[site_name].is_withdrawn
+
+    def counts_in_quorum(self, site_name: str) -> bool:
+        site = self.sites[site_name]
+        return not self.is_revoked(site_name) and (site.may_have_rejoined or not site.is_withdrawn)
 
     def iterate_active_searches(self) -> Iterator[SearchRecord]:
         return (search for search in self.searches.values() if search.is_active)

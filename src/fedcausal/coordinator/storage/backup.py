@@ -168,6 +168,7 @@ def mark_restored(state: State, now: float) -> None:
         # This includes a revoked site, which the lost cluster may have readmitted.
         site.is_offer_unconfirmed = site.is_ledger_unconfirmed = True
         site.is_consent_confirmed_by_admin = site.is_online = False
+        site.may_have_rejoined = site.is_withdrawn
     for search in state.iterate_active_searches():
         search_id = search.status.search_id
         FailSearch(search_id, _UNFINISHED_ERROR).apply(state)

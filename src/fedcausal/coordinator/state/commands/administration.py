@@ -69,7 +69,7 @@ class ReinstateIdentity(Command, frozen=True):
 
 
 class ConfirmConsent(Command, frozen=True):
-    """After a restore, an admin states that the steward has not withheld the evidence since the backup."""
+    """An admin states that a site has neither rejoined nor withheld its evidence since the backup."""
 
     site: str
 
@@ -82,7 +82,7 @@ class ConfirmConsent(Command, frozen=True):
                 f"site {self.site!r} has neither withdrawn nor been revoked, so it confirms its own consent "
                 "when it connects; revoke it first if it has left"
             )
-        site.is_consent_confirmed_by_admin = True
+        site.is_consent_confirmed_by_admin, site.may_have_rejoined = True, False
 
 
 def _check_token_is_unused(state: State, token_hash: str) -> None:

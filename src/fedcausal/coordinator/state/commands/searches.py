@@ -83,7 +83,7 @@ class SubmitSearch(Command, frozen=True):
         baseline = {
             name: site.offer if site.offer and site.offer.status == "approved" else None
             for name, site in state.sites.items()
-            if not state.has_left(name)
+            if state.counts_in_quorum(name)
         }
         if state.format_version >= 4:
             # After a restore, the site's first confirmed offer counts as the submitted one.

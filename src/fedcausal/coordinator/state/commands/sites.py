@@ -38,6 +38,7 @@ class RecordOffer(Command, frozen=True):
         for cohort_id in site.offer.cohort_ids if site.offer else ():
             site.cohorts[cohort_id].used_at = state.retention_clock
         site.public_key, site.offer, site.is_offer_unconfirmed = self.public_key, self.offer, False
+        site.may_have_rejoined = False
         for cohort_id in self.offer.cohort_ids:
             if cohort_id not in site.cohorts:
                 spending = site.unoffered_spending.pop(cohort_id, CohortSpending())
