@@ -6,4 +6,11 @@
 
 **Cause.** A replica learns the ids of its earlier processes only in each peer's first handshake. The peer can record a receipt of the predecessor afterwards.
 
-**Open.** No fix was tried, and there is no test. The error is on the safe side, and accepting later ids must not hide a real rollback.
+**Fix.** Reports can arrive only on a peer's latest control connection. The handshake now names the process that opens a connection, and the peer lists that id
+among its receipts, as a placeholder. The successor learns it in its first handshake. A placeholder proves no rollback, since the handshake itself may have been delayed.
+
+Accepting every id until the successor's own control connection stands needs no new field, but would hide a rollback to a snapshot from a one-way partition.
+
+**Cost.** One optional field in the handshake, which earlier releases ignore.
+
+**Test.** `test_reports_that_arrive_after_their_senders_restart_are_no_rollback`.

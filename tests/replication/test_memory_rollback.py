@@ -8,7 +8,7 @@ import pytest
 
 from fedcausal.replication.frames import MAX_HANDSHAKE_BYTES, Hello, Receipt, encode_frame
 from fedcausal.replication.records import Accept, Prepare
-from fedcausal.replication.rollback import MAX_RECEIPT_COUNT
+from fedcausal.replication.rollback import MAX_RECEIPT_COUNT, RollbackDetector
 from tests.replication.cluster import run_async, run_cluster, wait_until
 
 ROLLBACK_DETAIL = "resumed from a snapshot"
@@ -71,7 +71,30 @@ async def test_restarts_are_no_rollback(tmp_path, caplog):
     assert ROLLBACK_DETAIL not in caplog.text
 
 
+@run_async
+async def test_reports_that_arrive_after_their_senders_restart_are_no_rollback(tmp_path, monkeypatch, caplog):
+    record_presence, delayed_calls = RollbackDetector.record_presence, []
+
+    def delay_presence(detector, peer_id, presence):
+        if peer_id == "a":
+            delayed_calls.append((detector, peer_id, presence))
+        else:
+            record_presence(detector, peer_id, presence)
+
+    monkeypatch.setattr(RollbackDetector, "record_presence", delay_presence)
+    async with run_cluster(tmp_path) as cluster:
+        await wait_until(lambda: any(presence.receipt for *_, presence in delayed_calls))
+        await cluster.stop_replicas("a")
+        driver = (await cluster.start_replica("a"))._driver
+        await cluster.wait_until_healthy()
+        for arguments in delayed_calls:
+            record_presence(*arguments)
+        for peer_id in "bc":
+            driver.check_receipts(peer_id, cluster.replicas[peer_id]._driver.list_receipts("a"))
+    assert ROLLBACK_DETAIL not in caplog.text
+
+
 def test_all_receipts_fit_in_a_handshake():
-    receipts = (Receipt(1 << 62, 1 << 62, 0.1),) * MAX_RECEIPT_COUNT
-    hello = Hello(1, "c" * 64, "0" * 64, "keepalive", "h" * 300, receipts)
+    receipts = (Receipt(1 << 62, 1 << 62, 0.1),) * (MAX_RECEIPT_COUNT + 1)
+    hello = Hello(1, "c" * 64, "0" * 64, "keepalive", "h" * 300, receipts, 1 << 62)
     assert len(encode_frame(hello)) < MAX_HANDSHAKE_BYTES

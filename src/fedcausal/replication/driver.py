@@ -193,8 +193,12 @@ class Driver:
         )
         return core.is_refused(peer_id) and not is_awaited
 
+    def get_incarnation_id(self) -> int:
+        return self.rollback_detector.incarnation_id
+
     def list_receipts(self, peer_id: str) -> tuple[Receipt, ...]:
-        return self.rollback_detector.list_held_receipts(peer_id)
+        connected_id = self.transport.incarnation_ids.get((peer_id, "control"))
+        return self.rollback_detector.list_held_receipts(peer_id, connected_id)
 
     def check_receipts(self, peer_id: str, receipts: tuple[Receipt, ...] | None) -> None:
         if receipts is not None and self.rollback_detector.detect_rollback(peer_id, receipts):

@@ -41,6 +41,8 @@ class Hello(Struct, frozen=True, tag=True, array_like=True):
     """Where the sender listens, for a recipient whose log does not name it yet."""
     receipts: tuple[Receipt, ...] | None = None
     """The last one from each recent incarnation of the recipient. Releases up to 0.4.0 send None."""
+    incarnation_id: Counter | None = None
+    """Of the sender. Releases up to 0.5.0 send None."""
 
 
 class HelloReply(Struct, frozen=True, tag=True, array_like=True):

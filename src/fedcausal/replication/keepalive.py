@@ -66,6 +66,9 @@ class KeepaliveThread:
     def is_refused(self, peer_id: str) -> bool:
         return False
 
+    def get_incarnation_id(self) -> None:
+        return None
+
     def list_receipts(self, peer_id: str) -> None:
         """Only the replica's event loop holds receipts."""
 

@@ -42,8 +42,13 @@ class RollbackDetector:
     def get_issued_receipt(self, peer_id: str) -> Receipt | None:
         return self._issued_receipts.get(peer_id)
 
-    def list_held_receipts(self, peer_id: str) -> tuple[Receipt, ...]:
-        return tuple(self._held_receipts.get(peer_id, {}).values())
+    def list_held_receipts(self, peer_id: str, connected_id: int | None) -> tuple[Receipt, ...]:
+        """The first receipt of incarnation `connected_id` may arrive after its successor's handshake.
+
+        So a placeholder names it to the successor. A placeholder proves no rollback.
+        """
+        placeholders = {} if connected_id is None else {connected_id: Receipt(connected_id, 0, -math.inf)}
+        return tuple((placeholders | self._held_receipts.get(peer_id, {})).values())
 
     def detect_rollback(self, peer_id: str, receipts: Sequence[Receipt]) -> bool:
         """Return whether the peer's `receipts` prove a rollback. If so, start a new incarnation."""
@@ -60,5 +65,5 @@ class RollbackDetector:
 
     def _is_remembered(self, receipt: Receipt) -> bool:
         if receipt.issuer_id != self.incarnation_id:
-            return receipt.issuer_id in self._earlier_ids
+            return receipt.issuer_id in self._earlier_ids or receipt.send_time == -math.inf
         return receipt.send_time <= self._received_times.get(receipt.sender_id, -math.inf)

@@ -37,6 +37,8 @@ _logger = logging.getLogger(__name__)
 class PeerHandler(Protocol):
     def is_refused(self, peer_id: str) -> bool: ...
 
+    def get_incarnation_id(self) -> int | None: ...
+
     def list_receipts(self, peer_id: str) -> tuple[Receipt, ...] | None: ...
 
     def check_receipts(self, peer_id: str, receipts: tuple[Receipt, ...] | None) -> None:
@@ -85,6 +87,8 @@ class Transport:
         """When each removed replica last tried to connect, by the monotonic clock."""
         self.received_byte_counts: Counter[str] = Counter()
         """By peer, on the bulk channel."""
+        self.incarnation_ids: dict[tuple[str, Channel], int | None] = {}
+        """By peer and channel: the incarnation that opened the latest inbound connection."""
         self._config = config
         self._handler = handler
         self._channels = channels
@@ -210,8 +214,10 @@ class Transport:
                 if (actual_id := _get_peer_id(writer)) != peer_id:
                     raise FrameError(f"its address presents the certificate of replica {actual_id!r}")
                 address, origin = self._get_address(config.replica_id), self._origin
-                receipts = self._handler.list_receipts(peer_id)
-                hello = Hello(frames.PROTOCOL_VERSION, config.cluster_id, origin, channel, address, receipts)
+                receipts, own_id = self._handler.list_receipts(peer_id), self._handler.get_incarnation_id()
+                hello = Hello(
+                    frames.PROTOCOL_VERSION, config.cluster_id, origin, channel, address, receipts, own_id
+                )
                 writer.write(frames.encode_frame(hello))
                 reply = await frames.read_frame(reader, frames.MAX_HANDSHAKE_BYTES)
             if not isinstance(reply, HelloReply):
@@ -296,7 +302,7 @@ class Transport:
         if key in self._inbound:
             self._inbound[key].transport.abort()
             self._handler.handle_disconnect(peer_id)
-        self._inbound[key] = writer
+        self._inbound[key], self.incarnation_ids[key] = writer, hello.incarnation_id
         self._announced_addresses[peer_id] = hello.address
         self.update_peers(self._logged_addresses)
         if key in self._redial_events:
