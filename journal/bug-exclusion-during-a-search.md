@@ -12,6 +12,8 @@ One that needed another answer dropped the site.
 **Cost.** Such a search decides its tests again without the site, or pauses. The same happens if a site loses its approval during a search, as in a recovery, or repeats its snapshot after `set-dictionary` has removed a variable.
 An independent test of this fix, by a model, reported the latter. It stays: the offer cannot show whether the steward has also excluded that variable.
 
-**Not covered.** An offer that arrives between that check and the commit of the graph counts as later than the graph.
+**A remaining race,** from a later review by a model. An offer that was committed between that check and the graph was confirmed to the steward, and the graph still used the variable.
+The leader now commits no offer of the roster's sites from the check until the graph is committed. That delays an offer by one commit, and changes no format.
+A check in `PublishGraph` was rejected, since a site that keeps changing its offer could then prevent every publication.
 
-**Test.** `test_site_that_restricts_its_approval_is_dropped_although_it_has_answered`.
+**Test.** `test_site_that_restricts_its_approval_is_dropped_although_it_has_answered` and `test_exclusion_is_not_confirmed_between_the_last_check_and_the_publication`.

@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import time
+from concurrent import futures
 from contextlib import contextmanager
 from threading import Event
 from unittest import mock
@@ -13,6 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.coordinator.searches.attempt import SearchAttempt
+from fedcausal.coordinator.searches.run import SearchRun
 from fedcausal.protocol import api
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.encoding import encode_arrays
@@ -185,6 +187,31 @@ def test_site_that_restricts_its_approval_is_dropped_although_it_has_answered(cl
         cluster.list_revoked_sites() | expected_exclusions
     )
     assert set(graph.sites) == {site.name for site in sites} - set(expected_exclusions)
+
+
+def test_exclusion_is_not_confirmed_between_the_last_check_and_the_publication(cluster, sites, monkeypatch):
+    is_checked, is_released, publish_graph = Event(), Event(), SearchRun._publish_graph
+
+    async def wait_and_publish(*arguments):
+        is_checked.set()
+        await asyncio.to_thread(is_released.wait)
+        await publish_graph(*arguments)
+
+    def exclude_variable():
+        sites[0].set_tables(create_table(7, variable_names=DICTIONARY.names[1:]))
+        sites[0].send_offer()
+        return cluster.get_status(search_id).state
+
+    monkeypatch.setattr(SearchRun, "_publish_graph", wait_and_publish)
+    start_sites(sites)
+    search_id = cluster.submit_search(max_depth=0)
+    wait_until(is_checked.is_set)
+    with futures.ThreadPoolExecutor(1) as executor:
+        state_at_confirmation = executor.submit(exclude_variable)
+        futures.wait([state_at_confirmation], timeout=2)
+        is_released.set()
+    graph = cluster.wait_for_graph(search_id)
+    assert state_at_confirmation.result() == "published" or sites[0].name not in graph.sites
 
 
 @contextmanager

@@ -59,7 +59,7 @@ class _GraphCounts(msgspec.Struct):
 class SearchRun:
     def __init__(self, services: Services, writer: Writer, site_service: SiteService, search_id: str) -> None:
         self._services, self._writer, self._store = services, writer, services.store
-        self._search_id = search_id
+        self._site_service, self._search_id = site_service, search_id
         self._collector = AnswerCollector(self._store, site_service, self._status.settings)
         history = SiteHistory(self._store, services.answer_index)
         self._enrolment = Enrolment(self._store, self._collector, history, search_id)
@@ -109,10 +109,11 @@ class SearchRun:
                 counts = msgspec.json.decode(graph, type=_GraphCounts)
                 if counts.skipped_tests and await self._renew_merged_sites(roster):
                     return
-                if restricted_sites := await self._enrolment.list_restricted_sites(roster):
-                    await self._drop_sites(roster, restricted_sites)
-                else:
-                    await self._publish_graph(roster, graph, counts)
+                content = await asyncio.to_thread(encode_pack, [graph])
+                async with self._site_service.lock_offers(status.sites):
+                    if not (restricted_sites := await self._enrolment.list_restricted_sites(roster)):
+                        return await self._publish_graph(roster, content, counts)
+                await self._drop_sites(roster, restricted_sites)
 
     async def _enroll_sites(self) -> None:
         """Commit a roster of all the sites that can take part now. Stay paused until they are a quorum."""
@@ -227,8 +228,7 @@ class SearchRun:
             await self._writer.commit(PauseSearch(self._search_id, reason, unavailable))
             self._log_event("search paused", reason=reason)
 
-    async def _publish_graph(self, roster: Roster, graph: bytes, counts: _GraphCounts) -> None:
-        content = await asyncio.to_thread(encode_pack, [graph])
+    async def _publish_graph(self, roster: Roster, content: bytes, counts: _GraphCounts) -> None:
         digest = compute_digest(content)
         # The worker's last report may have been skipped.
         self._tracker.update_progress(test_count=counts.test_count, edge_count=len(counts.edges))

@@ -3,8 +3,9 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -83,6 +84,7 @@ class SiteService:
         self._ledgers = ledgers
         self._answer_index = answer_index
         self._new_work: dict[str, ChangeSignal] = defaultdict(ChangeSignal)
+        self._offer_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._is_stopped = False
         self._started_at = time.monotonic()
         self._inherited_searches = list(self._store.state.iterate_active_searches())
@@ -131,6 +133,14 @@ class SiteService:
                 queries |= dict.fromkeys(await self._answer_index.read_queries(site, cohort_id, query_ids))
         return tuple(queries)[:MAX_BATCH_QUERY_COUNT]
 
+    @asynccontextmanager
+    async def lock_offers(self, sites: Iterable[str]) -> AsyncIterator[None]:
+        """No other task commits an offer of `sites` during the block."""
+        async with AsyncExitStack() as stack:
+            for site in sorted(sites):
+                await stack.enter_async_context(self._offer_locks[site])
+            yield
+
     async def record_offer(self, site: str, token_hash: str, request: OrderedOffer) -> None:
         """Sites repeat their offer often. A repeat costs no log entry."""
         offer = request.get_offer()
@@ -160,7 +170,8 @@ class SiteService:
                     await self.record_offer(site, token_hash, _remove_approval(request))
                 raise
         command = RecordOffer(site, token_hash, offer.public_key, summary, request.expected_tag)
-        await self._writer.commit(command, content, digest)
+        async with self.lock_offers([site]):
+            await self._writer.commit(command, content, digest)
         self.queues[site].record_new_offer(time.monotonic())
         self._new_work[site].notify()
 
