@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.protocol import api
-from fedcausal.protocol.dictionary import Derivation
+from fedcausal.protocol.dictionary import Derivation, build_dictionary
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from tests.coordinator.scripted_site import DICTIONARY
@@ -117,3 +117,24 @@ def test_declaration_needs_no_new_approval_or_charge(cluster, create_site):
         assert api.GET_GRAPH_ROSTER.call(cluster.analyst, search_id=search_id).dictionary == declared
     finally:
         api.SET_DICTIONARY.call(cluster.admin, DICTIONARY)
+
+
+@pytest.mark.parametrize(("path", "key"), [("searches/resent", ""), ("schedules/resent", "key")])
+def test_accepted_request_is_accepted_again_after_its_variable_has_left_the_dictionary(
+    cluster, create_site, path, key
+):
+    credential, settings = (
+        cluster.analyst.credential,
+        {"kind": "exploratory", "variables": DICTIONARY.names[:3]},
+    )
+    body = {"utc_time": "02:00", "settings": settings} if path.startswith("schedules") else settings
+    headers = {"Authorization": f"Bearer {credential.token}", "Idempotency-Key": key, "Connection": "close"}
+    url = f"{credential.urls[0]}/v1/{path}"
+    assert cluster.http.put(url, json=body, headers=headers).is_success
+    api.SET_DICTIONARY.call(cluster.admin, build_dictionary(DICTIONARY.variables[1:]))
+    try:
+        assert cluster.http.put(url, json=body, headers=headers).is_success
+        assert cluster.http.put(f"{url}-new", json=body, headers=headers).status_code == 400
+    finally:
+        api.SET_DICTIONARY.call(cluster.admin, DICTIONARY)
+        api.DELETE_SCHEDULE.call(cluster.analyst, name="resent")

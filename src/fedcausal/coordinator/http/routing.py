@@ -101,6 +101,11 @@ class Context:
     def state(self) -> State:
         return self.node.store.state
 
+    @property
+    def is_applied(self) -> bool:
+        """Whether an earlier attempt with the request's idempotency key has been applied."""
+        return self.write_request is not None and self.write_request.key in self.state.writes.request_keys
+
     async def confirm_quorum(self) -> None:
         await self.node.store.log.read_barrier(_QUORUM_TIMEOUT)
         self.has_quorum = True
