@@ -22,5 +22,9 @@ In a `registry` study of 60 variables and 6 sites, compared with runs without ea
 
 On a downloaded graph no request can time out, so there the search is repeated without every site. That costs one search for each site.
 
-**Open.** A cluster repeats a larger search for fewer sites or none, and the command then says for how many: 40 repeats of the first user's search, at 15 s each, would outlast a request. Reports and explanations
+If a cluster has repeated it for only some sites, the command and the Python client download the bundle and do the same, at that cost
+(`test_stability_on_a_cluster_equals_that_of_the_downloaded_graph`).
+
+**Open.** For the web app and the HTTP API, a cluster repeats a larger search for fewer sites or none: 40 repeats of the first user's search, at 15 s each, would hold one of a replica's two
+export workers for 10 minutes, and two graphs would block every view and bundle. Reports and explanations
 speak of the edge's tests alone. A rule without a repeat, that every site is critical if the support is below 1, found only 7 of the 27. The strict xfail shows the limit.

@@ -5,6 +5,7 @@ import html
 import io
 import os
 import secrets
+import tempfile
 import threading
 import time
 import warnings
@@ -18,10 +19,12 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import msgspec
 
 from fedcausal.evidence.adjustment import Adjustment
+from fedcausal.evidence.concealment import CONCEALED_FLAG
 from fedcausal.evidence.effects.results import Effect
 from fedcausal.evidence.explanation import Explanation
 from fedcausal.evidence.graph_diff import GraphDiff
-from fedcausal.evidence.stability import EdgeStability
+from fedcausal.evidence.releases import is_recomputable
+from fedcausal.evidence.stability import EdgeStability, assess_edges
 from fedcausal.graph.formats.export import export_graph
 from fedcausal.graph.formats.names import ExportFormat, UndeterminedAs
 from fedcausal.graph.formats.tables import EDGE_COLUMNS, list_edge_rows
@@ -46,6 +49,9 @@ _RESPONSE_TIMEOUT = 10.0
 _COMPUTE_TIMEOUT = 300.0
 # A report explains every listed pair, and stability repeats the search. Each can take many minutes.
 _WHOLE_GRAPH_TIMEOUT = 3600.0
+# A firewall may silently drop the idle connection of such a request. It is sent again after this delay,
+# which then doubles. A replica computes the response once for all copies.
+_RESEND_DELAY = 60.0
 _PROBE_INTERVAL = 2.0
 _PROBE_TIMEOUT = 5.0
 
@@ -217,12 +223,20 @@ class Client:
         offset: int = 0,
         state: api.SearchState | None = None,
         allow_stale: bool = False,
+        on_stale: Callable[[], None] | None = None,
     ) -> list[api.SearchStatus]:
-        """Newest first. With `allow_stale`, a replica without a quorum lists its last official search."""
+        """Newest first. With `allow_stale`, a replica without a quorum lists its last official search.
+
+        `on_stale` is called if a page is from such a replica.
+        """
         statuses: dict[str, api.SearchStatus] = {}
         while limit is None or len(statuses) < limit:
             page_size = _PAGE_SIZE if limit is None else min(_PAGE_SIZE, limit - len(statuses))
-            page = self._call(api.LIST_SEARCHES, api.SearchListRequest(offset, page_size, state, allow_stale))
+            request = api.SearchListRequest(offset, page_size, state, allow_stale)
+            response = api.LIST_SEARCHES.send_request(self._connection, request, _RESPONSE_TIMEOUT)
+            if on_stale and api.STALE_HEADER in response.headers:
+                on_stale()
+            page = api.LIST_SEARCHES.decode_response(response)
             # A search that is submitted meanwhile shifts the pages, so one can repeat.
             statuses |= {status.search_id: status for status in page}
             offset += len(page)
@@ -283,7 +297,29 @@ class Client:
         )
 
     def get_stability(self, search_id: str = api.LATEST) -> list[EdgeStability]:
-        return self._call_slow(endpoints.GET_STABILITY, None, search_id=search_id)
+        """If the cluster does not repeat the search without every site, do so here, from the bundle."""
+        entries = self._call_slow(endpoints.GET_STABILITY, None, search_id=search_id)
+        if not entries:
+            return entries
+        graph = self.get_graph(search_id)
+        if graph.search_id != search_id:
+            # The latest graph may have changed since the first request. If not, the response is cached.
+            return self.get_stability(graph.search_id)
+        site_count = len(graph.document.sites)
+        if (
+            site_count in (1, entries[0].repeat_count)
+            or any(CONCEALED_FLAG in edge.flags for edge in graph.document.edges)
+            or not is_recomputable(self.get_roster(search_id))
+        ):
+            return entries
+        from fedcausal.evidence.local_graph import LocalGraph
+
+        with tempfile.TemporaryDirectory() as directory:
+            self.download_evidence(path := Path(directory, "evidence.zip"), search_id)
+            local = LocalGraph(path)
+            if local.withheld_sites:
+                return entries
+            return assess_edges(local.document, local.inspector, is_bounded=False)
 
     def compare_graphs(self, base_search_id: str, search_id: str = api.LATEST) -> GraphDiff:
         request = endpoints.DiffRequest(base_search_id)
@@ -356,7 +392,8 @@ class Client:
         is_whole_graph = endpoint.path in (endpoints.GET_REPORT.path, endpoints.GET_STABILITY.path)
         timeout = _WHOLE_GRAPH_TIMEOUT if is_whole_graph else _COMPUTE_TIMEOUT
         send_request = partial(endpoint.call, connection, request, timeout, **path)
-        url = connection.url
+        route, started_at = connection.route, time.monotonic()
+        resend_at = started_at + _RESEND_DELAY
         responses = [_run_in_background(send_request)]
         while not (done := futures.wait(responses, _PROBE_INTERVAL, futures.FIRST_COMPLETED).done):
             health = api.GET_HEALTH.call(connection, None, _PROBE_TIMEOUT)
@@ -364,8 +401,11 @@ class Client:
             if health.replica_id in health.slow_replicas and health.replica_id not in slow_ids:
                 slow_ids.add(health.replica_id)
                 connection.switch_replica()
-            if url != connection.url and not any(response.done() for response in responses):
-                url = connection.url
+            # Without a quorum a copy would fail, although the accepted request can still succeed.
+            if is_due := is_whole_graph and health.has_quorum and time.monotonic() >= resend_at:
+                resend_at = 2 * time.monotonic() - started_at
+            if (is_due or route is not connection.route) and not any(item.done() for item in responses):
+                route = connection.route
                 responses.append(_run_in_background(send_request))
         return min(done, key=lambda response: response.exception() is not None).result()
 

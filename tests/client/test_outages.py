@@ -5,6 +5,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from msgspec.structs import replace
 
 from fedcausal import client as client_module
 from fedcausal.client import Client, SearchFailedError
@@ -12,6 +13,7 @@ from fedcausal.coordinator.http import routing
 from fedcausal.protocol import api
 from fedcausal.protocol.errors import NotFoundError, UnavailableError
 from fedcausal.replication.driver import Driver
+from tests.client.commands import run_command
 from tests.coordinator.harness import TIMEOUT, Cluster, wait_until
 from tests.coordinator.scripted_site import DICTIONARY
 
@@ -82,3 +84,61 @@ def test_read_leaves_a_replica_that_has_not_caught_up(cluster, monkeypatch):
     with Client(cluster.analyst.credential) as client:
         assert client.list_sites() == []
     assert cluster.nodes["replica-1"].store.log.get_status().applied_slot == 0
+
+
+@pytest.mark.parametrize("fault", ["return_to_first_replica", "dropped_connection"])
+def test_slow_call_is_sent_again_if_its_response_is_lost(cluster, monkeypatch, fault):
+    call_handler, lost_requests = routing._call_handler, []
+
+    async def lose_first_response(operation, context, request):
+        if operation.endpoint is not api.GET_HEALTH and not lost_requests:
+            lost_requests.append(request)
+            for _ in cluster.nodes if fault == "return_to_first_replica" else ():
+                client._connection.switch_replica()
+            await asyncio.Event().wait()
+        return await call_handler(operation, context, request)
+
+    monkeypatch.setattr(routing, "_call_handler", lose_first_response)
+    resend_delay = 1.0 if fault == "dropped_connection" else 3600.0
+    monkeypatch.setattr(client_module, "_RESEND_DELAY", resend_delay, raising=False)
+    with Client(cluster.analyst.credential) as client:
+        call = client_module._run_in_background(client.get_stability)
+        assert isinstance(call.exception(timeout=60), NotFoundError)
+
+
+def test_accepted_slow_call_outlasts_a_loss_of_the_quorum(cluster, tmp_path, monkeypatch):
+    call_handler, requests, probes = routing._call_handler, [], []
+
+    async def refuse_copies(operation, context, request):
+        if operation.endpoint is api.GET_HEALTH:
+            probes.append(request)
+            return replace(await call_handler(operation, context, request), has_quorum=False)
+        requests.append(request)
+        if len(requests) > 1:
+            raise UnavailableError("no quorum")
+        while len(probes) < 30:
+            await asyncio.sleep(0.02)
+        return b"report"
+
+    monkeypatch.setattr(routing, "_call_handler", refuse_copies)
+    monkeypatch.setattr(client_module, "_PROBE_INTERVAL", 0.1)
+    monkeypatch.setattr(client_module, "_RESEND_DELAY", 0.1)
+    with Client(cluster.analyst.credential, retry_timeout=0) as client:
+        client.download_report(tmp_path / "report.html")
+    assert (tmp_path / "report.html").read_bytes() == b"report"
+
+
+@pytest.mark.parametrize("failed_round_count", [1, 2])
+def test_search_list_warns_only_if_its_list_is_stale(cluster, monkeypatch, failed_round_count):
+    failures = iter([False] * failed_round_count * len(cluster.nodes))
+
+    async def has_quorum(node):
+        return next(failures, True)
+
+    cluster.submit_search()
+    monkeypatch.setattr(routing, "has_quorum", has_quorum)
+    result = run_command(
+        "search", "list", "--json", "--credential", cluster.layout.get_credential_path("analyst")
+    )
+    is_stale = failed_round_count == 2
+    assert (not result.decode_json(), "quorum" in result.stderr) == (is_stale, is_stale)

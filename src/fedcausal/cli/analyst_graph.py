@@ -217,7 +217,7 @@ def show_stability(
     if edges and site_count > 1 and edges[0].repeat_count < site_count:
         print_warning(
             f"for {site_count - edges[0].repeat_count} of {site_count} sites only each edge's own tests were "
-            "checked; on a downloaded graph with every site's evidence, the search is repeated without each"
+            "checked, because repeating the search without a site needs every site's evidence"
         )
     if as_json:
         return print_json(edges)

@@ -102,9 +102,11 @@ def list_searches(
         # Asks each replica once.
         statuses = Client(credential, retry_timeout=0).list_searches(*arguments)
     except UnavailableError:
-        statuses = Client(credential).list_searches(*arguments, allow_stale=True)
-        print_warning(
+        warning = (
             "no replica had a quorum, so this list has only the last official search, and may be out of date"
+        )
+        statuses = Client(credential).list_searches(
+            *arguments, allow_stale=True, on_stale=lambda: print_warning(warning)
         )
     if not lists_all and len(statuses) > limit:
         statuses.pop()

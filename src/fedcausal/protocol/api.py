@@ -21,6 +21,8 @@ from fedcausal.protocol.settings import SearchSettings, SettingsKind, Thresholds
 from fedcausal.protocol.site_messages import LedgerPage
 
 if TYPE_CHECKING:
+    import httpx
+
     from fedcausal.protocol.connection import Connection
 
 # The name of an identity, replica, search or schedule. It is used in paths and as a file name.
@@ -326,15 +328,22 @@ class Endpoint(Generic[RequestT, ResponseT]):
         self, connection: "Connection", request: RequestT | None = None, timeout: float = 30.0, **path: str
     ) -> ResponseT:
         """Send the request, with the path parameters in `path`, and decode the response."""
+        return self.decode_response(self.send_request(connection, request, timeout, **path))
+
+    def send_request(
+        self, connection: "Connection", request: RequestT | None, timeout: float, **path: str
+    ) -> "httpx.Response":
         segments = {key: quote(check_name(value), safe="") for key, value in path.items()}
         is_query = self.method == "GET"
-        response = connection.send_request(
+        return connection.send_request(
             self.method,
             self.path.format(**segments),
             content=None if is_query or request is None else msgspec.json.encode(request),
             params=msgspec.to_builtins(request) if is_query else None,
             response_timeout=timeout,
         )
+
+    def decode_response(self, response: "httpx.Response") -> ResponseT:
         if self.response_type is bytes:
             return response.content  # type: ignore[return-value]
         return msgspec.json.decode(response.content or b"null", type=self.response_type)

@@ -132,6 +132,10 @@ class Connection:
             ) from None
 
     @property
+    def route(self) -> Route:
+        return self._route
+
+    @property
     def url(self) -> str:
         """The replica that the next request goes to. It changes only after a failed attempt."""
         return self._route.url
