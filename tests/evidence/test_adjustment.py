@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.evidence.adjustment import AdjustmentFinder
-from fedcausal.protocol.dictionary import Derivation, Variable, build_dictionary
+from fedcausal.protocol.dictionary import Derivation, Subgroup, Variable, build_dictionary
 from fedcausal.protocol.graph_document import MarkReason, Separation, TestKey, TestSummary
 from fedcausal.protocol.roster import NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.settings import Knowledge, SearchSettings
@@ -201,3 +201,30 @@ def test_no_set_fixes_an_exposure_that_is_derived_from_a_derived_variable(edges,
     site = RosterSite("site", (RosterCohort("cohort", dictionary.names, NoisePlan(), 100),))
     adjustment = AdjustmentFinder(document, Roster(dictionary, (site,))).find_adjustment("x", "y")
     assert (adjustment.status, adjustment.given) == expected
+
+
+@pytest.mark.parametrize(
+    ("edges", "name", "expected"),
+    [
+        (["x --> s", "a o-> s", "a --> y"], "y", ("not_identified", ())),
+        (["a o-> s", "a --> y"], "y", ("identified", ())),
+        (["a --> x", "a --> s", "b --> s", "b --> y"], "y", ("identified", ("a",))),
+        (["a --> x", "a --> s", "b --> s", "b --> y"], "x", ("identified", ("b",))),
+        (["x --> s", "c <-> x", "c --> y", "s --> y"], "c", ("not_identified", ())),
+    ],
+)
+def test_set_is_valid_given_the_selectors_of_its_variables(edges, name, expected):
+    edges = [build_edge(*edge.split()) for edge in ["i o-> x", "x --> y", *edges]]
+    document = build_document(edges, never_observed=[(name, "s")])
+    variables = (Variable(item, "binary", ("0", "1")) for item in document.variables)
+    dictionary = build_dictionary(variables, subgroups=[Subgroup(name, "s", ("1",))])
+    adjustment = AdjustmentFinder(document, Roster(dictionary, ())).find_adjustment("x", "y")
+    assert (adjustment.status, adjustment.given) == expected
+
+
+@pytest.mark.parametrize(("names", "status"), [("y", "not_identified"), ("xy", "identified")])
+def test_selector_of_the_outcome_that_the_graph_lacks_may_be_an_effect_of_the_exposure(names, status):
+    document = build_document([build_edge("i", "o->", "x"), build_edge("x", "-->", "y")])
+    variables = (Variable(name, "binary", ("0", "1")) for name in "isxy")
+    dictionary = build_dictionary(variables, subgroups=[Subgroup(name, "s", ("1",)) for name in names])
+    assert AdjustmentFinder(document, Roster(dictionary, ())).find_adjustment("x", "y").status == status

@@ -35,7 +35,9 @@ class Adjustment(msgspec.Struct, frozen=True, kw_only=True):
 
 class AdjustmentFinder:
     def __init__(self, graph: GraphDocument, roster: Roster | None = None) -> None:
-        self._graph = PossibleGraph(graph, roster.dictionary.names if roster else ())
+        subgroups = roster.dictionary.subgroups if roster else ()
+        self._graph = PossibleGraph(graph, roster.dictionary.names if roster else (), subgroups)
+        self._selectors = {item.name: item.selector for item in subgroups}
         self._inputs = {item.name: item.inputs for item in roster.dictionary.derivations} if roster else {}
         self._assumptions = _ASSUMPTIONS + ("" if self._graph.allows_confounding else _PC_ASSUMPTION)
         indices, sites = self._graph.indices, roster.sites if roster else ()
@@ -46,7 +48,8 @@ class AdjustmentFinder:
 
     def find_adjustment(self, exposure: str, outcome: str) -> Adjustment:
         x, y = self._graph.indices[exposure], self._graph.indices[outcome]
-        problem, pair = AdjustmentProblem(self._graph, x, y), 1 << x | 1 << y
+        pair = 1 << x | 1 << y
+        problem = AdjustmentProblem(self._graph, x, y, self._find_selectors(pair))
         cause, result = isolate_name(exposure), isolate_name(outcome)
         subject = f"The total effect of {cause} on {result}"
 
@@ -70,11 +73,16 @@ class AdjustmentFinder:
         if not problem.mediators:
             sentence = f"The graph shows no effect of {cause} on {result}: it has no possibly causal path."
             return build_result("no_effect", sentence, *self._describe_bounds(x, y), self._assumptions)
-        if reason := self._describe_obstacle(problem, x):
+        if reason := self._describe_obstacle(problem, x) or self._describe_selection(
+            problem, exposure, outcome
+        ):
             return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
         largest_sets = (*self._rank_held_sets(problem, pair), problem.candidates)
-        usable_sets = (item for given in largest_sets for item in self._list_usable_sets(given, exposure))
-        valid_set = next((given for given in usable_sets if not problem.find_open_path(given)), None)
+        permitted = self._find_permitted_covariates(problem, pair)
+        usable_sets = (
+            s for given in largest_sets for s in self._list_usable_sets(given & permitted, exposure)
+        )
+        valid_set = next((given for given in usable_sets if self._is_valid_set(problem, given, pair)), None)
         if valid_set is None:
             reason = f"Every valid set fixes {cause}, which the dictionary derives from variables of the set."
             return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
@@ -128,6 +136,44 @@ class AdjustmentFinder:
             return f"No permitted set is sure to block the non-causal path {self._format_path(path)}."
         return ""
 
+    def _describe_selection(self, problem: AdjustmentProblem, exposure: str, outcome: str) -> str:
+        """Return why no set is valid once the estimate conditions on the selectors of its variables."""
+        graph = self._graph
+        pair = 1 << graph.indices[exposure] | 1 << graph.indices[outcome]
+        earlier_names = [exposure, *self._list_selector_names(exposure)]
+        for name in self._list_selector_names(outcome):
+            is_known = name in graph.indices and name not in graph.hidden_names
+            if name not in earlier_names and not (is_known and problem.candidates >> graph.indices[name] & 1):
+                return (
+                    f"{isolate_name(name)} decides which records have {isolate_name(outcome)}, and the graph "
+                    f"does not rule out that {isolate_name(exposure)} affects it."
+                )
+        if path := problem.find_open_path(self._find_permitted_covariates(problem, pair)):
+            return (
+                f"A set that blocks the non-causal path {self._format_path(path)} needs a variable whose "
+                "selector is no permitted covariate."
+            )
+        return ""
+
+    def _is_valid_set(self, problem: AdjustmentProblem, given: int, pair: int) -> bool:
+        """The exports decide whether an estimate conditions on the selectors, so both cases must be valid."""
+        conditioned = given | self._find_selectors(given | pair) & problem.candidates
+        return not any(map(problem.find_open_path, {given, conditioned}))
+
+    def _find_permitted_covariates(self, problem: AdjustmentProblem, pair: int) -> int:
+        nodes = (1 << node for node in iterate_members(problem.candidates))
+        return sum(node for node in nodes if not self._find_selectors(node) & ~(problem.candidates | pair))
+
+    def _find_selectors(self, nodes: int) -> int:
+        names = {item for name in self._list_names(nodes) for item in self._list_selector_names(name)}
+        graph = self._graph
+        return sum(1 << graph.indices[name] for name in (names - graph.hidden_names) & graph.indices.keys())
+
+    def _list_selector_names(self, name: str) -> list[str]:
+        """Return the variable's selector, that selector's own, and so on."""
+        selector = self._selectors.get(name)
+        return [selector, *self._list_selector_names(selector)] if selector else []
+
     def _list_usable_sets(self, given: int, exposure: str) -> list[int]:
         """Return the largest subsets of `given` under which a derived exposure still varies."""
         subsets = [given & ~chain for chain in self._list_input_chains(exposure)]
@@ -158,7 +204,7 @@ class AdjustmentFinder:
             return sum(self._record_counts[site] for site in self._list_sites(pair | 1 << node))
 
         for node in sorted(iterate_members(given), key=count_records):
-            if not problem.find_open_path(given & ~(1 << node)):
+            if self._is_valid_set(problem, given & ~(1 << node), pair):
                 given &= ~(1 << node)
         return given
 

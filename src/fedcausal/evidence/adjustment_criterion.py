@@ -12,6 +12,7 @@ from functools import cache, reduce
 from operator import or_
 
 from fedcausal.graph.formats.pairs import list_pairs
+from fedcausal.protocol.dictionary import Subgroup
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.settings import Knowledge, match_knowledge_name
 
@@ -37,7 +38,9 @@ def _find_reachable(starts: int, get_successors: Callable[[int], int]) -> int:
 class PossibleGraph:
     """The pairs that may have an edge. It assumes no selection bias, so a tail means an ancestor."""
 
-    def __init__(self, graph: GraphDocument, dictionary_names: Sequence[str] = ()) -> None:
+    def __init__(
+        self, graph: GraphDocument, dictionary_names: Sequence[str] = (), subgroups: Sequence[Subgroup] = ()
+    ) -> None:
         self.names = graph.variables
         self.indices = indices = {name: index for index, name in enumerate(graph.variables)}
         self.allows_confounding = graph.settings.algorithm != "pc"
@@ -60,6 +63,11 @@ class PossibleGraph:
                 self.arrows[node] |= (mark == "arrow") << other
                 self.tails[node] |= (mark == "tail") << other
         self._apply_knowledge(graph.settings.knowledge, dictionary_names or self.names)
+        for item in subgroups:
+            # A variable is no cause of its selector.
+            if item.name in indices and item.selector in indices:
+                node = indices[item.name]
+                self.arrows[node] |= 1 << indices[item.selector] & self.neighbors[node] & ~self.tails[node]
         # For (a, b): each c such that b separates a from c, so that b is not a collider between them.
         self.noncolliders: dict[tuple[int, int], int] = defaultdict(int)
         for separation in graph.separated:
@@ -172,7 +180,8 @@ class PossibleGraph:
 class AdjustmentProblem:
     """The total effect of variable x on variable y."""
 
-    def __init__(self, graph: PossibleGraph, x: int, y: int) -> None:
+    def __init__(self, graph: PossibleGraph, x: int, y: int, selectors: int = 0) -> None:
+        """`selectors` decide which records have x or y, so open paths can also pass their ancestors."""
         self._graph, self._x, self._y = graph, x, y
         allowed = ~graph.find_nondescendants(x) & ~(1 << x)
         # The variables after x on possibly causal paths. There are none if x cannot be a cause of y.
@@ -182,7 +191,7 @@ class AdjustmentProblem:
             before_y = graph.find_possible_descendants(1 << x, allowed & ~(1 << y))
             self.mediators = graph.find_possible_ancestors(1 << y, allowed & before_y)
         self._first_steps = graph.get_possible_children(x) & self.mediators
-        self._ancestors = graph.find_possible_ancestors(1 << x | 1 << y)
+        self._ancestors = graph.find_possible_ancestors(1 << x | 1 << y | selectors)
         forbidden = graph.find_possible_descendants(self.mediators, allowed) | 1 << x | 1 << y
         # If any set is valid, this one is. The same holds for its intersection with the available variables.
         self.candidates = self._ancestors & ~forbidden
