@@ -11,7 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from checker import operations
-from checker.history import Condition, Fault
+from checker.history import Condition, Fault, Report
 from checker.plan import CLONE_SUFFIX
 from checker.supervisor import Supervisor
 from fedcausal.protocol.dictionary_file import read_dictionary
@@ -79,7 +79,7 @@ class FaultSchedule:
 
     def add_cohorts(self) -> None:
         site = self._extra_random.choice(self._plan.growing_sites)
-        if self._is_site_ready(site):
+        if self.is_site_ready(site):
             self._add_records(site)
 
     def _add_records(self, site: str) -> None:
@@ -210,7 +210,7 @@ class FaultSchedule:
     def _fill_site_disk(self) -> None:
         """A growing site first adds its cohorts, so that it has answers to charge."""
         site = self._extra_random.choice([*self._plan.growing_sites, self._choose_site()])
-        if self._is_site_ready(site):
+        if self.is_site_ready(site):
             if site in self._plan.growing_sites:
                 self._add_records(site)
             self._supervisor.fault_node(site, "full_disk", self._extra_random.uniform(2, 2 * SITE_TIMEOUT))
@@ -221,13 +221,14 @@ class FaultSchedule:
         tight_site = min(rhos, key=rhos.__getitem__)
         site = self._extra_random.choice([tight_site, self._plan.refreshing_site, self._choose_site()])
         name, downtime = site + CLONE_SUFFIX, self._extra_random.uniform(5, 20)
-        if name in self._supervisor.nodes or not self._is_site_ready(site):
+        if name in self._supervisor.nodes or not self.is_site_ready(site):
             return
         node = self._supervisor.nodes[site]
         node.pause()
         # A file can still be renamed before the pause takes effect.
         with contextlib.suppress(shutil.Error):
             shutil.copytree(node.directory, self._directory.get_site_directory(name))
+        self._recorder.record_event(Report("directory_copy", name, now := time.time(), now, ""))
         node.resume()
         self._supervisor.start_node(name)
         self._recoveries[name] = time.time() + downtime, lambda: self._supervisor.remove_node(name)
@@ -235,7 +236,7 @@ class FaultSchedule:
     def _choose_site(self) -> str:
         return self._extra_random.choice(self._plan.eligible_sites)
 
-    def _is_site_ready(self, site: str) -> bool:
+    def is_site_ready(self, site: str) -> bool:
         """A wiped site is ready once it has frozen its export and approved the study again."""
         directory = SiteDirectory(self._directory.get_site_directory(site))
         is_enrolled = self._supervisor.is_running(site) and directory.config_path.exists()

@@ -120,6 +120,10 @@ class Report(_Event, frozen=True):
         "archived_copy",
         # `remove-replica --force` confirmed the removal of `node`.
         "forced_removal",
+        # The export whose file name is `content` was added to the site `node`.
+        "addition",
+        # A site's directory was copied for the clone `node`.
+        "directory_copy",
     ]
     node: str
     start: float

@@ -38,6 +38,7 @@ Profile = Literal[
     "restore",
     "upgrade",
     "nightly",
+    "lost_additions",
     "combined",
     "archive",
     "forced_removal",
@@ -50,6 +51,7 @@ _SCENARIOS = {
     "restore": Scenarios.restore_backup,
     "upgrade": Scenarios.upgrade_nodes,
     "nightly": Scenarios.add_nights,
+    "lost_additions": Scenarios.lose_additions,
     "forced_removal": Scenarios.force_removal,
     "minority_override": Scenarios.override_from_minority,
 }
@@ -59,6 +61,7 @@ _IMPAIRED_PROFILES = (
     "clock_jumps",
     "disk_wipes",
     "nightly",
+    "lost_additions",
     "combined",
     "forced_removal",
     "minority_override",
@@ -99,7 +102,8 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
         has_impairments = options.profile in _IMPAIRED_PROFILES
         earlier_python = options.earlier_python if options.profile == "upgrade" else None
         is_combined = options.profile == "combined"
-        size = replace(options.size, night_count=_NIGHT_COUNT * (is_combined or options.profile == "nightly"))
+        has_nights = is_combined or options.profile in ("nightly", "lost_additions")
+        size = replace(options.size, night_count=_NIGHT_COUNT * has_nights)
         plan = prepare_run(directory, seed, size, addresses, has_impairments, earlier_python, is_combined)
         recorder = stack.enter_context(contextlib.closing(Recorder(directory.history_directory, "analysts")))
         supervisor = stack.enter_context(contextlib.closing(Supervisor(directory, recorder)))

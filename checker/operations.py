@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from checker.analyst import Analyst
-from checker.history import Fault, Recorder
+from checker.history import Fault, Recorder, Report
 from checker.plan import RunDirectory
 from fedcausal.coordinator.cluster_report import connect_to_replica
 from fedcausal.coordinator.operations import create_joining_replica
@@ -102,7 +102,9 @@ def add_cohorts(directory: RunDirectory, recorder: Recorder, site: str, paths: S
     recorder.record_event(Fault(time.time(), "added_cohort", site))
     dictionary = read_dictionary(directory.dictionary_path)
     for path in paths or directory.get_addition_paths(site):
+        start = time.time()
         add_cohort(directory.get_site_directory(site), open_source(path, dictionary), is_known_disjoint=True)
+        recorder.record_event(Report("addition", site, start, time.time(), path.name))
 
 
 def create_spare_replica(directory: RunDirectory) -> None:

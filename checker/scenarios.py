@@ -34,6 +34,7 @@ _EXPIRY_DELAY = 66.0
 _REPAIR_BYTES_PER_SECOND = 400_000
 # For a site to start, if it was down, and to send a new offer.
 _RELEASE_DELAY = 15.0
+_LOST_ADDITION_COUNT = 8
 # Four replicas wait 10 s for the fifth.
 _RESTART_TIMEOUT = 30.0
 _LATE_RESTART_DELAY = 15.0
@@ -115,10 +116,24 @@ class Scenarios:
                 supervisor.fault_node(site, kind, 0.5)
             supervisor.wait_and_recover(1.0)
         supervisor.end_faults()
+        self._advance_to_release(site)
+
+    def lose_additions(self) -> None:
+        """Wipe a site after its first additions, and add only the others. Then advance it by 14 days."""
+        supervisor, [site] = self._supervisor, self._plan.growing_sites
+        for index, path in enumerate(self._directory.get_night_paths(site, self._plan.night_count)):
+            if index == _LOST_ADDITION_COUNT:
+                supervisor.fault_node(site, "wipe", 0.5)
+                supervisor.wait_until(lambda: self._faults.is_site_ready(site), _STEP_TIMEOUT)
+            operations.add_cohorts(self._directory, self._recorder, site, [path])
+            supervisor.wait_and_recover(1.0)
+        self._advance_to_release(site)
+
+    def _advance_to_release(self, site: str) -> None:
         self._impairments.set_fields(site, clock_offset=14 * DAY)
-        supervisor.wait_and_recover(_RELEASE_DELAY)
+        self._supervisor.wait_and_recover(_RELEASE_DELAY)
         start = time.time()
-        supervisor.wait_and_recover(10.0)
+        self._supervisor.wait_and_recover(10.0)
         self._recorder.record_event(Condition("records_due", site, start, time.time()))
 
     def wipe_disks(self) -> None:

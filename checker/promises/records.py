@@ -1,17 +1,23 @@
 """P10: a graph states the records that it rests on, and added records reach it in time."""
 
+import ast
 import math
 from collections.abc import Iterator
 from pathlib import Path
 
 from checker.exports import Exports
+from checker.history import Exchange, History, Report
+from checker.impairments import DAY
 from checker.observations import Observations
 from checker.wire import Json
-from fedcausal.protocol.site_messages import Offer
+from fedcausal.protocol.site_messages import LEDGER_PATH, Offer
 
 # Additions are released every 14 nights.
 MAX_WAITING_ADDITION_COUNT = 14
-_MAX_ADDITIONS_PER_FAULT = 2
+# A site reads the stored offer's tag with this query, and then builds its next offer.
+OFFER_TAG_QUERY = f"after={1 << 53}"
+# Seconds until a node has read a new clock offset.
+_CLOCK_DELAY = 1.0
 # With more records than this, a pool is large enough to release, for the checker's variables.
 _MAX_WITHHELD_RECORD_COUNT = 4000
 # For each cohort: 7 standard deviations of a pool's count.
@@ -44,7 +50,7 @@ def check_records(observations: Observations, exports: Exports) -> Iterator[str]
                 graph["settings"]["kind"] == "stored_only" and waiting.get("reason") == "next_search"
             )
             is_held_back = any(
-                _is_held_back(observations, name, offer, waiting)
+                _is_held_back(observations, offer, paths, waiting)
                 and paths == {path for item in offer.cohorts for path in exports.paths[item.cohort_id]}
                 for offer in offers
             )
@@ -77,34 +83,79 @@ def _is_waiting_stated(exports: Exports, offer: Offer, used_paths: set[Path], wa
     )
 
 
-def _is_held_back(observations: Observations, site: str, offer: Offer, waiting: Json) -> bool:
+def _is_held_back(observations: Observations, offer: Offer, used_paths: set[Path], waiting: Json) -> bool:
     """A site that has lost charged additions states only the number of new ones, for 14 nights of its clock.
 
-    A run adds many nights' records within that time. `_check_due_records` applies once it has passed.
+    A run adds many nights' records within that time, so their number is no measure of it.
     """
+    exchange = next(exchange for exchange, other in observations.offers if other is offer)
+    site, history = exchange.actor, observations.history
     frozen_ids = [item.cohort_id for item in offer.frozen_cohorts or offer.cohorts]
     listed_times = [
-        exchange.start
-        for exchange, other in observations.offers
-        if exchange.actor == site
+        request.start
+        for request, other in observations.offers
+        if request.actor == site
         and [item.cohort_id for item in other.frozen_cohorts[:1]] == frozen_ids[:1]
         and any(item.cohort_id not in frozen_ids for item in other.frozen_cohorts)
     ]
-    # A later fault cannot justify `offer`.
-    offer_time = next(exchange.start for exchange, other in observations.offers if other is offer)
-    faults = [item for item in observations.history.faults if item.node == site and item.time < offer_time]
-    losses = [
-        item.time
-        for item in faults
-        if "wipe" in (item.kind, item.detail) and item.time > min(listed_times, default=math.inf)
-    ]
-    added_count = sum(
-        item.kind == "added_cohort" and item.time > min(losses, default=math.inf) for item in faults
-    )
+    start, end = _find_build_interval(history, exchange)
+    wipe_time = _find_wipe_time(history, site, end)
+    if wipe_time <= min(listed_times, default=math.inf):
+        return False
+    additions = _list_additions(history, site, wipe_time, end)
+    used_names = {path.name for path in used_paths}
+    min_count = len({item.content for item in additions if item.end < start} - used_names)
+    max_count = len({item.content for item in additions} - used_names)
     count = offer.waiting.addition_count
     return (
         waiting == {"reason": "next_release", "addition_count": count, "noisy_record_count": None}
-        and 0 < count <= _MAX_ADDITIONS_PER_FAULT * added_count
+        and max(1, min_count) <= count <= max_count
+        and not _is_past_deadline(history, exchange.node, additions, start, end)
+    )
+
+
+def _find_build_interval(history: History, exchange: Exchange) -> tuple[float, float]:
+    """The offer in `exchange` shows the site's directory at some time in the returned interval."""
+    for report in reversed(history.reports):
+        if (report.kind, report.node) == ("directory_copy", exchange.node) and report.end < exchange.start:
+            return report.start, report.end
+    tag_times = (
+        item.start
+        for item in history.exchanges
+        if (item.node, item.path, item.query) == (exchange.node, LEDGER_PATH, OFFER_TAG_QUERY)
+        and item.start < exchange.start
+    )
+    return max(tag_times, default=exchange.start), exchange.start
+
+
+def _find_wipe_time(history: History, site: str, end: float) -> float:
+    """Return the time of the last wipe before `end`."""
+    times = (item.time for item in history.faults if item.node == site and "wipe" in (item.kind, item.detail))
+    return max((time for time in times if time < end), default=-math.inf)
+
+
+def _list_additions(history: History, site: str, start: float, end: float) -> list[Report]:
+    reports = (item for item in history.reports if (item.kind, item.node) == ("addition", site))
+    return [item for item in reports if start < item.start < end]
+
+
+def _is_past_deadline(history: History, node: str, additions: list[Report], start: float, end: float) -> bool:
+    """Return whether the node's clock was 14 days past all `additions` from `start` to `end`."""
+    jump_times = {
+        item.time
+        for item in history.faults
+        if (item.kind, item.node) == ("clock_jump", node)
+        and ast.literal_eval(item.detail)["clock_offset"] >= MAX_WAITING_ADDITION_COUNT * DAY
+    }
+    intervals = [
+        item
+        for item in history.conditions
+        if item.node == node and (item.kind == "records_due" or item.start in jump_times)
+    ]
+    return any(item.start + _CLOCK_DELAY < start and end < item.end for item in intervals) and not any(
+        item.start < addition.end and addition.start < item.end + _CLOCK_DELAY
+        for item in intervals
+        for addition in additions
     )
 
 
@@ -123,5 +174,13 @@ def _check_due_records(
             condition.start < submission_time < condition.end
         ):
             night_paths = observations.directory.get_night_paths(site, observations.plan.night_count)
-            if absent_paths := set(night_paths) - paths:
+            lost_names = _find_lost_names(observations.history, site, condition.start)
+            if absent_paths := {path for path in night_paths if path.name not in lost_names} - paths:
                 yield f"graph {search_id} lacks {len(absent_paths)} nights of records during {condition}"
+
+
+def _find_lost_names(history: History, site: str, end: float) -> set[str]:
+    """Return the exports that were added before the last wipe, and not again before `end`."""
+    wipe_time = _find_wipe_time(history, site, end)
+    earlier_names = {item.content for item in _list_additions(history, site, -math.inf, wipe_time)}
+    return earlier_names - {item.content for item in _list_additions(history, site, wipe_time, end)}
