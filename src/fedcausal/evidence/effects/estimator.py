@@ -24,7 +24,7 @@ from fedcausal.evidence.effects.moments import (
 )
 from fedcausal.evidence.effects.odds_ratios import LogisticModel, estimate_log_odds_ratios
 from fedcausal.evidence.effects.regression import EXPOSURE, OUTCOME, Regression, is_exposure_fixed
-from fedcausal.evidence.effects.restriction import restrict_to_pair
+from fedcausal.evidence.effects.restriction import calibrate_distribution, restrict_to_pair
 from fedcausal.evidence.effects.results import (
     AbsentSite,
     Effect,
@@ -138,6 +138,7 @@ class EffectEstimator:
         _check_selective_covariates(moments, all_names)
         omitted_covariances = self._estimate_omitted_covariances(all_names, cohorts, subgroups, scales)
         variance_errors = bound_variance_errors(moments, scales)
+        scales[EXPOSURE] = calibrate_distribution(moments, EXPOSURE, scales[EXPOSURE])
         moments, scales = restrict_to_pair(moments, scales)
         regression = Regression(moments, scales, omitted_covariances, variance_errors)
         contrasts = list(self._list_contrasts(regression, exposure, outcome, scales, max_count))

@@ -20,6 +20,7 @@ _MAX_NEWTON_STEP_COUNT = 25
 # further levels. With those, the exposure's distribution within the two compared levels is unknown.
 _CONVERSION_BIAS_SHARE, _FURTHER_LEVEL_BIAS_SHARE = 0.1, 0.12
 _CORRECTION_BIAS_SHARE = 0.2
+_CALIBRATION_BIAS_RATIO = 0.4
 _MODELLED_COHORT_COUNT = 4
 # A larger error of a log odds ratio, per level or deviation, shows that the population's fit has diverged.
 _MAX_CORRECTION = 2.5
@@ -84,6 +85,7 @@ def estimate_log_odds_ratios(
     biases += _CONVERSION_BIAS_SHARE * (np.abs(crude[1]) + np.abs(values) * np.abs(1 - 1 / inflation))
     biases += _FURTHER_LEVEL_BIAS_SHARE * (len(scales[1].levels) > 2) * np.abs(values)
     if isinstance(scales[0], NumericScale):
+        biases += _CALIBRATION_BIAS_RATIO * scales[0].calibration_distances * np.abs(values)
         # A logistic slope depends on the outcomes at extreme values, of which a covariance says little.
         points = scales[0].points
         biases += (scales[0].weights * points**2 * (np.abs(points) > _EXTREME_SCORE)).sum(axis=1) * np.abs(

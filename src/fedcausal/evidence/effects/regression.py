@@ -30,6 +30,8 @@ _SELECTION_BIAS_SHARE = 0.3
 _UNCORRECTED_SHIFT_WEIGHT = 4.0
 # Added to the second, times a covariate's `merged_odds`: no fit adjusts for its suppressed levels.
 _MERGED_BIAS_SHARE = 2.0
+# The same for an ordinal covariate's `extrapolated_shares`.
+_EXTRAPOLATED_BIAS_SHARE = 0.5
 # With larger `Moments.selection_shifts`, the covariances of high degrees are from too different records.
 _MAX_EXTRAPOLATED_SHIFT = 0.05
 # The omitted parts of the covariates are taken to explain at most this share of a remaining variance.
@@ -49,7 +51,7 @@ class Term(NamedTuple):
     unadjusted: Array
     unadjusted_variances: Array
     is_usable: NDArray[np.bool_]
-    residual_share: float
+    residual_share: Array | float
     tail_share: float
 
 
@@ -95,7 +97,12 @@ class Regression:
             for side, (block, scale) in enumerate(zip(moments.blocks, scales[:2], strict=False))
             if isinstance(scale, LevelScale)
         }
-        self._merged_odds = sum(scale.merged_odds for scale in scales[2:] if isinstance(scale, LevelScale))
+        self._suppression_shares = sum(
+            _MERGED_BIAS_SHARE * scale.merged_odds
+            if isinstance(scale, LevelScale)
+            else _EXTRAPOLATED_BIAS_SHARE * scale.extrapolated_shares
+            for scale in scales[2:]
+        )
 
     def build_term(self, side: int, scale: Scale, level: int, allows_bound: bool = False) -> Term:
         """`level` indexes `scale.levels`, and is ignored for a numeric scale.
@@ -105,9 +112,10 @@ class Regression:
         block = self.moments.blocks[side]
         total, partial = (c[:, block, block] for c in (self.moments.covariances, self.partial_covariances))
         is_usable = self.moments.record_counts > 0
+        residual_share: Array | float
         if isinstance(scale, NumericScale):
             coefficients = unadjusted = scale.coefficients
-            residual_share, tail_share = scale.residual_share, scale.tail_share
+            residual_share, tail_share = scale.residual_share + scale.extrapolated_shares, scale.tail_share
         else:
             coefficients, unadjusted = (
                 _isolate_level(inverse, scale, level) for inverse in self._inverses[side]
@@ -206,7 +214,7 @@ class Regression:
         uncorrected_shifts = _UNCORRECTED_SHIFT_WEIGHT * self.moments.uncorrected_shifts.max(axis=1)
         selection_shares = _SELECTION_BIAS_SHARE * (self.moments.selection_shifts + uncorrected_shifts)
         shares = _ESTIMATE_BIAS_SHARE + x.residual_share + y.residual_share + selection_shares
-        adjustment_shares = _ADJUSTMENT_BIAS_SHARE + selection_shares + _MERGED_BIAS_SHARE * self._merged_odds
+        adjustment_shares = _ADJUSTMENT_BIAS_SHARE + selection_shares + self._suppression_shares
         return shares * np.abs(values) + adjustment_shares * np.abs(adjustments)
 
     def bound_omitted_covariances(self, x: Term, y: Term) -> Array:

@@ -18,6 +18,8 @@ _RIDGE_TO_NOISE, _MIN_RIDGE = 0.03, 1e-6
 # The first feature's variance comes from the second's mean, whose noise it multiplies by about this.
 _VARIANCE_TO_MEAN_NOISE = 1.8
 _MAX_EXPLAINED_SHIFT_RATIO = 1.3
+# In deviations. A smooth distribution moves by about 0.02, and its estimates are then no better.
+_MIN_CALIBRATION_DISTANCE = 0.05
 
 
 def restrict_to_pair(moments: Moments, scales: list[Scale]) -> tuple[Moments, list[Scale]]:
@@ -77,6 +79,29 @@ def restrict_to_pair(moments: Moments, scales: list[Scale]) -> tuple[Moments, li
         weights[rows] = pair_weights
         scales[index] = _replace_weights(scale, weights)
     return moments._replace(covariances=covariances, noise=noise), scales
+
+
+def calibrate_distribution(moments: Moments, index: int, scale: Scale) -> Scale:
+    """Give a numeric variable's points the means that its features have, where those clearly differ.
+
+    Interpolated quantiles spread tied values, such as doses, over the gaps between them.
+    """
+    if not isinstance(scale, NumericScale):
+        return scale
+    block, weights = moments.blocks[index], scale.weights.copy()
+    features, means = scale.features[:, :, : block.stop - block.start], moments.own_means[:, block]
+    noise, deviations = moments.pair_mean_noise[:, block], np.sqrt(moments.own_variances[:, block].clip(0))
+    errors = np.abs((weights[:, None, :] @ features)[:, 0] - means)
+    if len(
+        rows := np.flatnonzero((errors > MIN_SIGNAL_TO_NOISE * noise + MIN_SHIFT * deviations).any(axis=1))
+    ):
+        ridges = _RIDGE_TO_NOISE * noise[rows] + _MIN_RIDGE
+        weights[rows] = _tilt_weights(features[rows], weights[rows], means[rows], ridges)
+    moved_shares = np.abs(np.cumsum(weights - scale.weights, axis=1))[:, :-1]
+    distances = (moved_shares * np.abs(np.diff(scale.points))).sum(axis=1)
+    weights = np.where(distances[:, None] > _MIN_CALIBRATION_DISTANCE, weights, scale.weights)
+    distances *= distances > _MIN_CALIBRATION_DISTANCE
+    return _replace_weights(scale._replace(calibration_distances=distances), weights)
 
 
 def _is_shift_explained(

@@ -28,6 +28,7 @@ _MAX_MERGED_SHARE = 0.02
 _MIN_RIDGE = 1e-6
 # With many tied values, polynomials have little variance, and would fit the noise of the outer quantiles.
 _POLYNOMIAL_RIDGE = 1e-3
+_DECAY_RATIOS = np.linspace(0, 1, 101)
 
 
 class CohortVariable(NamedTuple):
@@ -55,6 +56,10 @@ class NumericScale(NamedTuple):
     deviation: float
     # The median share of the variance that lies in tails beyond the fitted quantiles.
     tail_share: float
+    # For each cohort: the share of an ordinal variable's deviation that its suppressed levels add.
+    extrapolated_shares: Array
+    # For each cohort: the mean distance, in deviations, by which `calibrate_distribution` moved the records.
+    calibration_distances: Array
 
 
 class LevelScale(NamedTuple):
@@ -108,13 +113,19 @@ def _build_numeric_scale(
     values, trimmed_values = np.zeros((2, len(cohorts), point_count))
     weights, features = np.ones_like(values), np.zeros((len(cohorts), point_count, width))
     is_clipped, full_variances = np.zeros(values.shape, bool), np.zeros(len(cohorts))
+    extrapolated_shares = np.zeros(len(cohorts))
     for row, cohort in enumerate(cohorts):
         if cohort is None:
             continue
         marginal, feature_map, count_noise, _ = cohort
         if feature_map.grid is None:
             values[row] = trimmed_values[row] = codes = np.arange(point_count)
-            weights[row] = marginal.level_counts
+            weights[row] = _extrapolate_level_counts(cohort)
+            released = np.flatnonzero(marginal.level_counts)
+            clipped_variance, variance = np.cov(
+                [codes.clip(released[0], released[-1]), codes], aweights=weights[row]
+            ).diagonal()
+            extrapolated_shares[row] = 1 - np.sqrt(clipped_variance / variance)
         else:
             share = min(_MIN_TAIL_TO_NOISE * count_noise / marginal.observed_count, _MAX_TRIMMED_SHARE)
             probabilities = np.stack([_PROBABILITIES, _PROBABILITIES.clip(share, 1 - share)])
@@ -158,7 +169,23 @@ def _build_numeric_scale(
         residual_share=float(np.median(1 - (products**2 / (fitted_variances * variances))[is_held])),
         deviation=float(np.sqrt(np.median(fitted_variances[is_held]))),
         tail_share=float(np.median(1 - (fitted_variances / full_variances)[is_held])),
+        extrapolated_shares=extrapolated_shares,
+        calibration_distances=np.zeros(len(cohorts)),
     )
+
+
+def _extrapolate_level_counts(cohort: CohortVariable) -> Array:
+    """Return an ordinal variable's counts. Those of suppressed levels decay from the nearest released one.
+
+    They have that level's features. A common level beside a suppressed one is the end of the range.
+    """
+    marginal = cohort.marginal
+    counts, released = marginal.level_counts, np.flatnonzero(marginal.level_counts)
+    distances = np.abs(np.arange(len(counts))[:, None] - released)
+    limits = (counts == 0) * counts[released].min() ** 2.0 / counts[released[distances.argmin(axis=1)]]
+    candidates = limits * _DECAY_RATIOS[:, None] ** distances.min(axis=1)
+    suppressed_count = cohort.record_count - marginal.observed_count - marginal.missing_count
+    return np.asarray(counts + candidates[np.abs(candidates.sum(axis=1) - suppressed_count).argmin()])
 
 
 def _build_level_scale(cohorts: Sequence[CohortVariable | None], width: int) -> LevelScale:

@@ -1,0 +1,17 @@
+# Effects of and on an ordinal score ignored its suppressed tail
+
+Found by an independent test of the clients, by a model.
+
+**Symptom.** With a stroke score of 0 to 42 at sites of 50,000 records, a difference of 3.98 was 2.5 (2.21 to 2.78), and a slope of 0.50 was 0.61 (0.56 to 0.66).
+
+**Cause.** A suppressed level has the features of the nearest released one, and the scale gave it no weight. So the effect was that of a clipped score.
+
+**Fix.** The record count gives the total of the suppressed levels. They get geometrically decaying counts with that total, and the value is fitted on the features with those weights.
+The interval widens by the share of the deviation that they add, and by half of that share of the adjustment for a covariate. The first case now gives 3.25 (2.16 to 4.33) and 0.50 (0.32 to 0.69).
+
+**Check.** A sweep compared 105 effects of 7 ordinal distributions, at 15,000 to 200,000 records a site, with statsmodels. On two unused seeds, 77 of the 210 intervals missed before, and none does.
+Without the allowance for a covariate, 3 missed on two other seeds.
+
+**Cost.** Those intervals are up to seven times as wide. A difference in the score stays too small, since no answer shows differences within the tail.
+
+**Test.** `test_ordinal_score_whose_tail_is_suppressed_is_covered` in `tests/evidence/effects/test_distributions.py`.
