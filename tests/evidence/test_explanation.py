@@ -56,6 +56,14 @@ def test_pc_does_not_suggest_unmeasured_causes():
     )
 
 
+@pytest.mark.parametrize(
+    ("marks", "claim"), [("o->", "b is not a cause of a."), ("--o", "a is a cause of b.")]
+)
+def test_pc_edge_with_one_mark_states_that_mark(marks, claim):
+    document = build_document([build_edge("a", marks, "b")], settings=SearchSettings(algorithm="pc"))
+    assert PairExplainer(document).explain_pair("a", "b").paragraphs[0].startswith(claim)
+
+
 def test_the_four_states_are_kept_apart():
     document = replace(build_undetermined_document(), conflicts=(Conflict("disagreement", ("a", "b", "c")),))
     explanations = [PairExplainer(document).explain_pair(*pair) for pair in ("ab", "bc", "ac", "ad")]

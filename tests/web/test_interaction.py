@@ -35,6 +35,17 @@ def test_pause_in_typing_does_not_split_a_name(app, label):
     assert page.locator(".chip bdi").all_text_contents() == ["age"]
 
 
+def test_form_keeps_an_empty_tier_of_loaded_knowledge(app):
+    page, content = app.page, b'{"tiers": [["sex"], [], ["age"]]}'
+    with page.expect_request(
+        lambda request: '["sex"]' in (request.post_data or "") and "estimates" in request.url
+    ) as estimate:
+        page.get_by_label("Or load").set_input_files(
+            {"name": "tiers.json", "mimeType": "application/json", "buffer": content}
+        )
+    assert '"tiers":[["sex"],[],["age"]]' in estimate.value.post_data
+
+
 def test_only_a_submission_moves_the_focus_to_an_invalid_field(app):
     page = app.page
     page.get_by_label("Site timeout").fill("0")

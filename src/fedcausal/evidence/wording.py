@@ -41,6 +41,11 @@ _EDGE_MEANINGS = {
     "of those too.",
     "---": "Both {a} and {b} influence selection into the data.",
 }
+_PC_MEANINGS = {
+    "-->": "{a} causes {b}.",
+    "o->": "{b} is not a cause of {a}.",
+    "--o": "{a} is a cause of {b}.",
+}
 _PC_UNDIRECTED_MEANING = "One causes the other, but the direction is not determined."
 
 # {0}, {1} and {2} are the triple in `MarkReason.variables`.
@@ -229,7 +234,7 @@ def describe_mark_support(mark: MarkName, leaning: MarkName | None, support: flo
 def _describe_meaning(pair: Pair, algorithm: str) -> str:
     marks, (a, b) = format_marks(pair.source_mark, pair.target_mark), map(isolate_name, pair[:2])
     if algorithm == "pc" and marks != "<->":
-        meaning = f"{a} causes {b}." if marks == "-->" else _PC_UNDIRECTED_MEANING
+        meaning = _PC_MEANINGS.get(marks, _PC_UNDIRECTED_MEANING).format(a=a, b=b)
         return f"{meaning} The PC algorithm assumes that there is no unmeasured common cause."
     return _EDGE_MEANINGS[marks].format(a=a, b=b)
 

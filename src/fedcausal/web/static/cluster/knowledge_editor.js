@@ -54,11 +54,11 @@ export class KnowledgeEditor {
     list.append(row);
   }
 
-  addTier(names, isClosed) {
+  addTier(names, isClosed, isKeptIfEmpty = false) {
     const nameList = new NameList("Add to this tier", names);
     const checkbox = createElement("input", { type: "checkbox", checked: isClosed });
     const label = createElement("label", {}, checkbox, " No causes within");
-    this.addRow(this.tierRows, this.tiers, { nameList, checkbox }, [nameList.element, label]);
+    this.addRow(this.tierRows, this.tiers, { nameList, checkbox, isKeptIfEmpty }, [nameList.element, label]);
     return nameList.input;
   }
 
@@ -73,12 +73,15 @@ export class KnowledgeEditor {
   setKnowledge({ tiers = [], forbidden_within_tiers: closedIndices = [], ...pairs }) {
     for (const rows of [this.tiers, this.rules]) rows.clear();
     for (const element of [this.tierRows, this.ruleRows, this.message]) setChildren(element);
-    tiers.forEach((names, index) => this.addTier(names, closedIndices.includes(index)));
+    // Settings are official only if they equal the official ones, with any empty tier that those have.
+    tiers.forEach((names, index) => this.addTier(names, closedIndices.includes(index), names.length === 0));
     for (const [relation] of RELATIONS) pairs[relation]?.forEach((pair) => this.addRule(relation, pair));
   }
 
   getKnowledge() {
-    const tiers = [...this.tiers.values()].filter(({ nameList }) => nameList.getNames().length > 0);
+    const tiers = [...this.tiers.values()].filter(
+      ({ nameList, isKeptIfEmpty }) => isKeptIfEmpty || nameList.getNames().length > 0,
+    );
     const listPairs = (relation) =>
       [...this.rules.values()]
         .filter(({ select }) => select.value === relation)
