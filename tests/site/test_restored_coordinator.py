@@ -15,7 +15,7 @@ from fedcausal.protocol.connection import read_credential
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.site.enrolment import enrol_site, withdraw_site
-from fedcausal.site.ledger_marker import read_marker
+from fedcausal.site.ledger_marker import read_marker, write_marker
 from fedcausal.site.replicated_ledger import fetch_lost_ledger
 from fedcausal.site.snapshots import take_snapshot
 from tests.coordinator.harness import TIMEOUT, Cluster, wait_until
@@ -249,3 +249,61 @@ def test_clone_at_a_restored_cluster_does_not_spend_again(deployment, tmp_path, 
     if not clone.error:
         raise PrivacyLimitError(f"the clone has a budget without the rho {spent_rho} of the other cluster")
     assert isinstance(clone.error, LedgerError)
+
+
+def assert_start_is_refused(deployment):
+    site = deployment.site.start()
+    wait_until(lambda: site.error or deployment.get_site_status().state != "unconfirmed")
+    assert isinstance(site.error, LedgerError)
+
+
+@pytest.mark.parametrize("fault", ["lost_checkpoint", "older_marker", "lost_ledger_file"])
+def test_incomplete_copy_is_not_trusted_after_a_restore(deployment, tmp_path, fault):
+    site, path = deployment.site, tmp_path / "checkpoint"
+    credential, first_marker = site.directory.read_credential(), read_marker(site.directory)
+    if fault == "lost_checkpoint":
+        enrol_site(site.path, credential, checkpoint_path=path)
+    deployment.run_search()
+    site.stop()
+    deployment.write_backup()
+    deployment.restore_backup()
+    shutil.copytree(site.path.rename(tmp_path / "original"), site.path)
+    if fault == "older_marker":
+        write_marker(site.directory, first_marker)
+    else:
+        (path if fault == "lost_checkpoint" else site.directory.ledger_path).unlink()
+        enrol_site(site.path, credential, checkpoint_path=path)
+    assert_start_is_refused(deployment)
+
+
+@pytest.mark.parametrize("is_moved", [False, True], ids=["damaged_configuration", "moved_checkpoint"])
+def test_enrolment_leaves_no_outdated_checkpoint_that_is_trusted(deployment, tmp_path, is_moved):
+    site, path = deployment.site, tmp_path / "checkpoint"
+    site.stop()
+    enrol_site(site.path, credential := site.directory.read_credential(), checkpoint_path=path)
+    fetch_lost_ledger(site.directory, TIMEOUT)
+    deployment.write_backup()
+    if not is_moved:
+        site.directory.config_path.write_text("")
+    enrol_site(site.path, credential, checkpoint_path=tmp_path / "moved" if is_moved else None)
+    site.approve()
+    site.start()
+    assert deployment.run_search() > 0
+    site.stop()
+    deployment.restore_backup()
+    shutil.rmtree(site.path)
+    enrol_site(site.path, credential, SECRET, path)
+    assert_start_is_refused(deployment)
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_original_directory_can_move_its_checkpoint_during_a_restore(deployment, tmp_path, has_checkpoint):
+    site, credential = deployment.site, deployment.site.directory.read_credential()
+    enrol_site(site.path, credential, checkpoint_path=tmp_path / "checkpoint" if has_checkpoint else None)
+    spent_rho = deployment.run_search()
+    site.stop()
+    deployment.write_backup()
+    deployment.restore_backup()
+    enrol_site(site.path, credential, checkpoint_path=tmp_path / "moved")
+    site.start()
+    assert deployment.run_search() == spent_rho

@@ -233,7 +233,9 @@ def _recover_snapshots(directory: SiteDirectory, site_name: str) -> SiteConfig |
     if copy is None or copy.site_name != site_name:
         return None
     config = SiteConfig(site_name=site_name, snapshot=copy.snapshot, waiting_snapshot=copy.waiting_snapshot)
-    return replace(config.mark_additions(), is_withdrawn=copy.is_withdrawn)
+    return replace(
+        config.mark_additions(), is_withdrawn=copy.is_withdrawn, checkpoint_path=copy.checkpoint_path
+    )
 
 
 def _read_generation(directory: SiteDirectory) -> int:
@@ -297,9 +299,17 @@ def _move_checkpoint(directory: SiteDirectory, config: SiteConfig, path: Path) -
         directory.get_checkpoint_path(config),
     )
     checkpoints = [read_checkpoint(path)] if path.exists() else []
+    previous = Checkpoint(is_confirmed=False)
     with suppress(LedgerError):
-        checkpoints.append(read_checkpoint(previous_path))
+        previous = read_checkpoint(previous_path)
+    unconfirmed = replace(previous, is_confirmed=False, is_assumed_complete=False)
+    # A checkpoint in state/ may be from a backup.
+    checkpoints.append(previous if config.checkpoint_path else unconfirmed)
     ahead = (item for item in checkpoints if not chain.contains_entry(item.sequence_number, item.digest))
-    is_confirmed = path.exists() and checkpoints[0].is_confirmed
+    is_confirmed = any(item.is_confirmed for item in checkpoints)
     head = Checkpoint(chain.head_sequence_number, chain.head_digest, is_confirmed=is_confirmed)
     write_checkpoint(path, max(ahead, key=lambda item: item.sequence_number, default=head))
+    # The previous file misses all later charges. Its disk may have failed.
+    with suppress(OSError):
+        if config.checkpoint_path and previous.is_confirmed and not previous_path.samefile(path):
+            write_checkpoint(previous_path, unconfirmed)

@@ -100,13 +100,15 @@ def _prepare_checkpoint(directory: SiteDirectory) -> None:
 
 
 def _is_copied(directory: SiteDirectory, marker: LedgerMarker) -> bool:
-    """Return whether the checkpoint in state/ is a copy. The marker may then be an equally old copy."""
-    with suppress(LedgerError):
-        checkpoint = read_checkpoint(path := directory.get_checkpoint_path(SiteConfig()))
-        # After a crash between their writes, the checkpoint is ahead of the marker.
-        if marker.checkpoint_identity and checkpoint == Checkpoint(marker.sequence_number, marker.digest):
-            return marker.checkpoint_identity != read_file_identity(path)
-    return False
+    """Return whether no checkpoint is the file that `marker` names. Both may then be old copies.
+
+    A crash between their writes also gives True, because it looks like a backup that ran between them.
+    """
+    identities = {""}
+    for config in (SiteConfig(), directory.read_config()):
+        with suppress(OSError):
+            identities.add(read_file_identity(directory.get_checkpoint_path(config)))
+    return marker.checkpoint_identity not in identities
 
 
 class ReplicatedLedger:
