@@ -140,3 +140,18 @@ def test_empty_export_that_is_written_again_during_a_recovery_counts_once(
     restart_site(site, coordinator)
     if coordinator.charges != charges:
         raise PrivacyLimitError("the ledger shows that the repeated export was empty")
+
+
+@pytest.mark.parametrize("row_count", [0, 1])
+def test_directory_whose_part_is_overwritten_is_a_new_export(approved_site, tmp_path, row_count):
+    (export := tmp_path / "night").mkdir()
+    for night in range(3):
+        part = write_export(tmp_path / "night.csv", 10_000 + night, row_count)
+        now = time.time() - 100 * (3 - night)
+        os.utime(shutil.copyfile(part, export / "part.csv"), (now, now))
+        os.utime(export, (0, 0))
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(time, "time", lambda now=now: now)
+            for _ in range(2):
+                run_command("snapshot", approved_site.path, export, "--add")
+    assert len(approved_site.directory.read_snapshot().cohorts) == 4

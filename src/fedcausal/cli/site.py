@@ -215,7 +215,7 @@ def approve_study(
     from fedcausal.site import enrolment
     from fedcausal.site.directory import SiteDirectory
     from fedcausal.site.ledger_marker import read_marker
-    from fedcausal.site.snapshots import commit_approval, complete_recovery
+    from fedcausal.site.snapshots import commit_approval, complete_recovery, match_charged_additions
 
     directory = SiteDirectory(site_directory)
     complete_recovery(directory)
@@ -264,6 +264,9 @@ def approve_study(
                 f"another command has changed {directory.config_path} meanwhile, so nothing was approved; "
                 "repeat the command"
             )
+    # It can take passes over the records, which must not delay the restriction of an earlier approval.
+    if not (is_restriction and config.approval):
+        match_charged_additions(directory)
     serve_command = f"`fedcausal site serve {site_directory}`"
     try:
         if is_restriction and enrolment.retract_offer(directory, _OUTPUT_LEDGER_TIMEOUT, can_serve=can_serve):
@@ -367,16 +370,23 @@ def _review_approval(
     directory: "SiteDirectory", config: "SiteConfig", approval: "Approval", is_spending_known: bool
 ) -> bool:
     """Print what `approval` means. Return whether it puts the waiting snapshot into service."""
+    from fedcausal.site.data.errors import CorruptCohortError
     from fedcausal.site.reports import build_outlook
 
     site_output.print_approval(approval)
-    site_output.print_outlook(
-        build_outlook(directory.path, approval, config.apply_approval(approval).snapshot)
-    )
-    waiting = config.waiting_snapshot
-    is_installed = bool(
-        waiting and is_spending_known and build_outlook(directory.path, approval, waiting).is_affordable
-    )
+    waiting, is_installed = config.waiting_snapshot, False
+    if waiting and is_spending_known:
+        try:
+            is_installed = build_outlook(directory.path, approval, waiting).is_affordable
+        except CorruptCohortError as error:
+            site_output.warn_about_lost_refresh(error)
+    try:
+        site_output.print_outlook(
+            build_outlook(directory.path, approval, config.apply_approval(approval).snapshot)
+        )
+    except CorruptCohortError:
+        if not is_installed:
+            raise
     if snapshot := waiting if is_installed else config.snapshot:
         changed_names = set(config.list_changed_variables(snapshot)) & set(approval.variable_names)
         site_output.print_names("Defined otherwise than at the last approval", sorted(changed_names))
@@ -386,12 +396,21 @@ def _review_approval(
 
 
 def _print_snapshot(directory: "SiteDirectory") -> None:
+    from fedcausal.site.data.errors import CorruptCohortError
     from fedcausal.site.directory import Approval
     from fedcausal.site.preview import passes_count_gate
     from fedcausal.site.reports import build_outlook, build_release_plan
 
     snapshot, config = directory.read_newest_snapshot(), directory.read_config()
-    table, approval = directory.open_cohort(snapshot.get_newest_entry()), config.approval
+    entries = (*directory.read_snapshot().cohorts, *snapshot.cohorts)
+    if lost := [entry for entry in dict.fromkeys(entries) if entry.is_lost]:
+        site_output.warn_about_lost_additions(lost)
+    try:
+        table, approval = directory.open_cohort(snapshot.get_newest_entry()), config.approval
+    except CorruptCohortError as error:
+        if not config.waiting_snapshot:
+            raise
+        return site_output.warn_about_lost_refresh(error)
     is_spending_known = approval is None or _fetch_ledger(directory, _OUTPUT_LEDGER_TIMEOUT)
     if config.waiting_snapshot and approval:
         print_line(f"Frozen, but NOT IN SERVICE: {table.row_count:,} records.")
@@ -402,12 +421,12 @@ def _print_snapshot(directory: "SiteDirectory") -> None:
         f"Cohorts in the snapshot: {len(snapshot.cohorts)}. "
         f"The newest has {table.row_count:,} records of {len(table.variable_names)} variables."
     )
-    if lost := [entry for entry in snapshot.cohorts if entry.is_lost]:
-        site_output.warn_about_lost_additions(lost)
-    elif snapshot.cohorts[1:]:
+    if snapshot.cohorts[1:] and not lost:
         planned_approval = approval or Approval(table.variable_names)
         site_output.print_release_plan(build_release_plan(directory.path, planned_approval, snapshot))
-    elif not passes_count_gate(table, snapshot.dictionary, approval or Approval(table.variable_names)):
+    elif not (
+        lost or passes_count_gate(table, snapshot.dictionary, approval or Approval(table.variable_names))
+    ):
         print_warning(site_output.TOO_FEW_RECORDS_WARNING)
     if approval is None:
         print_line(f"Next: fedcausal site approve {directory.path}")

@@ -115,6 +115,10 @@ def warn_about_waiting_refresh(outlook: "BudgetOutlook") -> None:
     )
 
 
+def warn_about_lost_refresh(error: Exception) -> None:
+    print_warning(f"the waiting refresh is lost until you repeat its `snapshot` and each --add: {error}")
+
+
 def warn_about_lost_additions(entries: Sequence["CohortEntry"]) -> None:
     sources = (entry.export_path or f"the export of {format_time(entry.frozen_at)}" for entry in entries)
     print_warning(

@@ -17,7 +17,7 @@ from fedcausal.site.data.identifiers import (
     hash_earlier_spellings,
     read_identifier_hashes,
 )
-from fedcausal.site.data.source import Source
+from fedcausal.site.data.source import Source, list_data_paths
 from fedcausal.site.directory import CohortEntry, SiteDirectory
 from fedcausal.site.table import CohortTable, Column, ProjectedTable
 
@@ -162,8 +162,14 @@ def _compute_compared_digest(
     return cohort.content_digest
 
 
+def read_export_time(path: Path) -> float:
+    """Overwriting a part does not change the modification time of its directory."""
+    return max(item.stat().st_mtime for item in (path, *list_data_paths(path)))
+
+
 def _was_rewritten(cohort: CohortEntry) -> bool:
-    return cohort.export_path is not None and int(Path(cohort.export_path).stat().st_mtime) > cohort.frozen_at
+    path = cohort.export_path
+    return path is not None and int(read_export_time(Path(path))) > cohort.frozen_at
 
 
 def _is_equal_by_chance(records: CohortTable, names: Sequence[str], population: CohortTable) -> bool:

@@ -110,6 +110,13 @@ def open_frozen_cohorts(
     return [item for item, _ in ordered], replace(snapshot, cohorts=entries)
 
 
+def find_absent_ids(first_id: str, frozen_ids: Collection[str], accountant: Accountant) -> set[str]:
+    """Return the additions to `first_id` that are charged along with `frozen_ids`, and not among them."""
+    charged_ids = [first_id, *filter(accountant.get_cohort_rho, frozen_ids)]
+    charged_index = accountant.choose_snapshot_index(charged_ids)
+    return set(accountant.list_frozen_ids(charged_index)).difference(frozen_ids)
+
+
 def _find_empty_additions(
     keys: SiteKeys,
     dictionary: Dictionary,
@@ -122,9 +129,7 @@ def _find_empty_additions(
 
     While others are absent too, listing these would show the coordinator which additions had no patient.
     """
-    charged_ids = [cohort_id for cohort_id in opened_ids if accountant.get_cohort_rho(cohort_id)]
-    charged_index = accountant.choose_snapshot_index(charged_ids)
-    absent_ids = set(accountant.list_frozen_ids(charged_index)).difference(opened_ids)
+    absent_ids = find_absent_ids(first.cohort_id, opened_ids, accountant)
     found: dict[str, PlannedCohort] = {}
     for names in filter(None, name_sets if absent_ids else ()):
         table = MemoryTable({name: np.empty(0, np.float32) for name in names})

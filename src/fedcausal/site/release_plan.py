@@ -18,7 +18,7 @@ from fedcausal.protocol.roster import NoisePlan, WaitingRecords
 from fedcausal.protocol.site_messages import MAX_COHORT_COUNT, CohortQuota, SearchKind
 from fedcausal.site.answering import create_keyed_factory
 from fedcausal.site.directory import Approval, Snapshot
-from fedcausal.site.frozen_cohorts import PlannedCohort
+from fedcausal.site.frozen_cohorts import PlannedCohort, find_absent_ids
 from fedcausal.site.queries.executor import add_count_noise, get_query_rho
 from fedcausal.site.release_schedule import (
     DAY,
@@ -105,8 +105,7 @@ def _plan_without_new_additions(
         position for position in range(1, len(ids)) if not accountant.get_cohort_rho(ids[position])
     }
     charged = [item for position, item in enumerate(frozen) if position not in new_positions]
-    charged_ids = {item.cohort.cohort_id for item in charged}
-    awaited_ids = set(accountant.list_frozen_ids(accountant.choose_snapshot_index(charged_ids))) - charged_ids
+    awaited_ids = find_absent_ids(ids[0], ids, accountant)
     # The awaited additions may be present, with the ids that another approval gives them.
     renamed_count = sum(
         frozen[position].has_extra_columns and snapshot.cohorts[position].has_earlier_approval

@@ -29,7 +29,7 @@ from fedcausal.site.data.identifiers import (
 from fedcausal.site.data.missing_codes import check_missing_codes
 from fedcausal.site.data.repeated_visits import check_repeated_visits
 from fedcausal.site.data.repeats import check_patient_count, check_repeated_records
-from fedcausal.site.data.source import Source
+from fedcausal.site.data.source import Source, open_source
 from fedcausal.site.data.totals import check_totals
 from fedcausal.site.directory import Approval, CohortEntry, SiteConfig, SiteDirectory, Snapshot
 from fedcausal.site.equal_cohorts import (
@@ -39,10 +39,12 @@ from fedcausal.site.equal_cohorts import (
     compute_comparable_hashes,
     find_repeated_cohort,
     list_compared_names,
+    read_export_time,
     read_hashes,
 )
 from fedcausal.site.frozen_cohorts import open_frozen_cohorts
 from fedcausal.site.ledger_marker import read_marker
+from fedcausal.site.omitted_columns import find_omitted_names
 from fedcausal.site.replicated_ledger import fetch_lost_ledger, read_intact_chain
 from fedcausal.site.reports import build_outlook
 from fedcausal.site.table import CohortTable, MemoryTable, ProjectedTable
@@ -79,9 +81,13 @@ def take_snapshot(
         config = directory.read_config()
         # The replaced cohorts are deleted, and their exports may no longer exist.
         replaced = _open_intact_cohorts(directory, config.snapshot.cohorts if config.snapshot else ())
-        if replaced and config.approval and not is_trial:
-            _require_ledger(directory)
         entry = _freeze_entry(directory, table, mapping_path)
+        # The steward can still recover a lost snapshot, so other records replace it only within the budget.
+        needs_budget = bool(replaced) or (
+            config.snapshot is not None and config.snapshot.cohorts[0].content_digest != entry.content_digest
+        )
+        if needs_budget and config.approval and not is_trial:
+            _require_ledger(directory)
         if not is_trial:
             check_one_row_per_patient(table, directory.open_cohort(entry))
         while True:
@@ -106,8 +112,8 @@ def take_snapshot(
                     for item in repeated or earlier:
                         _check_added_patients(directory, entry, item, bool(repeated))
                 _check_not_empty(directory, entry, config.snapshot)
-            if (replaced and should_wait) or (
-                replaced
+            if (needs_budget and should_wait) or (
+                needs_budget
                 and not is_trial
                 and config.approval
                 and not build_outlook(site_directory, config.approval, snapshot).is_affordable
@@ -142,7 +148,7 @@ def add_cohort(
     with _change_cohorts(directory):
         first = directory.read_snapshot().cohorts[0]
         # An export from before the recovery can be one of the restored additions.
-        if not (isinstance(table, Source) and table.path.stat().st_mtime < first.frozen_at):
+        if not (isinstance(table, Source) and read_export_time(table.path) < first.frozen_at):
             _record_restored_additions(directory)
         snapshot = directory.read_newest_snapshot()
         # Patients who are new since a waiting refresh wait with it.
@@ -151,6 +157,11 @@ def add_cohort(
             raise InputError(
                 "a refresh changed the dictionary while the export was opened; repeat the command"
             )
+        is_recovered = field == "waiting_snapshot" and _recover_served_addition(
+            directory, table, mapping_path
+        )
+        if is_recovered and not _open_intact_cohorts(directory, snapshot.cohorts[:1]):
+            return False
         earlier_records = _open_intact_cohorts(directory, snapshot.cohorts)
         entry = _freeze_entry(directory, table, mapping_path, next(iter(earlier_records), None))
         cohorts = _mark_lost_additions(directory, snapshot.cohorts)
@@ -158,24 +169,9 @@ def add_cohort(
         if repeated := find_repeated_cohort(directory, table, entry, cohorts):
             if not repeated.is_lost and _lacks_columns(directory, entry, repeated):
                 return False
-            _check_shared_identifiers(
-                directory, table, entry, [item for item in cohorts if item is not repeated]
-            )
-            # Another approved column would change the cohort's id, and so cost a refresh.
-            records, approval = directory.open_cohort(entry), directory.read_config().approval
-            new_names = set(records.variable_names) - set(list_compared_names(directory, records, repeated))
-            # With a charge and no approval, site.json was lost, and any of them may have been approved.
-            is_charged = read_intact_chain(directory, directory.read_config().site_name).head_sequence_number
-            assumed_names = new_names if is_charged else ()
-            omitted_names = new_names.intersection(approval.variable_names if approval else assumed_names)
-            renewed = replace(
-                _omit_columns(directory, entry, omitted_names),
-                frozen_at=min(entry.frozen_at, repeated.frozen_at),
-                export_path=repeated.export_path or entry.export_path,
-                is_salted=repeated.is_salted,
-                has_earlier_approval=repeated.has_earlier_approval,
-            )
-            cohorts = tuple(renewed if item is repeated else item for item in cohorts)
+            cohorts = _renew_cohort(directory, table, entry, cohorts, repeated)
+        elif is_recovered:
+            return False
         else:
             if len(cohorts) >= MAX_COHORT_COUNT:
                 raise InputError(
@@ -189,7 +185,68 @@ def add_cohort(
         with directory.hold_lock("config"):
             snapshots = {field: replace(snapshot, cohorts=cohorts)}
             directory.write_config(replace(directory.read_config(), **snapshots))
-        return repeated is None
+    match_charged_additions(directory)
+    return repeated is None
+
+
+def _renew_cohort(
+    directory: SiteDirectory,
+    table: CohortTable,
+    entry: CohortEntry,
+    cohorts: Sequence[CohortEntry],
+    repeated: CohortEntry,
+) -> tuple[CohortEntry, ...]:
+    """Return `cohorts` with `entry`, the frozen copy of `table`, in place of `repeated`."""
+    _check_shared_identifiers(directory, table, entry, [item for item in cohorts if item is not repeated])
+    # Another approved column would change the cohort's id, and so cost a refresh.
+    records, approval = directory.open_cohort(entry), directory.read_config().approval
+    new_names = set(records.variable_names) - set(list_compared_names(directory, records, repeated))
+    # With a charge and no approval, site.json was lost, and any of them may have been approved.
+    is_charged = read_intact_chain(directory, directory.read_config().site_name).head_sequence_number
+    assumed_names = new_names if is_charged else ()
+    omitted_names = new_names.intersection(approval.variable_names if approval else assumed_names)
+    renewed = replace(
+        _omit_columns(directory, entry, omitted_names),
+        frozen_at=min(entry.frozen_at, repeated.frozen_at),
+        export_path=repeated.export_path or entry.export_path,
+        is_salted=repeated.is_salted,
+        has_earlier_approval=repeated.has_earlier_approval,
+    )
+    return tuple(renewed if item is repeated else item for item in cohorts)
+
+
+def _recover_served_addition(directory: SiteDirectory, table: CohortTable, mapping_path: Path | None) -> bool:
+    """While a refresh waits: renew the lost addition in service that `table` repeats, if there is one."""
+    snapshot = directory.read_snapshot()
+    cohorts = _mark_lost_additions(directory, snapshot.cohorts)
+    if not (lost := [cohort for cohort in cohorts if cohort.is_lost]):
+        return False
+    earlier_records = next(iter(_open_intact_cohorts(directory, cohorts[:1])), None)
+    try:
+        if isinstance(table, Source) and table.dictionary.variables != snapshot.dictionary.variables:
+            table = open_source(table.path, snapshot.dictionary, table.mapping)
+        entry = _freeze_entry(directory, table, mapping_path, earlier_records)
+    except InputError:
+        # An addition to the refresh need not be valid for the snapshot in service.
+        return False
+    if repeated := find_repeated_cohort(directory, table, entry, lost):
+        snapshot = replace(snapshot, cohorts=_renew_cohort(directory, table, entry, cohorts, repeated))
+        with directory.hold_lock("config"):
+            directory.write_config(replace(directory.read_config(), snapshot=snapshot))
+    return repeated is not None
+
+
+def match_charged_additions(directory: SiteDirectory) -> None:
+    """Omit the columns that a recovered addition was charged without. They would cost a refresh."""
+    # The caller's change has taken effect, and the next command tries again.
+    with suppress(FedcausalError, OSError):
+        if names := find_omitted_names(directory, config := directory.read_config()):
+            with _change_cohorts(directory):
+                snapshot = directory.read_snapshot()
+                cohorts = tuple(
+                    _omit_columns(directory, item, names.get(item, ())) for item in snapshot.cohorts
+                )
+                directory.swap_config(config, replace(config, snapshot=replace(snapshot, cohorts=cohorts)))
 
 
 def complete_recovery(directory: SiteDirectory) -> None:

@@ -1,0 +1,96 @@
+"""The documented recovery restores the paid records, whatever else the site had frozen."""
+
+import shutil
+
+import pytest
+
+from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.site.snapshots import take_snapshot
+from fedcausal.site.table import MemoryTable
+from tests.site import test_steward_commands
+from tests.site.harness import DICTIONARY, generate_columns, generate_table
+from tests.site.test_cohort_identity import add_tables, pay_for_offer
+from tests.site.test_steward_commands import run_command, write_export
+
+site = test_steward_commands.site
+
+
+@pytest.fixture
+def paid_offer(site, coordinator, tmp_path):
+    """The site has lost a paid snapshot and a waiting refresh. One addition is in both."""
+    run_command("snapshot", site.path, write_export(tmp_path / "first.csv"))
+    run_command("approve", site.path, "--yes", "--lifetime-rho", 0.14, "--planned-refreshes", 0)
+    run_command("snapshot", site.path, write_export(tmp_path / "added.csv", 6000, 3000), "--add")
+    run_command("snapshot", site.path, write_export(tmp_path / "shared.csv", 9000, 3000), "--add")
+    pay_for_offer(site, coordinator)
+    refresh = write_export(tmp_path / "refresh.csv", 0, 9000)
+    assert "NOT IN SERVICE" in run_command("snapshot", site.path, refresh).output
+    run_command("snapshot", site.path, tmp_path / "shared.csv", "--add")
+    offer = pay_for_offer(site, coordinator)
+    shutil.rmtree(site.directory.cohorts_directory)
+    return offer
+
+
+@pytest.mark.parametrize(
+    "order",
+    ["first added shared", "refresh first shared added", "first shared added refresh shared"],
+)
+def test_waiting_refresh_does_not_prevent_a_recovery(site, coordinator, tmp_path, paid_offer, order):
+    charges = coordinator.charges
+    for name in order.split():
+        options = () if name in ("first", "refresh") else ("--add",)
+        run_command("snapshot", site.path, tmp_path / f"{name}.csv", *options)
+    assert pay_for_offer(site, coordinator) == paid_offer and coordinator.charges == charges
+    run_command("approve", site.path, "--yes", "--lifetime-rho", 1)
+    row_counts = [
+        site.directory.open_cohort(item).row_count for item in site.directory.read_snapshot().cohorts
+    ]
+    assert row_counts == ([9000, 3000] if "refresh" in order else [6000, 3000, 3000])
+
+
+def test_waiting_refresh_can_replace_a_lost_snapshot(site, tmp_path, paid_offer):
+    run_command("snapshot", site.path, tmp_path / "refresh.csv")
+    assert "goes into service" in run_command("approve", site.path, "--yes", "--lifetime-rho", 1).output
+    assert site.directory.read_config().waiting_snapshot is None
+
+
+@pytest.mark.parametrize(
+    ("new_variable_count", "is_approved_last"),
+    [
+        (1, False),
+        (2, True),
+        pytest.param(
+            8,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="too many sets of columns can have been omitted"
+            ),
+        ),
+    ],
+)
+def test_addition_from_before_a_new_variable_is_recovered_on_a_new_disk(
+    site, coordinator, tmp_path, new_variable_count, is_approved_last
+):
+    names = [f"lab_{index}" for index in range(new_variable_count)]
+    dictionary = build_dictionary([*DICTIONARY.variables, *(Variable(name, "continuous") for name in names)])
+
+    def generate_wide_table(seed=0, row_count=20_000):
+        values = generate_columns(seed + 100, row_count)["age"]
+        return MemoryTable(generate_columns(seed, row_count) | dict.fromkeys(names, values))
+
+    take_snapshot(site.path, generate_table(), DICTIONARY)
+    add_tables(site, generate_table(1, 5000), generate_table(2, 0))
+    take_snapshot(site.path, generate_wide_table(), dictionary, may_shrink=False)
+    add_tables(site, generate_wide_table(3, 5000))
+    run_command("approve", site.path, "--yes")
+    expected, charges = pay_for_offer(site, coordinator), coordinator.charges
+    shutil.copy(site.directory.secret_path, tmp_path / "secret")
+    shutil.rmtree(site.path)
+    run_command("enrol", site.path, tmp_path / "invitation.json", "--secret", tmp_path / "secret")
+    take_snapshot(site.path, generate_wide_table(), dictionary)
+    if not is_approved_last:
+        run_command("approve", site.path, "--yes")
+    add_tables(site, generate_wide_table(1, 5000), generate_wide_table(3, 5000))
+    if is_approved_last:
+        run_command("approve", site.path, "--yes")
+    assert pay_for_offer(site, coordinator) == expected and coordinator.charges == charges
