@@ -383,9 +383,9 @@ def test_unknown_tables_of_an_earlier_release_exclude_no_table_of_other_variable
         raise PrivacyLimitError(f"{query} was refused")
 
 
-def generate_threshold_network(kinds, weights, thresholds, row_count):
+def generate_threshold_network(kinds, weights, thresholds, row_count, seed=0):
     """Return a dictionary and a table. A kind is "binary", "dose" (mostly zero) or "continuous"."""
-    generator, columns, variables, scores = np.random.default_rng(0), {}, [], []
+    generator, columns, variables, scores = np.random.default_rng(seed), {}, [], []
     for index, kind in enumerate(kinds):
         latent = generator.standard_normal(row_count, np.float32)
         for parent in np.flatnonzero(weights[:, index]):
@@ -413,15 +413,41 @@ def check_search_skips_no_test(site, directory, dictionary, table):
         raise PrivacyLimitError(f"the first search skipped {len(skipped_tests)} tests")
 
 
-@mark_open_limit("a search plans its tables without the noise floor")
-def test_search_of_120_variables_with_shared_causes_skips_no_table(site, tmp_path):
-    generator, size = np.random.default_rng(2), 120
+def draw_shared_cause_network(size):
+    """Return the kinds, weights and thresholds of 3 balanced causes, each of 60% of the other variables."""
+    generator = np.random.default_rng(2)
     weights = np.triu(generator.random((size, size)) < 2 / size, 1) * generator.uniform(
         0.1, 0.3, (size, size)
     )
     weights[:3, 3:] = (generator.random((3, size - 3)) < 0.6) * generator.uniform(0.15, 0.4, (3, size - 3))
-    thresholds = generator.uniform(0.5, 1.6, size) * (np.arange(size) >= 3)
-    study = generate_threshold_network(["binary"] * size, weights, thresholds, 1_000_000)
+    return ["binary"] * size, weights, generator.uniform(0.5, 1.6, size) * (np.arange(size) >= 3)
+
+
+def test_search_of_120_variables_with_shared_causes_skips_no_table(site, tmp_path):
+    study = generate_threshold_network(*draw_shared_cause_network(120), 1_000_000)
+    check_search_skips_no_test(site, tmp_path, *study)
+
+
+def test_searches_after_additions_skip_no_table_of_an_edge(site, tmp_path):
+    network = draw_shared_cause_network(60)
+    dictionary, table = generate_threshold_network(*network, 250_000)
+    true_pairs = set(map(frozenset, np.array(dictionary.names)[np.argwhere(network[1])].tolist()))
+    with Cluster(tmp_path / "cluster", dictionary) as cluster, Client(cluster.analyst.credential) as client:
+        start_site(site, cluster.invite("north"), table, dictionary)
+        for seed in range(3):
+            if seed:
+                site.stop()
+                add_tables(site, generate_threshold_network(*network, 150_000, seed)[1])
+                site.start()
+            wait_until(lambda count=seed + 1: len(client.list_sites()[0].cohorts) == count)
+            skipped_tests = client.run_search().document.skipped_tests
+            assert not true_pairs & {frozenset((key.x, key.y)) for key in skipped_tests}
+
+
+@mark_open_limit("the tables of a few rare conditions with shared causes reach the floor in one search")
+def test_search_of_20_variables_with_rare_shared_causes_skips_no_table(site, tmp_path):
+    kinds, weights, _ = draw_shared_cause_network(20)
+    study = generate_threshold_network(kinds, weights, np.full(20, 1.8), 300_000)
     check_search_skips_no_test(site, tmp_path, *study)
 
 

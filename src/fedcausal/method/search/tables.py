@@ -5,6 +5,7 @@ them all, and one answer serves every test among its variables. See journal/fami
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from itertools import combinations
 from typing import NamedTuple
@@ -17,12 +18,19 @@ from fedcausal.method.parameters import MIN_PROPOSED_EFFECT, TABLE_NOISE_RATIO
 from fedcausal.method.search.allowance import Allowance
 from fedcausal.method.search.marks import ARROW, Graph
 from fedcausal.method.search.row_level import RowLevelKey, list_set_members
+from fedcausal.method.search.sets import find_members
 from fedcausal.method.search.skeleton import Skeleton, list_pairs
-from fedcausal.protocol.rowlevel_queries import MAX_CONDITIONER_COUNT, MAX_TABLE_CELL_COUNT
+from fedcausal.protocol.rowlevel_queries import MAX_CONDITIONER_COUNT, MAX_TABLE_CELL_COUNT, get_allowance
 from fedcausal.protocol.tester import Method, TestOutcomes, Verdict
 
 # The time of a test grows with the cube of X's and Y's level counts.
 _MAX_END_LEVEL_COUNT = 64
+# The next two limits keep a snapshot's searches above the sites' noise floor, which bounds the tables that
+# share variables. See journal/bug-searches-exhaust-noise-floor.md.
+# An end with more neighbours than this conditions only on those that can explain the edge.
+_MAX_UNFILTERED_NEIGHBOR_COUNT = 12
+# The separation trials that condition on one variable may use this share of the allowance.
+_MEMBER_ALLOWANCE_SHARE = 0.2
 
 
 class Trial(NamedTuple):
@@ -55,6 +63,8 @@ class TablePlanner:
         # For each trial's pair: the least upper bound of its last tests, or 0 if one showed no dependence.
         self._bounds: dict[tuple[int, int], float] = {}
         self._planned: set[Trial] = set()
+        # For each variable: the planned separation trials that have it as a member.
+        self._member_counts = Counter[int]()
 
     def plan_trials(
         self, skeleton: Skeleton, graph: Graph, allowance: Allowance, share: float
@@ -63,7 +73,7 @@ class TablePlanner:
         candidates = [*self._list_edge_trials(skeleton, graph)]
         if share < 1:
             # A restored edge needs a later round, in which its ends' tables can refute it.
-            candidates += self._list_separation_trials(skeleton)
+            candidates += self._select_separation_trials(skeleton)
         trials = []
         for _, trial in sorted(candidates, key=lambda candidate: candidate[0]):
             variables = trial.members | {trial.x, trial.y}
@@ -78,6 +88,8 @@ class TablePlanner:
                     continue
                 table = variables
             self._planned.add(trial)
+            if not skeleton.is_edge[trial.x, trial.y]:
+                self._member_counts.update(trial.members)
             trials.append(trial._replace(table=table))
         return trials
 
@@ -113,6 +125,8 @@ class TablePlanner:
         for y, x in np.argwhere(is_edge & ~skeleton.is_required).tolist():
             is_allowed = is_edge[y] & problem.knowledge.may_precede[:, y] & (np.arange(len(is_edge)) != x)
             neighbors = np.flatnonzero(is_allowed)
+            if len(neighbors) > _MAX_UNFILTERED_NEIGHBOR_COUNT:
+                neighbors = neighbors[~_find_screened_neighbors(skeleton, graph, x, y, neighbors)]
             paths = np.sqrt(effects[y, neighbors] * (associations[x, neighbors] + MIN_PROPOSED_EFFECT))
             paths *= np.where(graph.marks[y, neighbors] == ARROW, 0.5, 1)
             members: list[int] = []
@@ -127,6 +141,20 @@ class TablePlanner:
             if len(members) >= 2 or (is_restored and self._compute_variance([x, y]) < math.inf):
                 urgency = float(effects[x, y]) / (explained**2 + MIN_PROPOSED_EFFECT)
                 yield urgency, Trial(x, y, frozenset(members))
+
+    def _select_separation_trials(self, skeleton: Skeleton) -> Iterator[tuple[float, Trial]]:
+        """Of the pairs that share a member, yield those whose effect is largest beside its bias and error."""
+        outcomes, counts = skeleton.weakest.outcomes, self._member_counts.copy()
+        max_count = _MEMBER_ALLOWANCE_SHARE * get_allowance(int(self._site_variables.sum(axis=1).max()))
+
+        def compute_rank(candidate: tuple[float, Trial]) -> float:
+            pair = candidate[1][:2]
+            return -float(outcomes.effect[pair] / outcomes.effect_upper[pair])
+
+        for urgency, trial in sorted(self._list_separation_trials(skeleton), key=compute_rank):
+            if trial not in self._planned and all(counts[member] < max_count for member in trial.members):
+                counts.update(trial.members)
+                yield urgency, trial
 
     def _list_separation_trials(self, skeleton: Skeleton) -> Iterator[tuple[float, Trial]]:
         """An effect that differs in sign between strata leaves a trace, and weak false edges near it."""
@@ -149,3 +177,17 @@ class TablePlanner:
                 effect, upper = weakest.outcomes.effect[x, y], weakest.outcomes.effect_upper[x, y]
                 urgency = -effect if weakest.outcomes.is_significant[x, y] else 1 - effect / upper
                 yield float(urgency), Trial(x, y, members)
+
+
+def _find_screened_neighbors(
+    skeleton: Skeleton, graph: Graph, x: int, y: int, neighbors: Indices
+) -> NDArray[np.bool_]:
+    """Return which `neighbors` of y are separated from x, with y as a non-collider between the two.
+
+    Such a variable depends on x through y, so it is no mediator or common cause of x and y.
+    """
+    separators = skeleton.weakest.sets[np.minimum(x, neighbors), np.maximum(x, neighbors)]
+    is_noncollider = find_members(separators, np.full_like(neighbors, y)) | (
+        graph.marks[y, neighbors] == ARROW
+    )
+    return np.asarray(skeleton.is_separated[x, neighbors] & is_noncollider)
