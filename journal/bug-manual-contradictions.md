@@ -21,4 +21,11 @@
 | 6 | P8's limit, like the stewards' page, charges only a changed snapshot |
 | 12 | Both pages tolerate one faulty disk of three, or two of five |
 | 18 | The README no longer cites the 200 runs |
-| 2, 5, 7, 11, 13, 14 | Open |
+| 2 | P9 stays, and its limit names the reversals as a known issue |
+| 4 | Searches have no baseline. Only the skipped tests, which the graph lists, add to the settings and answers |
+| 5 | One search costs at most 0.125, and all searches of a snapshot 0.2 |
+| 7 | The help no longer calls `--add` free, and the stewards' page names the merge's cost |
+| 11 | The help and the operators' page both require approval for new and changed variables only |
+| 13 | The promise names a stalled successor as a second fault |
+| 14 | The README names withheld answers, and the release that verifies |
+| 16 | The help requires that every replica is stopped or lost |
