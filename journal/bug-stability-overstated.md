@@ -26,5 +26,5 @@ If a cluster has repeated it for only some sites, the command and the Python cli
 (`test_stability_on_a_cluster_equals_that_of_the_downloaded_graph`).
 
 **Open.** For the web app and the HTTP API, a cluster repeats a larger search for fewer sites or none: 40 repeats of the first user's search, at 15 s each, would hold one of a replica's two
-export workers for 10 minutes, and two graphs would block every view and bundle. Reports and explanations
+report workers for 10 minutes, and two graphs would block every report. Reports and explanations
 speak of the edge's tests alone. A rule without a repeat, that every site is critical if the support is below 1, found only 7 of the 27. The strict xfail shows the limit.

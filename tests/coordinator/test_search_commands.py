@@ -195,6 +195,22 @@ def test_cancelled_first_change_leaves_no_official_settings(replica):
     assert get_official_settings(replica.state) is None
 
 
+@pytest.mark.parametrize("second_depth", [0, 1])
+@pytest.mark.parametrize("order", [("trial", "second"), ("second", "trial")])
+@pytest.mark.parametrize("format_version", [5, 6])
+def test_cancelled_first_search_and_change_leave_no_official_settings(
+    replica, second_depth, order, format_version
+):
+    replica.state.format_version, depths = format_version, {"trial": 0, "second": second_depth}
+    submit_search(replica, "trial", 0)
+    submit_search(replica, "second", second_depth, changes_official=True)
+    replica.commit(searches.CancelSearch(order[0]))
+    assert get_official_depth(replica) == depths[order[1]]
+    replica.commit(searches.CancelSearch(order[1]))
+    # Entries of format 5 have the same effect as in release 0.5.0.
+    assert (get_official_settings(replica.state) is None) == (format_version == 6)
+
+
 def test_replacing_a_schedule_gives_no_right_to_cancel_its_search(replica):
     replica.commit(searches.SetSchedule("nightly", Schedule("02:00"), "alice"))
     replica.commit(searches.SubmitScheduledSearch("nightly", "first", replica.time + 1))

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from fedcausal.protocol import api
 from fedcausal.protocol.dictionary import Derivation, build_dictionary
 from fedcausal.protocol.errors import AuthorizationError, InputError
-from fedcausal.protocol.settings import SearchSettings, Thresholds
+from fedcausal.protocol.settings import Knowledge, SearchSettings, Thresholds
 from tests.coordinator.scripted_site import DICTIONARY
 
 
@@ -131,10 +131,23 @@ def test_accepted_request_is_accepted_again_after_its_variable_has_left_the_dict
     headers = {"Authorization": f"Bearer {credential.token}", "Idempotency-Key": key, "Connection": "close"}
     url = f"{credential.urls[0]}/v1/{path}"
     assert cluster.http.put(url, json=body, headers=headers).is_success
+    api.DELETE_SCHEDULE.call(cluster.analyst, name="resent")
     api.SET_DICTIONARY.call(cluster.admin, build_dictionary(DICTIONARY.variables[1:]))
     try:
         assert cluster.http.put(url, json=body, headers=headers).is_success
         assert cluster.http.put(f"{url}-new", json=body, headers=headers).status_code == 400
     finally:
         api.SET_DICTIONARY.call(cluster.admin, DICTIONARY)
-        api.DELETE_SCHEDULE.call(cluster.analyst, name="resent")
+
+
+def test_dictionary_that_would_fail_a_schedule_is_refused(cluster):
+    settings = SearchSettings(kind="exploratory", knowledge=Knowledge(tiers=(DICTIONARY.names[:1],)))
+    api.SET_SCHEDULE.call(cluster.analyst, api.ScheduleRequest("02:00", settings), name="tiers")
+    try:
+        with pytest.raises(InputError, match=f"schedule 'tiers' would fail.*{DICTIONARY.names[0]}"):
+            api.SET_DICTIONARY.call(cluster.admin, build_dictionary(DICTIONARY.variables[1:]))
+        assert api.GET_DICTIONARY.call(cluster.analyst).names == DICTIONARY.names
+        api.SET_DICTIONARY.call(cluster.admin, build_dictionary(DICTIONARY.variables[:-1]))
+    finally:
+        api.DELETE_SCHEDULE.call(cluster.analyst, name="tiers")
+        api.SET_DICTIONARY.call(cluster.admin, DICTIONARY)

@@ -1,7 +1,6 @@
 """A site's real uploader against a real leader, over a connection that fails on command."""
 
 import random
-import time
 
 import pytest
 
@@ -53,7 +52,7 @@ def test_broken_upload_resumes(create_site):
 
 def test_new_uploader_continues_where_the_leader_has_the_body(cluster, create_site):
     site, body = create_site(), build_body()
-    started_at = time.monotonic()
+    started_at = get_site_service(cluster).clock.get_time()
     response = send_chunk(site, body[:-10], digest=compute_digest(body), size=len(body), offset=0)
     assert response.status_code == 202
     assert get_site_service(cluster).queues[site.name].last_progress_at > started_at

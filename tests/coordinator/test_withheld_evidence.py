@@ -1,10 +1,15 @@
 """No read and no free search gives away a statistic that a steward withholds."""
 
+import asyncio
+from threading import Event
+
 import pytest
 
+from fedcausal.client import _run_in_background
 from fedcausal.protocol import api
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import SearchSettings, Thresholds
+from fedcausal.web import endpoints
 from tests.coordinator.harness import Cluster, wait_until
 from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
 
@@ -78,6 +83,33 @@ def test_schedule_whose_searches_would_fail_for_their_thresholds_is_refused(
         set_schedule(Thresholds(alpha=0.005))
     assert api.LIST_OFFICIAL_SETTINGS.call(cluster.analyst) == expected
     set_schedule(OFFICIAL_THRESHOLDS)
+
+
+def test_graph_and_bundle_are_served_during_long_reports(cluster, site, graph, monkeypatch):
+    pool, is_released, held_tasks = cluster.nodes["replica-1"].services.compute_pool, Event(), []
+    run_task = pool.run_task
+
+    async def hold_reports(task, handle_call):
+        if getattr(task, "presentation", "") not in ("report", "stability"):
+            return await run_task(task, handle_call)
+        held_tasks.append(task)
+        while not is_released.is_set():
+            await asyncio.sleep(0.02)
+        return b"[]"
+
+    def start_request(endpoint):
+        return _run_in_background(lambda: endpoint.call(cluster.analyst, None, 300, search_id=api.LATEST))
+
+    monkeypatch.setattr(pool, "run_task", hold_reports)
+    site.send_offer(allows_evidence_bundles=False)
+    responses = [start_request(item) for item in (endpoints.GET_REPORT, endpoints.GET_STABILITY)]
+    try:
+        wait_until(lambda: len(held_tasks) == 2)
+        for endpoint in (api.GET_GRAPH, endpoints.GET_GRAPH_VIEW, api.GET_EVIDENCE_BUNDLE):
+            assert start_request(endpoint).result(timeout=60)
+    finally:
+        is_released.set()
+    assert not any(response.exception() for response in responses)
 
 
 def test_site_is_concealed_after_a_restore_until_it_confirms_its_consent(cluster, site, graph):

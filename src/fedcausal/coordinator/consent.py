@@ -49,15 +49,18 @@ async def conceal_tests(store: Store, roster_version: str, view: RosterView) -> 
 async def check_thresholds(store: Store, site_names: Sequence[str], settings: SearchSettings) -> None:
     """Refuse a search whose verdicts, with those of others like it, would give away a concealed statistic.
 
-    The official thresholds stay permitted. The first official search to get a roster sets them.
+    The official graph's thresholds stay permitted. Until there is one, the first official search to get a
+    roster with other than standard thresholds sets them, even if it is cancelled.
     """
     if is_standard(settings.thresholds):
         return
     withheld = [name for name in site_names if not await allows_evidence(store, name)]
-    running = (
-        s for s in store.state.iterate_active_searches() if s.replaces_official and s.status.roster_version
+    started = (
+        s
+        for s in store.state.searches.values()
+        if s.replaces_official and s.status.roster_versions and not is_standard(s.status.settings.thresholds)
     )
-    official = next(store.state.iterate_official_searches(), None) or next(running, None)
+    official = next(store.state.iterate_official_searches(), None) or next(started, None)
     is_official = (
         official.status.settings.thresholds == settings.thresholds
         if official

@@ -86,7 +86,7 @@ class Maintenance:
             copying.cancel()
 
     async def record_presence(self) -> None:
-        now = time.monotonic()
+        now = self._site_service.clock.get_time()
         # Sites need a moment to find a new leader.
         may_be_offline = now - self._started_at > 2 * OFFLINE_TIMEOUT
         changes = {

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable, Collection, Hashable, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 
 import msgspec
@@ -27,7 +27,10 @@ from fedcausal.protocol.settings import SettingsKind
 
 # Searches yield the processor to heartbeats and reads.
 _COMPUTE_NICENESS = 5
-_EXPORT_TASK_COUNT = 2
+# Concurrent tasks that read tests or answers. Reports and stability take minutes, so they leave one slot.
+_EXPORT_TASK_COUNT = 3
+# Concurrent tasks that read only a graph and its roster.
+_GRAPH_TASK_COUNT = 2
 _WARM_UP_INTERVAL = 0.5
 _FOLLOW_INTERVAL = 0.1
 # Seconds after a publication. A cluster that stops after one search never pays for the preload.
@@ -64,6 +67,8 @@ class Services:
         self.deletion_lock = asyncio.Lock()
         self._standby: Standby | None = None
         self._export_slots = asyncio.Semaphore(_EXPORT_TASK_COUNT)
+        self._report_slots = asyncio.Semaphore(_EXPORT_TASK_COUNT - 1)
+        self._graph_slots = asyncio.Semaphore(_GRAPH_TASK_COUNT)
         self._presentations: AsyncCache[Hashable, bytes] = AsyncCache(capacity=128 << 20, get_size=len)
         self._test_results: AsyncCache[str, bytes] = AsyncCache(
             capacity=16 << 20, get_size=lambda result: len(result) + 256
@@ -91,7 +96,12 @@ class Services:
         return await self._test_results.get_value(key, load)
 
     async def run_export_task(self, task: messages.Task) -> bytes:
-        async with self._export_slots:
+        presentation = task.presentation if isinstance(task, messages.PresentGraph) else None
+        is_graph_only = presentation in ("document", "view") or isinstance(task, messages.ExportGraph)
+        async with (
+            self._report_slots if presentation in ("report", "stability") else nullcontext(),
+            self._graph_slots if is_graph_only else self._export_slots,
+        ):
             return await self.compute_pool.run_task(task, self.handle_read_call)
 
     async def present_graph(

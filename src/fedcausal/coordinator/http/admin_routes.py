@@ -1,5 +1,6 @@
 """The endpoints for operators: identities, the dictionary, members, backups and health."""
 
+import asyncio
 import logging
 
 from starlette.responses import Response
@@ -12,12 +13,14 @@ from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, State
 from fedcausal.coordinator.state.write_order import check_not_refused
 from fedcausal.coordinator.storage.backup import encode_backup_state
 from fedcausal.coordinator.upgrade import UPGRADE_PENDING
+from fedcausal.method.search.validation import check_settings
 from fedcausal.protocol import api
 from fedcausal.protocol.credentials import verify_authority_signature
 from fedcausal.protocol.dictionary import MAX_LEVEL_COUNT, MAX_VARIABLE_COUNT, Dictionary
 from fedcausal.protocol.dictionary_file import BINARY_LEVELS, is_valid_name
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
+from fedcausal.protocol.settings import SearchSettings
 
 logger = logging.getLogger(__name__)
 router = Router()
@@ -166,9 +169,29 @@ async def confirm_consent(context: Context) -> None:
 async def set_dictionary(context: Context, dictionary: Dictionary) -> None:
     _check_dictionary(dictionary)
     _require_write_order(context.state)
+    if not context.is_applied:
+        current = await context.node.store.read_dictionary(context.state.dictionary_digest)
+        settings = {name: entry.schedule.settings for name, entry in context.state.schedules.items()}
+        await asyncio.to_thread(_check_schedules, settings, current, dictionary)
     content = encode_canonical(dictionary)
     await context.commit(commands.SetDictionary(compute_digest(content)), content)
     _log_action(context, "dictionary replaced")
+
+
+def _check_schedules(schedules: dict[str, SearchSettings], current: Dictionary, new: Dictionary) -> None:
+    """Raise InputError if a schedule's searches can run with `current`, but not with `new`."""
+    for name, settings in schedules.items():
+        try:
+            check_settings(settings, current)
+        except InputError:
+            continue
+        try:
+            check_settings(settings, new)
+        except InputError as error:
+            raise InputError(
+                f"every search of schedule {name!r} would fail: {error}. The dictionary was not changed; "
+                "first run `fedcausal search schedule` with other settings, or `search unschedule`"
+            ) from error
 
 
 @router.serve(api.ADD_MEMBER, Consistency.LEADER)

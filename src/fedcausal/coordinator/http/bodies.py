@@ -1,7 +1,6 @@
 """Reads and decodes requests: query strings, whole bodies and bodies that arrive in chunks."""
 
 import asyncio
-import time
 from collections.abc import AsyncIterator
 from typing import Any
 
@@ -49,10 +48,10 @@ async def receive_chunk(request: Request, max_bytes: int, service: SiteService, 
     chunk: site_messages.UploadChunk = decode_query(request, site_messages.UploadChunk)
     if chunk.size > max_bytes:
         raise BodyTooLargeError(max_bytes)
-    upload = service.uploads.open_upload(site, request.url.path, chunk, time.monotonic())
+    upload = service.uploads.open_upload(site, request.url.path, chunk, service.clock.get_time())
     offset = chunk.offset
     async for data in stream_body(request, max_bytes):
-        if upload.write_bytes(offset, data, now := time.monotonic()):
+        if upload.write_bytes(offset, data, now := service.clock.get_time()):
             service.queues[site].record_upload_progress(now)
         offset += len(data)
     return upload

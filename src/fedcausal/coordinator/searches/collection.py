@@ -55,10 +55,13 @@ class AnswerCollector:
         # of each query that was refused on its own.
         self.exhausted_ids: set[str] = set()
 
+    def get_time(self) -> float:
+        return self._service.clock.get_time()
+
     async def request_answers(self, site: str, cohort_id: str, queries: EncodedQueries) -> None:
         assert self._settings.kind != "stored_only"
         if batches := await self._service.request_answers(site, self._settings.kind, cohort_id, queries):
-            self._demands[site].append(Demand(cohort_id, batches, time.monotonic()))
+            self._demands[site].append(Demand(cohort_id, batches, self.get_time()))
 
     def record_invalid_answer(self, site: str, cohort_id: str, detail: str) -> None:
         self._invalid_answers[site] = cohort_id, detail
@@ -127,13 +130,13 @@ class AnswerCollector:
 
     def check_timeout(self, site: str, waiting_since: float, description: str) -> Readiness | ExcludedSite:
         timeout = self._settings.site_timeout
-        if not self._service.queues[site].check_overdue(waiting_since, timeout, time.monotonic()):
+        if not self._service.queues[site].check_overdue(waiting_since, timeout, self.get_time()):
             return Readiness.PENDING
         return ExcludedSite(site, "timeout", f"the site {description} for {timeout:g} s")
 
     def wait_for_contact(self, exclusion: ExcludedSite, waiting_since: float) -> Readiness | ExcludedSite:
         """Return `exclusion` unless the site may be starting, and about to replace its offer."""
-        queue, now = self._service.queues[exclusion.name], time.monotonic()
+        queue, now = self._service.queues[exclusion.name], self.get_time()
         timeout = min(self._settings.site_timeout, START_GRACE_PERIOD)
         has_waited = now - waiting_since >= min(timeout, OFFLINE_TIMEOUT)
         if (queue.is_online(now) and has_waited) or queue.check_overdue(waiting_since, timeout, now):

@@ -120,12 +120,12 @@ class Enrolment:
         offer = await self._store.read_offer(offer_state.digest) if offer_state else None
         if not (offer and offer.frozen_cohorts) or await self._store.read_dictionary(digest) != dictionary:
             return None
-        deadline = time.monotonic() + _OFFER_TIMEOUT
+        deadline = self._collector.get_time() + _OFFER_TIMEOUT
         while True:
             check_started_at = time.monotonic()
             outcome = await self._assess_site(site.name, digest)
             if outcome == site:
-                if check_started_at >= deadline:
+                if self._collector.get_time() >= deadline:
                     return None
             elif not isinstance(outcome, Readiness):
                 return outcome
@@ -190,14 +190,18 @@ class Enrolment:
         search = self._store.state.get_search(self._search_id)
         remaining = {site.name: SiteShare(site.noisy_record_count, site.variable_names) for site in sites}
         offers = {name: offer or self._get_unconfirmed_offer(name) for name, offer in search.baseline.items()}
-        submitted = {
-            name: SiteShare(share.record_count, share.variable_names.intersection(dictionary.names))
+        shares = {
+            name: share
             for name, offer in offers.items()
             if (share := await self._measure_share(name, offer, remaining.get(name)))
         }
+        submitted = {
+            name: SiteShare(share.record_count, share.variable_names.intersection(dictionary.names))
+            for name, share in (shares or await self._read_official_shares()).items()
+        }
         for name in submitted.keys() - remaining.keys():
             usable_names = submitted[name].variable_names & await self._find_measured_names(
-                name, offers[name]
+                name, offers.get(name)
             )
             submitted[name] = SiteShare(submitted[name].record_count, usable_names)
         settings = search.status.settings
@@ -215,7 +219,7 @@ class Enrolment:
         kept_names = find_kept_variables(submitted, remaining)
         kept_sites = [site for site in sites if site.name in kept_names]
         for site in kept_sites:
-            replaced_names = await self._find_replaced_names(site, offers[site.name])
+            replaced_names = await self._find_replaced_names(site, offers.get(site.name))
             lost_names |= replaced_names & submitted[site.name].variable_names
         lost_names.intersection_update(settings.variables or dictionary.names)
         for site in kept_sites:
@@ -224,6 +228,13 @@ class Enrolment:
                     measured_names = await self._history.find_measured_names(site.name, [cohort])
                     lost_names -= measured_names & kept_names[site.name]
         return describe_lost_variables(lost_names)
+
+    async def _read_official_shares(self) -> dict[str, SiteShare]:
+        """These stand in for an empty roster as submitted, of which any one site would be a quorum."""
+        official = next(self._store.state.iterate_official_searches(), None)
+        version = official.status.roster_version if official else None
+        sites = (await self._store.read_roster(version)).sites if version else ()
+        return {site.name: SiteShare(site.noisy_record_count, site.variable_names) for site in sites}
 
     async def _find_replaced_names(self, site: RosterSite, offer_state: OfferState | None) -> set[str]:
         """Return the variables that answers show for the submitted cohorts that `site` no longer has."""
@@ -263,11 +274,11 @@ class Enrolment:
             return departure
         offer_state = self._store.state.sites[name].offer
         if offer_state is None:
-            since = self._waiting_since.setdefault(name, time.monotonic())
+            since = self._waiting_since.setdefault(name, self._collector.get_time())
             return self._collector.check_timeout(name, since, "is invited but sent no offer")
         offer = await self._store.read_offer(offer_state.digest)
         if obstacle := departure or _find_obstacle(name, self._store.state.sites[name], offer):
-            since = self._waiting_since.setdefault(name, time.monotonic())
+            since = self._waiting_since.setdefault(name, self._collector.get_time())
             return self._collector.wait_for_contact(obstacle, since)
         self._waiting_since.pop(name, None)
         if offer.status != "approved" or not offer.cohorts:
@@ -288,7 +299,7 @@ class Enrolment:
             readiness is not Readiness.READY and self._store.state.sites[name].offer != offer_state
         ):
             # A new cohort has new demands, but does not give the site a new timeout.
-            since = self._pending_since.setdefault(name, time.monotonic())
+            since = self._pending_since.setdefault(name, self._collector.get_time())
             readiness = self._collector.check_timeout(name, since, "made no progress")
             if readiness is Readiness.PENDING:
                 return self._check_cohort_changes(name, offer_state.cohort_ids) or readiness
@@ -305,7 +316,7 @@ class Enrolment:
 
     def _check_cohort_changes(self, name: str, cohort_ids: tuple[str, ...]) -> ExcludedSite | None:
         """An answer for a new cohort renews the timeout, so a site that keeps adding them gets a deadline."""
-        times, now = self._offered_at.setdefault(name, {}), time.monotonic()
+        times, now = self._offered_at.setdefault(name, {}), self._collector.get_time()
         if len(times) <= 1 + MAX_RENEWAL_COUNT:
             times.setdefault(cohort_ids, now)
         timeout = self._store.state.get_search(self._search_id).status.settings.site_timeout

@@ -137,10 +137,9 @@ class SearchRun:
                     await self.pause_search(failure, self._enrolment.list_unavailable_sites(assessment))
                     await asyncio.sleep(_RETRY_INTERVAL)
                     continue
-                resume_at = resume_at or time.monotonic() + min(
-                    _RESUME_DELAY, self._status.settings.site_timeout
-                )
-                if not (is_paused and _has_late_site(assessment)) or time.monotonic() >= resume_at:
+                now = self._collector.get_time()
+                resume_at = resume_at or now + min(_RESUME_DELAY, self._status.settings.site_timeout)
+                if not (is_paused and _has_late_site(assessment)) or now >= resume_at:
                     break
             await wait_for_next_check(check_started_at)
         await self._commit_roster(Roster(dictionary, tuple(assessment.ready)), assessment.excluded)
@@ -198,7 +197,6 @@ class SearchRun:
         return outcome if isinstance(outcome, RosterSite) else site
 
     async def _commit_roster(self, roster: Roster, excluded: Sequence[ExcludedSite]) -> None:
-        await check_thresholds(self._store, [site.name for site in roster.sites], self._status.settings)
         await record_signatures(self._writer, roster, self._services.proposed_bundle_key)
         content = await asyncio.to_thread(encode_pack, [encode_canonical(roster)])
         waiting = self._store.state.get_search(self._search_id).waiting | self._enrolment.waiting
@@ -210,7 +208,11 @@ class SearchRun:
             excluded_sites=_shorten_details(sorted(excluded, key=lambda site: site.name)),
             waiting={name: item for name, item in waiting.items() if item != WaitingRecords()},
         )
-        await self._writer.commit(command, content, command.digest)
+        names = [site.name for site in roster.sites]
+        # The check depends on the rosters of other searches, which the lock orders too.
+        async with self._site_service.lock_offers(names):
+            await check_thresholds(self._store, names, self._status.settings)
+            await self._writer.commit(command, content, command.digest)
         self._enrolment.reset_timeouts()
         self._tracker.update_progress(test_count=0, edge_count=None)
         reasons = {site.name: site.reason for site in excluded}

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from fedcausal.coordinator.sites.dispatch import Batch, EncodedQueries, SiteQueue, split_queries
 from fedcausal.coordinator.sites.ledgers import Ledgers
+from fedcausal.coordinator.sites.running_clock import RunningClock
 from fedcausal.coordinator.sites.storage_quota import QuotaError, StorageQuota
 from fedcausal.coordinator.sites.uploads import Uploads
 from fedcausal.coordinator.state.commands.sites import (
@@ -77,7 +78,8 @@ class SiteService:
     def __init__(
         self, writer: Writer, ledgers: Ledgers, answer_index: AnswerIndex, quota: StorageQuota
     ) -> None:
-        self.queues: dict[str, SiteQueue] = defaultdict(lambda: SiteQueue(time.monotonic()))
+        self.clock = RunningClock()
+        self.queues: dict[str, SiteQueue] = defaultdict(lambda: SiteQueue(self.clock.get_time()))
         self.uploads = Uploads()
         self._quota = quota
         self._writer, self._store = writer, writer.store
@@ -86,7 +88,7 @@ class SiteService:
         self._new_work: dict[str, ChangeSignal] = defaultdict(ChangeSignal)
         self._offer_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._is_stopped = False
-        self._started_at = time.monotonic()
+        self._started_at = self.clock.get_time()
         self._inherited_searches = list(self._store.state.iterate_active_searches())
         # A site that times out sends its answers again. The repeat joins the first attempt.
         self._recorded: AsyncCache[tuple[str, int, str], None] = AsyncCache(capacity=1000)
@@ -97,7 +99,7 @@ class SiteService:
             signal.notify()
 
     async def discard_idle_uploads(self) -> None:
-        self.uploads.discard_idle_uploads(time.monotonic())
+        self.uploads.discard_idle_uploads(self.clock.get_time())
 
     async def request_answers(
         self, site: str, kind: SearchKind, cohort_id: str, queries: EncodedQueries
@@ -172,7 +174,7 @@ class SiteService:
         command = RecordOffer(site, token_hash, offer.public_key, summary, request.expected_tag)
         async with self.lock_offers([site]):
             await self._writer.commit(command, content, digest)
-        self.queues[site].record_new_offer(time.monotonic())
+        self.queues[site].record_new_offer(self.clock.get_time())
         self._new_work[site].notify()
 
     async def append_ledger_entry(self, site: str, entry: EndorsedLedgerEntry) -> None:
@@ -184,7 +186,7 @@ class SiteService:
             raise AuthorizationError(
                 f"site {site!r} must send an offer under its current token before it polls"
             )
-        now = time.monotonic()
+        now = self.clock.get_time()
         may_be_stale = poll.held_batch_ids and now < self._started_at + _SHORT_POLL_PERIOD
         deadline = now + (_SHORT_POLL_DURATION if may_be_stale else POLL_DURATION)
         self.queues[site].record_poll(poll, now)
@@ -192,7 +194,7 @@ class SiteService:
             # The queues empty when the term ends. Reporting that would make sites drop work that is due.
             if self._is_stopped:
                 raise NotLeaderError(f"term {self._writer.term} ended during the poll")
-            offer, now = self._store.state.sites[site].offer, time.monotonic()
+            offer, now = self._store.state.sites[site].offer, self.clock.get_time()
             update = self.queues[site].build_update(poll, set(offer.cohort_ids if offer else ()), now)
             if now < self._started_at + _REPLAY_GRACE_PERIOD and any(
                 search.is_active for search in self._inherited_searches
@@ -223,14 +225,14 @@ class SiteService:
                 key = site, number, compute_digest(signatures)
                 await self._recorded.get_value(key, partial(self._record_answers, site, cohort_id, answers))
             except InputError as error:
-                queue.record_invalid_answer(cohort_id, str(error), time.monotonic())
+                queue.record_invalid_answer(cohort_id, str(error), self.clock.get_time())
                 raise
         for refusal in submission.refusals:
             refused_cohort_id = queue.get_cohort_id(refusal.batch_id)
             if refusal.reason == "too_few_records" and refused_cohort_id:
                 await self._writer.commit(RecordTooFewRecords(site, refused_cohort_id))
             queue.record_refusal(
-                refusal.batch_id, refusal.reason, refusal.detail, time.monotonic(), refusal.query_ids
+                refusal.batch_id, refusal.reason, refusal.detail, self.clock.get_time(), refusal.query_ids
             )
 
     async def _record_answers(self, site: str, cohort_id: str, answers: Sequence[ChargedAnswer]) -> None:
@@ -249,14 +251,14 @@ class SiteService:
             self._answer_index.add_segment(digest, new)
             command = RecordAnswers(site, cohort_id, digest, record_count, len(segment))
             await self._writer.commit(command, segment, digest)
-        self.queues[site].record_answers(cohort_id, verified.answers.keys(), time.monotonic())
+        self.queues[site].record_answers(cohort_id, verified.answers.keys(), self.clock.get_time())
 
     def _reserve_bytes(self, site: str, byte_count: int, is_replacement: bool = False) -> None:
-        state, now = None if is_replacement else self._store.state.sites[site], time.monotonic()
+        state = None if is_replacement else self._store.state.sites[site]
         try:
-            self._quota.reserve_bytes(site, state, byte_count, now)
+            self._quota.reserve_bytes(site, state, byte_count, time.monotonic())
         except QuotaError as error:
-            self.queues[site].record_exceeded_quota(str(error), now)
+            self.queues[site].record_exceeded_quota(str(error), self.clock.get_time())
             raise
 
 

@@ -69,6 +69,10 @@ def _find_previous_search(state: State, status: SearchStatus) -> SearchRecord | 
 def record_fallback_settings(state: State, settings: SearchSettings) -> None:
     """Keep the official settings that a search is about to replace with `settings`."""
     current = get_official_settings(state)
+    is_implicit = state.format_version >= 6 and not state.official_settings
+    if current and is_implicit and not _has_official_graph(state, current.settings):
+        # These settings are those of an unfinished first search, and end with it.
+        state.fallback_settings.append(None)
     if current is None or _list_differences(current.settings, settings):
         if current and _has_official_graph(state, current.settings):
             state.fallback_settings.clear()
