@@ -16,3 +16,7 @@ And approving a column of the additions kept them out of the graph. The next `ap
 Empty exports with columns that no other export has must still be repeated, and so must all of them after a loss of `cohorts/` alone, where `site.json` lists them.
 
 **Tests.** `test_recovery_needs_no_empty_export` and the next ones in `tests/site/test_empty_additions.py`.
+
+**Open: a service that runs during the recovery.** Its offer listed 2 frozen cohorts after the first `--add`, and 4 after the second. Two designs were rejected without building them.
+Listing no addition until all have returned removes the paid ones from graphs meanwhile, for 14 nights after a `--replace`, and the number of confirmed commands still shows how many were empty.
+Requiring the empty exports is the bug above. `test_service_that_runs_during_a_recovery_does_not_show_the_empty_additions` is an expected failure.

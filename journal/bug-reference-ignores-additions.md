@@ -9,7 +9,7 @@ Report: review 6. Found by an independent review of the code, by a model.
 **Fix.** `--additions` gives each site's added exports. The reference derives their ids, and finds the members of each pool or merge by its id in the bundle's
 roster. It recomputes every count and answer from the records.
 
-**Not covered.** Like any seeded reference, it needs the default approval. It does not derive the ids of additions that release 0.3.0 froze.
+**Not covered.** It needs the default approval. It does not derive the ids of additions that release 0.3.0 froze.
 
 **Rejected.** Splitting one file by the noisy counts: a pool's id depends on the boundaries of its members, whose counts the roster lacks.
 

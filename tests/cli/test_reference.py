@@ -93,3 +93,26 @@ def test_addition_with_an_id_of_release_0_3_0_is_matched(is_pooled):
     source = PooledCohorts(DICTIONARY, {"north": tables[0]}, {"north": tables[1:]}, roster, 1, 1)
     counts = [cohort.noisy_record_count for cohort in source.build_roster()[0].sites[0].cohorts]
     assert counts == pytest.approx([item.table.row_count for item in (first, *additions)], abs=150)
+
+
+def test_graph_of_a_site_with_another_noise_plan_is_reproduced(tmp_path):
+    study = open_study(create_study(tmp_path / "study", "demo", 0, 2, 6, 20_000))
+    with create_local_cluster(study, 1, tmp_path / "cluster", 1, thread_count=1) as cluster:
+        name = next(iter(study.site_paths))
+        with cluster, Client(cluster.read_credential(), retry_timeout=300) as client:
+
+            def list_cohorts():
+                return next(site.cohorts for site in client.list_sites() if site.name == name)
+
+            wait_until(list_cohorts, timeout=300)
+            earlier_cohorts = list_cohorts()
+            options = "--yes", "--search-rho", 0.1, "--min-record-count", 20
+            assert run_command("site", "approve", cluster.sites[name].directory, *options).exit_code == 0
+            wait_until(lambda: list_cohorts() not in ((), earlier_cohorts), timeout=300)
+            search_id = client.wait_for_search(client.submit_search().search_id, timeout=600).search_id
+            client.download_results(search_id, tmp_path / "published")
+    options = "-o", tmp_path / "pooled", "--seed", 1, "--roster-from", tmp_path / "published"
+    assert run_command("reference", tmp_path / "study", *options).exit_code == 0
+    assert read_graph(tmp_path / "pooled") == read_graph(tmp_path / "published")
+    (tmp_path / "published" / "evidence.zip").unlink()
+    assert "approval" in run_command("reference", tmp_path / "study", *options).stderr

@@ -155,3 +155,16 @@ def test_directory_whose_part_is_overwritten_is_a_new_export(approved_site, tmp_
             for _ in range(2):
                 run_command("snapshot", approved_site.path, export, "--add")
     assert len(approved_site.directory.read_snapshot().cohorts) == 4
+
+
+@mark_open_limit("each repeated addition changes the offer, and the empty ones return with the last")
+def test_service_that_runs_during_a_recovery_does_not_show_the_empty_additions(network, coordinator):
+    site, tables = network.create_site(), [generate_table(seed, seed % 2) for seed in (1, 2, 3)]
+    add_tables(site, *tables)
+    pay_for_offer(site, coordinator)
+    site, cohort_counts = network.create_site(), []
+    for table in tables[::2]:
+        add_tables(site, table)
+        cohort_counts.append(len(restart_site(site, coordinator).frozen_cohorts))
+    if cohort_counts == [2, 4]:
+        raise PrivacyLimitError("two additions returned with one command, so one of them is empty")

@@ -1,11 +1,14 @@
 """Additions that outlive a change of dictionary are recognized, recovered and charged as before."""
 
 import shutil
+import time
 
 import numpy as np
 import pytest
 
 from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.site_messages import verify_ledger_entry
+from fedcausal.site.release_schedule import DAY
 from fedcausal.site.snapshots import add_cohort, take_snapshot
 from fedcausal.site.table import MemoryTable
 from tests.site import test_steward_commands
@@ -17,6 +20,7 @@ from tests.site.test_cohort_identity import (
     restart_site,
     set_addition_ages,
 )
+from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
 
 site = test_steward_commands.site
 EXTENDED_DICTIONARY = build_dictionary([*DICTIONARY.variables, Variable("urea", "continuous")])
@@ -103,3 +107,34 @@ def test_lost_addition_is_recovered_after_the_export_has_gained_a_declared_colum
     take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY, may_shrink=False)
     assert not add_cohort(site.path, generate_extended_table(1, 3000), is_known_disjoint=True)
     assert [cohort.is_lost for cohort in site.directory.read_snapshot().cohorts] == [False, False]
+
+
+@mark_open_limit("the dropped addition's count is charged, and the new one may have its patients")
+def test_new_addition_after_a_dropped_one_costs_no_refresh(network, coordinator, monkeypatch):
+    site = network.create_site()
+    add_tables(site, generate_table(1, 20))
+    assert pay_for_offer(site, coordinator).waiting.addition_count == 1
+    take_snapshot(site.path, generate_table(), DICTIONARY)
+    add_tables(site, generate_table(2, 20))
+    read_time = time.time
+    monkeypatch.setattr(time, "time", lambda: read_time() + 15 * DAY)
+    pay_for_offer(site, coordinator)
+    if snapshot_index := verify_ledger_entry(coordinator.entries[-1]).snapshot_index:
+        raise PrivacyLimitError(f"the new addition is charged under snapshot {snapshot_index}")
+
+
+def test_correction_of_an_unapproved_variable_removes_it_from_the_kept_additions(network):
+    def generate_corrected_table(seed=0, row_count=20_000):
+        columns = generate_columns(seed, row_count)
+        return MemoryTable(columns | {"female": 1 - columns["female"]})
+
+    def open_addition():
+        return site.directory.open_cohort(site.directory.read_snapshot().cohorts[1])
+
+    approved_names = tuple(name for name in DICTIONARY.names if name not in ("crp", "female"))
+    site = network.create_site(variable_names=approved_names)
+    add_tables(site, generate_table(1, 3000))
+    take_snapshot(site.path, generate_corrected_table(), DICTIONARY, may_shrink=False)
+    assert set(open_addition().variable_names) == {*approved_names, "crp"}
+    assert not add_cohort(site.path, generate_corrected_table(1, 3000), is_known_disjoint=True)
+    assert open_addition().variable_names == DICTIONARY.names

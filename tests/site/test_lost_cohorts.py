@@ -1,10 +1,14 @@
 """The documented recovery restores the paid records, whatever else the site had frozen."""
 
 import shutil
+import time
 
+import msgspec
 import pytest
 
 from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.errors import InputError
+from fedcausal.site.release_schedule import DAY
 from fedcausal.site.snapshots import take_snapshot
 from fedcausal.site.table import MemoryTable
 from tests.site import test_steward_commands
@@ -94,3 +98,35 @@ def test_addition_from_before_a_new_variable_is_recovered_on_a_new_disk(
     if is_approved_last:
         run_command("approve", site.path, "--yes")
     assert pay_for_offer(site, coordinator) == expected and coordinator.charges == charges
+
+
+def test_recovery_on_a_new_disk_does_not_postpone_a_merge(network, coordinator, monkeypatch):
+    def add_patients():
+        site = network.create_site()
+        add_tables(site, generate_table(1, 6000), generate_table(2, 6000))
+        return site
+
+    assert len(pay_for_offer(add_patients(), coordinator).cohorts) == 3
+    read_time = time.time
+    monkeypatch.setattr(time, "time", lambda: read_time() + 100 * DAY)
+    assert len(pay_for_offer(add_patients(), coordinator).cohorts) == 1
+
+
+def test_old_configuration_without_a_shared_variable_approves_none_by_default(network):
+    site = network.create_site(variable_names=("age", "crp"))
+    earlier = msgspec.json.encode(site.directory.read_config())
+    site.approve(variable_names=("event", "female"))
+    site.directory.config_path.write_bytes(earlier)
+    with pytest.raises(InputError, match="--variables"):
+        run_command("approve", site.path, "--yes")
+    run_command("approve", site.path, "--yes", "--variables", "event")
+    run_command("approve", site.path, "--yes")
+    assert site.directory.read_config().approval.variable_names == ("event",)
+
+
+def test_ledger_shows_the_charges_after_a_loss_of_the_state(network, coordinator):
+    pay_for_offer(site := network.create_site(), coordinator)
+    expected = run_command("ledger", site.path, "--json").stdout
+    shutil.rmtree(site.directory.state_directory)
+    with site.directory.hold_lock("serve"):
+        assert run_command("ledger", site.path, "--json").stdout == expected

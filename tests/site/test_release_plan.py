@@ -132,3 +132,17 @@ def test_searches_before_the_first_addition_prevent_no_merge(quota_share):
     keys, accountant, row_counts = SiteKeys(bytes(32)), Accountant(), [1_000_000] + [10_000] * 100
     charge_quotas(plan_night(keys, row_counts[:1], accountant), accountant, quota_share)
     assert plan_night(keys, row_counts, accountant).offered[0].member_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open pool takes additions of any size")
+@pytest.mark.parametrize(
+    "get_statement",
+    [lambda plan: plan.offered[-1].cohort, lambda plan: plan.noisy_record_count],
+    ids=["pool", "record_count"],
+)
+def test_two_releases_do_not_differ_by_three_records(get_statement):
+    keys, accountant = SiteKeys(bytes(32)), Accountant()
+    earlier = plan_night(keys, [100_000, 5000], accountant, delay=14 * DAY)
+    charge_quotas(earlier, accountant, 0.5)
+    later = plan_night(keys, [100_000, 5000, 3], accountant, delay=28 * DAY)
+    assert get_statement(later) == get_statement(earlier)

@@ -129,14 +129,18 @@ def reference_command(
             sites = PooledCohorts(
                 study.dictionary, tables, open_additions(study, additions), roster, seed, threads
             )
+        elif roster and seed is not None:
+            site_plans = {site.name: site.cohorts[0].noise_plan for site in roster.sites}
+            sites = PooledSites(study.dictionary, tables, seed, site_plans, threads)
         else:
             sites = PooledSites(study.dictionary, tables, seed, thread_count=threads)
         display.show_progress(SearchProgress("answers"))
         if base and seed is not None and base.roster_version != sites.build_roster()[0].version:
             raise InputError(
                 f"{roster_from} has another roster version, so the reference cannot equal it. Either the "
-                "records, dictionary, seed or release differ, or a site has additions; put only its first "
-                "export in the study, and pass --additions"
+                "records, dictionary, approved variables, seed or release differ, or a site has additions; "
+                "put only its first export in the study, and pass --additions. An approval with another "
+                "--search-rho or --min-record-count needs the graph's evidence.zip beside it"
             )
         excluded_sites, availability = (
             (base.excluded_sites, Availability.from_graph(base)) if base else ((), None)

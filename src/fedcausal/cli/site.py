@@ -1,5 +1,7 @@
 """The data steward's commands."""
 
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -13,7 +15,7 @@ from fedcausal.protocol.errors import FedcausalError, InputError
 if TYPE_CHECKING:
     from fedcausal.protocol.dictionary import Dictionary
     from fedcausal.site.data.source import Source
-    from fedcausal.site.directory import Approval, SiteConfig, SiteDirectory
+    from fedcausal.site.directory import Approval, SiteConfig, SiteDirectory, Snapshot
 
 site_app = typer.Typer(
     help="Run a site: enrol, freeze data, approve the study and serve.", no_args_is_help=True
@@ -229,7 +231,6 @@ def approve_study(
         current = config.approval or enrolment.get_default_approval(site_directory)
         approval = _override_fields(
             current,
-            variable_names=_select_variables(directory, current.variable_names, variables, exclude or []),
             budget=_override_fields(
                 current.budget,
                 lifetime_rho=lifetime_rho,
@@ -241,19 +242,25 @@ def approve_study(
             ),
             allows_evidence_bundles=evidence,
         )
+        _check_search_rho(approval)
+        select_variables = partial(_select_variables, directory, config, approval, variables, exclude or [])
+        refresh_approval = (
+            _approve_refresh(directory, config, select_variables) if is_spending_known else None
+        )
+        installs_waiting_snapshot = refresh_approval is not None
+        approval = refresh_approval or select_variables(directory.read_snapshot())
         is_restriction = may_be_undelivered or (
             config.approval is not None
             and approval.restricts_consent(current.variable_names, current.allows_evidence_bundles)
         )
-        _check_search_rho(approval)
         try:
-            installs_waiting_snapshot = _review_approval(directory, config, approval, is_spending_known)
+            _review_approval(directory, config, approval, installs_waiting_snapshot)
             can_serve = True
         except FedcausalError as error:
             if not is_restriction:
                 raise
             print_warning(f"the cost of this approval is unknown: {error}")
-            installs_waiting_snapshot = can_serve = False
+            can_serve = False
         if not yes:
             typer.confirm("Approve?", abort=True)
         if commit_approval(directory, config, approval, installs_waiting_snapshot):
@@ -303,17 +310,18 @@ def show_ledger(
     as_json: JsonOption = False,
 ) -> None:
     """Show every charge, and the privacy budget that has been spent."""
-    from fedcausal.site.reports import build_ledger_report, get_cluster_fingerprint
+    from fedcausal.site.directory import SiteDirectory
+    from fedcausal.site.reports import build_ledger_report, get_cluster_fingerprint, get_key_fingerprint
 
-    report = build_ledger_report(site_directory)
     if fingerprint:
+        site_name = SiteDirectory(site_directory).read_config().site_name
         cluster = get_cluster_fingerprint(site_directory)
         # `print_line` would wrap the line in a terminal.
-        typer.echo(f"{report.site} {report.key_fingerprint} cluster={cluster}")
+        typer.echo(f"{site_name} {get_key_fingerprint(site_directory)} cluster={cluster}")
     elif as_json:
-        print_json(report)
+        print_json(build_ledger_report(site_directory))
     else:
-        site_output.print_ledger(report)
+        site_output.print_ledger(build_ledger_report(site_directory))
 
 
 @site_app.command("withdraw")
@@ -366,33 +374,48 @@ def _check_search_rho(approval: "Approval") -> None:
         )
 
 
-def _review_approval(
-    directory: "SiteDirectory", config: "SiteConfig", approval: "Approval", is_spending_known: bool
-) -> bool:
-    """Print what `approval` means. Return whether it puts the waiting snapshot into service."""
+def _approve_refresh(
+    directory: "SiteDirectory", config: "SiteConfig", select_variables: Callable[["Snapshot"], "Approval"]
+) -> "Approval | None":
+    """Return the approval that puts the waiting snapshot into service, or None if it keeps waiting."""
     from fedcausal.site.data.errors import CorruptCohortError
+    from fedcausal.site.reports import build_outlook
+    from fedcausal.site.snapshots import fetch_dictionary
+
+    if not (config.snapshot and (waiting := config.waiting_snapshot)):
+        return None
+    served_variables = config.snapshot.dictionary.variables
+    try:
+        if not build_outlook(directory.path, approval := select_variables(waiting), waiting).is_affordable:
+            return None
+        if (
+            waiting.dictionary.variables == served_variables
+            or fetch_dictionary(directory.path, _LEDGER_TIMEOUT).variables != served_variables
+        ):
+            return approval
+        print_warning("the waiting refresh has another dictionary than the study; repeat its `snapshot`")
+    except CorruptCohortError as error:
+        site_output.warn_about_lost_refresh(error)
+    except FedcausalError as error:
+        print_warning(f"the waiting refresh cannot go into service: {error}")
+    return None
+
+
+def _review_approval(
+    directory: "SiteDirectory", config: "SiteConfig", approval: "Approval", is_installed: bool
+) -> None:
+    """Print what `approval` means. With `is_installed`, it puts the waiting snapshot into service."""
     from fedcausal.site.reports import build_outlook
 
     site_output.print_approval(approval)
-    waiting, is_installed = config.waiting_snapshot, False
-    if waiting and is_spending_known:
-        try:
-            is_installed = build_outlook(directory.path, approval, waiting).is_affordable
-        except CorruptCohortError as error:
-            site_output.warn_about_lost_refresh(error)
-    try:
-        site_output.print_outlook(
-            build_outlook(directory.path, approval, config.apply_approval(approval).snapshot)
-        )
-    except CorruptCohortError:
-        if not is_installed:
-            raise
-    if snapshot := waiting if is_installed else config.snapshot:
+    waiting = config.waiting_snapshot
+    snapshot = waiting if is_installed else config.apply_approval(approval).snapshot
+    site_output.print_outlook(build_outlook(directory.path, approval, snapshot))
+    if snapshot:
         changed_names = set(config.list_changed_variables(snapshot)) & set(approval.variable_names)
         site_output.print_names("Defined otherwise than at the last approval", sorted(changed_names))
     if waiting:
         print_line(f"The waiting refresh {'goes into service' if is_installed else 'keeps waiting'}.")
-    return is_installed
 
 
 def _print_snapshot(directory: "SiteDirectory") -> None:
@@ -490,24 +513,32 @@ def _find_mapping(directory: "SiteDirectory", data: Path) -> Path | None:
 
 def _select_variables(
     directory: "SiteDirectory",
-    current_names: tuple[str, ...],
+    config: "SiteConfig",
+    approval: "Approval",
     variables: list[str] | None,
     exclude: list[str],
-) -> tuple[str, ...]:
+    snapshot: "Snapshot",
+) -> "Approval":
+    """Return `approval` with the variables that the options select from `snapshot`."""
     from fedcausal.site.enrolment import list_frozen_variables
 
-    dictionary = directory.read_snapshot().dictionary
     if not variables:
-        names = set(current_names) & set(dictionary.names)
+        if config.approval and not config.approved_variables:
+            raise InputError(
+                f"{directory.config_path} and its copy share no approved variable; pass --variables"
+            )
+        names = set(approval.variable_names) & set(snapshot.dictionary.names)
+    elif variables == ["all"]:
+        names = set(list_frozen_variables(directory, snapshot))
     else:
-        names = set(
-            list_frozen_variables(directory) if variables == ["all"] else split_names(",".join(variables))
-        )
+        names = set(split_names(",".join(variables)))
     excluded_names = set(split_names(",".join(exclude)))
+    snapshots = filter(None, (config.snapshot, config.waiting_snapshot))
     # A misspelled exclusion would otherwise release the variable.
-    for name in sorted(names | excluded_names):
-        dictionary.get_index(name)
-    return tuple(sorted(names - excluded_names))
+    for name in sorted(names | excluded_names.difference(*(item.dictionary.names for item in snapshots))):
+        snapshot.dictionary.get_index(name)
+    selected: Approval = _override_fields(approval, variable_names=tuple(sorted(names - excluded_names)))
+    return selected
 
 
 def _override_fields(struct: Any, **fields: Any) -> Any:

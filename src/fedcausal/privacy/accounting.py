@@ -97,6 +97,7 @@ class Accountant:
         self._exploratory_rho = _Totals()
         self._delta = _Totals()
         self._pools: dict[int, set[tuple[str, ...]]] = defaultdict(set)
+        self._first_charge_times: dict[tuple[int, str], float] = {}
         self._lock = threading.Lock()
 
     def add_charges(
@@ -105,12 +106,14 @@ class Accountant:
         kind: "SearchKind",
         charges: Iterable["Charge"],
         member_ids: Sequence[str] = (),
+        charged_at: float = math.inf,
     ) -> None:
         with self._lock:
             if member_ids:
                 self._pools[snapshot_index].add(tuple(member_ids))
             for charge in charges:
                 key, units = (snapshot_index, charge.cohort_id, member_ids), _convert_to_units(charge.rho)
+                self._first_charge_times.setdefault(key[:2], charged_at)
                 self._rho.add_units(*key, units)
                 self._delta.add_units(*key, _convert_to_units(charge.delta))
                 if kind == "exploratory":
@@ -145,6 +148,10 @@ class Accountant:
         """Return the frozen cohorts that have been charged under the index, by their first charge."""
         with self._lock:
             return list(self._rho.frozen_units.get(snapshot_index, ()))
+
+    def get_first_charge_time(self, snapshot_index: int, cohort_id: str) -> float:
+        """Return a Unix time in seconds, or infinity if the cohort has no charge under the index."""
+        return self._first_charge_times.get((snapshot_index, cohort_id), math.inf)
 
     def share_snapshot(self, first_id: str, second_id: str) -> bool:
         """Return whether both frozen cohorts have been charged under one index."""

@@ -130,7 +130,9 @@ class LedgerChain:
     def add_entry(self, signed_entry: SignedLedgerEntry, entry: LedgerEntry) -> None:
         self._digests.append(signed_entry.digest)
         self._foreign_item_count += self._count_foreign_items(signed_entry, entry)
-        self.accountant.add_charges(entry.snapshot_index, entry.kind, entry.charges, entry.member_ids)
+        self.accountant.add_charges(
+            entry.snapshot_index, entry.kind, entry.charges, entry.member_ids, entry.created_at
+        )
         # An entry under another key (a lost secret, or a forgery) counts as spent but pays for nothing.
         if signed_entry.public_key == self._public_key:
             self.query_history.add_entry(entry)

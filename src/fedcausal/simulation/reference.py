@@ -54,7 +54,7 @@ class PooledSites:
         dictionary: Dictionary,
         tables: Mapping[str, CohortTable],
         seed: int | None = None,
-        noise_plan: NoisePlan = NoisePlan(),  # noqa: B008 (frozen)
+        noise_plan: NoisePlan | Mapping[str, NoisePlan] = NoisePlan(),  # noqa: B008 (frozen)
         thread_count: int | None = None,
     ) -> None:
         self.dictionary = dictionary
@@ -65,7 +65,8 @@ class PooledSites:
         # By site: the encoded answers that have been computed.
         self.bodies: dict[str, dict[Query, bytes]] = {name: {} for name in tables}
         self._answerers: dict[str, CohortAnswerer] = {}
-        self._visit_sites(lambda name: self._add_site(name, tables[name], seed, noise_plan))
+        site_plans = dict.fromkeys(tables, noise_plan) if isinstance(noise_plan, NoisePlan) else noise_plan
+        self._visit_sites(lambda name: self._add_site(name, tables[name], seed, site_plans[name]))
 
     def build_roster(self) -> tuple[Roster, list[ExcludedSite]]:
         sites, excluded_sites = [], []

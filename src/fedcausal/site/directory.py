@@ -285,9 +285,10 @@ class SiteDirectory:
             self.has_first_cohort(config) and not self.has_first_cohort(copy)
         )
         approval, other = config.approval, copy.approval
-        stricter = approval or other
+        stricter, variables = approval or other, config.approved_variables or copy.approved_variables
         if approval and other:
             stricter = approval.intersect_approval(other)
+            variables = tuple(v for v in copy.approved_variables if v in config.approved_variables)
         elif stricter:
             # A site without an approval withholds its evidence, and a withdrawal alone does not.
             stricter = replace(stricter, allows_evidence_bundles=False)
@@ -296,7 +297,7 @@ class SiteDirectory:
             config if has_other_cohorts else copy,
             is_withdrawn=config.is_withdrawn or copy.is_withdrawn or approval != other,
             approval=stricter,
-            approved_variables=tuple(v for v in copy.approved_variables if v in config.approved_variables),
+            approved_variables=variables,
             checkpoint_path=max(paths, key=_read_modification_time, default=None),
             history=copy.history,
         )

@@ -104,10 +104,8 @@ def get_default_approval(site_directory: Path) -> Approval:
     )
 
 
-def list_frozen_variables(directory: SiteDirectory) -> tuple[str, ...]:
-    tables = (
-        directory.open_cohort(entry) for entry in directory.read_snapshot().cohorts if not entry.is_lost
-    )
+def list_frozen_variables(directory: SiteDirectory, snapshot: Snapshot) -> tuple[str, ...]:
+    tables = (directory.open_cohort(entry) for entry in snapshot.cohorts if not entry.is_lost)
     return tuple(sorted({name for table in tables for name in table.variable_names}))
 
 

@@ -231,7 +231,12 @@ class _Planner:
             for item in frozen
         ]
         counts, deviation = [int(count[0]) for count, _ in draws], draws[0][1]
-        cohorts = list(map(FrozenCohort, counts, (entry.frozen_at for entry in self._snapshot.cohorts)))
+        # After a loss of the disk, `frozen_at` is the time of the recovery.
+        times = (
+            min(entry.frozen_at, self._accountant.get_first_charge_time(self._index, item.cohort.cohort_id))
+            for item, entry in zip(frozen, self._snapshot.cohorts, strict=False)
+        )
+        cohorts = list(map(FrozenCohort, counts, times))
         variable_count = len(frozen[0].cohort.variable_names)
         schedule = build_schedule(cohorts, self._history, variable_count, plan, now, self._policy)
         releases = [*schedule.releases, *schedule.superseded]

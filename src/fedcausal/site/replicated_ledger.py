@@ -4,6 +4,7 @@ import logging
 import time
 from collections.abc import Sequence
 from contextlib import closing, suppress
+from itertools import starmap
 from pathlib import Path
 
 import msgspec
@@ -61,16 +62,21 @@ def read_intact_chain(directory: SiteDirectory, site_name: str) -> LedgerChain:
     return LedgerChain(site_name, signing_key)
 
 
+def read_recorded_heads(directory: SiteDirectory) -> list[tuple[int, str]]:
+    """Return the sequence number and the digest in the marker, and in the checkpoint if it is readable."""
+    heads: list[Checkpoint | LedgerMarker] = [read_marker(directory)]
+    with suppress(LedgerError):
+        heads.append(read_checkpoint(directory.get_checkpoint_path(directory.read_config())))
+    return [(head.sequence_number, head.digest) for head in heads]
+
+
 def fetch_lost_ledger(directory: SiteDirectory, timeout: float) -> None:
     """Return once the local ledger shows what has been spent, so that a steward's command can rely on it."""
     deadline, config = time.monotonic() + timeout, directory.read_config()
     with suppress(LedgerError):
         checkpoint = read_checkpoint(directory.get_checkpoint_path(config))
-        heads = checkpoint, read_marker(directory)
-        chain = read_intact_chain(directory, config.site_name)
-        if checkpoint.is_confirmed and all(
-            chain.contains_entry(head.sequence_number, head.digest) for head in heads
-        ):
+        heads, chain = read_recorded_heads(directory), read_intact_chain(directory, config.site_name)
+        if checkpoint.is_confirmed and all(starmap(chain.contains_entry, heads)):
             return
     with closing(CoordinatorLink(directory.credential_path, timeout)) as link:
         while time.monotonic() < deadline:

@@ -3,7 +3,9 @@
 import math
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import closing
+from itertools import starmap
 from pathlib import Path
 
 import msgspec
@@ -15,7 +17,7 @@ from fedcausal.privacy.accounting import (
     Budget,
     convert_rho_to_epsilon,
 )
-from fedcausal.privacy.ledger import LedgerChain, read_chain, read_entries
+from fedcausal.privacy.ledger import LedgerChain, LedgerError, read_chain, read_entries
 from fedcausal.protocol.credentials import compute_authority_fingerprint
 from fedcausal.protocol.queries import (
     SUMMARY_RHO_SHARE,
@@ -25,11 +27,14 @@ from fedcausal.protocol.queries import (
     Query,
     compute_query_id,
 )
-from fedcausal.protocol.site_messages import Charge, SearchKind
+from fedcausal.protocol.site_messages import Charge, SearchKind, SignedLedgerEntry
+from fedcausal.site.coordinator_link import CoordinatorLink
 from fedcausal.site.directory import Approval, SiteDirectory, Snapshot
 from fedcausal.site.frozen_cohorts import open_frozen_cohorts
 from fedcausal.site.release_plan import ReleasePlan, plan_releases
+from fedcausal.site.replicated_ledger import read_recorded_heads
 
+_LEDGER_TIMEOUT = 10.0
 QUERY_NAMES: dict[Query, str] = {
     CountQuery(): "count",
     MarginalQuery(): "marginals",
@@ -88,13 +93,28 @@ def get_cluster_fingerprint(site_directory: Path) -> str:
     return compute_authority_fingerprint(SiteDirectory(site_directory).read_credential().authority_pem)
 
 
+def _read_all_entries(directory: SiteDirectory, chain: LedgerChain) -> Iterator[SignedLedgerEntry]:
+    """The caller adds each entry to `chain`. Those that state/ has lost come from the coordinator."""
+    heads = read_recorded_heads(directory)
+    yield from read_entries(directory.ledger_path)
+    while not all(starmap(chain.contains_entry, heads)):
+        with closing(CoordinatorLink(directory.credential_path, _LEDGER_TIMEOUT)) as link:
+            entries = link.get_ledger_page(chain.head_sequence_number).entries
+        if not entries:
+            raise LedgerError(
+                f"the site has written {max(heads)[0]} ledger entries, and the last is missing from the "
+                f"{chain.head_sequence_number} that it and the coordinator hold, so the spent rho is unknown"
+            )
+        yield from entries
+
+
 def build_ledger_report(site_directory: Path) -> LedgerReport:
-    """Verify the local ledger and summarize it."""
+    """Verify the ledger and summarize it."""
     directory = SiteDirectory(site_directory)
     config = directory.read_config()
     chain = LedgerChain(config.site_name, directory.read_keys().signing_key)
     summaries = []
-    for signed_entry in read_entries(directory.ledger_path):
+    for signed_entry in _read_all_entries(directory, chain):
         entry = chain.verify_successor(signed_entry)
         chain.add_entry(signed_entry, entry)
         summaries.append(

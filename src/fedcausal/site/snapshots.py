@@ -17,6 +17,7 @@ from fedcausal.protocol.site_messages import MAX_COHORT_COUNT
 from fedcausal.protocol.text_values import fold_column_name
 from fedcausal.site.coordinator_link import CoordinatorLink
 from fedcausal.site.data.cohort import FrozenTable, compute_projection_digest, freeze_cohort, open_cohort
+from fedcausal.site.data.digest import compute_content_digest
 from fedcausal.site.data.errors import CorruptCohortError
 from fedcausal.site.data.identifiers import (
     PATIENT_IDENTIFIER_NAME,
@@ -54,10 +55,10 @@ _STUDY_TIMEOUT = 30.0
 _COHORT_DIRECTORY_NAME = re.compile(r"[0-9a-f]{16}|\.[0-9a-f]{16}\..*\.incomplete")
 
 
-def fetch_dictionary(site_directory: Path) -> Dictionary:
+def fetch_dictionary(site_directory: Path, timeout: float = _STUDY_TIMEOUT) -> Dictionary:
     directory = SiteDirectory(site_directory)
     directory.read_config()
-    with closing(CoordinatorLink(directory.credential_path, _STUDY_TIMEOUT)) as link:
+    with closing(CoordinatorLink(directory.credential_path, timeout)) as link:
         return link.get_study().dictionary
 
 
@@ -468,6 +469,7 @@ def _keep_additions(
         changed = set(earlier.dictionary.variables).difference(snapshot.dictionary.variables)
         changed_names = {variable.name for variable in changed}
         approved_names = config.approval.variable_names if config.approval else earlier.dictionary.names
+        changed_names |= _find_corrected_names(directory, entry, first, approved_names)
         columns = [set(item.variable_names) for item in _open_intact_cohorts(directory, [entry, *additions])]
         if any(
             names <= changed_names or names.intersection(changed_names, approved_names) for names in columns
@@ -492,6 +494,23 @@ def _keep_additions(
             )
             return replace(snapshot, cohorts=(entry, *kept))
     return snapshot
+
+
+def _find_corrected_names(
+    directory: SiteDirectory, entry: CohortEntry, other: CohortEntry, equal_names: Collection[str]
+) -> set[str]:
+    """Return the shared variables that differ between two cohorts which are equal in `equal_names`."""
+    tables = _open_intact_cohorts(directory, [entry, other])
+    shared_names = set(tables[0].variable_names).intersection(tables[-1].variable_names)
+
+    def has_difference(names: Collection[str]) -> bool:
+        compared_names = tuple(sorted(shared_names.intersection({*equal_names, *names})))
+        return len({compute_content_digest(ProjectedTable(table, compared_names)) for table in tables}) > 1
+
+    other_names = shared_names.difference(equal_names)
+    if entry.content_digest == other.content_digest or not (other_names and has_difference(other_names)):
+        return set()
+    return {name for name in other_names if has_difference([name])}
 
 
 def _has_same_records(

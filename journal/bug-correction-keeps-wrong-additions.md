@@ -1,0 +1,13 @@
+# A corrected export kept the additions' wrong values of an excluded variable
+
+**Found by** an independent test of backups and recoveries, by a model.
+
+**Symptom.** A steward excluded a variable with swapped codes, repeated the corrected exports, and approved it again. The site released both codings: an effect of 1.4 became 0.40.
+
+**Cause.** A repeated first export was compared only in the approved variables, and the additions kept all their columns. The corrected `--add` was then refused for its known patients.
+
+**Fix.** The additions lose each unapproved variable whose values have changed in the first export, as they do if its definition has. A repeated `--add` gives it to them again.
+
+**Cost.** If such a variable has changed, two passes over the first cohort for each unapproved variable.
+
+**Test.** `test_correction_of_an_unapproved_variable_removes_it_from_the_kept_additions` in `tests/site/test_kept_additions.py`.
