@@ -130,3 +130,16 @@ def create_symmetric_mask_case(is_center_missing, slope, effect_count, is_binary
 def test_bias_of_an_incomplete_cause_that_regressions_show_gives_no_false_claim(slope, effect_count):
     case = create_symmetric_mask_case(True, slope, effect_count)
     assert set(find_errors(case, search_case(case, ROW_COUNTS, 8300).graph)) <= {"unresolved"}
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("selector", ["female", "age"])
+def test_cause_that_is_recorded_for_one_sex_or_above_an_age_gives_no_false_claim(selector, seed):
+    def generate_columns(rng, row_count, site_index):
+        columns = {"age": rng.normal(size=row_count), "female": rng.random(row_count) < 0.5}
+        z = add_noise(rng, 0.3 * columns["age"] + 0.6 * columns["female"])
+        columns |= {name: add_noise(rng, 0.4 * z) for name in EFFECTS[:5]}
+        return columns | {"z": hide_values(z, columns[selector] <= 0)}
+
+    case = Case(generate_columns, "age>z female>z " + " ".join(f"z>{name}" for name in EFFECTS[:5]))
+    assert set(find_errors(case, search_case(case, ROW_COUNTS, seed).graph)) <= {"unresolved"}

@@ -16,15 +16,7 @@ from tests.accuracy.test_clinical_shapes import SITES, draw_binary, get_status
     [
         ("mixed", 7005, (100_000, 20_000, 50_000), ("v06", "v08")),
         ("linear", 7017, (30_000, 20_000, 25_000), ("v01", "v07")),
-        pytest.param(
-            "mixed",
-            7012,
-            (100_000, 20_000, 50_000),
-            ("v09", "v10"),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a pair without an edge stays unresolved"
-            ),
-        ),
+        ("mixed", 7012, (100_000, 20_000, 50_000), ("v09", "v10")),
     ],
 )
 def test_imprecise_separator_is_replaced_by_a_tighter_one(kind, seed, row_counts, pair):
@@ -183,8 +175,19 @@ def test_table_planner_skips_a_separation_whose_set_fixes_an_end(log_odds_ratio)
     assert get_status(graph, "both", "cause") == "separated"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one variable fits the sum within the noise")
-def test_weighted_mean_does_not_replace_inputs_whose_effects_are_nearly_proportional_to_its_weights():
+@pytest.mark.parametrize(
+    "seed",
+    [
+        77,
+        pytest.param(
+            70,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="one variable fits the sum within the noise"
+            ),
+        ),
+    ],
+)
+def test_weighted_mean_does_not_replace_inputs_whose_effects_are_nearly_proportional_to_its_weights(seed):
     def generate_columns(rng, row_count, site_index):
         first, second, other, error = rng.normal(size=(4, row_count))
         a, b = 130 + 18 * first, 80 + 11 * second
@@ -193,7 +196,21 @@ def test_weighted_mean_does_not_replace_inputs_whose_effects_are_nearly_proporti
 
     case = Case(generate_columns, "", derivations=(Derivation("d", ("a", "b")),))
 
-    assert get_status(search_case(case, (10_000,) * 3, seed=77).graph, "d", "y") != "adjacent"
+    assert get_status(search_case(case, (10_000,) * 3, seed).graph, "d", "y") != "adjacent"
+
+
+def create_count_case(slopes, declaration):
+    """`declaration` has the type of the input c, which is continuous by default."""
+
+    def generate_columns(rng, row_count, site_index):
+        a, b, c, other = rng.normal(size=(4, row_count))
+        columns = {"a": a > 0.4, "b": 0.7 * a + 0.71 * b > 0.4, "c": c > 0.4}
+        columns["d"] = sum(values.astype(float) for values in columns.values())
+        mean = np.dot(slopes, [values / values.std() for values in columns.values()]) + 0.4 * other
+        return columns | {"c": columns["c"].astype(float), "o": other, "y": add_noise(rng, mean)}
+
+    level_counts = {"d": ("ordinal", 4)} | declaration
+    return Case(generate_columns, "", level_counts, derivations=(Derivation("d", ("a", "b", "c")),))
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -201,13 +218,59 @@ def test_weighted_mean_does_not_replace_inputs_whose_effects_are_nearly_proporti
     ("slopes", "expected"), [((0.32, 0.25, -0.17, 0), "unresolved"), ((0, 0, 0, 0.3), "adjacent")]
 )
 def test_ordinal_count_does_not_replace_the_conditions_that_it_counts(slopes, expected, seed):
-    def generate_columns(rng, row_count, site_index):
-        a, b, c, other = rng.normal(size=(4, row_count))
-        columns = {"a": a > 0.4, "b": 0.7 * a + 0.71 * b > 0.4, "c": c > 0.4}
-        columns["d"] = sum(values.astype(float) for values in columns.values())
-        mean = np.dot(slopes, [values / values.std() for values in columns.values()]) + 0.4 * other
-        return columns | {"o": other, "y": add_noise(rng, mean)}
-
-    case = Case(generate_columns, "", {"d": ("ordinal", 4)}, derivations=(Derivation("d", ("a", "b", "c")),))
+    case = create_count_case(slopes, {"c": ("binary", 2)})
 
     assert get_status(search_case(case, (200_000,) * 3, seed).graph, "d", "y") == expected
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("declaration", [{}, {"c": ("ordinal", 4)}], ids=["continuous", "unused_levels"])
+def test_ordinal_count_does_not_replace_its_inputs_with_any_declaration(declaration, seed):
+    case = create_count_case((0.32, 0.25, -0.17, 0), declaration)
+
+    assert get_status(search_case(case, (200_000,) * 3, seed).graph, "d", "y") == "unresolved"
+
+
+@pytest.mark.parametrize("seed", [8, 10])
+def test_flag_of_two_conditions_does_not_replace_the_one_with_the_weaker_effect(seed):
+    def generate_columns(rng, row_count, site_index):
+        first, second, other = rng.normal(size=(3, row_count))
+        a, b = first > 0.6, 0.7 * first + 0.71 * second > 0.6
+        return {"a": a, "b": b, "d": a | b, "o": other, "y": add_noise(rng, 0.7 * a + 0.2 * b + 0.4 * other)}
+
+    case = Case(generate_columns, "", derivations=(Derivation("d", ("a", "b")),))
+
+    assert get_status(search_case(case, (30_000,) * 3, seed).graph, "d", "y") != "adjacent"
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("slopes", "is_adjacent"), [((0, 0.2), True), ((0.05, 0), False)])
+def test_weak_effect_of_a_threshold_flag_is_adjacent_if_its_input_cannot_explain_it(
+    slopes, is_adjacent, seed
+):
+    def generate_columns(rng, row_count, site_index):
+        value = rng.normal(size=row_count)
+        return {"value": value, "flag": value > 1, "dose": add_noise(rng, np.dot(slopes, [value, value > 1]))}
+
+    case = Case(generate_columns, "", derivations=(Derivation("flag", ("value",)),))
+    graph = search_case(case, (100_000,) * 3, seed).graph
+
+    assert (get_status(graph, "flag", "dose") == "adjacent") == is_adjacent
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("odds_ratio", "is_separated"), [(1, True), (1.3, False), (0.77, False)])
+def test_subgroup_condition_is_separated_by_its_only_common_cause(odds_ratio, is_separated, seed):
+    def generate_columns(rng, row_count, site_index):
+        age = rng.normal(size=row_count)
+        is_admitted = draw_binary(rng, 1.2 * age - 0.4)
+        is_ventilated = draw_binary(rng, 0.5 * age - 1.8)
+        log_odds = age - 1.7 + np.log(odds_ratio) * (is_admitted & is_ventilated)
+        ventilation = hide_values(is_ventilated.astype(float), ~is_admitted)
+        return {"age": age, "icu": is_admitted, "ventilation": ventilation, "y": draw_binary(rng, log_odds)}
+
+    subgroups = (Subgroup("ventilation", "icu", ("1",)),)
+    case = Case(generate_columns, "", {"ventilation": ("binary", 2)}, subgroups=subgroups)
+    graph = search_case(case, (300_000,) * 3, seed).graph
+
+    assert (get_status(graph, "ventilation", "y") == "separated") == is_separated

@@ -22,7 +22,7 @@ PARAMETER_DIGESTS = {
     3: "3bea8b169cb0d1fd",
     4: "f66c73239cb83841",
     5: "ca87cc32af37e190",
-    6: "ca87cc32af37e190",
+    6: "979731412dcee69f",
 }
 
 

@@ -90,6 +90,8 @@ MAX_RIVAL_CANCELLATION = 0.03
 MIN_SUBSTITUTE_CORRELATION = 0.3
 # With this correlation it is a near copy of that end.
 MIN_COPY_CORRELATION = 0.8
+# A discrete derived variable counts as a sum if a linear fit on its inputs leaves less of its variance.
+MAX_SUM_RESIDUAL_VARIANCE = 0.05
 # A separation is withdrawn beyond these log odds ratios: of a significant effect that only the bias bound
 # excuses, of a binary pair's bias bound, and of a notable effect, which is about log(1.3).
 MAX_EXCUSED_LOG_ODDS = 0.05

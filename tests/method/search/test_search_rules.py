@@ -49,6 +49,16 @@ def test_weak_edges_reveal_that_a_common_effect_cancels_an_edge():
     assert ("a", "b") not in {(test.x, test.y) for test in result.separated}
 
 
+@pytest.mark.parametrize("seed", [223, 236, 291])
+def test_weak_edges_decide_between_orders_that_are_several_moves_apart(seed):
+    rng = np.random.default_rng(seed)
+    dag = create_random_dag(rng, 8, 0, 4)
+
+    result = run_search(create_gaussian_tester(draw_weights(rng, dag, low=0.1)))
+
+    assert list_wrong_marks(get_marks(result.edges), dag) == []
+
+
 def declare_binaries(names):
     return tuple(Variable(name, "binary", ("0", "1")) for name in names)
 

@@ -2,8 +2,11 @@
 
 import numpy as np
 
+from fedcausal.method.covariances import Indices
+from fedcausal.method.matrices import invert_covariance, multiply_matrices
 from fedcausal.method.parameters import MAX_DETERMINED_VARIANCE
 from fedcausal.method.search.skeleton import Skeleton
+from fedcausal.protocol.tester import Correlations
 
 _MAX_INPUT_COUNT = 4
 
@@ -31,3 +34,13 @@ def list_determined_groups(skeleton: Skeleton) -> list[tuple[int, ...]]:
                     groups.add(frozenset(group))
                 break
     return sorted(tuple(sorted(group)) for group in groups if not any(other < group for other in groups))
+
+
+def measure_residual_variance(correlations: Correlations, variable: int, regressors: Indices) -> float:
+    """Return the share of the variance of `variable`'s first feature that `regressors` leave."""
+    starts, matrix, _ = correlations
+    features = np.concatenate([np.arange(*starts[index : index + 2]) for index in regressors.tolist()])
+    row = matrix[starts[variable], features][None]
+    return 1 - float(
+        multiply_matrices(row, invert_covariance(matrix[np.ix_(features, features)]), row.T)[0, 0]
+    )

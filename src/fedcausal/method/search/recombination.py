@@ -21,6 +21,8 @@ from fedcausal.protocol.tester import Correlations
 # The number of perturbations is the lesser of this count and this budget over edges times features.
 _MAX_PERTURBATION_COUNT = 24
 _PERTURBATION_BUDGET = 2_000_000
+# Lower seeds of `draw_keys` give the starts.
+_FIRST_PERTURBATION_SEED = 4
 # A perturbation moves one in this many variables.
 _PERTURBATION_PERIOD = 4
 # Graphs whose costs differ by less than this for each exchanged edge fit equally well.
@@ -40,15 +42,8 @@ def list_proposals(
     best, optima = starts[0], starts.copy()
     for optimum in starts[1:]:
         best = _combine_optima(best, optimum, must_precede)
-    size = (1 + int(best.is_parent.sum())) * len(model.matrix)
-    for index in range(min(_MAX_PERTURBATION_COUNT, _PERTURBATION_BUDGET // size)):
-        keys = draw_keys(len(orders) + index, ranks)
-        is_kept = keys % np.uint64(_PERTURBATION_PERIOD) > 0
-        # The moved variables may precede their parents in odd rounds, and follow their children in even ones.
-        is_parent = best.is_parent & (is_kept[:, None] if index % 2 else is_kept)
-        order = _sort_topologically(best.order[np.argsort(keys[best.order])], is_parent | must_precede.T)
-        optima += list_optima(model, [order], must_precede, is_near_best=True)
-        best = _combine_optima(best, optima[-1], must_precede)
+    best, perturbed = _perturb_optimum(model, best, must_precede, ranks)
+    optima += perturbed
     is_edge = best.is_parent | best.is_parent.T
     optima.append(_search_other_edges(model, best.order, is_edge, must_precede))
     tied, *others = (
@@ -57,17 +52,47 @@ def list_proposals(
     )
     for optimum in others:
         tied = _combine_optima(tied, optimum, must_precede)
-    refined = refine_order(correlations, best.order, must_precede)
+    refined = refine_order(correlations, best.order, must_precede, ranks)
     return [refined, *(Proposal(item.order, item.is_parent) for item in (best, tied, *starts))]
 
 
-def refine_order(correlations: Correlations, order: Indices, must_precede: NDArray[np.bool_]) -> Proposal:
-    """Let the edges that are too weak to be proposed decide between orders of nearly equal cost."""
+def _perturb_optimum(
+    model: Model,
+    best: Optimum,
+    must_precede: NDArray[np.bool_],
+    ranks: Indices,
+    allows_more_edges: bool = True,
+) -> tuple[Optimum, list[Optimum]]:
+    """Return `best` with the cheaper components of its perturbations, and the optimum of each of those."""
+    optima = list[Optimum]()
+    size = (1 + int(best.is_parent.sum())) * len(model.matrix)
+    for index in range(min(_MAX_PERTURBATION_COUNT, _PERTURBATION_BUDGET // size)):
+        keys = draw_keys(_FIRST_PERTURBATION_SEED + index, ranks)
+        is_kept = keys % np.uint64(_PERTURBATION_PERIOD) > 0
+        # The moved variables may precede their parents in odd rounds, and follow their children in even ones.
+        is_parent = best.is_parent & (is_kept[:, None] if index % 2 else is_kept)
+        order = _sort_topologically(best.order[np.argsort(keys[best.order])], is_parent | must_precede.T)
+        optima += list_optima(model, [order], must_precede, is_near_best=True)
+        best = _combine_optima(best, optima[-1], must_precede, allows_more_edges)
+    return best, optima
+
+
+def refine_order(
+    correlations: Correlations, order: Indices, must_precede: NDArray[np.bool_], ranks: Indices | None = None
+) -> Proposal:
+    """Let the edges that are too weak to be proposed decide between orders of nearly equal cost.
+
+    Such orders can be several moves apart. So if weak edges remain, `ranks` seeds perturbations.
+    """
     model, weak = create_model(correlations), create_model(correlations, MIN_ORDERING_EFFECT, ORDERING_Z)
     (found,) = list_optima(weak, [order], must_precede, is_near_best=True)
     # A move without a gain would only replace `order` by an arbitrary one.
     combined = _combine_optima(fit_parents(weak, order, must_precede), found, must_precede)
     best = fit_parents(model, combined.order, must_precede)
+    if ranks is not None and (combined.is_parent & ~best.is_parent).any():
+        # A distant order that is cheaper with more edges fits the bias of the correlations.
+        combined, _ = _perturb_optimum(weak, combined, must_precede, ranks, allows_more_edges=False)
+        best = fit_parents(model, combined.order, must_precede)
     return Proposal(best.order, best.is_parent)
 
 
@@ -81,11 +106,15 @@ def _search_other_edges(
     return fit_parents(model, found.order, must_precede)
 
 
-def _combine_optima(first: Optimum, second: Optimum, must_precede: NDArray[np.bool_]) -> Optimum:
+def _combine_optima(
+    first: Optimum, second: Optimum, must_precede: NDArray[np.bool_], allows_more_edges: bool = True
+) -> Optimum:
     """Take from `second` the components in which it is cheaper."""
     is_reachable = compute_closure(first.is_parent | second.is_parent | must_precede.T)
     components = (is_reachable & is_reachable.T).argmax(axis=1)
     is_taken = np.bincount(components, second.costs - first.costs)[components] < -_TIE_COST / 4
+    added_counts = np.bincount(components, second.is_parent.sum(axis=1) - first.is_parent.sum(axis=1))
+    is_taken &= allows_more_edges | (added_counts[components] <= 0)
     is_parent = np.where(is_taken[:, None], second.is_parent, first.is_parent)
     order = _sort_topologically(first.order, is_parent | must_precede.T)
     return Optimum(order, is_parent, np.where(is_taken, second.costs, first.costs))

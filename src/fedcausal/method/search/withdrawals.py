@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.graph.bitsets import compute_closure, pack_words, unpack_words
-from fedcausal.method.covariances import Indices
+from fedcausal.method.covariances import Floats, Indices
 from fedcausal.method.parameters import (
     CREDIBLE_Z,
     MAX_BIAS_LOG_ODDS,
@@ -18,6 +18,7 @@ from fedcausal.method.parameters import (
     MAX_EXCUSED_LOG_ODDS,
     MAX_PROPOSED_BOUND,
     MAX_RIVAL_CANCELLATION,
+    MAX_SUM_RESIDUAL_VARIANCE,
     MAX_UNDETECTED_LOG_ODDS,
     MIN_COPY_CORRELATION,
     MIN_SUBSTITUTE_CORRELATION,
@@ -25,6 +26,7 @@ from fedcausal.method.parameters import (
     NOTABLE_Z,
     POWER_LOSS_RATIO,
 )
+from fedcausal.method.search.determinism import measure_residual_variance
 from fedcausal.method.search.facts import find_rival_edges
 from fedcausal.method.search.interactions import check_interactions
 from fedcausal.method.search.marks import ARROW, TAIL, Graph
@@ -38,6 +40,7 @@ from fedcausal.method.search.sets import (
 )
 from fedcausal.method.search.skeleton import (
     Doubt,
+    Problem,
     Request,
     Skeleton,
     Steps,
@@ -103,7 +106,12 @@ def replace_imprecise_separators(
         parents[variable] = pack_words(is_cause)[0]
     for _ in range(_MAX_REPLACEMENT_COUNT):
         separators, separations = skeleton.weakest.get_tests(x, y)
-        rows, members = np.nonzero(unpack_words(separators, len(is_parent)))
+        # An earlier neighbour may lower the bias bound. It is not added where it could cancel an effect.
+        is_added = skeleton.positions < np.maximum(skeleton.positions[x], skeleton.positions[y])[:, None]
+        is_added &= skeleton.is_edge[x] | skeleton.is_edge[y]
+        is_added &= (separations.effect < NOTABLE_Z * separations.error)[:, None]
+        is_added &= (separations.bias > CREDIBLE_Z * separations.error)[:, None]
+        rows, members = np.nonzero(unpack_words(separators, len(is_parent)) | is_added)
         sets = separators[rows] ^ create_singletons(members, skeleton.problem.word_count)
         sets = np.vstack((sets, parents[x], parents[y], parents[x] | parents[y]))
         rows = np.append(rows, np.tile(np.arange(len(x)), 3))
@@ -211,29 +219,41 @@ def _check_derived_copy(skeleton: Skeleton, variable: int, main_input: int) -> S
     skeleton.add_doubts(variables[rows], y[rows], Doubt.SUBSTITUTE, main_input)
 
 
-def _check_exchangeable_inputs(skeleton: Skeleton) -> None:
-    """Among a continuous derived variable, or a discrete sum, and its inputs, any one is fixed by the others.
+def _is_invertible(problem: Problem, variable: int) -> bool:
+    """Return whether the derived `variable` and all but one of its inputs nearly fix the last input.
 
-    So all but any one of them explain an effect equally well. If the derived variable is not separated
-    from it, none of their pairs is decided, unless an input's separator lacks one of the others.
+    A flag or a coarse grade does not. A discrete sum has more levels than each input, or is linear in them.
+    """
+    inputs = problem.knowledge.inputs[variable]
+    counts = problem.level_counts[inputs]
+    return bool(
+        not problem.is_discrete[variable]
+        or ((counts > 0) & (counts < problem.level_counts[variable])).all()
+        or measure_residual_variance(problem.correlations, variable, inputs) < MAX_SUM_RESIDUAL_VARIANCE
+    )
+
+
+def _check_exchangeable_inputs(skeleton: Skeleton) -> None:
+    """Its inputs explain any effect of a derived variable, so one of them must be separated from that effect.
+
+    Among an invertible one and its inputs, all but any one explain an effect equally well. So none of their
+    pairs is decided by a separation of an input that its separator and the effect's neighbours fix.
     """
     problem, is_doubted = skeleton.problem, (skeleton.doubts + skeleton.doubts.T) != Doubt.NONE
     for variable, inputs in problem.knowledge.inputs.items():
-        # A discrete sum or difference has more levels than each input. A flag or a grade loses information.
-        counts = problem.level_counts[inputs]
-        is_sum = ((counts > 0) & (counts < problem.level_counts[variable])).all()
-        if (problem.is_discrete[variable] and not is_sum) or len(inputs) < 2:
+        if len(inputs) < 2:
             continue
-        members = np.append(variable, inputs)
+        members, is_invertible = np.append(variable, inputs), _is_invertible(problem, variable)
         is_open = skeleton.is_edge[members] | is_doubted[members]
         y = np.flatnonzero(is_open[0] & problem.knowledge.may_precede[variable])
         for index, member in enumerate(inputs.tolist(), start=1):
             sets = skeleton.weakest.get_tests(np.full_like(y, member), y)[0]
-            is_fixed = unpack_words(sets, len(is_doubted))[:, members].sum(axis=1) == len(inputs)
-            y = y[is_open[index, y] | is_fixed]
+            is_given = unpack_words(sets, len(is_doubted))
+            is_fixed = (is_given | skeleton.is_edge[y])[:, members].sum(axis=1) == len(inputs)
+            y = y[is_open[index, y] | is_invertible & is_fixed & is_given[:, variable]]
         skeleton.add_doubts(np.full_like(y, variable), y, Doubt.SUBSTITUTE, int(inputs[0]))
         # An input is an ancestor of the effect on either path, so its facts stay valid.
-        for member in inputs.tolist():
+        for member in inputs.tolist() if is_invertible else ():
             skeleton.add_doubts(np.full_like(y, member), y, Doubt.DERIVED_PATH, variable)
 
 
@@ -273,6 +293,10 @@ def _check_substitutes(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None
     is_derived = problem.knowledge.is_declared[x, members] & np.isin(members, list(problem.knowledge.inputs))
     is_derived &= ~problem.is_discrete[members] & (associations[x, members] > MIN_COPY_CORRELATION)
     is_derived &= uppers > MAX_CHANCE_CANCELLATION / 2 * without.effect[rows]
+    links = yield from _run_tests(skeleton, x, members, sets[rows])
+    # An effect of x itself keeps at least this partial correlation given the member.
+    squares = np.maximum(links.effect, associations[x, members]) ** 2
+    remainders = without.effect_lower[rows] * np.sqrt(np.maximum(1 - squares, 0))
     sets, effects = sets[rows] | create_singletons(x, problem.word_count), without.effect[rows]
     exchanged = yield from _run_tests(skeleton, members, y, sets)
     rows = (exchanged.verdict != Verdict.DEPENDENT) & ((exchanged.effect < limits[rows]) | is_imprecise)
@@ -281,7 +305,8 @@ def _check_substitutes(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None
     rows &= ~is_flag | (uppers > effects / 4)
     rows |= is_derived
     skeleton.add_doubts(x[rows], y[rows], Doubt.SUBSTITUTE, members[rows])
-    rows &= skeleton.is_edge[members, y]
+    # x cannot stand in for a flag if the separation excludes that remainder. It may still act beside it.
+    rows &= skeleton.is_edge[members, y] & (~is_flag | (uppers > remainders))
     skeleton.add_doubts(members[rows], y[rows], Doubt.SUBSTITUTE, x[rows])
 
 
@@ -354,6 +379,22 @@ def _find_notable_remainders(
     return (outcomes.verdict != Verdict.DEPENDENT) & (is_excused | is_large)
 
 
+def _bound_subgroup_effects(skeleton: Skeleton, x: Indices, y: Indices, outcomes: TestOutcomes) -> Floats:
+    """Bound the effect of each pair whose records lack a value only outside a subgroup. Other pairs get 1.
+
+    Such a pair's own covariance has no selection bias, which its unconditional bias bound allows for.
+    """
+    problem, neighbors = skeleton.problem, pack_words(skeleton.is_edge)
+    is_member, is_incomplete = np.zeros_like(problem.is_discrete), problem.omissions.is_incomplete
+    for _, is_inside in problem.knowledge.subgroups:
+        is_member |= is_inside
+    is_complete = (is_member[x] | is_member[y]) & ~(is_incomplete[x] | is_incomplete[y])
+    # An open path through a common neighbour could cancel an edge.
+    is_complete &= ~(neighbors[x] & neighbors[y] & ~skeleton.weakest.sets[x, y]).any(axis=1)
+    biases = np.sqrt(np.maximum(outcomes.bias**2 - problem.marginals.bias[x, y] ** 2, 0))
+    return np.where(is_complete, np.maximum(biases, outcomes.effect + NOTABLE_Z * outcomes.error), 1)
+
+
 def _check_bounds(skeleton: Skeleton, x: Indices, y: Indices) -> None:
     """Additive regressions miss the products in logistic risks, which can cancel a binary pair's edge."""
     problem, outcomes = skeleton.problem, skeleton.weakest.get_tests(x, y)[1]
@@ -361,7 +402,8 @@ def _check_bounds(skeleton: Skeleton, x: Indices, y: Indices) -> None:
     is_dependent = problem.marginals.verdict[x, y] == Verdict.DEPENDENT
     rows = (first < 1) & (second < 1) & is_dependent
     rows &= outcomes.bias > np.maximum(NEGLIGIBLE_CORRELATION, CREDIBLE_Z * outcomes.error)
-    rows &= outcomes.bias > MAX_BIAS_LOG_ODDS * first * second
+    bounds = np.minimum(outcomes.bias, _bound_subgroup_effects(skeleton, x, y, outcomes))
+    rows &= bounds > MAX_BIAS_LOG_ODDS * first * second
     rows |= _find_notable_remainders(skeleton, x, y, outcomes)
     # A set with a common effect can shrink an edge into the bias bound.
     limits = np.maximum(problem.marginals.effect[x, y] / 10, MAX_EXCUSED_LOG_ODDS * first * second)
