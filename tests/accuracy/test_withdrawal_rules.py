@@ -263,7 +263,7 @@ def test_weak_effect_of_a_threshold_flag_is_adjacent_if_its_input_cannot_explain
 def test_subgroup_condition_is_separated_by_its_only_common_cause(odds_ratio, is_separated, seed):
     def generate_columns(rng, row_count, site_index):
         age = rng.normal(size=row_count)
-        is_admitted = draw_binary(rng, 1.2 * age - 0.4)
+        is_admitted = draw_binary(rng, 0.9 * age - 0.4)
         is_ventilated = draw_binary(rng, 0.5 * age - 1.8)
         log_odds = age - 1.7 + np.log(odds_ratio) * (is_admitted & is_ventilated)
         ventilation = hide_values(is_ventilated.astype(float), ~is_admitted)
