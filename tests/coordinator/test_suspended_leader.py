@@ -1,5 +1,6 @@
 import time
 
+from fedcausal.protocol.settings import Quorum
 from tests.coordinator.harness import wait_until
 
 SITE_TIMEOUT = 10.0
@@ -12,8 +13,10 @@ def test_suspension_of_the_leader_is_no_silence_of_a_site(cluster, sites):
     sites[0].choose_action = lambda batch: "hold"
     for site in sites:
         site.start()
-    search_id = cluster.submit_search(max_depth=0, site_timeout=SITE_TIMEOUT)
-    wait_until(lambda: sites[0].held_batches)
+    # Afterwards the other sites owe no summaries.
+    cluster.wait_for_graph(cluster.submit_search(max_depth=0, site_timeout=3, quorum=Quorum(0.8, 0.7)))
+    search_id = cluster.submit_search(max_depth=0, site_timeout=SITE_TIMEOUT, quorum=Quorum(0.8, 0.7))
+    wait_until(lambda: cluster.get_status(search_id).progress.pending_sites == (sites[0].name,))
     # No poll may wait in the leader's socket, where it would precede the next check.
     sites[0].stop()
     cluster.run_coroutine(suspend_event_loop())
