@@ -7,6 +7,8 @@ Found by an independent test of the clients, by a model.
 **Cause.** An estimate conditions on the selectors of its variables, and the criterion did not know that.
 
 **Fix.** A set must be valid with and without those selectors. A covariate whose selector is forbidden is forbidden too. If the outcome's selector may be a mediator, or is not in the graph,
-the effect is not identified, unless the exposure has that selector too. A variable counts as no cause of its own selector. **Cost:** fewer effects are identified.
+the effect is not identified, unless the exposure has that selector too. A variable counts as no cause of its own selector. **Cost:** fewer effects are identified, also on an outcome that every site fills with zeros.
 
-**Tests.** The last two of `tests/evidence/test_adjustment.py`.
+**Failed attempt.** The first version permitted a covariate whose selector `--variables` had left out. An independent test, by a model, got 0.50 for a total effect of 2.0.
+
+**Tests.** The last three of `tests/evidence/test_adjustment.py`.

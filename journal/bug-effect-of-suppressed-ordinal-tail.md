@@ -7,11 +7,17 @@ Found by an independent test of the clients, by a model.
 **Cause.** A suppressed level has the features of the nearest released one, and the scale gave it no weight. So the effect was that of a clipped score.
 
 **Fix.** The record count gives the total of the suppressed levels. They get geometrically decaying counts with that total, and the value is fitted on the features with those weights.
-The interval widens by the share of the deviation that they add, and by half of that share of the adjustment for a covariate. The first case now gives 3.25 (2.16 to 4.33) and 0.50 (0.32 to 0.69).
+The interval widens by the share of the deviation that they add, and by half of that share of the adjustment for a covariate.
 
 **Check.** A sweep compared 105 effects of 7 ordinal distributions, at 15,000 to 200,000 records a site, with statsmodels. On two unused seeds, 77 of the 210 intervals missed before, and none does.
 Without the allowance for a covariate, 3 missed on two other seeds.
 
 **Cost.** Those intervals are up to seven times as wide. A difference in the score stays too small, since no answer shows differences within the tail.
 
-**Test.** `test_ordinal_score_whose_tail_is_suppressed_is_covered` in `tests/evidence/effects/test_distributions.py`.
+**Flat tails.** An independent test of that fix, by a model, got 0.10 (0.02 to 0.17) for a difference of 0.92 hospital days. The decay had started at the nearest released count.
+It now starts at about the count gate, and an outcome gets only a correlation if its suppressed levels add 40% of its deviation.
+
+**Open.** If a few records lie on far levels, and the exposure acts on those, the difference is up to three times too small, and the interval misses. No answer locates those records.
+Two attempts failed. Dividing the allowance by the square of the remaining share doubled the intervals of geometric tails, and still missed. The share of the covariance that comes from the suppressed levels is smallest in just these cases.
+
+**Tests.** `test_ordinal_score_whose_tail_is_suppressed_is_covered`, and the last two, of which one is an expected failure, in `tests/evidence/effects/test_distributions.py`.

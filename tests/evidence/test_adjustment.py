@@ -228,3 +228,13 @@ def test_selector_of_the_outcome_that_the_graph_lacks_may_be_an_effect_of_the_ex
     variables = (Variable(name, "binary", ("0", "1")) for name in "isxy")
     dictionary = build_dictionary(variables, subgroups=[Subgroup(name, "s", ("1",)) for name in names])
     assert AdjustmentFinder(document, Roster(dictionary, ())).find_adjustment("x", "y").status == status
+
+
+def test_covariate_whose_selector_the_graph_lacks_is_not_permitted():
+    document = build_document([build_edge(*edge.split()) for edge in CONFOUNDED])
+    for name, expected in ("ab", "ba"):
+        variables = (Variable(item, "binary", ("0", "1")) for item in "abisxy")
+        dictionary = build_dictionary(variables, subgroups=[Subgroup(name, "s", ("1",))])
+        assert AdjustmentFinder(document, Roster(dictionary, ())).find_adjustment("x", "y").given == (
+            expected,
+        )

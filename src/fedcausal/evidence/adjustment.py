@@ -145,7 +145,7 @@ class AdjustmentFinder:
             is_known = name in graph.indices and name not in graph.hidden_names
             if name not in earlier_names and not (is_known and problem.candidates >> graph.indices[name] & 1):
                 return (
-                    f"{isolate_name(name)} decides which records have {isolate_name(outcome)}, and the graph "
+                    f"{isolate_name(name)} decides where {isolate_name(outcome)} applies, and the graph "
                     f"does not rule out that {isolate_name(exposure)} affects it."
                 )
         if path := problem.find_open_path(self._find_permitted_covariates(problem, pair)):
@@ -161,8 +161,12 @@ class AdjustmentFinder:
         return not any(map(problem.find_open_path, {given, conditioned}))
 
     def _find_permitted_covariates(self, problem: AdjustmentProblem, pair: int) -> int:
-        nodes = (1 << node for node in iterate_members(problem.candidates))
-        return sum(node for node in nodes if not self._find_selectors(node) & ~(problem.candidates | pair))
+        permitted_names = set(self._list_names(problem.candidates | pair))
+        return sum(
+            1 << node
+            for node in iterate_members(problem.candidates)
+            if permitted_names.issuperset(self._list_selector_names(self._graph.names[node]))
+        )
 
     def _find_selectors(self, nodes: int) -> int:
         names = {item for name in self._list_names(nodes) for item in self._list_selector_names(name)}

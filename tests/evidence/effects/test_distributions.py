@@ -55,3 +55,31 @@ def test_confounding_by_an_interaction_of_two_covariates_is_covered():
 
     effect = create_estimator(draw_columns).estimate_effects("treatment", "density", ["age", "female"])[-1]
     assert effect.combined.lower < 1 < effect.combined.upper
+
+
+def estimate_flat_tail_effect(tail_share, tail_length):
+    """The exposure triples the share of a flat tail. Return the effect, and the true difference."""
+
+    def draw_columns(rng):
+        frail = rng.random(15_000) < 0.2
+        is_tail = rng.random(len(frail)) < tail_share * (1 + 2 * frail)
+        days = np.where(
+            is_tail, 6 + rng.integers(0, tail_length, len(frail)), rng.binomial(5, 0.4, len(frail))
+        )
+        return {"frail": frail, "days": days} | {
+            f"other_{i}": rng.random(len(frail)) < 0.5 for i in range(20)
+        }
+
+    effect = create_estimator(draw_columns, discrete_type="ordinal").estimate_effects("frail", "days")[-1]
+    return effect, 2 * tail_share * (3.5 + tail_length / 2)
+
+
+def test_ordinal_outcome_whose_variance_is_mostly_suppressed_has_no_difference():
+    effect, _ = estimate_flat_tail_effect(0.1, 25)
+    assert effect.measure == "correlation" and "extreme values of days" in effect.sentence
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no answer locates the suppressed records")
+def test_difference_that_comes_from_a_few_far_suppressed_levels_is_covered():
+    effect, expected = estimate_flat_tail_effect(0.01, 25)
+    assert effect.measure == "correlation" or effect.combined.lower < expected < effect.combined.upper

@@ -926,3 +926,24 @@ def test_zeros_are_not_adjusted_by_a_selector_that_is_missing_by_its_value(missi
     effect = estimator.estimate_effects("steroid", "death")[-1]
     check_effect(effect, -0.4, max_error=0.05, max_margin=0.5)
     assert len(effect.absent_sites) == 3
+
+
+@pytest.mark.parametrize("kind", ["small_site", "common_checkbox"])
+def test_cohort_with_few_records_outside_the_subgroup_does_not_restrict_the_effect(kind):
+    row_counts = iter([600 if kind == "small_site" else ROW_COUNT, *[ROW_COUNT] * 3])
+
+    def draw_columns(rng):
+        row_count = next(row_counts)
+        smoker = rng.random(row_count) < 0.15
+        icu = rng.random(row_count) > np.where(smoker, 0.09, 0.004)
+        return {
+            "smoker": smoker,
+            "icu": np.ma.array(icu, mask=~icu & (kind == "common_checkbox")),
+            "death": icu & (rng.random(row_count) < 0.8),
+        }
+
+    effect = create_estimator(draw_columns, [Subgroup("death", "icu", ("1",))]).estimate_effects(
+        "smoker", "death"
+    )[-1]
+    assert "where" not in effect.title and len(effect.sites) >= 3
+    check_effect(effect, -0.382, max_error=0.04, max_margin=0.2)

@@ -63,12 +63,15 @@ _MAX_FEATURE_COUNT = 2000
 _MAX_LOG_ODDS_RATIO = 30.0
 # Where this share of a covariance comes from clipped values, their unknown size decides the effect.
 _MAX_CLIPPED_SHARE = 2 / 3
+_MAX_EXTRAPOLATED_SHARE = 0.4
 # The allowance, as a share of the estimate, is this multiple of the share's square, up to a limit.
 _CLIPPED_BIAS_RATIO, _MAX_CLIPPED_BIAS_SHARE = 4.0, 0.7
 # A variable exists only in its subgroup if it has under this share of the records outside.
 _MAX_OUTSIDE_SHARE = 0.1
 # A variable can have this share of its values in records without its checkbox.
 _MAX_UNCHECKED_SHARE = 0.02
+# A smaller excess of values can also come from a checkbox that is missing within the subgroup.
+_MIN_FILL_RATE = 2 / 3
 # A selector is missing at random if the records without it differ by under this many standard deviations.
 _MAX_RANDOM_DIFFERENCE = 0.1
 # Beyond this mean of `Moments.uncorrected_shifts`, the bias can exceed any useful interval.
@@ -230,13 +233,26 @@ class EffectEstimator:
         subgroup = self._subgroups[names[OUTCOME]]
         others = [names[EXPOSURE], *names[2:]]
         others += [self._subgroups[name].selector for name in others if name in self._subgroups]
-        held = cohorts[self._get_feature_counts([subgroup.selector])[cohorts, 0] > 0]
+        if subgroup.selector in others:
+            return False
+        shares, selector_shares = (
+            self._measure_observed_shares(n)[cohorts] for n in (subgroup.name, subgroup.selector)
+        )
+        has_features = self._get_feature_counts([subgroup.selector])[cohorts, 0] > 0
+        # Such a cohort has too few records outside the subgroup to show what its site exports there.
+        is_unknown = ~has_features & (selector_shares == 1)
+        if is_unknown.all():
+            return bool(np.mean([item.needs_mask for _, item in self._list_marginals(subgroup.name)]) <= 0.5)
+        is_filled = np.where(
+            has_features,
+            self._find_outside_values(subgroup.name, subgroup, cohorts),
+            self._find_excess_values(subgroup, cohorts)
+            | (selector_shares > 0) & (shares - selector_shares > _MIN_FILL_RATE * (1 - selector_shares)),
+        )
         fill_rates = self._measure_checkbox_fill_rates(subgroup)[cohorts]
-        return subgroup.selector not in others and bool(
-            self._find_outside_values(subgroup.name, subgroup, held).all()
-            and self._find_excess_values(subgroup, np.setdiff1d(cohorts, held)).all()
-            # A small excess can also come from a checkbox that is missing within the subgroup.
-            and (not fill_rates.any() or np.median(fill_rates[fill_rates != 0]) > 0.5)
+        return bool(
+            (is_filled | is_unknown).all()
+            and (not fill_rates.any() or np.median(fill_rates[fill_rates != 0]) > _MIN_FILL_RATE)
         )
 
     def _list_restrictions(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> list[Subgroup]:
@@ -309,8 +325,8 @@ class EffectEstimator:
     def _measure_checkbox_fill_rates(self, subgroup: Subgroup) -> Array:
         """Return each cohort's count of values less the subgroup's, as a share of the other records.
 
-        It is 0 if the counts are about equal, or unless the selector has a single level. Such a selector
-        has no features, so the moments do not show which records have it.
+        It is 0 if the counts are about equal, or unless the selector is one level or empty. Such a
+        selector has no features, so the moments do not show which records have it.
         """
         shares = self._measure_observed_shares(subgroup.name)
         inside_shares = self._measure_observed_shares(subgroup.selector, subgroup.levels)
@@ -321,7 +337,7 @@ class EffectEstimator:
                 MIN_SIGNAL_TO_NOISE * noise / max(self._strata[row].cohort.noisy_record_count, 1)
             )
         is_measured = (inside_shares > 0) & (self._get_feature_counts([subgroup.selector])[:, 0] == 0)
-        is_measured &= np.abs(shares - inside_shares) > tolerances
+        is_measured &= (inside_shares < 1) & (np.abs(shares - inside_shares) > tolerances)
         return np.where(is_measured, (shares - inside_shares) / np.maximum(1 - inside_shares, tolerances), 0)
 
     def _find_checkboxes(self, subgroup: Subgroup) -> NDArray[np.bool_]:
@@ -524,7 +540,9 @@ class EffectEstimator:
                 mean_share = np.minimum(shares, 1) @ weights / max(weights.sum(), 1)
                 bias_shares = _CLIPPED_BIAS_RATIO * np.maximum(shares, mean_share) ** 2
                 biases = biases + np.minimum(bias_shares, _MAX_CLIPPED_BIAS_SHARE) * np.abs(values)
-                if mean_share > _MAX_CLIPPED_SHARE:
+                if mean_share > _MAX_CLIPPED_SHARE or (
+                    side == OUTCOME and _is_tail_unknown(y_scale, weights)
+                ):
                     clipped_name = name
             title = wording.describe_contrast(x, x_contrast, step, y, y_contrast)
             estimates = Estimates(step * values, step**2 * variances, step * biases)
@@ -589,6 +607,13 @@ def _check_selective_covariates(moments: Moments, names: Sequence[str]) -> None:
     if moments.record_counts @ (shifts.max(axis=1) - _MAX_UNCORRECTED_SHIFT) > 0:
         is_selective = shifts[moments.record_counts > 0].max(axis=0) > _MAX_UNCORRECTED_SHIFT
         raise EffectRefusedError(wording.describe_selective_covariates(list(compress(names, is_selective))))
+
+
+def _is_tail_unknown(scale: Scale, weights: Array) -> bool:
+    """No answer shows how an exposure moves an ordinal outcome among its suppressed levels."""
+    return isinstance(scale, NumericScale) and bool(
+        weights @ (scale.extrapolated_shares - _MAX_EXTRAPOLATED_SHARE) > 0
+    )
 
 
 def _count_contrasts(variable: Variable) -> int:

@@ -30,7 +30,7 @@ _SELECTION_BIAS_SHARE = 0.3
 _UNCORRECTED_SHIFT_WEIGHT = 4.0
 # Added to the second, times a covariate's `merged_odds`: no fit adjusts for its suppressed levels.
 _MERGED_BIAS_SHARE = 2.0
-# The same for an ordinal covariate's `extrapolated_shares`.
+# The same for the odds of an ordinal covariate's `extrapolated_shares`.
 _EXTRAPOLATED_BIAS_SHARE = 0.5
 # With larger `Moments.selection_shifts`, the covariances of high degrees are from too different records.
 _MAX_EXTRAPOLATED_SHIFT = 0.05
@@ -100,7 +100,7 @@ class Regression:
         self._suppression_shares = sum(
             _MERGED_BIAS_SHARE * scale.merged_odds
             if isinstance(scale, LevelScale)
-            else _EXTRAPOLATED_BIAS_SHARE * scale.extrapolated_shares
+            else _EXTRAPOLATED_BIAS_SHARE * scale.extrapolated_shares / (1 - scale.extrapolated_shares)
             for scale in scales[2:]
         )
 

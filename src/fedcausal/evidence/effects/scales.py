@@ -28,6 +28,8 @@ _MAX_MERGED_SHARE = 0.02
 _MIN_RIDGE = 1e-6
 # With many tied values, polynomials have little variance, and would fit the noise of the outer quantiles.
 _POLYNOMIAL_RIDGE = 1e-3
+# A level with more records than this many deviations of its noise would have passed the count gate.
+_GATE_TO_NOISE = 7.0
 _DECAY_RATIOS = np.linspace(0, 1, 101)
 
 
@@ -182,9 +184,14 @@ def _extrapolate_level_counts(cohort: CohortVariable) -> Array:
     marginal = cohort.marginal
     counts, released = marginal.level_counts, np.flatnonzero(marginal.level_counts)
     distances = np.abs(np.arange(len(counts))[:, None] - released)
-    limits = (counts == 0) * counts[released].min() ** 2.0 / counts[released[distances.argmin(axis=1)]]
-    candidates = limits * _DECAY_RATIOS[:, None] ** distances.min(axis=1)
+    least_count = counts[released].min()
+    limits = (counts == 0) * least_count / counts[released[distances.argmin(axis=1)]]
     suppressed_count = cohort.record_count - marginal.observed_count - marginal.missing_count
+    # A site can have a higher count gate than its noise implies.
+    limits *= max(
+        min(least_count, _GATE_TO_NOISE * cohort.count_noise), suppressed_count / max(limits.sum(), 1)
+    )
+    candidates = limits * _DECAY_RATIOS[:, None] ** distances.min(axis=1)
     return np.asarray(counts + candidates[np.abs(candidates.sum(axis=1) - suppressed_count).argmin()])
 
 
