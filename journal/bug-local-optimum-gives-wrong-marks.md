@@ -45,3 +45,7 @@ Neither changed an unused full registry. On random linear networks of 10 variabl
 `independent_accuracy` has 30 wrong marks, against 28 recorded earlier. Neither set of errors is traced.
 
 **A regression,** found by `test_null_and_constant_columns_add_no_edge`. Constant columns shifted the ranks that seed the perturbations, and so changed the graph. They now rank last.
+
+**Reversals after release 0.5.0,** on seeds from 30000. Other noise reversed nothing in 170 linear networks of 75,000 records. It reversed one separation in 291 networks of 10,000 or 40,000:
+`test_another_noise_draw_reverses_no_claim_in_a_small_study` in `tests/accuracy/test_known_uncertainty.py` is an expected failure.
+Added records reversed no mark in 1,247 random networks that grew by a quarter or doubled, nor in 50 registries of 30 variables at four sizes.

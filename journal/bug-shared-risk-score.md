@@ -23,4 +23,4 @@ And the wider bound excused a true edge, which a restored check now withholds (`
 
 **Test.** `test_effects_of_one_risk_score_are_not_adjacent` in `tests/accuracy/test_withdrawal_rules.py`, and `test_rare_outcome_and_count_of_one_risk_score_are_not_adjacent`.
 
-**A further cost,** found by an independent test of this fix, by a model: beside 15 shared causes, true effects of 0.06, 0.10 and 0.15 deviations became `unresolved`. It is open, and has no test.
+**A further cost,** found by an independent test of this fix, by a model: beside 15 shared causes, true effects of 0.06, 0.10 and 0.15 deviations became `unresolved`. It is open. `test_weak_effect_beside_shared_causes_is_adjacent` in `tests/accuracy/test_known_uncertainty.py` is an expected failure with 9 causes.

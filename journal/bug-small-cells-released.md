@@ -23,3 +23,12 @@ variables, with a deviation near 10, which is less than a table's 35. Both were 
 What protects such a cell is the noise, whose standard deviation is at least `min_record_count` in each answer, and [in all tables together](bug-tables-average-noise.md).
 
 **Test.** `test_cell_of_three_records_is_not_released` is expected to fail.
+
+## Differences between releases
+
+A review by a model noted that two releases of a pool, and two stated record counts, can differ by 3 records. Each is charged and noisy, but the difference has no gate. It stays open.
+
+**Attempt.** An open pool was released again only once the waiting noisy counts passed the count gate. In the schedule alone, 5 records a night then waited 70 nights, and 10 waited 42, where 14 are promised.
+The levels and pairs within the difference would still have had no gate. It was rejected.
+
+**Test.** `test_two_releases_do_not_differ_by_three_records` in `tests/site/test_release_plan.py` is expected to fail.

@@ -7,3 +7,5 @@ Known (K17). On twelve registries at 0.4.0, 33 of the 37 `doubtful` pairs of a s
 **Fix.** `doubtful` needs 80% of the replicates to separate the pair. `support` is unchanged, and is still no probability.
 
 **Test.** `test_true_edge_is_not_graded_doubtful`.
+
+**Open.** In 12 random networks, 7 pairs with a support under 0.3 were true edges, where their supports add up to 0.75. `test_share_of_true_edges_is_near_their_support_if_that_is_low` in `tests/accuracy/test_known_uncertainty.py` is an expected failure.

@@ -1,0 +1,52 @@
+"""Open limits of the method's support and power. The README's known issues describe each."""
+
+import numpy as np
+import pytest
+
+from tests.accuracy.cases import add_noise, create_random_network, draw_binary
+from tests.accuracy.harness import Case, search_case
+from tests.accuracy.test_known_errors import mark_open
+from tests.accuracy.test_known_instability import get_claims
+from tests.method.studies import Study
+
+
+@mark_open("support measures stability, and a replicate without a verdict counts against the edge")
+def test_share_of_true_edges_is_near_their_support_if_that_is_low():
+    supports, true_count = [], 0
+    for network_seed in range(30004, 30016):
+        case = create_random_network("linear", 15, network_seed)
+        true_pairs = set(map(frozenset, case.list_edges()))
+        for edge in search_case(case, (30_000, 20_000, 25_000)).graph.edges:
+            if edge.support < 0.3:
+                supports.append(edge.support)
+                true_count += frozenset((edge.source, edge.target)) in true_pairs
+    assert true_count <= sum(supports) + 3 * np.sqrt(sum(supports))
+
+
+@pytest.mark.parametrize(
+    "cause_count",
+    [1, pytest.param(9, marks=mark_open("the bias bound of many shared causes exceeds the effect"))],
+)
+def test_weak_effect_beside_shared_causes_is_adjacent(cause_count):
+    causes = [f"cause{index:02}" for index in range(cause_count)]
+
+    def generate_columns(rng, row_count, site_index):
+        values = rng.normal(size=(cause_count, row_count))
+        score = values.sum(axis=0) / np.sqrt(cause_count)
+        drug = draw_binary(rng, 1.3 * score - 1)
+        return dict(
+            zip(causes, values, strict=True), drug=drug, rate=add_noise(rng, 0.8 * score + 0.15 * drug)
+        )
+
+    graph = search_case(Case(generate_columns, ""), (200_000,) * 3).graph
+    assert [edge.status for edge in graph.edges if {edge.source, edge.target} == {"drug", "rate"}] == [
+        "adjacent"
+    ]
+
+
+@mark_open("at 10,000 records, the replicates of one draw do not cover another draw")
+def test_another_noise_draw_reverses_no_claim_in_a_small_study():
+    columns = create_random_network("latent", 25, 30438).generate(np.random.default_rng(0), 10_000, 0)
+    first, second = (get_claims(Study([columns], noise_seed=seed).search_graph()) for seed in range(2))
+    opposites = {"adjacent", "separated"}, {"tail", "arrow"}
+    assert [key for key, claim in first.items() if {claim, second.get(key)} in opposites] == []
