@@ -345,7 +345,11 @@ class Client:
         return self._call_slow(api.LIST_TESTS, request, roster_version=roster_version)
 
     def download_evidence(self, path: Path | str, search_id: str = api.LATEST) -> None:
+        from fedcausal.evidence.bundle import check_replacement
+
         content = self._call_slow(api.GET_EVIDENCE_BUNDLE, None, search_id=search_id)
+        if Path(path).is_file():
+            check_replacement(Path(path), content)
         write_output(Path(path), content)
 
     def download_report(self, path: Path | str, search_id: str = api.LATEST) -> None:

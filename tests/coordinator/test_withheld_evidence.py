@@ -5,7 +5,7 @@ from threading import Event
 
 import pytest
 
-from fedcausal.client import _run_in_background
+from fedcausal.client import Client, _run_in_background
 from fedcausal.protocol import api
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import SearchSettings, Thresholds
@@ -110,6 +110,16 @@ def test_graph_and_bundle_are_served_during_long_reports(cluster, site, graph, m
     finally:
         is_released.set()
     assert not any(response.exception() for response in responses)
+
+
+def test_download_of_evidence_keeps_a_complete_bundle(cluster, site, graph, tmp_path):
+    with Client(cluster.analyst.credential) as client:
+        client.download_evidence(path := tmp_path / "evidence.zip")
+        expected = path.read_bytes()
+        site.send_offer(allows_evidence_bundles=False)
+        with pytest.raises(InputError, match="not overwritten"):
+            client.download_evidence(path)
+    assert path.read_bytes() == expected
 
 
 def test_site_is_concealed_after_a_restore_until_it_confirms_its_consent(cluster, site, graph):
