@@ -7,9 +7,9 @@ Found by an independent test of the clients, by a model.
 **Cause.** A suppressed level has the features of the nearest released one, and the scale gave it no weight. So the effect was that of a clipped score.
 
 **Fix.** The record count gives the total of the suppressed levels. They get geometrically decaying counts with that total, and the value is fitted on the features with those weights.
-The interval widens by the share of the deviation that they add, and by half of that share of the adjustment for a covariate.
+The interval widens by 0.75 times the share of the deviation that they add. For a covariate, it widens by 1.25 times the adjustment, times the odds of the variance that its features miss.
 
-**Check.** A sweep compared 105 effects of 7 ordinal distributions, at 15,000 to 200,000 records a site, with statsmodels. On two unused seeds, 77 of the 210 intervals missed before, and none does.
+**Check.** A sweep compared 105 effects of 7 ordinal distributions, at 15,000 to 200,000 records a site, with statsmodels. On two seeds, 66 of the 210 intervals missed before, and 1 does.
 Without the allowance for a covariate, 3 missed on two other seeds.
 
 **Cost.** Those intervals are up to seven times as wide. A difference in the score stays too small, since no answer shows differences within the tail.

@@ -30,8 +30,10 @@ _SELECTION_BIAS_SHARE = 0.3
 _UNCORRECTED_SHIFT_WEIGHT = 4.0
 # Added to the second, times a covariate's `merged_odds`: no fit adjusts for its suppressed levels.
 _MERGED_BIAS_SHARE = 2.0
-# The same for the odds of an ordinal covariate's `extrapolated_shares`.
-_EXTRAPOLATED_BIAS_SHARE = 0.5
+# The same for the odds of the `residual_share` of an ordinal covariate with suppressed levels.
+_EXTRAPOLATED_BIAS_SHARE = 1.25
+# Added to the first, times either end's `extrapolated_shares`. Decaying tails gave errors of up to 0.6.
+_EXTRAPOLATED_END_BIAS_SHARE = 0.75
 # With larger `Moments.selection_shifts`, the covariances of high degrees are from too different records.
 _MAX_EXTRAPOLATED_SHIFT = 0.05
 # The omitted parts of the covariates are taken to explain at most this share of a remaining variance.
@@ -100,7 +102,10 @@ class Regression:
         self._suppression_shares = sum(
             _MERGED_BIAS_SHARE * scale.merged_odds
             if isinstance(scale, LevelScale)
-            else _EXTRAPOLATED_BIAS_SHARE * scale.extrapolated_shares / (1 - scale.extrapolated_shares)
+            else _EXTRAPOLATED_BIAS_SHARE
+            * (scale.extrapolated_shares > 0)
+            * scale.residual_share
+            / max(1 - scale.residual_share, 0.01)
             for scale in scales[2:]
         )
 
@@ -115,7 +120,8 @@ class Regression:
         residual_share: Array | float
         if isinstance(scale, NumericScale):
             coefficients = unadjusted = scale.coefficients
-            residual_share, tail_share = scale.residual_share + scale.extrapolated_shares, scale.tail_share
+            residual_share = scale.residual_share + _EXTRAPOLATED_END_BIAS_SHARE * scale.extrapolated_shares
+            tail_share = scale.tail_share
         else:
             coefficients, unadjusted = (
                 _isolate_level(inverse, scale, level) for inverse in self._inverses[side]
