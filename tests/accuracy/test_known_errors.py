@@ -82,20 +82,39 @@ def test_moderate_season_at_small_sites_gives_no_false_claim():
     assert list_false_claims(case, search_case(case, (100_000,) * 3).graph) == {}
 
 
-@mark_open("the correlations of a weak season with the time's polynomials are within their errors")
-def test_weak_season_at_small_sites_gives_no_false_claim():
+@pytest.mark.parametrize(
+    "seed",
+    [
+        1,
+        pytest.param(
+            2,
+            marks=mark_open(
+                "the correlations of a weak season with the time's polynomials are within their errors"
+            ),
+        ),
+    ],
+)
+def test_weak_season_at_small_sites_gives_no_false_claim(seed):
     case = create_season_case(0.15)
-    assert list_false_claims(case, search_case(case, (100_000,) * 3).graph) == {}
+    assert list_false_claims(case, search_case(case, (100_000,) * 3, seed).graph) == {}
 
 
-@mark_open("the polynomials of the time correlate with under 1% of a season in 20 years")
-def test_season_in_20_years_of_data_gives_no_false_claim():
+@pytest.mark.parametrize(
+    "seed",
+    [
+        1,
+        pytest.param(
+            2, marks=mark_open("the polynomials of the time correlate with under 1% of a season in 20 years")
+        ),
+    ],
+)
+def test_season_in_20_years_of_data_gives_no_false_claim(seed):
     def generate_columns(rng, row_count, site_index):
         time = rng.uniform(2004, 2024, row_count)
         return {"time": time} | {name: add_noise(rng, 0.3 * np.cos(2 * np.pi * time)) for name in "xy"}
 
     case = Case(generate_columns, "time>x time>y")
-    assert list_false_claims(case, search_case(case, (100_000,) * 3).graph) == {}
+    assert list_false_claims(case, search_case(case, (100_000,) * 3, seed).graph) == {}
 
 
 @mark_open("no site releases a covariance of the mediator, so it acts as a hidden variable")

@@ -143,3 +143,35 @@ def test_cause_that_is_recorded_for_one_sex_or_above_an_age_gives_no_false_claim
 
     case = Case(generate_columns, "age>z female>z " + " ".join(f"z>{name}" for name in EFFECTS[:5]))
     assert set(find_errors(case, search_case(case, ROW_COUNTS, seed).graph)) <= {"unresolved"}
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        8,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="two effects of age and z keep an edge"
+            ),
+        ),
+    ],
+)
+def test_cause_without_its_central_values_gives_no_false_edge_if_it_looks_like_a_collider(seed):
+    # For each effect.
+    slopes = {
+        "z": (0.25, 0.38, 0.44, 0.3, 0.37, 0.42, 0.29),
+        "age": (0, 0.2, 0, 0, 0, 0.38, 0.13),
+        "female": (0, 0, 0.25, 0, 0, 0.34, 0),
+    }
+
+    def generate_columns(rng, row_count, site_index):
+        columns = {"age": rng.normal(size=row_count), "female": rng.random(row_count) < 0.5}
+        z = columns["z"] = add_noise(rng, 0.3 * columns["age"] + 0.5 * (columns["female"] - 0.5)) / 1.07
+        for index, name in enumerate(EFFECTS[:7]):
+            columns[name] = add_noise(rng, sum(slopes[cause][index] * columns[cause] for cause in slopes))
+        return columns | {"z": hide_values(z, draw_binary(rng, 1.5 - 2 * np.abs(z) + 0.3 * columns["age"]))}
+
+    edges = [f"{cause}>{EFFECTS[index]}" for cause in slopes for index in np.flatnonzero(slopes[cause])]
+    case = Case(generate_columns, "age>z female>z " + " ".join(edges))
+    assert "false" not in find_errors(case, search_case(case, (200_000,) * 3, seed).graph)

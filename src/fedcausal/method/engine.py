@@ -82,6 +82,7 @@ class TestEngine:
             is_periodic | is_periodic.T | polynomials.find_dependent_squares(),
             pool_curvatures(dictionary, self.moments),
             find_incomplete_variables(dictionary, self.moments),
+            polynomials.compute_z_scores(),
         )
         if irregular_names is None:
             irregular_names = [dictionary.names[i] for i in np.flatnonzero(self.is_irregular.any(axis=1))]

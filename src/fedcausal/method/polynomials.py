@@ -91,6 +91,15 @@ class PolynomialPool:
         limit = NOTABLE_Z**2 + 3 * int(np.count_nonzero(counts)).bit_length()
         return np.asarray(is_spread & ((strongest**2).sum(axis=1, keepdims=True) > limit))
 
+    def compute_z_scores(self) -> NDArray[np.float32]:
+        """Return `Omissions.polynomial_z_scores`."""
+        z_scores = np.zeros((len(self._sums), len(self._sums), MAX_BASIS_SIZE), np.float32)
+        for slot in range(MAX_BASIS_SIZE):
+            z_scores[:, :, slot] = (
+                self._sums[:, slot] / np.sqrt(np.maximum(self._precisions[:, slot], 1e-30))
+            ).T
+        return z_scores
+
     def find_dependent_squares(self) -> NDArray[np.bool_]:
         """Return the pairs whose quadratics correlate, as those of a product and its factor do."""
         sums, precisions = np.abs(self._sums[:, -1]), self._precisions[:, -1]

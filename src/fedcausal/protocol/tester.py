@@ -116,6 +116,8 @@ class Omissions(NamedTuple):
     curvatures: NDArray[np.float64]
     # By variable: over a tenth of the records lack it, although it has no `applies_if`.
     is_incomplete: NDArray[np.bool_]
+    # [b, a, slot]: the z-score of the correlation of b with a polynomial of a, or 0 if no site releases it.
+    polynomial_z_scores: NDArray[np.float32]
 
 
 def create_empty_omissions(variable_count: int) -> Omissions:
@@ -125,6 +127,7 @@ def create_empty_omissions(variable_count: int) -> Omissions:
         np.zeros(shape, np.bool_),
         np.zeros(variable_count),
         np.zeros(variable_count, np.bool_),
+        np.zeros((*shape, 1), np.float32),
     )
 
 

@@ -6,7 +6,8 @@ from numpy.typing import NDArray
 from fedcausal.graph.bitsets import pack_words
 from fedcausal.method.covariances import Floats, Indices
 from fedcausal.method.matrices import invert_covariance, multiply_matrices
-from fedcausal.method.parameters import MAX_PATH_SHARE
+from fedcausal.method.moments import MAX_TARGET_DEGREE
+from fedcausal.method.parameters import MAX_PATH_SHARE, MAX_PROPOSED_BOUND, MIN_IRREGULAR_RATIO, NOTABLE_Z
 from fedcausal.method.search.marks import ARROW, Graph
 from fedcausal.method.search.sets import convert_to_rows, count_members, find_members
 from fedcausal.method.search.skeleton import Doubt, Skeleton, list_pairs
@@ -26,6 +27,7 @@ _MIN_TRUNCATED_SLOPE = 0.5
 
 def check_omissions(skeleton: Skeleton, graph: Graph) -> None:
     _check_polynomials(skeleton)
+    _check_shared_shapes(skeleton)
     is_parent = skeleton.is_edge & (graph.marks.T == ARROW)
     is_incomplete = skeleton.problem.omissions.path_shares > _MIN_PROXY_SHARE
     check_proxy_separators(skeleton, is_incomplete & ~is_parent)
@@ -70,6 +72,42 @@ def _check_polynomials(skeleton: Skeleton) -> None:
     skeleton.add_doubts(x[rows], y[rows], Doubt.POLYNOMIALS)
 
 
+def _check_shared_shapes(skeleton: Skeleton) -> None:
+    """Doubt a weak edge whose ends have the same irregular shape in a third variable, such as a season.
+
+    Polynomials show so little of many periods that only the sum of both ends' correlations is credible.
+    """
+    problem = skeleton.problem
+    z_scores = problem.omissions.polynomial_z_scores
+    is_weak = (
+        skeleton.is_edge & ~skeleton.is_required & (skeleton.weakest.outcomes.effect < MAX_PROPOSED_BOUND)
+    )
+    edges = np.column_stack(list_pairs(is_weak))
+    for ends in edges:
+        first, second = z_scores[ends].astype(np.float64)
+        is_held = (first != 0) & (second != 0)
+        counts, variance = is_held.sum(axis=1), 2 + 2 * float(problem.marginals.effect[ends[0], ends[1]])
+        # Shape (sign, variable, slot).
+        totals = np.cumsum(np.array([first + second, first - second]) ** 2 * is_held, axis=2) / variance
+        chi_squares, low = totals[:, :, -1], totals[:, :, :MAX_TARGET_DEGREE][:, :, -1]
+        # Fisher's approximation. Under 1% of all edges exceed this limit by chance.
+        limit = (NOTABLE_Z - 1) ** 2 + 2 * int(np.count_nonzero(counts)).bit_length()
+        scores = np.maximum(np.sqrt(2 * chi_squares) - np.sqrt(2 * counts), 0) ** 2
+        is_shared = scores > limit
+        is_shared &= chi_squares - low > MIN_IRREGULAR_RATIO * low
+        # A shape that only one end has gives the same result for both signs.
+        is_shared &= chi_squares > 2 * chi_squares[::-1]
+        for cause in np.flatnonzero(is_shared.any(axis=0)).tolist():
+            skeleton.add_doubts(ends[:1], ends[1:], Doubt.IRREGULAR, cause)
+            # Otherwise one end, or a known effect of that shape, may pass it on.
+            is_unexplained = (
+                skeleton.is_separated[cause, ends].all() and not problem.is_irregular[cause].any()
+            )
+            # A chance result would add two pairs to the graph, so this limit allows for the edge count.
+            if is_unexplained and scores[:, cause].max() > limit + 2 * (len(edges) - 1).bit_length():
+                skeleton.add_doubts(np.full_like(ends, cause), ends, Doubt.POLYNOMIALS)
+
+
 def _find_truncated_pairs(skeleton: Skeleton) -> NDArray[np.bool_]:
     """Return the pairs in which one variable nearly determines where the other is recorded."""
     is_truncated = np.isinf(skeleton.problem.omissions.path_shares)
@@ -90,7 +128,8 @@ def _check_incomplete_causes(skeleton: Skeleton, graph: Graph) -> None:
     )
     is_truncated = _find_truncated_pairs(skeleton)
     slopes = np.maximum(slopes, _MIN_TRUNCATED_SLOPE * is_truncated)
-    may_cause = (graph.marks != ARROW) | is_truncated
+    # The draft can take a cause with a wrong variance for a collider of its effects.
+    may_cause = (graph.marks != ARROW) | is_truncated | (shares.T == MAX_PATH_SHARE)
     is_withdrawn = (skeleton.doubts + skeleton.doubts.T) != Doubt.NONE
     is_withdrawn &= skeleton.problem.marginals.effect > _MIN_PROXY_CORRELATION
     is_linked = (skeleton.is_edge | is_withdrawn | is_truncated) & (shares.T > 0)
