@@ -34,6 +34,13 @@ Such a pair is not `separated`, and counts as an edge with a slope of at least 0
 Seed 7741 of `registry` keeps its 769 true `adjacent` edges and 1,671 marks. With the rule, the independent generator misses two limits:
 152.2 false `unresolved` pairs against at most 150, and 398 correct marks in the control against at least 420. Without the rule, those seeds (1 to 5) give 149.8 and 398. It stays, since false edges are worse.
 
-**Open.** A mask by Z's own values is not detected. Without central values, the draft mostly orients Z as a collider of its effects, so the bound is skipped.
+**Second fix.** Without central values, the draft mostly orients Z as a collider of its effects, so the bound was skipped. At the largest share it now ignores the marks.
+In a new sweep of 11 masks and 330 studies, false edges fell from 17 to 6 on tuning seeds, and from 22 to 16 on unused ones (from 33000). Seven registries lose 4 of 1,378 clear `adjacent` edges.
+
+**Failed attempt.** An extreme threshold correlates less with its variable. Dividing the correlation by the power 3/8 of the mask's variance detected it, but 150 such studies had 9 false edges and 24 false separations with and without that.
+Z's few records give bounds of up to 0.6, so it is separated from its weaker effects.
+
+**Open.** Extreme thresholds, outer values, and edges between two effects of both Z and age. Masks at one of three sites gave 1 false edge in 180 studies, so no rule was added for them.
 
 **Test.** `test_cause_that_is_recorded_above_a_threshold_of_its_effect_gives_no_false_claim` in `tests/accuracy/test_known_errors.py`.
+`tests/accuracy/test_omissions.py` has the masks by sex, age and central values.

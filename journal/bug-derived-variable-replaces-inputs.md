@@ -21,4 +21,20 @@ Applying the rule where the inputs separate the derived variable withdrew more e
 
 **Ordinal sums.** An independent test of this fix, by a model, showed the same false edge for a count of three conditions. The rule now includes a discrete variable with more levels than each of its discrete inputs.
 In 120 unused studies of that test's generator, false `adjacent` edges fell from 3 to 1, and true ones from 752 to 735. The test is `test_ordinal_count_does_not_replace_the_conditions_that_it_counts`.
-A further test showed that the edge remains if an input is declared continuous, or with as many levels as the sum. The declarations do not tell that from a grade. No fix was tried.
+A further test showed that the edge remains if an input is declared continuous, or with as many levels as the sum. The declarations do not tell that from a grade.
+
+**Any discrete derived variable.** A sweep of nine kinds (counts with those declarations, capped counts, grades of 3, 5 and 10 levels, two flags, a maximum) showed the false edge for most of them. Three changes:
+
+- A variable also counts as a sum if a linear fit on its inputs leaves under 5% of its variance in the pooled correlations.
+- An input's separation given the sum does not count if each other input is in the set or has an edge with the effect.
+- Any other discrete variable loses its own edge if none of its inputs is separated. The inputs keep theirs.
+
+In 720 unused studies (seeds 30000 to 30719), false `adjacent` edges fell from 19 to 2, and false separations from 13 to 10. True `adjacent` edges at the effect fell from 1,091 to 1,021, all beside counts and 10-level grades.
+The weighted mean of the open case is `adjacent` in 16 of 60 noise draws, against 29.
+
+Failed attempts, in 360 tuning studies with 564 true edges: also withdrawing the inputs' edges beside a flag left 341. A limit of 10% included the 5-level grades, and cost 54 more edges for no error.
+Counting a withdrawn separation as an edge in the second change added 2 false unresolved pairs to a registry.
+
+**Open.** If the inputs' effects are proportional to their weights within the noise, the answers are within the noise of those of an effect of the sum. A method that states the one states the other.
+
+The tests are `test_ordinal_count_does_not_replace_its_inputs_with_any_declaration` and `test_flag_of_two_conditions_does_not_replace_the_one_with_the_weaker_effect`.
