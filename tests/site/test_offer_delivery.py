@@ -79,3 +79,14 @@ def test_coordinator_of_an_earlier_release_is_not_reported_as_a_timeout(network,
     monkeypatch.setattr(CoordinatorLink, "get_consent", raise_not_found)
     with site.directory.hold_lock("serve"):
         assert "earlier release" in " ".join(freeze_export(site, tmp_path).split())
+
+
+def test_empty_offer_after_a_rejected_count_does_not_confirm_an_addition(
+    network, coordinator, tmp_path, monkeypatch
+):
+    site = network.create_site().start()
+    coordinator.wait_for_offer()
+    monkeypatch.setattr(coordinator, "_append_entry", lambda entry: (400, b'{"detail": "over quota"}'))
+    output = freeze_export(site, tmp_path, "--add", "--assume-disjoint")
+    assert coordinator.offer.status == "not_approved"
+    assert "has not confirmed" in output

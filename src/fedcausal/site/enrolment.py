@@ -198,6 +198,10 @@ def wait_for_delivery(directory: SiteDirectory, retry_timeout: float) -> bool:
             time.sleep(_DELIVERY_CHECK_INTERVAL)
         if is_pending or not _wait_for_restriction(directory, link, deadline):
             raise UnavailableError(f"the service sent no offer within {_DELIVERY_TIMEOUT:g} s")
+        config = directory.read_config()
+        needs_approval = config.is_withdrawn or config.list_changed_variables(directory.read_snapshot())
+        if not (needs_approval or link.get_consent().variable_names):
+            raise UnavailableError("its offer of this site has no cohort; the service's log names the cause")
     return True
 
 
