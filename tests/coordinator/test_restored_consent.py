@@ -6,7 +6,7 @@ import zipfile
 import msgspec
 import pytest
 
-from fedcausal.protocol import api
+from fedcausal.protocol import api, site_messages
 from fedcausal.protocol.connection import read_credential
 from fedcausal.protocol.errors import InputError
 from tests.coordinator.harness import Cluster
@@ -117,3 +117,18 @@ def test_search_pauses_for_a_site_that_may_have_approved_since_the_backup(
         site.stop()
         other.stop()
         other.connection.close()
+
+
+def test_withdrawal_confirms_a_restored_ledger_only_with_its_head(cluster, site, tmp_path):
+    def send_withdrawal(head_digest):
+        fields = msgspec.structs.asdict(site.build_offer("withdrawn"))
+        offer = site_messages.OrderedOffer(**fields, ledger_head_digest=head_digest)
+        site.send_message("PUT", site_messages.OFFER_PATH, offer)
+        return api.GET_SITE_LEDGER.call(cluster.admin, name=site.name)
+
+    back_up_and_restore(cluster, tmp_path / "backup")
+    later_entry = site.build_entry()
+    assert send_withdrawal(None).may_be_incomplete
+    assert send_withdrawal(later_entry.digest).may_be_incomplete
+    assert site.append_entry(later_entry) == 204
+    assert not send_withdrawal(later_entry.digest).may_be_incomplete

@@ -170,6 +170,8 @@ class OrderedOffer(Offer, frozen=True):
     expected_tag: Annotated[str, Meta(max_length=64)] | None = None
     # No request with another offer can be in flight, so an equal stored offer may keep its tag.
     is_repeat: bool = True
+    # Only from a service, whose ledger is complete. With a withdrawal, it confirms an equal restored copy.
+    ledger_head_digest: Annotated[str, Meta(max_length=64)] | None = None
 
     def get_offer(self) -> Offer:
         return Offer(**{name: getattr(self, name) for name in Offer.__struct_fields__})

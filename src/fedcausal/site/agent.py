@@ -220,7 +220,11 @@ class SiteAgent:
                 self._ledger.repair_replicas()
                 return self._link.put_offer(self._prepare_offer, repeated_offer=repeated_offer)
         try:
-            offer = self._link.put_offer(self._prepare_offer, repeated_offer=repeated_offer)
+            offer = self._link.put_offer(
+                self._prepare_offer,
+                repeated_offer=repeated_offer,
+                ledger_head_digest=self._ledger.chain.head_digest,
+            )
         except AuthorizationError:
             # The offer depends on counts, whose charges need a pinned key too.
             self._link.put_offer(self._loader.build_empty_offer)

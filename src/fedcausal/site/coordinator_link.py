@@ -86,6 +86,7 @@ class CoordinatorLink:
         get_offer: Callable[[], messages.Offer],
         *,
         repeated_offer: messages.Offer | None = None,
+        ledger_head_digest: str | None = None,
     ) -> messages.Offer:
         """Commit and return an offer that `get_offer` returned after the stored one was committed.
 
@@ -101,7 +102,10 @@ class CoordinatorLink:
             tag = self.get_offer_tag()
             offer = get_offer()
             request = messages.OrderedOffer(
-                **msgspec.structs.asdict(offer), expected_tag=tag, is_repeat=offer == repeated_offer
+                **msgspec.structs.asdict(offer),
+                expected_tag=tag,
+                is_repeat=offer == repeated_offer,
+                ledger_head_digest=ledger_head_digest,
             )
             with suppress(_OutdatedOfferError):
                 if self._send_message("PUT", messages.OFFER_PATH, request, check_consent)[0] != 409:

@@ -153,7 +153,9 @@ class SiteService:
             digest,
             offer.public_key,
         )
-        if is_repeat and request.is_repeat and not previous.is_offer_unconfirmed:
+        head_digest = request.ledger_head_digest if offer.status == "withdrawn" else None
+        confirms_ledger = previous.is_ledger_unconfirmed and head_digest == previous.ledger_head_digest
+        if is_repeat and request.is_repeat and not (previous.is_offer_unconfirmed or confirms_ledger):
             await self._store.log.read_barrier()
             return
         is_current = await self._store.has_approved(offer, state.dictionary_digest)
@@ -171,7 +173,7 @@ class SiteService:
                 ):
                     await self.record_offer(site, token_hash, _remove_approval(request))
                 raise
-        command = RecordOffer(site, token_hash, offer.public_key, summary, request.expected_tag)
+        command = RecordOffer(site, token_hash, offer.public_key, summary, request.expected_tag, head_digest)
         async with self.lock_offers([site]):
             await self._writer.commit(command, content, digest)
         self.queues[site].record_new_offer(self.clock.get_time())

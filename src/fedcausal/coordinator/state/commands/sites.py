@@ -23,6 +23,8 @@ class RecordOffer(Command, frozen=True):
     public_key: bytes
     offer: OfferState
     expected_tag: str | None = None
+    # Of the site's own complete ledger, if a withdrawal states it.
+    ledger_head_digest: str | None = None
 
     def apply(self, state: State) -> None:
         site = state.sites[self.site]
@@ -46,6 +48,8 @@ class RecordOffer(Command, frozen=True):
                     site.next_cohort_number, self.public_key, state.retention_clock, **asdict(spending)
                 )
                 site.next_cohort_number += 1
+        if state.format_version >= 6 and self.ledger_head_digest == site.ledger_head_digest:
+            site.is_ledger_unconfirmed = False
         if self.offer.status == "approved":
             # A site offers cohorts only once it has compared its ledger with the replicas' copy.
             site.is_ledger_unconfirmed = False
