@@ -1,8 +1,10 @@
 """The tables that a search plans around a variable with many neighbours."""
 
 import numpy as np
+import pytest
 
 from fedcausal.method.search.allowance import Allowance
+from fedcausal.method.search.skeleton import create_outcomes
 from fedcausal.method.search.tables import TablePlanner
 from fedcausal.protocol.dictionary import Dictionary
 from tests.method.search.gaussian import create_gaussian_tester
@@ -21,7 +23,14 @@ def create_planner():
     dictionary = Dictionary(declare_binaries(f"v{index:02}" for index in range(VARIABLE_COUNT)))
     draft, allowance = create_draft(tester, dictionary)[1], Allowance(tester.site_variables)
     planner = TablePlanner(np.full(VARIABLE_COUNT, 2), tester.site_variables, np.array([1e12]))
-    return draft.skeleton, lambda share: planner.plan_trials(draft.skeleton, draft.graph, allowance, share)
+
+    def plan_trials(share):
+        trials = planner.plan_trials(draft.skeleton, draft.graph, allowance, share)
+        keys = [trial.create_key(trial.members) for trial in trials]
+        planner.record_outcomes(keys, create_outcomes(len(keys)))
+        return trials
+
+    return draft.skeleton, plan_trials
 
 
 def test_table_of_a_shared_cause_omits_the_neighbors_that_it_separates_from_the_other_end():
@@ -32,17 +41,24 @@ def test_table_of_a_shared_cause_omits_the_neighbors_that_it_separates_from_the_
     assert members == {0: {1, 2}, 1: {0, 2}, 2: {0, 1}, 6: {4, 5}}
 
 
-def test_separations_that_share_a_member_get_a_limited_number_of_tables():
-    """The effect of the last pair is the smallest, but only it exceeds its bias bound."""
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_separations_that_share_a_member_get_more_tables_only_after_a_restored_edge(is_restored):
     skeleton, plan_trials = create_planner()
-    outcomes, last_pair = skeleton.weakest.outcomes, (VARIABLE_COUNT - 2, VARIABLE_COUNT - 1)
-    for pairs, effect, bias in ((np.triu(skeleton.is_separated), 0.02, 0.04), (last_pair, 0.015, 0.005)):
+    outcomes, unexplained_pair = skeleton.weakest.outcomes, (28, 29)
+    for pairs, effect, bias in (
+        (np.triu(skeleton.is_separated), 0.02, 0.04),
+        (unexplained_pair, 0.015, 0.005),
+    ):
         outcomes.effect[pairs], outcomes.bias[pairs] = effect, bias
         outcomes.effect_upper[pairs] = effect + bias + 0.01
 
-    trials = [*plan_trials(0.6), *plan_trials(0.85)]
+    def plan_pairs(share):
+        pairs = [trial[:2] for trial in plan_trials(share) if SHARED_CAUSE in trial.members]
+        return [pair for pair in pairs if not skeleton.is_edge[pair]]
 
-    pairs = [
-        trial[:2] for trial in trials if SHARED_CAUSE in trial.members and not skeleton.is_edge[trial[:2]]
-    ]
-    assert len(pairs) == VARIABLE_COUNT and last_pair in pairs
+    first_pairs = plan_pairs(0.6)
+    skeleton.is_restored[unexplained_pair] = is_restored
+
+    assert len(first_pairs) == VARIABLE_COUNT
+    assert unexplained_pair in first_pairs
+    assert bool(plan_pairs(0.85)) == is_restored

@@ -5,7 +5,6 @@ them all, and one answer serves every test among its variables. See journal/fami
 """
 
 import math
-from collections import Counter
 from collections.abc import Iterator, Sequence
 from itertools import combinations
 from typing import NamedTuple
@@ -29,7 +28,8 @@ _MAX_END_LEVEL_COUNT = 64
 # share variables. See journal/bug-searches-exhaust-noise-floor.md.
 # An end with more neighbours than this conditions only on those that can explain the edge.
 _MAX_UNFILTERED_NEIGHBOR_COUNT = 12
-# The separation trials that condition on one variable may use this share of the allowance.
+# The separation trials that condition on one variable may use this share of the allowance, and as much
+# again for each edge that they restore, since moments then probably miss others too.
 _MEMBER_ALLOWANCE_SHARE = 0.2
 
 
@@ -63,8 +63,7 @@ class TablePlanner:
         # For each trial's pair: the least upper bound of its last tests, or 0 if one showed no dependence.
         self._bounds: dict[tuple[int, int], float] = {}
         self._planned: set[Trial] = set()
-        # For each variable: the planned separation trials that have it as a member.
-        self._member_counts = Counter[int]()
+        self._separation_trials: list[Trial] = []
 
     def plan_trials(
         self, skeleton: Skeleton, graph: Graph, allowance: Allowance, share: float
@@ -89,7 +88,7 @@ class TablePlanner:
                 table = variables
             self._planned.add(trial)
             if not skeleton.is_edge[trial.x, trial.y]:
-                self._member_counts.update(trial.members)
+                self._separation_trials.append(trial)
             trials.append(trial._replace(table=table))
         return trials
 
@@ -144,16 +143,21 @@ class TablePlanner:
 
     def _select_separation_trials(self, skeleton: Skeleton) -> Iterator[tuple[float, Trial]]:
         """Of the pairs that share a member, yield those whose effect is largest beside its bias and error."""
-        outcomes, counts = skeleton.weakest.outcomes, self._member_counts.copy()
-        max_count = _MEMBER_ALLOWANCE_SHARE * get_allowance(int(self._site_variables.sum(axis=1).max()))
+        outcomes = skeleton.weakest.outcomes
+        max_count = round(_MEMBER_ALLOWANCE_SHARE * get_allowance(self._site_variables.sum(axis=1).max()))
+        remaining_counts = np.full(len(self._level_counts), max_count)
+        for x, y, members, _ in self._separation_trials:
+            # A confounded trial has no outcome, and no site was asked for its table.
+            if (x, y) in self._bounds:
+                remaining_counts[list(members)] += max_count if skeleton.is_restored[x, y] else -1
 
         def compute_rank(candidate: tuple[float, Trial]) -> float:
             pair = candidate[1][:2]
             return -float(outcomes.effect[pair] / outcomes.effect_upper[pair])
 
         for urgency, trial in sorted(self._list_separation_trials(skeleton), key=compute_rank):
-            if trial not in self._planned and all(counts[member] < max_count for member in trial.members):
-                counts.update(trial.members)
+            if trial not in self._planned and remaining_counts[list(trial.members)].min() > 0:
+                remaining_counts[list(trial.members)] -= 1
                 yield urgency, trial
 
     def _list_separation_trials(self, skeleton: Skeleton) -> Iterator[tuple[float, Trial]]:
