@@ -45,7 +45,6 @@ A site now also charges the marginals in a ledger entry of their own before any 
 - **Stricter plans: open.** A table's noise grows with `min_record_count`, but these regressions' noise grows less, and more noise would change their bytes. At 50, one answer for two mostly zero variables can have a deviation of 28.
   Counting their uncapped precision, in the design above, skipped 30 of 71 regressions at 20 and 42 at 50, and one site's refusal skips a test for all. So they count as if they were capped, and such a site answers as many as a default one.
   A prevalence of 20% then gives 31 at a floor of 50. The same holds for a higher `--search-rho`, which was not measured. A fix needs a new answer version.
-- **Other ties: open.** A continuous variable of the values 10 and 20 has no `zero_count`, and 17 regressions give 8.4. Counting every regression would cover it, but would leave each pair of continuous variables
-  2 regressions, for searches and effects together. That was not tried.
+- **Other ties** are [partly fixed](bug-floor-omits-tied-variables.md).
 
 **Tests.** In `tests/site/test_noise_floor.py`: `test_records_that_lack_a_variable_are_not_determined_by_subtraction` and `test_regressions_of_a_mostly_zero_variable_keep_the_noise_floor`. The two open cases are expected failures there.

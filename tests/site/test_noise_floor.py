@@ -268,10 +268,23 @@ def test_regressions_of_a_mostly_zero_variable_keep_a_higher_noise_floor(site, c
         raise PrivacyLimitError(f"the cell with a = 1 and a dose has a deviation of {deviation:.1f}")
 
 
-@mark_open_limit("the marginals release the count of a tied value only if that value is 0")
-def test_regressions_of_a_variable_with_two_nonzero_values_keep_the_noise_floor(site, coordinator):
-    if (deviation := measure_dose_cell_deviation(site, coordinator, "a", "dose", baseline=10)) < 10:
-        raise PrivacyLimitError(f"the cell with a = 1 and dose = 20 has a deviation of {deviation:.1f}")
+@pytest.mark.parametrize("pair", [("a", "dose"), ("dose", "duration")])
+def test_regressions_of_a_variable_with_two_nonzero_values_keep_the_noise_floor(site, coordinator, pair):
+    assert 10 <= measure_dose_cell_deviation(site, coordinator, *pair, baseline=10) < 25
+
+
+@mark_open_limit("the quantiles show no tie at the median of three equally frequent values")
+def test_regressions_of_a_variable_with_three_values_keep_the_noise_floor(site, coordinator):
+    """One answer gives a cell with a deviation of at most 37, so 14 give it with less than 10."""
+    generator, names = np.random.default_rng(4), [f"z{index:02}" for index in range(17)]
+    columns = {name: generator.standard_normal(100_000, np.float32) for name in names}
+    columns["dose"] = generator.choice([10, 20, 30], 100_000).astype(np.float32)
+    variables = [DICTIONARY.get_variable("a"), *(Variable(name, "continuous") for name in columns)]
+    columns["a"] = (generator.random(100_000) < 0.25).view(np.uint8)
+    start_site(site, coordinator.invitation, MemoryTable(columns), build_dictionary(variables))
+    answers = request_permitted_answers(coordinator, [RowLevelQuery("a", "dose", (name,)) for name in names])
+    if len(answers) >= 14:
+        raise PrivacyLimitError(f"{len(answers)} regressions of a and dose were answered")
 
 
 def test_exploratory_searches_leave_most_of_the_precision(site, coordinator):

@@ -121,14 +121,20 @@ def fit_grid(quantiles: NDArray[np.float64], cell_count: int, separates_zero: bo
     return Grid(center, float(min(scale, 1e37)), cell_count, separates_zero)
 
 
+def has_tied_median(quantiles: NDArray[np.float64]) -> bool:
+    """Return whether the values from the median to the 0.16 or the 0.84 quantile are nearly equal."""
+    median = quantiles[MEDIAN_INDEX]
+    shorter, longer = sorted([median - quantiles[LOWER_INDEX], quantiles[UPPER_INDEX] - median])
+    return not MAX_SKEW_RATIO * shorter > longer
+
+
 def fit_feature_grid(quantiles: NDArray[np.float64], cell_count: int, separates_zero: bool) -> Grid:
     """Like `fit_grid`, but where the median is a tied value, the scale comes from the outer quantiles."""
-    grid, median = fit_grid(quantiles, cell_count, separates_zero), quantiles[MEDIAN_INDEX]
-    shorter, longer = sorted([median - quantiles[LOWER_INDEX], quantiles[UPPER_INDEX] - median])
+    grid = fit_grid(quantiles, cell_count, separates_zero)
     # A column of zeros and one other value, such as a sparse count, has only their distance as a scale.
     if separates_zero and quantiles[-2] - quantiles[1] < abs(grid.center) / 1000:
         return replace(grid, scale=min(abs(grid.center), 1e37))
-    if MAX_SKEW_RATIO * shorter > longer:
+    if not has_tied_median(quantiles):
         return grid
     ranges = (quantiles[-1 - index] - quantiles[index] for index in reversed(range(LOWER_INDEX)))
     scale = next((float(width) for width in ranges if width > 0), 0.0)

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import combinations
 
-from fedcausal.answers.marginals import Marginal, decode_marginals
+from fedcausal.answers.marginals import Marginal, decode_marginals, has_tied_median
 from fedcausal.privacy.count_precision import CountPrecision, NoisyTable, select_excess_tables
 from fedcausal.privacy.query_history import QueryHistory, RowLevelCharge
 from fedcausal.protocol.encoding import decode_arrays
@@ -22,8 +22,8 @@ _EXPLORATORY_SHARE = 0.4
 _MIN_AVERAGED_COUNT = 4
 # Each cell of a dense set exceeds `min_record_count` by this many standard deviations of its noise.
 _DENSE_MARGIN = 6
-# On a regression's precision, for each mostly zero response, whose magnitude feature gives the cell too.
-_MOSTLY_ZERO_GAIN = 1.5
+# On a regression's precision, for each tied response, whose magnitude feature gives the cell too.
+_TIED_RESPONSE_GAIN = 1.5
 
 
 def find_dense_sets(
@@ -55,11 +55,18 @@ def _decode_cohort_marginals(answerer: CohortAnswerer, marginal_body: bytes) -> 
     return {item.variable.name: item for item in decode_marginals(variables, decode_arrays(marginal_body))}
 
 
-def _count_mostly_zero_responses(marginals: Mapping[str, Marginal], query: RowLevelQuery) -> int:
-    """Return 0 unless each response is mostly zero or discrete, so that their product counts a cell."""
+def _has_dominant_value(marginal: Marginal) -> bool:
+    """Return whether a continuous variable is mostly zero, or has a tied median."""
+    if marginal.variable.is_discrete or not marginal.observed_count:
+        return False
+    return bool(marginal.zero_count) or has_tied_median(marginal.quantiles)
+
+
+def _count_tied_responses(marginals: Mapping[str, Marginal], query: RowLevelQuery) -> int:
+    """Return 0 unless each response is discrete or has a dominant value: their product then counts a cell."""
     responses = [marginals.get(name) for name in (query.x, query.y)]
-    if all(item and (item.zero_count or item.variable.is_discrete) for item in responses):
-        return sum(bool(item and item.zero_count) for item in responses)
+    if all(item and (item.variable.is_discrete or _has_dominant_value(item)) for item in responses):
+        return sum(bool(item and not item.variable.is_discrete) for item in responses)
     return 0
 
 
@@ -71,7 +78,7 @@ def select_counted_queries(
     return {
         query: rho
         for query, rho in rhos.items()
-        if is_cell_query(answerer.dictionary, query) or _count_mostly_zero_responses(marginals, query)
+        if is_cell_query(answerer.dictionary, query) or _count_tied_responses(marginals, query)
     }
 
 
@@ -106,13 +113,13 @@ def select_excess_queries(
         return []
 
     def compute_pair_precision(query: RowLevelQuery, rho: float) -> float:
-        """Of the cell that a regression with a mostly zero response gives. No table has that cell.
+        """Of the cell that a regression with a tied response gives. No table has that cell.
 
         Its noise is never capped, but it counts as if it were. Otherwise a site with a stricter plan would
         refuse most of them. See journal/bug-floor-omits-small-groups.md.
         """
-        response_count = _count_mostly_zero_responses(marginals, query)
-        gain = _MOSTLY_ZERO_GAIN**response_count if response_count else 0.0
+        response_count = _count_tied_responses(marginals, query)
+        gain = _TIED_RESPONSE_GAIN**response_count if response_count else 0.0
         return gain * MAX_PRODUCT_RHO_SHARE * 2 * rho * answerer.cell_query_rho_share
 
     def remove_excess(charges: Iterable[RowLevelCharge], limit: float) -> list[RowLevelQuery]:
