@@ -14,10 +14,13 @@ In all four controls examined, the true order was cheaper than the selected one 
 - Two binary variables were `unresolved` if the bias bound exceeded a log odds ratio of 0.15. For a subgroup's variable, much of that bound allows for selection, although a declared subgroup hides no value.
   That part no longer counts if the set has every common neighbour, and the estimate is 3 standard errors under the limit.
 
-| Sums on tuning seeds | False `adjacent` | False separations | Wrong marks | Right marks | False `unresolved` |
+| Sums | False `adjacent` | False separations | Wrong marks | Right marks | False `unresolved` |
 |---|---|---|---|---|---|
-| 4 controls: before, after | 1, 0 | 4, 2 | 0, 0 | 1,660, 1,830 | 29, 13 |
-| 10 registries: before, after | 0, 0 | 34, 34 | 0, 0 | 1,127, 1,156 | 1,399, 1,354 |
+| 4 tuning controls: before, after | 1, 0 | 4, 2 | 0, 0 | 1,660, 1,830 | 29, 13 |
+| 10 tuning registries: before, after | 0, 0 | 34, 34 | 0, 0 | 1,127, 1,156 | 1,399, 1,354 |
+| 5 unused registries (from 35000): 0.5.0, ef7db55 | 0, 0 | 16, 16 | 2, 0 | 503, 523 | 654, 632 |
+
+The unused control has 467 marks with both. Every limit of the floor holds on those seeds, and on seeds 1 to 5, which are tuning seeds: 149.4 false unresolved pairs, and 469 marks in the control.
 
 **Cost.** Up to 24 more local searches. In small studies a better optimum can be one that a cancellation makes sparser: without the two conditions, 1,200 unused studies had 277 false separations for 271, and 75 wrong marks for 73.
 Requiring a weak edge removed 3 of those separations and both marks.
@@ -32,6 +35,6 @@ Requiring a weak edge removed 3 of those separations and both marks.
 | The subgroup's exemption without its two conditions | About 6 more false separations in 400 small studies |
 | A precise separation is exempt from a remainder given the parents | No pair changed |
 
-**Open.** Most false unresolved pairs have a significant remainder or a wide bias bound, as true edges do, or lie beside a derived variable. The limit of 150 holds narrowly on the first five seeds.
+**Open.** Most false unresolved pairs have a significant remainder or a wide bias bound, as true edges do, or lie beside a derived variable.
 
 **Tests.** `test_weak_edges_decide_between_orders_that_are_several_moves_apart`, `test_weak_effect_of_a_threshold_flag_is_adjacent_if_its_input_cannot_explain_it` and `test_subgroup_condition_is_separated_by_its_only_common_cause`.
