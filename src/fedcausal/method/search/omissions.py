@@ -56,7 +56,10 @@ def check_proxy_separators(skeleton: Skeleton, is_affected: NDArray[np.bool_]) -
 
 def compute_slopes(skeleton: Skeleton) -> Floats:
     """Return each pair's unconditional effect, relative to the deviation that it leaves."""
-    effects = skeleton.problem.marginals.effect.astype(np.float64)
+    return convert_to_slopes(skeleton.problem.marginals.effect.astype(np.float64))
+
+
+def convert_to_slopes(effects: Floats) -> Floats:
     return np.asarray(effects / np.sqrt(np.maximum(1 - effects**2, 0.01)))
 
 

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from fedcausal.method.parameters import MIN_CURVED_CORRELATION, MIN_PROPOSED_EFFECT
 from fedcausal.method.search.allowance import Allowance
+from fedcausal.method.search.colliders import ColliderProbe, list_collider_probes
 from fedcausal.method.search.interactions import list_interaction_probes
 from fedcausal.method.search.marks import ARROW, Graph
 from fedcausal.method.search.row_level import RowLevelKey, convert_keys, request_keys
@@ -20,6 +21,9 @@ from fedcausal.protocol.rowlevel_queries import (
     is_within_limits,
 )
 from fedcausal.protocol.tester import Method, Verdict
+
+# In each round trip, this many collider probes precede the other regressions.
+_MAX_COLLIDER_COUNT = 2
 
 
 class RegressionPlanner:
@@ -38,9 +42,10 @@ class RegressionPlanner:
         """Return new tests of the edges whose effect is small beside what their conditioners explain."""
         problem, size = skeleton.problem, len(skeleton.is_edge)
         probes = [] if self._planned else list_interaction_probes(skeleton)
-        keys = list(
-            filter(self._is_new_regression, dict.fromkeys([*probes, *_list_keys(skeleton, is_parent, graph)]))
-        )
+        colliders = self._select_new_probes((yield from list_collider_probes(skeleton, is_parent, graph)))
+        probes += [probe.key for probe in colliders if probe.is_plausible][:_MAX_COLLIDER_COUNT]
+        keys = [*probes, *_list_keys(skeleton, is_parent, graph), *(probe.key for probe in colliders)]
+        keys = list(filter(self._is_new_regression, dict.fromkeys(keys)))
         x, y, sets = convert_keys(keys, size)
         is_valid = ~(skeleton.find_determined(x, sets) | skeleton.find_determined(y, sets))
         rows = np.flatnonzero(is_valid & (problem.coverage.count_holders(x, y, sets) > 0))
@@ -73,6 +78,14 @@ class RegressionPlanner:
         ]
         self._planned += keys
         return keys
+
+    def _select_new_probes(self, probes: list[ColliderProbe]) -> list[ColliderProbe]:
+        """Return each edge's first probe that is a new regression."""
+        selected: dict[tuple[int, int], ColliderProbe] = {}
+        for probe in probes:
+            if self._is_new_regression(probe.key):
+                selected.setdefault(probe.key[:2], probe)
+        return list(selected.values())
 
     def _is_new_regression(self, key: RowLevelKey) -> bool:
         x, y, *given = (self._dictionary.names[variable] for variable in (key.x, key.y, *key.given))

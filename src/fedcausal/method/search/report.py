@@ -48,6 +48,7 @@ _WITHDRAWAL_TEMPLATES = {
     Doubt.IRREGULAR: "both depend on {} in a shape that no test can adjust for",
     Doubt.INCOMPLETE: "the missing, clipped or suppressed values of {} could explain the dependence",
     Doubt.INTERACTION: "a row-level test refutes a similar dependence between two other effects of {}",
+    Doubt.COLLIDER: "an interaction of two causes of {} could explain the dependence that remains given it",
     Doubt.CURVATURE: "a curved dependence of both on {} and their other common causes could explain it",
     Doubt.POLYNOMIALS: "a test separates the pair, but higher polynomials show a dependence",
     Doubt.SPARSE: "too few records have {}, which could explain the dependence",

@@ -97,6 +97,8 @@ def apply_row_level_tests(skeleton: Skeleton, keys: Sequence[RowLevelKey], outco
     # The spread of residuals can differ for other reasons than an edge.
     is_shown = (outcomes.verdict == Verdict.DEPENDENT) & ~outcomes.is_nonlinear
     np.bitwise_or.at(skeleton.confirming_sets, order_pairs(x[is_shown], y[is_shown]), sets[is_shown])
+    for key in compress(keys, is_shown):
+        skeleton.confirming_tests[min(key[:2]), max(key[:2])].append(key.given)
     is_refuted = np.zeros_like(skeleton.is_edge)
     is_missing = ~is_shown | (outcomes.effect_lower <= weakest.effect_upper - weakest.bias)
     is_refuted[x[is_missing], y[is_missing]] = True

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from fedcausal.method.covariances import Indices
 from fedcausal.method.randomness import draw_keys
+from fedcausal.method.search.colliders import check_colliders
 from fedcausal.method.search.facts import (
     Facts,
     decide_triples,
@@ -130,6 +131,7 @@ def finish_graph(draft: Draft, rivals: Sequence[Draft] | None = None) -> Steps[R
         yield from withdraw_claims(
             skeleton, draft.is_parent, draft.graph, [rival.skeleton for rival in rivals]
         )
+        yield from check_colliders(skeleton, draft.is_parent, draft.graph)
         facts = facts.select_rows(skeleton.is_separated[facts.triples[:, 0], facts.triples[:, 2]])
         doubts, (x, middle, y) = skeleton.doubts + skeleton.doubts.T, facts.triples.T
         # The middle of a triple may only stand in for a variable, or a shape, that the ends depend on.

@@ -1,5 +1,6 @@
 """The adjacencies of a search, with the tests behind them."""
 
+from collections import defaultdict
 from collections.abc import Generator
 from dataclasses import dataclass
 from enum import IntEnum
@@ -161,6 +162,7 @@ class Doubt(IntEnum):
     CURVATURE = 14
     DERIVED_PATH = 15
     DETERMINED = 16
+    COLLIDER = 17
 
 
 class Skeleton:
@@ -187,6 +189,8 @@ class Skeleton:
         self.doubts, self.doubt_variables = np.zeros((2, *self.is_edge.shape), np.int16)
         # For x < y: the members of the sets given which a row-level test shows a dependence.
         self.confirming_sets = np.zeros_like(self.weakest.sets)
+        # Those sets, by x and y.
+        self.confirming_tests = defaultdict[tuple[int, int], list[frozenset[int]]](list)
         # The effect of each row-level test, plus two standard errors, by x, y and the set.
         self.row_level_effects: dict[tuple[int, int, frozenset[int]], float] = {}
 

@@ -1,0 +1,87 @@
+"""An interaction of age and sex acts on a treatment and on its outcome."""
+
+import numpy as np
+import pytest
+
+from fedcausal.method.search import allowance
+from tests.accuracy.harness import Case, find_errors, search_case
+
+ROW_COUNTS = (400_000,) * 4
+EDGES = (
+    "age>treatment female>treatment distance>treatment income>treatment "
+    "age>density female>density treatment>density"
+)
+
+
+def draw_extra_coefficients(extra_count):
+    """Return the coefficients, by effect and cause, of further variables that compete for regressions."""
+    rng, coefficients = np.random.default_rng(42900), {}
+    for index in range(extra_count):
+        causes = list(rng.choice(list(coefficients), min(2, index), replace=False)) if index else []
+        causes += ["age"] * (rng.random() < 0.6) + ["female"] * (rng.random() < 0.4)
+        coefficients[f"v{index:03}"] = {name: rng.uniform(0.2, 0.6) * rng.choice([-1, 1]) for name in causes}
+    return coefficients
+
+
+def create_case(male_slope=0.0, treatment_slope=0.125, distance_slope=0.0, is_binary=False, extra_count=0):
+    coefficients = draw_extra_coefficients(extra_count)
+
+    def generate_columns(rng, row_count, site_index):
+        (age, distance, income), female = rng.normal(size=(3, row_count)), rng.random(row_count) < 0.5
+        risk = age * np.where(female, 1, male_slope) + 0.5 * female
+        treatment = rng.logistic(size=row_count) < -1 + 1.2 * risk - 0.6 * distance + 0.6 * income
+        mean = treatment_slope * treatment + distance_slope * distance - risk
+        noise = rng.logistic(size=row_count) if is_binary else rng.normal(size=row_count)
+        columns = {"age": age, "female": female, "distance": distance, "income": income}
+        columns |= {"treatment": treatment, "density": noise < 1.6 * mean - 1 if is_binary else mean + noise}
+        for index, (name, slopes) in enumerate(coefficients.items()):
+            mean = sum(
+                slope * (columns[cause] - columns[cause].mean()) / columns[cause].std()
+                for cause, slope in slopes.items()
+            )
+            noise = rng.logistic(size=row_count) if index % 2 else rng.normal(size=row_count)
+            columns[name] = noise < 1.5 * mean - 1 if index % 2 else mean + noise
+        return columns
+
+    edges = [f"{cause}>{name}" for name, slopes in coefficients.items() for cause in slopes]
+    return Case(generate_columns, " ".join([EDGES, *edges, "distance>density" * bool(distance_slope)]))
+
+
+def find_case_errors(seed, row_counts=ROW_COUNTS, **options):
+    case = create_case(**options)
+    return find_errors(case, search_case(case, row_counts, seed).graph)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"male_slope": -0.5}, {"male_slope": 0.3}, {"is_binary": True, "treatment_slope": 0.25}],
+    ids=["one_sex", "opposite_slopes", "cancelled_treatment_edge", "binary_outcome"],
+)
+def test_other_causes_of_the_treatment_are_not_adjacent_to_the_outcome(options):
+    assert "false" not in find_case_errors(42400, **options)
+
+
+def test_induced_edges_are_unresolved_without_regressions(monkeypatch):
+    monkeypatch.setattr(allowance, "_MAX_REGRESSION_COUNT", 0)
+    errors = find_case_errors(42401)
+    assert set(errors) == {"unresolved"}
+    assert {"density-distance (no edge)", "density-income (no edge)"} <= set(errors["unresolved"])
+
+
+def test_induced_edges_are_not_adjacent_among_120_variables():
+    errors = find_case_errors(42215, treatment_slope=0.5, extra_count=114)
+    assert not {"density-distance", "density-income"} & set(errors.get("false", ()))
+
+
+def test_regression_confirms_a_true_edge_as_weak_as_an_induced_one():
+    assert find_case_errors(42402, male_slope=1, treatment_slope=0.5, distance_slope=-0.04) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-interaction-at-collider.md")
+def test_treatment_edge_that_the_interaction_cancels_is_not_separated():
+    assert "missed" not in find_case_errors(42108, male_slope=0.3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-interaction-at-collider.md")
+def test_interaction_gives_no_arrowhead_at_a_treatment_with_a_weak_effect():
+    assert "wrong_marks" not in find_case_errors(42101, (40_000,) * 4, treatment_slope=-0.125)
