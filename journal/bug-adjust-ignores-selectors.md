@@ -10,5 +10,6 @@ Found by an independent test of the clients, by a model.
 the effect is not identified, unless the exposure has that selector too. A variable counts as no cause of its own selector. **Cost:** fewer effects are identified, also on an outcome that every site fills with zeros.
 
 **Failed attempt.** The first version permitted a covariate whose selector `--variables` had left out. An independent test, by a model, got 0.50 for a total effect of 2.0.
+The second also forbade one that shares the selector of the exposure, and so lost right answers.
 
 **Tests.** The last three of `tests/evidence/test_adjustment.py`.

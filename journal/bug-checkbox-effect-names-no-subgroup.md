@@ -16,7 +16,8 @@ A selector with two levels is no checkbox if the variable's mean is the same, wi
 
 **Failed attempts.** Requiring an excess of a tenth of all records at every site missed zeros behind one site's missing values. Requiring nothing caused this bug.
 The first version required an excess of every cohort. An independent test, by a model, showed that one small addition, which suppresses the selector's other level, then restricted the effect, and so did a subgroup of 98%.
-A cohort without a released record outside the subgroup now decides nothing.
+A cohort without a released record outside the subgroup now decides nothing, if its selector is complete or as often empty as elsewhere.
+The second version took missing outcomes as the sign of a correct export where no cohort decides. A further test got a false title from that, so the title then names no subgroup.
 
 **Open.** If missing values leave most sites with no more values than their subgroup has records, their counts equal those of a correct export, and the zeros are not detected.
 Nor are zeros in under 2% of the records. A checkbox that lacks twice as many records of the subgroup as lie outside it looks like a filled export, and the title then omits the subgroup.

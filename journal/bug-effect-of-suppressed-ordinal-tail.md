@@ -16,6 +16,7 @@ Without the allowance for a covariate, 3 missed on two other seeds.
 
 **Flat tails.** An independent test of that fix, by a model, got 0.10 (0.02 to 0.17) for a difference of 0.92 hospital days. The decay had started at the nearest released count.
 It now starts at about the count gate, and an outcome gets only a correlation if its suppressed levels add 40% of its deviation.
+A version that ignored `--min-record-count` spread the tail too far, and gave 0.20 for a slope of 0.5.
 
 **Open.** If a few records lie on far levels, and the exposure acts on those, the difference is up to three times too small, and the interval misses. No answer locates those records.
 Two attempts failed. Dividing the allowance by the square of the remaining share doubled the intervals of geometric tails, and still missed. The share of the covariance that comes from the suppressed levels is smallest in just these cases.

@@ -8,7 +8,11 @@ Every port exits with 0 on 7fe1edd, also with `--control` where it has one. Ever
 - `privacy_campaign` has random records, and its one run on 0.3.0 found no violation. With `--plant-violations`, 11 checks report.
 - The three `faults/restore_*` scripts cover bugs that were fixed before 0.3.0. They were not run on it, and their edit has no effect there.
 
-A review by a model judged three kinds of an earlier set of ports weaker than their originals: the forgeries, `worker_faults` and the table scripts. The first three sections answer it, and have not been reviewed.
+A review by a model judged three kinds of an earlier set of ports weaker than their originals: the forgeries, `worker_faults` and the table scripts. The first three sections answer it. A second review, by a model, judged those as strict, and found these faults:
+
+- `privacy_campaign` took its sample size from the distinct errors, as the original does, so exact counts passed its test of noise. The port now also requires that under half of the values are exact.
+- `stability_overstates` can pass on its added strong pair alone, and `departed_site_stays_in_baseline` checks nothing, since no graph has a baseline.
+- `check_floor.py` stands in for both cases of `clinical_registry.py`, and tolerates a few false claims.
 
 ## Forgeries
 

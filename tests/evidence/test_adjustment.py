@@ -238,3 +238,6 @@ def test_covariate_whose_selector_the_graph_lacks_is_not_permitted():
         assert AdjustmentFinder(document, Roster(dictionary, ())).find_adjustment("x", "y").given == (
             expected,
         )
+    variables = (Variable(item, "binary", ("0", "1")) for item in "abisxy")
+    dictionary = build_dictionary(variables, subgroups=[Subgroup(name, "s", ("1",)) for name in "abxy"])
+    assert AdjustmentFinder(document, Roster(dictionary, ())).find_adjustment("x", "y").status == "identified"

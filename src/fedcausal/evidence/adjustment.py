@@ -162,6 +162,8 @@ class AdjustmentFinder:
 
     def _find_permitted_covariates(self, problem: AdjustmentProblem, pair: int) -> int:
         permitted_names = set(self._list_names(problem.candidates | pair))
+        # The estimate conditions on these with any set.
+        permitted_names.update(*map(self._list_selector_names, self._list_names(pair)))
         return sum(
             1 << node
             for node in iterate_members(problem.candidates)

@@ -57,6 +57,16 @@ def test_confounding_by_an_interaction_of_two_covariates_is_covered():
     assert effect.combined.lower < 1 < effect.combined.upper
 
 
+def test_high_count_gate_does_not_flatten_a_decaying_tail():
+    def draw_columns(rng):
+        score = np.minimum(rng.geometric(0.3, 20_000) - 1, 42)
+        score[0] = 42
+        return {"score": score, "stay": rng.normal(0.5 * score, 3)}
+
+    estimator = create_estimator(draw_columns, discrete_type="ordinal", min_record_count=100)
+    check_effect(estimator.estimate_effects("score", "stay")[-1], 0.5, max_error=0.1, max_margin=0.4)
+
+
 def estimate_flat_tail_effect(tail_share, tail_length):
     """The exposure triples the share of a flat tail. Return the effect, and the true difference."""
 

@@ -12,13 +12,14 @@ from msgspec.structs import astuple
 from fedcausal.evidence.effects.estimator import EffectEstimator
 from fedcausal.protocol.dictionary import Subgroup, Variable, build_dictionary
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.roster import NoisePlan
 from fedcausal.simulation.reference import PooledSites
 from fedcausal.site.table import MISSING_CODE, MemoryTable
 
 ROW_COUNT = 250_000
 
 
-def create_estimator(draw_columns, subgroups=(), seed=1, discrete_type="categorical"):
+def create_estimator(draw_columns, subgroups=(), seed=1, discrete_type="categorical", min_record_count=10):
     """A boolean column is binary, and an integer one has `discrete_type`. Masked values are missing."""
     tables = {}
     for site in range(4):
@@ -41,7 +42,10 @@ def create_estimator(draw_columns, subgroups=(), seed=1, discrete_type="categori
         )
         for name, values in columns.items()
     ]
-    sites = PooledSites(build_dictionary(variables, subgroups=subgroups), tables, seed, thread_count=1)
+    noise_plan = NoisePlan(min_record_count=min_record_count)
+    sites = PooledSites(
+        build_dictionary(variables, subgroups=subgroups), tables, seed, noise_plan, thread_count=1
+    )
     return EffectEstimator(sites.build_roster()[0], sites)
 
 
@@ -947,3 +951,23 @@ def test_cohort_with_few_records_outside_the_subgroup_does_not_restrict_the_effe
     )[-1]
     assert "where" not in effect.title and len(effect.sites) >= 3
     check_effect(effect, -0.382, max_error=0.04, max_margin=0.2)
+
+
+@pytest.mark.parametrize(("large_site_count", "selector_missing_share"), [(0, 0), (3, 0.2)])
+def test_missing_values_beside_a_suppressed_selector_level_do_not_restrict_the_effect(
+    large_site_count, selector_missing_share
+):
+    row_counts = iter([ROW_COUNT] * large_site_count + [2000] * 4)
+
+    def draw_columns(rng):
+        smoker, icu, death, lacks_icu, lacks_death = (
+            rng.random((5, next(row_counts))) < np.array([[0.5, 0.98, 0.5, selector_missing_share, 0.2]]).T
+        )
+        return {
+            "smoker": smoker,
+            "icu": np.ma.array(icu, mask=lacks_icu),
+            "death": np.ma.array(icu & death, mask=lacks_death),
+        }
+
+    estimator = create_estimator(draw_columns, [Subgroup("death", "icu", ("1",))])
+    assert "where" not in estimator.estimate_effects("smoker", "death")[-1].title

@@ -239,17 +239,18 @@ class EffectEstimator:
             self._measure_observed_shares(n)[cohorts] for n in (subgroup.name, subgroup.selector)
         )
         has_features = self._get_feature_counts([subgroup.selector])[cohorts, 0] > 0
-        # Such a cohort has too few records outside the subgroup to show what its site exports there.
-        is_unknown = ~has_features & (selector_shares == 1)
-        if is_unknown.all():
-            return bool(np.mean([item.needs_mask for _, item in self._list_marginals(subgroup.name)]) <= 0.5)
+        # A selector that is no emptier than elsewhere is no checkbox: its other level is rare or absent, and
+        # the cohort cannot show what its site exports there.
+        usual_share = np.median(selector_shares[has_features]) if has_features.any() else np.inf
+        is_usual = (np.abs(selector_shares - usual_share) < _MAX_OUTSIDE_SHARE / 2) & (selector_shares > 0)
+        is_unknown = ~has_features & (is_usual | (selector_shares == 1))
         is_filled = np.where(
             has_features,
             self._find_outside_values(subgroup.name, subgroup, cohorts),
             self._find_excess_values(subgroup, cohorts)
             | (selector_shares > 0) & (shares - selector_shares > _MIN_FILL_RATE * (1 - selector_shares)),
         )
-        fill_rates = self._measure_checkbox_fill_rates(subgroup)[cohorts]
+        fill_rates = self._measure_checkbox_fill_rates(subgroup)[cohorts[~is_unknown]]
         return bool(
             (is_filled | is_unknown).all()
             and (not fill_rates.any() or np.median(fill_rates[fill_rates != 0]) > _MIN_FILL_RATE)
@@ -482,14 +483,18 @@ class EffectEstimator:
         columns: dict[str, list[CohortVariable | None]] = {n: [None] * len(self._strata) for n in new_names}
         for row, (marginals, noise_factor) in enumerate(self._marginals):
             indices = [i for i, marginal in enumerate(marginals) if marginal.variable.name in new_names]
-            count_noise = noise_factor * math.sqrt(len(marginals))
+            cohort, count_noise = self._strata[row].cohort, noise_factor * math.sqrt(len(marginals))
             for index, feature_map in zip(
                 indices, build_feature_maps(marginals, noise_factor, indices), strict=True
             ):
                 if len(feature_map.slots):
                     marginal = marginals[index]
                     columns[marginal.variable.name][row] = CohortVariable(
-                        marginal, feature_map, count_noise, self._strata[row].cohort.noisy_record_count
+                        marginal,
+                        feature_map,
+                        count_noise,
+                        cohort.noisy_record_count,
+                        cohort.noise_plan.min_record_count,
                     )
         for name, column in columns.items():
             if width := max((len(cohort.feature_map.slots) for cohort in column if cohort), default=0):

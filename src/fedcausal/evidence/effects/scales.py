@@ -28,7 +28,7 @@ _MAX_MERGED_SHARE = 0.02
 _MIN_RIDGE = 1e-6
 # With many tied values, polynomials have little variance, and would fit the noise of the outer quantiles.
 _POLYNOMIAL_RIDGE = 1e-3
-# A level with more records than this many deviations of its noise would have passed the count gate.
+# About the margin of the count gate, in deviations of the noise.
 _GATE_TO_NOISE = 7.0
 _DECAY_RATIOS = np.linspace(0, 1, 101)
 
@@ -39,6 +39,7 @@ class CohortVariable(NamedTuple):
     # About the standard deviation of the noise on a count of the marginal answer.
     count_noise: float
     record_count: int
+    min_record_count: int
 
 
 class NumericScale(NamedTuple):
@@ -119,7 +120,7 @@ def _build_numeric_scale(
     for row, cohort in enumerate(cohorts):
         if cohort is None:
             continue
-        marginal, feature_map, count_noise, _ = cohort
+        marginal, feature_map, count_noise, *_ = cohort
         if feature_map.grid is None:
             values[row] = trimmed_values[row] = codes = np.arange(point_count)
             weights[row] = _extrapolate_level_counts(cohort)
@@ -187,10 +188,9 @@ def _extrapolate_level_counts(cohort: CohortVariable) -> Array:
     least_count = counts[released].min()
     limits = (counts == 0) * least_count / counts[released[distances.argmin(axis=1)]]
     suppressed_count = cohort.record_count - marginal.observed_count - marginal.missing_count
-    # A site can have a higher count gate than its noise implies.
-    limits *= max(
-        min(least_count, _GATE_TO_NOISE * cohort.count_noise), suppressed_count / max(limits.sum(), 1)
-    )
+    margin = _GATE_TO_NOISE * max(cohort.count_noise, cohort.min_record_count)
+    gate_count = min(least_count, cohort.min_record_count + margin)
+    limits *= max(gate_count, suppressed_count / max(limits.sum(), 1))
     candidates = limits * _DECAY_RATIOS[:, None] ** distances.min(axis=1)
     return np.asarray(counts + candidates[np.abs(candidates.sum(axis=1) - suppressed_count).argmin()])
 

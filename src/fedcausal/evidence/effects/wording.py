@@ -53,7 +53,7 @@ def describe_combination(combined: Interval, prediction: Interval | None, site_c
 def describe_clipping(name: str) -> str:
     return (
         f"most of the effect comes from extreme values of {isolate_name(name)}, which the sites clip; "
-        "an ordinal variable of its ranges would keep them"
+        "an ordinal variable of a few wide ranges would keep them"
     )
 
 
