@@ -4,13 +4,19 @@ import numpy as np
 import pytest
 
 from fedcausal.method.availability import Availability
+from fedcausal.protocol.graph_document import TestKey as Key
+from fedcausal.protocol.settings import Thresholds
 from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from tests.accuracy.cases import CASES, add_noise, hide_values
 from tests.accuracy.harness import Case, find_errors, search_case
 from tests.accuracy.test_clinical_shapes import EFFECTS, create_season_case, draw_binary, list_false_claims
-from tests.accuracy.test_omissions import create_interaction_case, create_symmetric_mask_case
+from tests.accuracy.test_omissions import (
+    create_interaction_case,
+    create_risk_score_case,
+    create_symmetric_mask_case,
+)
 from tests.method.search.comparisons import compare_with_iod
 
 MEDIUM = (100_000, 20_000, 50_000)
@@ -40,6 +46,14 @@ def test_near_cancellation_gives_no_wrong_mark():
 )
 def test_cause_without_a_main_effect_is_not_separated(name):
     assert "missed" not in find_errors(CASES[name], search_case(CASES[name], MEDIUM).graph)
+
+
+@mark_open("the bias bound caps the curvature at 1, and only the search applies the uncapped term")
+def test_rare_outcome_and_count_of_one_risk_score_are_not_dependent_given_all_causes():
+    result = search_case(create_risk_score_case(8, 2, -5), MEDIUM)
+    key = Key("death", "visits", tuple(f"z{index:02}" for index in range(8)))
+    (test,) = result.inspector.decide_tests([key], Thresholds())
+    assert test.summary.verdict != "dependent"
 
 
 def test_interaction_that_many_effects_share_gives_no_false_edge():

@@ -89,8 +89,7 @@ def test_interaction_that_nine_effects_share_gives_no_false_claim(is_binary, wei
     assert set(find_errors(case, search_case(case, ROW_COUNTS, seed).graph)) <= {"unresolved"}
 
 
-@pytest.mark.parametrize(("cause_count", "slope", "intercept"), [(12, 1.3, -5), (8, 2, -3.5)])
-def test_rare_outcome_and_count_of_one_risk_score_are_not_adjacent(cause_count, slope, intercept):
+def create_risk_score_case(cause_count, slope, intercept):
     causes = [f"z{index:02}" for index in range(cause_count)]
 
     def generate_columns(rng, row_count, site_index):
@@ -103,7 +102,12 @@ def test_rare_outcome_and_count_of_one_risk_score_are_not_adjacent(cause_count, 
         visits = rng.poisson(np.exp(0.4 * score)).astype(float)
         return columns | {"death": draw_binary(rng, score + intercept), "visits": visits}
 
-    case = Case(generate_columns, " ".join(f"{cause}>death {cause}>visits" for cause in causes))
+    return Case(generate_columns, " ".join(f"{cause}>death {cause}>visits" for cause in causes))
+
+
+@pytest.mark.parametrize(("cause_count", "slope", "intercept"), [(12, 1.3, -5), (8, 2, -3.5)])
+def test_rare_outcome_and_count_of_one_risk_score_are_not_adjacent(cause_count, slope, intercept):
+    case = create_risk_score_case(cause_count, slope, intercept)
     errors = find_errors(case, search_case(case, (250_000,) * 4).graph)
     assert set(errors) <= {"unresolved"} and len(errors.get("unresolved", ())) <= 3
 

@@ -1,15 +1,18 @@
 """The bundle and the explanations of a published graph verify, and stay as they are."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from fedcausal.coordinator.state.commands.sites import RecordAnswers
 from fedcausal.coordinator.storage.answer_segments import encode_answer_segment
+from fedcausal.evidence.bundle import MANIFEST_NAME, SIGNATURE_NAME
 from fedcausal.evidence.local_graph import LocalGraph
 from fedcausal.evidence.trusted_keys import TrustedKey
 from fedcausal.evidence.verification import verify_bundle
 from fedcausal.protocol import api
-from fedcausal.protocol.credentials import compute_authority_fingerprint
+from fedcausal.protocol.bundle_signing import create_bundle_key, sign_manifest
+from fedcausal.protocol.credentials import KeyPair, compute_authority_fingerprint
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.graph_document import TestKey as Key
 from fedcausal.protocol.queries import compute_query_id
@@ -17,6 +20,10 @@ from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.web import endpoints
 from tests.coordinator.harness import Cluster, wait_until
 from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+from tests.coordinator.test_replicas import run_command
+from tests.evidence.test_forgeries import read_members
+from tests.evidence.test_verification import rewrite_members
+from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
 
 
 def download_bundle(connection, search_id, path):
@@ -44,6 +51,31 @@ def test_every_replica_serves_the_same_verified_bundle_after_a_change_of_leader(
             connection = cluster.connect_to(replica_id, retry_timeout=60)
             assert api.GET_EVIDENCE_BUNDLE.call(connection, search_id=search_id) == path.read_bytes()
         assert verify_bundle(path, list_trusted_keys(cluster, [site])).outcome == "verified"
+
+
+@mark_open_limit("a steward's line names only the authority, so no replica's certificate can be revoked")
+def test_bundle_signed_by_a_removed_replica_is_not_verified(tmp_path):
+    with Cluster(tmp_path / "cluster", DICTIONARY, replica_count=3) as cluster:
+        cluster.stop_replica("replica-3")
+        run_command(cluster, "remove-replica", "replica-3")
+        site = ScriptedSite(cluster.invite("north"), create_table(0)).start()
+        try:
+            cluster.wait_for_graph(search_id := cluster.submit_search(max_depth=0))
+            path = download_bundle(cluster.analyst, search_id, tmp_path / "evidence.zip")
+        finally:
+            site.stop()
+            site.connection.close()
+        trusted_keys = list_trusted_keys(cluster, [site])
+    assert verify_bundle(path, trusted_keys).outcome == "verified"
+    directory = cluster.layout.replica_directories["replica-3"]
+    removed_replica = KeyPair(*((directory / name).read_text() for name in ("certificate.pem", "key.pem")))
+    key = create_bundle_key((directory / "authority.pem").read_text(), removed_replica)
+    manifest = msgspec.json.decode(read_members(path)[MANIFEST_NAME])
+    manifest["origin"] |= {"search_id": "forged", "endorsement": key.endorsement}
+    content = msgspec.json.encode(manifest)
+    rewrite_members(path, {MANIFEST_NAME: content, SIGNATURE_NAME: sign_manifest(key, content)})
+    if verify_bundle(path, trusted_keys).outcome == "verified":
+        raise PrivacyLimitError("a search_id that replica-3 signed after its removal was verified")
 
 
 @pytest.mark.parametrize("signature", [b"", bytes(64)], ids=["earlier release", "invalid"])

@@ -15,6 +15,7 @@ from tests.site import test_steward_commands
 from tests.site.harness import generate_table
 from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
 from tests.site.test_kept_additions import EXTENDED_DICTIONARY, generate_extended_table
+from tests.site.test_open_privacy_limits import mark_open_limit
 from tests.site.test_steward_commands import run_command, write_export
 
 site = test_steward_commands.site
@@ -60,6 +61,17 @@ def test_repeated_addition_with_another_reading_of_one_column_is_refused(unident
         add_export(unidentified_site, export)
     add_export(unidentified_site, write_export(export, 20_000, 1000, has_identifiers=False))
     assert len(unidentified_site.directory.read_snapshot().cohorts) == 3
+
+
+@mark_open_limit("only cohorts of equal row count are compared by column", pytest.fail.Exception)
+def test_repeated_addition_with_another_row_count_and_a_changed_column_is_refused(
+    unidentified_site, tmp_path
+):
+    export = write_export(tmp_path / "night.csv", 10_000, 1000, has_identifiers=False)
+    add_export(unidentified_site, export)
+    edit_export(export, lambda frame: frame.assign(age=frame.age.astype(float) * 1.01)[:999])
+    with pytest.raises(InputError):
+        add_export(unidentified_site, export)
 
 
 def test_batches_with_the_same_design_columns_are_added(unidentified_site, tmp_path):

@@ -191,24 +191,41 @@ def test_only_the_original_directory_is_trusted_after_a_restore(deployment, tmp_
     assert deployment.run_search() == spent_rho
 
 
-@mark_open_limit("a rolled-back disk image keeps the inode and change time of each file")
-def test_rolled_back_disk_image_is_not_trusted_after_a_restore(deployment, tmp_path, monkeypatch):
-    site = deployment.site
-    site.stop()
-    shutil.copytree(site.path, tmp_path / "image")
-    identity = read_marker(site.directory).checkpoint_identity
+def spend_and_restore_site_and_cluster(deployment):
+    """Back up the stopped site and the cluster, run a search, and restore both. Return the search's rho."""
+    site, copy_path = deployment.site, deployment.directory / "copy"
+    shutil.copytree(site.path, copy_path)
     deployment.write_backup()
     site.start()
     spent_rho = deployment.run_search()
     site.stop()
     deployment.restore_backup()
     shutil.rmtree(site.path)
-    shutil.copytree(tmp_path / "image", site.path)
-    monkeypatch.setattr("fedcausal.site.replicated_ledger.read_file_identity", lambda path: identity)
-    site.start()
+    shutil.copytree(copy_path, site.path)
+    return spent_rho
+
+
+def check_start_refunds_no_charge(deployment, spent_rho):
+    site = deployment.site.start()
     wait_until(lambda: site.error or deployment.get_site_status().state != "unconfirmed")
     if not site.error and site.get_spending().rho < spent_rho:
         raise PrivacyLimitError(f"the restore refunded rho {spent_rho}")
+
+
+@mark_open_limit("a rolled-back disk image keeps the inode and change time of each file")
+def test_rolled_back_disk_image_is_not_trusted_after_a_restore(deployment, monkeypatch):
+    deployment.site.stop()
+    identity = read_marker(deployment.site.directory).checkpoint_identity
+    spent_rho = spend_and_restore_site_and_cluster(deployment)
+    monkeypatch.setattr("fedcausal.site.replicated_ledger.read_file_identity", lambda path: identity)
+    check_start_refunds_no_charge(deployment, spent_rho)
+
+
+@mark_open_limit("only ledger-marker.json identifies a copy, and releases up to 0.4.0 wrote none")
+def test_copied_directory_without_a_marker_is_not_trusted_after_a_restore(deployment):
+    deployment.site.stop()
+    (deployment.site.path / "ledger-marker.json").unlink()
+    check_start_refunds_no_charge(deployment, spend_and_restore_site_and_cluster(deployment))
 
 
 @pytest.mark.parametrize("lost_path", ["state", "."])
