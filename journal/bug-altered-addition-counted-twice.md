@@ -18,7 +18,7 @@ and an addition is also compared under the spellings that earlier releases hashe
 
 **Cost.** Two more passes over an addition's identifiers, and over the first export's when it is repeated.
 
-**Not covered.** Without identifiers, a repeat in which both the row count and a whole column differ.
+**Not covered.** Without identifiers, a repeat in which both the row count and a whole column differ. `test_repeated_addition_with_another_row_count_and_a_changed_column_is_refused` is an expected failure.
 
 **Rejected.** Comparing the file's path and time: a job that renames prepared files to one path would be refused.
 

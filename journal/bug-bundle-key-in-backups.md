@@ -13,4 +13,4 @@ A new key at each restore would have changed their bytes.
 **Not covered.** The key cannot be revoked: `verify` works offline, and any replica's certificate can endorse another key. A backup of state format 4 holds
 the plain key, because release 0.4.0 must be able to restore it. Only a new cluster, with new lines from the stewards, ends the trust in a leaked key.
 
-**Test.** `test_backup_holds_the_bundle_key_only_for_the_authority`.
+**Test.** `test_backup_holds_the_bundle_key_only_for_the_authority`. `test_bundle_signed_by_a_removed_replica_is_not_verified` is an expected failure.

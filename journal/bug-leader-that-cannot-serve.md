@@ -27,6 +27,6 @@ The cost is a second hop for such a site, and one failed attempt at the leader e
 **A leader that returns 503 to every request** kept leading, because any response satisfied a probe. A review, by a model, noted that no test covered it.
 A 5xx response now counts as none. No cause of such a leader is known, so the test injects it. Probes have no token, so a fault that only requests with a token meet is not seen.
 
-**Not covered.** Both remedies need the API port open between replicas, as the manual requires. A site that reaches the leader slowly, but in time, keeps using that link.
+**Not covered.** Both remedies need the API port open between replicas, as the manual requires. A site that reaches the leader slowly, but in time, keeps using that link. That delays a search, but breaks no guarantee: an upload counts as progress, so the site is not excluded.
 
 **Tests.** `tests/coordinator/test_unresponsive_api.py`.

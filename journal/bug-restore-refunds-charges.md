@@ -24,6 +24,6 @@ Refusing every boot after a restore would also cover a rolled-back disk image. I
 
 **Cost.** One more synced file for each ledger entry. A site that is copied, or has its permissions changed, while the cluster is being restored needs `--assume-ledger-complete`.
 
-**Still open.** A rolled-back disk image keeps inodes and times, and so equals the honest site of that time. So does a copy of a whole directory of release 0.4.0 or earlier, which has no marker. Only a checkpoint elsewhere shows either.
+**Still open.** A rolled-back disk image keeps inodes and times, and so equals the honest site of that time. So does a copy of a whole directory of release 0.4.0 or earlier, which has no marker. Only a checkpoint elsewhere shows either. Each has a test that is an expected failure.
 
 **Tests.** `tests/site/test_restored_coordinator.py`.

@@ -57,8 +57,17 @@ Treating a refused table like an unplanned one was not tried: it would call an e
 | Each shared set is dense if its exact counts are at least 10 | 40 | Not run |
 | Every set is dense | 0, but small cells fall under the floor | 51 |
 
-**Still open.** On real processes and an unused seed, seven searches had 305, 307, 306, 308, 283, 291 and 287 `adjacent` edges. The last three skipped 170 to 414 tests. That was not traced, and has no test.
+**Still open.** On real processes and an unused seed, seven searches had 305, 307, 306, 308, 283, 291 and 287 `adjacent` edges. The last three skipped 170 to 414 tests.
+Every refusal came from the floor: the sites had spent rho 0.112 of 0.2. A replay of the bundles shows three steps.
+
+1. One condition was an end of over 60 separation trials in every search. The limit counts only a trial's members, not its ends.
+2. In the fifth search, 27 of those pairs had another separator, and so another table. The floor refused 22, each with that condition and two causes.
+3. An edge's trial reuses any planned table that has its variables. Of the 25 lost edges, 23 reused a refused one.
+
+Giving each edge its own table kept 305 `adjacent` edges in that search, but the further tables reach the floor in small studies: of 24 with 20 or 30 variables, 22 lost edges, and 8 lost all.
+Asking for the edge's own table only after a refusal was not tried: a pair with a skipped test is promised to be at most `unresolved`.
+
 Nine studies of 20 to 45 rare conditions have 32 refused tables, against 104. A condition that is an end of many separation trials can have some refused. Tables that release 0.5.0 bought count until a refresh.
 
 **Tests.** `tests/method/search/test_tables.py`. In `tests/site/test_noise_floor.py`: `test_search_of_120_variables_with_shared_causes_skips_no_table` and `test_searches_after_additions_skip_no_table_of_an_edge`.
-The one for 20 variables with rare causes is an expected failure.
+The one for 20 variables with rare causes, and `test_refused_table_of_a_separated_pair_leaves_no_edge_unresolved`, are expected failures.

@@ -19,7 +19,8 @@ the pooled correlations, without a cap, and withdraws an edge under twice that. 
 An independent test by a model found two more costs. Beside 15 shared causes, true effects of 0.06 to 0.15 residual deviations were `adjacent` and are now `unresolved`, even in an additive outcome.
 And the wider bound excused a true edge, which a restored check now withholds (`bug-weak-edges-decide-the-order.md`).
 
-**Limit.** The bound is still calibrated, not proved: `test` can call such a pair dependent.
+**Limit.** The bound is still calibrated, not proved: `test` can call such a pair dependent. With 8 causes and 170,000 records, it bounds the effect between 0.12 and 0.38.
+`test_rare_outcome_and_count_of_one_risk_score_are_not_dependent_given_all_causes` is an expected failure.
 
 **Test.** `test_effects_of_one_risk_score_are_not_adjacent` in `tests/accuracy/test_withdrawal_rules.py`, and `test_rare_outcome_and_count_of_one_risk_score_are_not_adjacent`.
 

@@ -417,12 +417,15 @@ def generate_threshold_network(kinds, weights, thresholds, row_count, seed=0):
     return build_dictionary(variables), MemoryTable(columns)
 
 
-def check_search_skips_no_test(site, directory, dictionary, table):
+def run_first_search(site, directory, dictionary, table):
     with Cluster(directory / "cluster", dictionary) as cluster, Client(cluster.analyst.credential) as client:
         start_site(site, cluster.invite("north"), table, dictionary)
         wait_until(lambda: client.list_sites()[0].cohorts)
-        skipped_tests = client.run_search().document.skipped_tests
-    if skipped_tests:
+        return client.run_search().document
+
+
+def check_search_skips_no_test(site, directory, dictionary, table):
+    if skipped_tests := run_first_search(site, directory, dictionary, table).skipped_tests:
         raise PrivacyLimitError(f"the first search skipped {len(skipped_tests)} tests")
 
 
@@ -462,6 +465,28 @@ def test_search_of_20_variables_with_rare_shared_causes_skips_no_table(site, tmp
     kinds, weights, _ = draw_shared_cause_network(20)
     study = generate_threshold_network(kinds, weights, np.full(20, 1.8), 300_000)
     check_search_skips_no_test(site, tmp_path, *study)
+
+
+@mark_open_limit("one condition's separation tables reach the floor, and edge trials reuse those tables")
+def test_refused_table_of_a_separated_pair_leaves_no_edge_unresolved(site, tmp_path):
+    """Three causes affect 27 conditions. The first is the rarest, and an end of most separation trials."""
+    weights = np.zeros((30, 30))
+    weights[:3, 3:] = [0.7] + [0.3] * 26
+    dictionary, table = generate_threshold_network(
+        ["binary"] * 30, weights, [0, 0, 0, 1.6] + [1] * 26, 300_000
+    )
+    graph, causes = run_first_search(site, tmp_path, dictionary, table), set(dictionary.names[:3])
+    # No edge joins two conditions, so a table of both was planned for their separation.
+    skipped_edges = {
+        frozenset((key.x, key.y))
+        for key in graph.skipped_tests
+        if causes & {key.x, key.y} and len({key.x, key.y, *key.given, *key.restriction} - causes) == 2
+    }
+    adjacent_edges = {
+        frozenset((edge.source, edge.target)) for edge in graph.edges if edge.status == "adjacent"
+    }
+    if lost_edges := skipped_edges - adjacent_edges:
+        raise PrivacyLimitError(f"{len(lost_edges)} true edges reuse a refused table, and are not adjacent")
 
 
 @mark_open_limit("a search can plan 3 regressions of two mostly zero variables, and the floor permits 2")
