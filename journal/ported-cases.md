@@ -74,7 +74,7 @@ Both scripts wait until each batch is answered or refused, and average the disti
 
 ## `privacy_campaign`
 
-`FIELDS` lists the four new fields of an offer and `boot_id` of a poll, and the checker checks each value. The proxy also records each `offer_tag` that the coordinator returns.
+`FIELDS` lists the five new fields of an offer and `boot_id` of a poll, and the checker checks each value. The proxy also records each `offer_tag` that the coordinator returns.
 An offer's cohort without variables does not replace an earlier description in the checker, or the checks of its answers would be empty.
 
 | Field | Checks |
@@ -83,6 +83,7 @@ An offer's cohort without variables does not replace an earlier description in t
 | `cohort_signatures` | Each id has a quota and one signature. It verifies over the site, the id, the dictionary's variables and the offered noise plan. A pool that no offer described must verify with the description of an offered cohort |
 | `expected_tag` | The coordinator returned it to that site |
 | `is_repeat` | True only after an equal offer |
+| `ledger_head_digest` | It is the digest of a ledger entry that the site sent |
 | `boot_id` | 16 hexadecimal digits, and no more values than starts of that site |
 | `row_level_queries`, `dense_sets` of a ledger entry | Each query is among the entry's charges. Each set is part of a query in an earlier entry |
 
