@@ -16,4 +16,6 @@
 
 **Not covered.** `enrol` in an empty directory cannot know of a checkpoint that the steward omits. That file is then like a [copied one](bug-hidden-ledger-entries.md).
 
+**Still open.** A second independent test, by a model, moved the checkpoint while its disk was unmounted, and later restored the site and the cluster. The site released rho 0.303 of a budget of 0.22. `enrol` cannot mark that file, and no restored file shows the move. It now warns the steward to delete the file, which is no fix. A refusal was rejected, because an unmounted disk looks like a failed one, which the steward must be able to replace. `test_checkpoint_that_was_unmounted_during_its_move_is_not_trusted` is an expected failure.
+
 **Tests.** `test_incomplete_copy_is_not_trusted_after_a_restore` and the next two in `tests/site/test_restored_coordinator.py`.

@@ -8,6 +8,9 @@
 
 **Fix.** The additions lose each unapproved variable whose values have changed in the first export, as they do if its definition has. A repeated `--add` gives it to them again.
 
+A second independent test, by a model, found that an intermediate export without the column hid the change: the effect was -0.02. The intact additions now also lose an unapproved variable that the first export loses. `test_correction_after_an_export_without_the_variable_removes_it_from_the_additions` shows it.
+If the first export never had the column, it shows no correction: the corrected `--add` is refused, and needs a refresh.
+
 **Cost.** If such a variable has changed, two passes over the first cohort for each unapproved variable.
 
 **Test.** `test_correction_of_an_unapproved_variable_removes_it_from_the_kept_additions` in `tests/site/test_kept_additions.py`.

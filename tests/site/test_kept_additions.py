@@ -138,3 +138,32 @@ def test_correction_of_an_unapproved_variable_removes_it_from_the_kept_additions
     assert set(open_addition().variable_names) == {*approved_names, "crp"}
     assert not add_cohort(site.path, generate_corrected_table(1, 3000), is_known_disjoint=True)
     assert open_addition().variable_names == DICTIONARY.names
+
+
+def test_correction_after_an_export_without_the_variable_removes_it_from_the_additions(network):
+    def generate_corrected_table(seed=0, row_count=20_000):
+        return MemoryTable((columns := generate_columns(seed, row_count)) | {"urea": -columns["age"]})
+
+    def list_addition_variables():
+        return site.directory.open_cohort(site.directory.read_snapshot().cohorts[1]).variable_names
+
+    site = network.create_site()
+    take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY)
+    add_tables(site, generate_extended_table(1, 3000))
+    for table in (generate_table(), generate_corrected_table()):
+        take_snapshot(site.path, table, EXTENDED_DICTIONARY, may_shrink=False)
+    assert list_addition_variables() == DICTIONARY.names
+    assert not add_cohort(site.path, generate_corrected_table(1, 3000), is_known_disjoint=True)
+    assert list_addition_variables() == EXTENDED_DICTIONARY.names
+
+
+def test_second_approval_of_a_variable_keeps_it_in_the_repeated_addition(network, coordinator):
+    site = network.create_site()
+    add_tables(site, generate_table(1))
+    take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY, may_shrink=False)
+    for dictionary in (EXTENDED_DICTIONARY, DICTIONARY):
+        site.approve(variable_names=dictionary.names)
+        pay_for_offer(site, coordinator)
+    assert not add_cohort(site.path, generate_extended_table(1), is_known_disjoint=True)
+    test_steward_commands.run_command("approve", site.path, "--yes", "--variables", "all")
+    assert "urea" in site.directory.open_cohort(site.directory.read_snapshot().cohorts[1]).variable_names

@@ -9,11 +9,12 @@ import pytest
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.release_schedule import DAY
-from fedcausal.site.snapshots import take_snapshot
+from fedcausal.site.snapshots import add_cohort, take_snapshot
 from fedcausal.site.table import MemoryTable
 from tests.site import test_steward_commands
 from tests.site.harness import DICTIONARY, generate_columns, generate_table
 from tests.site.test_cohort_identity import add_tables, pay_for_offer
+from tests.site.test_kept_additions import EXTENDED_DICTIONARY, generate_extended_table
 from tests.site.test_steward_commands import run_command, write_export
 
 site = test_steward_commands.site
@@ -130,3 +131,66 @@ def test_ledger_shows_the_charges_after_a_loss_of_the_state(network, coordinator
     shutil.rmtree(site.directory.state_directory)
     with site.directory.hold_lock("serve"):
         assert run_command("ledger", site.path, "--json").stdout == expected
+
+
+def replace_disk(site, tmp_path, *options):
+    shutil.copy(site.directory.secret_path, tmp_path / "secret")
+    shutil.rmtree(site.path)
+    run_command("enrol", site.path, tmp_path / "invitation.json", "--secret", tmp_path / "secret", *options)
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_refresh_waits_on_a_new_disk_before_the_approval(
+    site, coordinator, tmp_path, paid_offer, has_checkpoint
+):
+    options = ("--checkpoint", tmp_path / "checkpoint") if has_checkpoint else ()
+    run_command("enrol", site.path, tmp_path / "invitation.json", *options)
+    replace_disk(site, tmp_path, *options)
+    for name in ("first", "added", "shared", "refresh", "shared"):
+        options = () if name in ("first", "refresh") else ("--add",)
+        run_command("snapshot", site.path, tmp_path / f"{name}.csv", *options)
+    run_command("approve", site.path, "--yes", "--lifetime-rho", 0.14, "--planned-refreshes", 0)
+    assert site.directory.read_config().waiting_snapshot
+    assert pay_for_offer(site, coordinator) == paid_offer
+
+
+def test_ledger_shows_the_charges_on_a_new_disk_without_a_checkpoint(site, tmp_path, paid_offer):
+    expected_rho = site.get_spending().rho
+    replace_disk(site, tmp_path)
+    report = msgspec.json.decode(run_command("ledger", site.path, "--json").stdout)
+    assert report["spent_rho"] == expected_rho > 0
+
+
+@pytest.mark.parametrize(
+    ("row_count", "is_repeated"),
+    [
+        (5000, True),
+        (0, True),
+        pytest.param(
+            0,
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="no other cohort has the empty addition's columns"
+            ),
+        ),
+    ],
+)
+def test_earlier_dictionary_recovers_an_addition(site, coordinator, tmp_path, row_count, is_repeated):
+    options = "--checkpoint", tmp_path / "checkpoint"
+    run_command("enrol", site.path, tmp_path / "invitation.json", *options)
+    take_snapshot(site.path, generate_table(), DICTIONARY)
+    add_tables(site, generate_table(1, row_count))
+    take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY, may_shrink=False)
+    run_command("approve", site.path, "--yes")
+    expected = pay_for_offer(site, coordinator)
+    replace_disk(site, tmp_path, *options)
+    take_snapshot(site.path, generate_table(), DICTIONARY)
+    if is_repeated:
+        add_tables(site, generate_table(1, row_count))
+    take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY, may_shrink=False)
+    if row_count:
+        assert not add_cohort(site.path, generate_extended_table(1, row_count), is_known_disjoint=True)
+        _, addition = site.directory.read_snapshot().cohorts
+        assert site.directory.open_cohort(addition).variable_names == DICTIONARY.names
+    run_command("approve", site.path, "--yes")
+    assert pay_for_offer(site, coordinator) == expected

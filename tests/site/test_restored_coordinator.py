@@ -1,7 +1,7 @@
 """A real site against a real coordinator that is restored from a backup."""
 
 import shutil
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -324,3 +324,24 @@ def test_original_directory_can_move_its_checkpoint_during_a_restore(deployment,
     enrol_site(site.path, credential, checkpoint_path=tmp_path / "moved")
     site.start()
     assert deployment.run_search() == spent_rho
+
+
+@mark_open_limit("the earlier checkpoint cannot be marked, and no restored file shows that it was moved")
+def test_checkpoint_that_was_unmounted_during_its_move_is_not_trusted(deployment, tmp_path):
+    site, path = deployment.site, tmp_path / "checkpoint"
+    site.stop()
+    enrol_site(site.path, credential := site.directory.read_credential(), checkpoint_path=path)
+    fetch_lost_ledger(site.directory, TIMEOUT)
+    deployment.write_backup()
+    unmounted_path = path.rename(tmp_path / "unmounted")
+    enrol_site(site.path, credential, checkpoint_path=tmp_path / "moved")
+    unmounted_path.rename(path)
+    site.start()
+    assert deployment.run_search() > 0
+    site.stop()
+    deployment.restore_backup()
+    shutil.rmtree(site.path)
+    enrol_site(site.path, credential, SECRET, path)
+    with suppress(LedgerError):
+        fetch_lost_ledger(site.directory, TIMEOUT)
+        raise PrivacyLimitError("the site accepts a ledger without the charges since the move")

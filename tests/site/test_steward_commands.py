@@ -432,3 +432,13 @@ def test_first_approval_under_a_new_secret_shows_the_earlier_spending(approved_s
     run_command("enrol", tmp_path / "new", tmp_path / "invitation.json")
     run_command("snapshot", tmp_path / "new", tmp_path / "export.csv")
     assert "Spent: rho 0.075;" in run_command("approve", tmp_path / "new", "--yes").output
+
+
+def test_enrol_names_an_earlier_checkpoint_that_it_cannot_invalidate(site, tmp_path):
+    def move_checkpoint(name):
+        options = "--checkpoint", tmp_path / name
+        return run_command("enrol", site.path, tmp_path / "invitation.json", *options).output
+
+    assert "invalidated" not in "".join(map(move_checkpoint, ["first", "first", "second"]))
+    (tmp_path / "second").unlink()
+    assert "invalidated" in move_checkpoint("third")

@@ -59,7 +59,7 @@ def enrol_site(
 
     credential, directory = read_credential(invitation), SiteDirectory(site_directory)
     is_new = not directory.config_path.exists()
-    enrolment.enrol_site(
+    outdated_path = enrolment.enrol_site(
         site_directory,
         credential,
         read_secret(secret) if secret else None,
@@ -67,12 +67,15 @@ def enrol_site(
         is_ledger_assumed_complete=assume_ledger_complete,
     )
     print_line(f"Enrolled {credential.name} in {site_directory}.")
+    if outdated_path:
+        print_warning(
+            f"the earlier checkpoint {outdated_path} could not be invalidated. Delete it if its disk "
+            "returns: a restored backup of this site would trust it, and could exceed the budget"
+        )
     if is_new and not secret:
         print_line(f"Back up {directory.secret_path}. Protect it like the records: it can remove the noise.")
     if is_new and secret:
-        print_line(
-            "Earlier spending still counts. It shows once `fedcausal site serve` has fetched the ledger."
-        )
+        print_line("Earlier spending still counts. `fedcausal site ledger` shows it.")
     if is_new and not checkpoint:
         print_line("To detect a shortened ledger after a disk loss, enrol with --checkpoint on another disk.")
     if (config := directory.read_config()).snapshot is None:
@@ -180,6 +183,9 @@ def freeze_data(
         ):
             print_line("The snapshot already lists these records, so they are not added twice.")
     else:
+        # On a new disk without a checkpoint, only the coordinator knows whether the snapshot is paid for.
+        if (config := directory.read_config()).snapshot and not config.approval:
+            _fetch_ledger(directory, _OUTPUT_LEDGER_TIMEOUT)
         snapshots.take_snapshot(
             site_directory, source, dictionary, mapping_path=mapping, may_shrink=may_shrink, is_trial=False
         )

@@ -44,11 +44,12 @@ def enrol_site(
     checkpoint_path: Path | None = None,
     *,
     is_ledger_assumed_complete: bool = False,
-) -> None:
+) -> str | None:
     """Create the site directory or, if it exists, install a new invitation and keep everything else.
 
     `secret` restores a site from the steward's backup; by default a new site gets a random one.
     A damaged site.json is kept as site.json.damaged, and counts as lost.
+    Return the path of an earlier checkpoint that could not be marked as unconfirmed, if there is one.
     """
     if invitation.role != "site":
         raise InputError(f"the invitation of {invitation.name!r} has role {invitation.role!r}, not 'site'")
@@ -81,8 +82,9 @@ def enrol_site(
                 directory.write_config(config := _record_earlier_key(directory, config))
             write_atomically(directory.secret_path, new_secret.hex().encode() + b"\n", mode=0o600)
         config = config or SiteConfig(site_name=invitation.name)
+        outdated_path = None
         if checkpoint_path is not None:
-            _move_checkpoint(directory, config, checkpoint_path)
+            outdated_path = _move_checkpoint(directory, config, checkpoint_path)
             config = replace(config, checkpoint_path=str(checkpoint_path.resolve()))
         if is_ledger_assumed_complete:
             directory.state_directory.mkdir(mode=0o700, exist_ok=True)
@@ -91,6 +93,7 @@ def enrol_site(
             write_marker(directory, replace(read_marker(directory), may_predate_restore=True))
         write_credential(directory.credential_path, invitation)
         directory.write_config(config)
+    return outdated_path
 
 
 def get_default_approval(site_directory: Path) -> Approval:
@@ -294,7 +297,7 @@ def _check_checkpoint_path(path: Path) -> None:
         raise InputError(f"the directory of checkpoint {path} does not exist")
 
 
-def _move_checkpoint(directory: SiteDirectory, config: SiteConfig, path: Path) -> None:
+def _move_checkpoint(directory: SiteDirectory, config: SiteConfig, path: Path) -> str | None:
     """Write the local head to `path`, unless a checkpoint is ahead: it is the evidence of what was spent."""
     chain, previous_path = (
         read_intact_chain(directory, config.site_name),
@@ -315,3 +318,7 @@ def _move_checkpoint(directory: SiteDirectory, config: SiteConfig, path: Path) -
     with suppress(OSError):
         if config.checkpoint_path and previous.is_confirmed and not previous_path.samefile(path):
             write_checkpoint(previous_path, unconfirmed)
+    with suppress(OSError, LedgerError):
+        if previous_path.samefile(path) or not read_checkpoint(previous_path).is_confirmed:
+            return None
+    return config.checkpoint_path

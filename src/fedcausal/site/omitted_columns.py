@@ -51,8 +51,11 @@ def find_omitted_names(directory: SiteDirectory, config: SiteConfig) -> dict[Coh
         return is_absent
 
     pairs = list(zip(frozen, snapshot.cohorts, strict=False))[1:]
+    # Between two approvals, the steward can give an addition a variable that it was charged without.
     uncharged = [
-        (item, entry) for item, entry in pairs if not accountant.get_cohort_rho(item.cohort.cohort_id)
+        (item, entry)
+        for item, entry in pairs
+        if not (entry.has_earlier_approval or accountant.get_cohort_rho(item.cohort.cohort_id))
     ]
     found: dict[CohortEntry, frozenset[str]] = {}
     failed_count = 0

@@ -70,6 +70,10 @@ def read_recorded_heads(directory: SiteDirectory) -> list[tuple[int, str]]:
     return [(head.sequence_number, head.digest) for head in heads]
 
 
+def has_recorded_charge(directory: SiteDirectory) -> bool:
+    return any(sequence_number for sequence_number, _ in read_recorded_heads(directory))
+
+
 def fetch_lost_ledger(directory: SiteDirectory, timeout: float) -> None:
     """Return once the local ledger shows what has been spent, so that a steward's command can rely on it."""
     deadline, config = time.monotonic() + timeout, directory.read_config()

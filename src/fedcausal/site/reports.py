@@ -31,8 +31,9 @@ from fedcausal.protocol.site_messages import Charge, SearchKind, SignedLedgerEnt
 from fedcausal.site.coordinator_link import CoordinatorLink
 from fedcausal.site.directory import Approval, SiteDirectory, Snapshot
 from fedcausal.site.frozen_cohorts import open_frozen_cohorts
+from fedcausal.site.ledger_marker import read_marker
 from fedcausal.site.release_plan import ReleasePlan, plan_releases
-from fedcausal.site.replicated_ledger import read_recorded_heads
+from fedcausal.site.replicated_ledger import has_recorded_charge, read_recorded_heads
 
 _LEDGER_TIMEOUT = 10.0
 QUERY_NAMES: dict[Query, str] = {
@@ -97,6 +98,16 @@ def _read_all_entries(directory: SiteDirectory, chain: LedgerChain) -> Iterator[
     """The caller adds each entry to `chain`. Those that state/ has lost come from the coordinator."""
     heads = read_recorded_heads(directory)
     yield from read_entries(directory.ledger_path)
+    # A directory that has never compared its ledger with the coordinator's can have earlier charges.
+    is_compared = chain.head_sequence_number or read_marker(directory).checkpoint_identity
+    if not (is_compared or has_recorded_charge(directory)):
+        with closing(CoordinatorLink(directory.credential_path, _LEDGER_TIMEOUT)) as link:
+            page = link.get_ledger_page(0)
+        if page.may_be_incomplete:
+            raise LedgerError(
+                "the site has no ledger and the coordinator's is from a backup, so the spent rho is unknown"
+            )
+        heads.append((page.head_sequence_number, page.head_digest))
     while not all(starmap(chain.contains_entry, heads)):
         with closing(CoordinatorLink(directory.credential_path, _LEDGER_TIMEOUT)) as link:
             entries = link.get_ledger_page(chain.head_sequence_number).entries
