@@ -35,3 +35,6 @@ Both counts are the same without the fix. No fix was attempted, and each has an 
 Slopes with opposite signs exceed the ratio of 1.5, so only a regression removes their false edges, and a large graph may have none left.
 
 **Test.** `tests/accuracy/test_collider_interactions.py`.
+
+**A fault of this fix,** found by an independent test, by a model. Where weakest effects were 0, a path could name the collider as its own cause. The search stored a test of a variable against itself,
+and `verify` called the bundle altered. Both causes now need a path: `test_path_repeats_no_variable_if_weakest_effects_are_zero`.

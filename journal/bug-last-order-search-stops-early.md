@@ -10,7 +10,9 @@ In all four controls examined, the true order was cheaper than the selected one 
 **Two rules also withheld too much.**
 
 - A threshold flag's edge was withdrawn if the separation of its input had a bound over a quarter of the effect. An effect of the input would leave the share $\sqrt{1 - r^2}$, where $r$ is its correlation with the flag.
-  If the bound excludes that, the flag keeps its edge and its facts.
+  If the bound excludes that, the flag kept its edge and its facts. **That is undone:** an independent test, by a model, gave the input an effect that starts near the threshold,
+  and 47 of 80 flags without an effect became `adjacent`, against 1 in 0.5.0. The figures below include it. Two seeds of its test are expected failures, and
+  `test_flag_does_not_replace_an_input_whose_effect_starts_near_its_threshold` has that case.
 - Two binary variables were `unresolved` if the bias bound exceeded a log odds ratio of 0.15. For a subgroup's variable, much of that bound allows for selection, although a declared subgroup hides no value.
   That part no longer counts if the set has every common neighbour, and the estimate is 3 standard errors under the limit.
 

@@ -115,7 +115,8 @@ def _list_paths(skeleton: Skeleton, graph: Graph) -> Indices:
         first, second = products[rows[:, None], causes].T
         limits = _MAX_PROBED_RATIO * slopes[rows, ends] * (first + second)
         variables = members[ends], np.full_like(ends, y), colliders[rows], members[causes]
-        is_open = (second > 0) & (effects[y, members[ends]] < limits)
+        # Effects of 0 tie in the ranking, which can then put T itself among its causes.
+        is_open = (first > 0) & (second > 0) & (effects[y, members[ends]] < limits)
         scores = np.zeros_like(slopes)
         scores[rows, ends] = is_open * (limits + skeleton.is_edge[y, colliders[rows]])
         is_open &= scores[rows, ends] >= np.sort(scores, axis=0)[-_MAX_PATH_COUNT, ends]

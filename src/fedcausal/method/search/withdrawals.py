@@ -293,10 +293,6 @@ def _check_substitutes(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None
     is_derived = problem.knowledge.is_declared[x, members] & np.isin(members, list(problem.knowledge.inputs))
     is_derived &= ~problem.is_discrete[members] & (associations[x, members] > MIN_COPY_CORRELATION)
     is_derived &= uppers > MAX_CHANCE_CANCELLATION / 2 * without.effect[rows]
-    links = yield from _run_tests(skeleton, x, members, sets[rows])
-    # An effect of x itself keeps at least this partial correlation given the member.
-    squares = np.maximum(links.effect, associations[x, members]) ** 2
-    remainders = without.effect_lower[rows] * np.sqrt(np.maximum(1 - squares, 0))
     sets, effects = sets[rows] | create_singletons(x, problem.word_count), without.effect[rows]
     exchanged = yield from _run_tests(skeleton, members, y, sets)
     rows = (exchanged.verdict != Verdict.DEPENDENT) & ((exchanged.effect < limits[rows]) | is_imprecise)
@@ -305,8 +301,7 @@ def _check_substitutes(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None
     rows &= ~is_flag | (uppers > effects / 4)
     rows |= is_derived
     skeleton.add_doubts(x[rows], y[rows], Doubt.SUBSTITUTE, members[rows])
-    # x cannot stand in for a flag if the separation excludes that remainder. It may still act beside it.
-    rows &= skeleton.is_edge[members, y] & (~is_flag | (uppers > remainders))
+    rows &= skeleton.is_edge[members, y]
     skeleton.add_doubts(members[rows], y[rows], Doubt.SUBSTITUTE, x[rows])
 
 
