@@ -24,4 +24,7 @@ On 86 cases of `tests/accuracy/cases.py`, none was refused.
 **Still open: the table's last row.** Eleven quantiles do not tell three values from a skewed distribution: by calculation, the two largest gaps of a lognormal variable with sigma 2 hold 91% of the range from 5% to 95%.
 Counting every regression would leave each pair of continuous variables 2 of them, where a search plans up to 3. Neither was run.
 
-**Tests.** In `tests/site/test_noise_floor.py`: `test_regressions_of_a_variable_with_two_nonzero_values_keep_the_noise_floor`. The one for three values is an expected failure.
+**Also open: small sites.** An independent test of this fix, by a model, found that coarse quantiles hide the tie: for 7 of 16 such variables at 5,000 records and 19 variables, and for 9 at 20,000 records and 200 variables.
+The deviation was 7.4. No further fix was tried.
+
+**Tests.** In `tests/site/test_noise_floor.py`: `test_regressions_of_a_variable_with_two_nonzero_values_keep_the_noise_floor`. Those for three values and a small site are expected failures.

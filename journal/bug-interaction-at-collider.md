@@ -38,3 +38,6 @@ Slopes with opposite signs exceed the ratio of 1.5, so only a regression removes
 
 **A fault of this fix,** found by an independent test, by a model. Where weakest effects were 0, a path could name the collider as its own cause. The search stored a test of a variable against itself,
 and `verify` called the bundle altered. Both causes now need a path: `test_path_repeats_no_variable_if_weakest_effects_are_zero`.
+
+The same test showed that a probe's set can hold a common effect, which separated a true edge in 4 of 30 additive studies. A probe now only doubts its edge, so such a false edge stays `unresolved`.
+`test_probe_that_conditions_on_a_common_effect_separates_no_edge` has the two of 36 seeds that this repairs. Twelve others, whose weights start at 0.05, separate some true edge either way.

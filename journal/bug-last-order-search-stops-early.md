@@ -26,6 +26,7 @@ The unused control has 467 marks with both. Every limit of the floor holds on th
 
 **Cost.** Up to 24 more local searches. In small studies a better optimum can be one that a cancellation makes sparser: without the two conditions, 1,200 unused studies had 277 false separations for 271, and 75 wrong marks for 73.
 Requiring a weak edge removed 3 of those separations and both marks.
+An independent test, by a model, added a weak hidden cause: 242 studies had 88 wrong marks for 80, with 8 studies worse and 5 better.
 
 **Failed attempts.**
 

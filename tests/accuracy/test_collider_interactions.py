@@ -107,3 +107,26 @@ def test_path_repeats_no_variable_if_weakest_effects_are_zero(size):
     paths = colliders._list_paths(skeleton, SimpleNamespace(marks=np.zeros((size, size), int))).tolist()
 
     assert bool(paths) == (size >= 5) and all(len(set(path)) == 5 for path in paths)
+
+
+@pytest.mark.parametrize("seed", [45006, 45012])
+def test_probe_that_conditions_on_a_common_effect_separates_no_edge(seed):
+    rng, size = np.random.default_rng(seed), 12
+    is_edge = np.tril(rng.random((size, size)) < np.where(np.arange(size) < 2, 0.8, 0.33), -1)
+    weights = is_edge * rng.uniform(0.05, 0.6, (size, size))
+
+    def generate_columns(rng, row_count, site_index):
+        scores, columns = np.zeros((size, row_count)), {}
+        for index in range(size):
+            mean = sum(weights[index, cause] * scores[cause] for cause in range(size))
+            if index % 3 == 2:
+                values = np.exp(0.4 * rng.normal(mean))
+            else:
+                values = rng.logistic(size=row_count) < 1.5 * mean - 1
+            columns[f"v{index:02}"], scores[index] = values, (values - values.mean()) / values.std()
+        return columns
+
+    case = Case(generate_columns, " ".join(f"v{a:02}>v{b:02}" for b, a in np.argwhere(is_edge)))
+    graph = search_case(case, ROW_COUNTS, seed).graph
+
+    assert not any((is_edge | is_edge.T)[int(item.x[1:]), int(item.y[1:])] for item in graph.separated)

@@ -267,11 +267,23 @@ def test_weak_effect_of_a_threshold_flag_is_adjacent_if_its_input_cannot_explain
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize(("odds_ratio", "is_separated"), [(1, True), (1.3, False), (0.77, False)])
-def test_subgroup_condition_is_separated_by_its_only_common_cause(odds_ratio, is_separated, seed):
+@pytest.mark.parametrize(
+    ("age_slope", "odds_ratio", "is_separated"),
+    [
+        (0.9, 1, True),
+        pytest.param(
+            1.2,
+            1,
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wide bias bound"),
+        ),
+        *((slope, ratio, False) for slope in (0.9, 1.2) for ratio in (1.3, 0.77)),
+    ],
+)
+def test_subgroup_condition_is_separated_by_its_only_common_cause(age_slope, odds_ratio, is_separated, seed):
     def generate_columns(rng, row_count, site_index):
         age = rng.normal(size=row_count)
-        is_admitted = draw_binary(rng, 0.9 * age - 0.4)
+        is_admitted = draw_binary(rng, age_slope * age - 0.4)
         is_ventilated = draw_binary(rng, 0.5 * age - 1.8)
         log_odds = age - 1.7 + np.log(odds_ratio) * (is_admitted & is_ventilated)
         ventilation = hide_values(is_ventilated.astype(float), ~is_admitted)

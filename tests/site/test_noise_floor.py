@@ -237,21 +237,21 @@ def test_records_that_lack_a_variable_are_not_determined_by_subtraction(
     assert 10 <= deviation / 0.99 ** len(offset_sets[0]) < 11
 
 
-def measure_dose_cell_deviation(site, coordinator, x, y, baseline=0, **plan):
+def measure_dose_cell_deviation(site, coordinator, x, y, baseline=0, row_count=100_000, share=0.2, **plan):
     """Return the deviation of the cell with both x and y, from all permitted regressions of that pair."""
     generator, names = np.random.default_rng(4), [f"z{index:02}" for index in range(17)]
-    columns = {name: generator.standard_normal(100_000, np.float32) for name in names}
+    columns = {name: generator.standard_normal(row_count, np.float32) for name in names}
     for name in ("dose", "duration"):
-        columns[name] = np.where(generator.random(100_000) < 0.2, 20, baseline).astype(np.float32)
+        columns[name] = np.where(generator.random(row_count) < share, 20, baseline).astype(np.float32)
     variables = [DICTIONARY.get_variable("a"), *(Variable(name, "continuous") for name in columns)]
-    columns["a"] = (generator.random(100_000) < 0.2).view(np.uint8)
+    columns["a"] = (generator.random(row_count) < share).view(np.uint8)
     start_site(site, coordinator.invitation, MemoryTable(columns), build_dictionary(variables), **plan)
     queries, precision = [RowLevelQuery(x, y, (name,)) for name in names], 0.0
     answers = request_permitted_answers(coordinator, queries[:1], kind="exploratory")
     assert len(answers) == 1
     for answer in answers + request_permitted_answers(coordinator, queries[1:]):
-        # Each feature is linear in an indicator with a variance of 0.16.
-        squared_slopes = np.diag(answer["covariance"]) / 0.16
+        # Each feature is linear in an indicator.
+        squared_slopes = np.diag(answer["covariance"]) / (share * (1 - share))
         deviations = answer["product_deviations"] * answer["record_count"]
         precision += np.sum(np.outer(*np.split(squared_slopes, [len(deviations)])) / deviations**2)
     return precision**-0.5
@@ -271,6 +271,15 @@ def test_regressions_of_a_mostly_zero_variable_keep_a_higher_noise_floor(site, c
 @pytest.mark.parametrize("pair", [("a", "dose"), ("dose", "duration")])
 def test_regressions_of_a_variable_with_two_nonzero_values_keep_the_noise_floor(site, coordinator, pair):
     assert 10 <= measure_dose_cell_deviation(site, coordinator, *pair, baseline=10) < 25
+
+
+@mark_open_limit("a small site's quantiles are too coarse to show a tie")
+def test_regressions_of_two_values_keep_the_noise_floor_at_a_small_site(site, coordinator):
+    deviation = measure_dose_cell_deviation(
+        site, coordinator, "dose", "duration", 10, row_count=5000, share=0.7
+    )
+    if deviation < 10:
+        raise PrivacyLimitError(f"the cell with both higher values has a deviation of {deviation:.1f}")
 
 
 @mark_open_limit("the quantiles show no tie at the median of three equally frequent values")

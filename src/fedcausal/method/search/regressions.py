@@ -44,7 +44,9 @@ class RegressionPlanner:
         probes = [] if self._planned else list_interaction_probes(skeleton)
         colliders = self._select_new_probes((yield from list_collider_probes(skeleton, is_parent, graph)))
         probes += [probe.key for probe in colliders if probe.is_plausible][:_MAX_COLLIDER_COUNT]
-        keys = [*probes, *_list_keys(skeleton, is_parent, graph), *(probe.key for probe in colliders)]
+        keys = list(_list_keys(skeleton, is_parent, graph))
+        skeleton.doubting_tests |= {probe.key[:3] for probe in colliders} - {key[:3] for key in keys}
+        keys = [*probes, *keys, *(probe.key for probe in colliders)]
         keys = list(filter(self._is_new_regression, dict.fromkeys(keys)))
         x, y, sets = convert_keys(keys, size)
         is_valid = ~(skeleton.find_determined(x, sets) | skeleton.find_determined(y, sets))

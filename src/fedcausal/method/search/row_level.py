@@ -91,6 +91,7 @@ def apply_row_level_tests(skeleton: Skeleton, keys: Sequence[RowLevelKey], outco
     is_removed = is_contrary & (outcomes.verdict == Verdict.INDEPENDENT) & ~outcomes.site_specific
     is_removed &= outcomes.effect < np.minimum(shown / 2, limits)
     is_removed &= ~skeleton.find_remainders(x, y, outcomes)
+    is_removed &= np.array([key[:3] not in skeleton.doubting_tests for key in keys], np.bool_)
     is_removed &= ~_find_mutual_removals(keys, is_removed)
     is_tighter = (outcomes.verdict == Verdict.INDEPENDENT) & (outcomes.effect_upper < weakest.effect_upper)
     is_removed |= is_tighter & ~is_edge

@@ -191,6 +191,8 @@ class Skeleton:
         self.confirming_sets = np.zeros_like(self.weakest.sets)
         # Those sets, by x and y.
         self.confirming_tests = defaultdict[tuple[int, int], list[frozenset[int]]](list)
+        # These row-level tests remove no edge, since their sets may hold a common effect that cancels it.
+        self.doubting_tests: set[tuple[int, int, frozenset[int]]] = set()
         # The effect of each row-level test, plus two standard errors, by x, y and the set.
         self.row_level_effects: dict[tuple[int, int, frozenset[int]], float] = {}
 
