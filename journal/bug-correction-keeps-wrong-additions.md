@@ -11,6 +11,8 @@
 A second independent test, by a model, found that an intermediate export without the column hid the change: the effect was -0.02. The intact additions now also lose an unapproved variable that the first export loses. `test_correction_after_an_export_without_the_variable_removes_it_from_the_additions` shows it.
 If the first export never had the column, it shows no correction: the corrected `--add` is refused, and needs a refresh.
 
+**Open,** found by a third test: the same for an approved variable, or before the first approval. No fix was tried. `test_correction_after_an_export_without_an_approved_variable_leaves_one_coding` is an expected failure.
+
 **Cost.** If such a variable has changed, two passes over the first cohort for each unapproved variable.
 
 **Test.** `test_correction_of_an_unapproved_variable_removes_it_from_the_kept_additions` in `tests/site/test_kept_additions.py`.

@@ -12,3 +12,6 @@ A manual submission with such settings was already refused at once.
 **Cost.** The schedule must be changed first.
 
 **Test.** `test_dictionary_that_would_fail_a_schedule_is_refused`.
+
+A second independent test, by a model, cancelled an unfinished change of the official settings, which gave the schedule its failing settings again. The check now covers the settings that a cancellation could restore:
+`test_earlier_settings_are_restorable_while_a_change_is_unfinished`.

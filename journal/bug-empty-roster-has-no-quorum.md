@@ -11,3 +11,6 @@ Found by an independent test of the coordinator, by a model.
 **Cost.** If most of those sites never return, the search stays paused. A new one counts only the present sites.
 
 **Test.** `test_search_without_a_submitted_site_needs_a_quorum_of_the_official_graph`.
+
+**Open,** found by a second independent test, by a model. If every site is revoked while a search from just after a restore waits, the first readmitted site is a quorum. No fix was tried:
+after a restore, `revoke` is also how an operator removes a departed site from the quorum. `test_first_readmitted_site_is_no_quorum_after_a_restore` is an expected failure.

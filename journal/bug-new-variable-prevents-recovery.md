@@ -14,7 +14,7 @@ They try the sets that other additions lack, then those with one more variable, 
 **Two later bugs**, found by a second independent test, by a model:
 
 - The search also removed a variable that the steward had given to an addition between two approvals, so a test used 20,150 of 40,000 records. It now skips additions from before a change of the approved variables. Those cost a refresh, as in 0.5.0, so a recovery must begin with the right approval. Test: `test_second_approval_of_a_variable_keeps_it_in_the_repeated_addition`.
-- Before the approval, a second `--add` undid the recovery with the earlier `--dictionary`, because [a new disk showed no charge](bug-refresh-deletes-recovered-snapshot.md). Test: `test_earlier_dictionary_recovers_an_addition`.
+- Before the approval, a second `--add` undid the recovery with the earlier `--dictionary`, because [a new disk showed no charge](bug-refresh-deletes-recovered-snapshot.md). Omitting every new column then broke the recovery of an addition that had been given one, so that is undone. The first case of `test_earlier_dictionary_recovers_an_addition` is an expected failure.
 
 **Still open.** The limit covers one new variable, or two of up to 63 in a small addition. An omitted empty addition is not found if no other cohort has its columns, even for one new variable. The next new addition then waits 14 nights and costs a refresh. The last case of `test_earlier_dictionary_recovers_an_addition` is an expected failure. No fix was attempted: the search for empty additions runs for every release plan, so more column sets would slow each one.
 The steward avoids both by repeating the first export with the earlier `--dictionary`, and each addition that lacks the variables, empty or not.

@@ -1,4 +1,4 @@
-# On a new disk, a waiting refresh deleted the recovered snapshot
+# On a new disk, a waiting refresh deleted the recovered snapshot: partly fixed
 
 **Found by** an independent test of a site's recovery, by a model.
 
@@ -6,8 +6,11 @@
 
 **Cause.** A new disk has no marker, and that was taken for a site without charges.
 
-**Fix.** `snapshot` also reads the checkpoint, and fetches the ledger before it replaces an unapproved snapshot. If the site has a charge, the refresh waits for the approval. `ledger` asks the coordinator if the directory has never compared its ledger.
+**Fix.** `ledger` asks the coordinator if the directory has never compared its ledger. **Cost:** it then fails if the coordinator is unavailable, or its ledger may be incomplete after a restore.
 
-**Cost.** That `snapshot` waits up to 2 s for the coordinator. Without it and without a checkpoint, it warns and replaces the snapshot. In a new directory, `ledger` fails if the coordinator is unavailable, or its ledger may be incomplete after a restore.
+**Failed attempt.** On a new disk with any charge, a second export waited for the approval. A further independent test, by a model, froze a wrong export first: even `--replace` then kept it, and the site
+approved its columns or served its values. That is worse, so it is undone. Before the approval, no cohort has an id that shows which export is paid for.
 
-**Tests.** `test_refresh_waits_on_a_new_disk_before_the_approval` and the next in `tests/site/test_lost_cohorts.py`.
+**Open.** The steward must approve before repeating a waiting refresh, or repeat the paid exports.
+
+**Tests.** In `tests/site/test_lost_cohorts.py`: `test_refresh_waits_on_a_new_disk_before_the_approval`, an expected failure, the next, and `test_wrong_first_export_can_be_replaced_on_a_new_disk`.

@@ -2,14 +2,17 @@
 
 import io
 import zipfile
+from contextlib import ExitStack
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from fedcausal.protocol import api, site_messages
 from fedcausal.protocol.connection import read_credential
+from fedcausal.protocol.credentials import create_token, hash_token
 from fedcausal.protocol.errors import InputError
-from tests.coordinator.harness import Cluster
+from tests.coordinator.harness import Cluster, wait_until
 from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
 from tests.coordinator.test_replicas import run_command
 from tests.coordinator.test_revoked_access import restore_cluster
@@ -132,3 +135,34 @@ def test_withdrawal_confirms_a_restored_ledger_only_with_its_head(cluster, site,
     assert send_withdrawal(later_entry.digest).may_be_incomplete
     assert site.append_entry(later_entry) == 204
     assert not send_withdrawal(later_entry.digest).may_be_incomplete
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restored site does not count while it is revoked"
+)
+def test_first_readmitted_site_is_no_quorum_after_a_restore(cluster, site, tmp_path):
+    with ExitStack() as stack:
+
+        def start_site(credential, seed):
+            started = ScriptedSite(credential, create_table(seed)).start()
+            stack.callback(started.connection.close)
+            stack.callback(started.stop)
+            return started
+
+        def get_settled_status():
+            status = cluster.get_status(search_id)
+            return status if status.finished_at or "1 of 2" in status.pause_reason else None
+
+        sites = site.start(), start_site(credential := cluster.invite("south"), 1)
+        cluster.wait_for_graph(cluster.submit_search(max_depth=0))
+        for item in sites:
+            item.stop()
+        back_up_and_restore(cluster, tmp_path / "backup")
+        search_id = cluster.submit_search(max_depth=0)
+        for item in sites:
+            run_command(cluster, "revoke", item.name)
+        api.ROTATE_TOKEN.call(
+            cluster.admin, api.TokenRequest(hash_token(token := create_token())), name="south"
+        )
+        start_site(replace(credential, token=token), 1)
+        assert wait_until(get_settled_status).state == "paused"

@@ -10,7 +10,7 @@ from fedcausal.coordinator.http.search_routes import _check_may_cancel
 from fedcausal.coordinator.maintenance import RETENTION, Maintenance
 from fedcausal.coordinator.state.commands import administration, searches
 from fedcausal.coordinator.state.commands.base import ConflictError
-from fedcausal.coordinator.state.official_settings import get_official_settings
+from fedcausal.coordinator.state.official_settings import get_official_settings, list_restorable_settings
 from fedcausal.coordinator.storage import packing
 from fedcausal.protocol.api import Schedule, SearchProgress
 from fedcausal.protocol.errors import AuthorizationError, InputError
@@ -258,3 +258,12 @@ def test_roster_with_many_small_segments_is_packed(replica):
     replica.expire_after(2 * packing.PACK_DELAY)
     asyncio.run(create_maintenance(replica).pack_cold_segments())
     assert [len(replica.state.rosters[version].test_segments) for version in ("first", "cancelled")] == [2, 2]
+
+
+def test_earlier_settings_are_restorable_while_a_change_is_unfinished(replica):
+    submit_search(replica, "first", 0)
+    assert not list_restorable_settings(replica.state)
+    submit_search(replica, "change", 1, changes_official=True)
+    assert [settings.max_depth for settings in list_restorable_settings(replica.state)] == [0]
+    replica.commit(searches.CancelSearch("change"))
+    assert not list_restorable_settings(replica.state)

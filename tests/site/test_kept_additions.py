@@ -167,3 +167,16 @@ def test_second_approval_of_a_variable_keeps_it_in_the_repeated_addition(network
     assert not add_cohort(site.path, generate_extended_table(1), is_known_disjoint=True)
     test_steward_commands.run_command("approve", site.path, "--yes", "--variables", "all")
     assert "urea" in site.directory.open_cohort(site.directory.read_snapshot().cohorts[1]).variable_names
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the earlier values of the first export are deleted"
+)
+def test_correction_after_an_export_without_an_approved_variable_leaves_one_coding(network):
+    site = network.create_site()
+    take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY)
+    add_tables(site, generate_extended_table(1, 3000))
+    site.approve(variable_names=EXTENDED_DICTIONARY.names)
+    for table in (generate_table(), MemoryTable((columns := generate_columns()) | {"urea": -columns["age"]})):
+        take_snapshot(site.path, table, EXTENDED_DICTIONARY, may_shrink=False)
+    assert "urea" not in site.directory.open_cohort(site.directory.read_snapshot().cohorts[1]).variable_names

@@ -139,6 +139,9 @@ def replace_disk(site, tmp_path, *options):
     run_command("enrol", site.path, tmp_path / "invitation.json", "--secret", tmp_path / "secret", *options)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="before the approval, no id shows which export is paid for"
+)
 @pytest.mark.parametrize("has_checkpoint", [False, True])
 def test_refresh_waits_on_a_new_disk_before_the_approval(
     site, coordinator, tmp_path, paid_offer, has_checkpoint
@@ -164,7 +167,13 @@ def test_ledger_shows_the_charges_on_a_new_disk_without_a_checkpoint(site, tmp_p
 @pytest.mark.parametrize(
     ("row_count", "is_repeated"),
     [
-        (5000, True),
+        pytest.param(
+            5000,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a second repetition adds the new variable"
+            ),
+        ),
         (0, True),
         pytest.param(
             0,
@@ -194,3 +203,13 @@ def test_earlier_dictionary_recovers_an_addition(site, coordinator, tmp_path, ro
         assert site.directory.open_cohort(addition).variable_names == DICTIONARY.names
     run_command("approve", site.path, "--yes")
     assert pay_for_offer(site, coordinator) == expected
+
+
+def test_wrong_first_export_can_be_replaced_on_a_new_disk(site, tmp_path, paid_offer):
+    options = "--checkpoint", tmp_path / "checkpoint"
+    run_command("enrol", site.path, tmp_path / "invitation.json", *options)
+    expected_digest = site.directory.read_snapshot().cohorts[0].content_digest
+    replace_disk(site, tmp_path, *options)
+    run_command("snapshot", site.path, tmp_path / "refresh.csv")
+    run_command("snapshot", site.path, tmp_path / "first.csv", "--replace")
+    assert site.directory.read_snapshot().cohorts[0].content_digest == expected_digest

@@ -183,9 +183,6 @@ def freeze_data(
         ):
             print_line("The snapshot already lists these records, so they are not added twice.")
     else:
-        # On a new disk without a checkpoint, only the coordinator knows whether the snapshot is paid for.
-        if (config := directory.read_config()).snapshot and not config.approval:
-            _fetch_ledger(directory, _OUTPUT_LEDGER_TIMEOUT)
         snapshots.take_snapshot(
             site_directory, source, dictionary, mapping_path=mapping, may_shrink=may_shrink, is_trial=False
         )

@@ -44,8 +44,9 @@ from fedcausal.site.equal_cohorts import (
     read_hashes,
 )
 from fedcausal.site.frozen_cohorts import open_frozen_cohorts
+from fedcausal.site.ledger_marker import read_marker
 from fedcausal.site.omitted_columns import find_omitted_names
-from fedcausal.site.replicated_ledger import fetch_lost_ledger, has_recorded_charge, read_intact_chain
+from fedcausal.site.replicated_ledger import fetch_lost_ledger, read_intact_chain
 from fedcausal.site.reports import build_outlook
 from fedcausal.site.table import CohortTable, MemoryTable, ProjectedTable
 
@@ -92,8 +93,8 @@ def take_snapshot(
             check_one_row_per_patient(table, directory.open_cohort(entry))
         while True:
             config, snapshot = directory.read_config(), Snapshot(dictionary, (entry,))
-            # After a loss of site.json or the disk, the next approval decides if the budget covers a refresh.
-            is_charged = bool(config.waiting_snapshot) or has_recorded_charge(directory)
+            # After a loss of site.json, the next approval decides whether the budget covers a refresh.
+            is_charged = bool(config.waiting_snapshot or read_marker(directory).sequence_number)
             should_wait = is_charged and not (is_trial or config.approval)
             kept_waiting = None
             if not may_shrink:
@@ -203,7 +204,7 @@ def _renew_cohort(
     new_names = set(records.variable_names) - set(list_compared_names(directory, records, repeated))
     # With a charge and no approval, site.json was lost, and any of them may have been approved.
     is_charged = read_intact_chain(directory, directory.read_config().site_name).head_sequence_number
-    assumed_names = new_names if is_charged or has_recorded_charge(directory) else ()
+    assumed_names = new_names if is_charged else ()
     omitted_names = new_names.intersection(approval.variable_names if approval else assumed_names)
     renewed = replace(
         _omit_columns(directory, entry, omitted_names),

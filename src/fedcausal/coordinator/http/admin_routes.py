@@ -9,6 +9,7 @@ from fedcausal.coordinator.cluster_report import PROBE_BYTES
 from fedcausal.coordinator.http.routing import Consistency, Context, Router, has_quorum
 from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.state.commands import administration as commands
+from fedcausal.coordinator.state.official_settings import list_restorable_settings
 from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, State
 from fedcausal.coordinator.state.write_order import check_not_refused
 from fedcausal.coordinator.storage.backup import encode_backup_state
@@ -173,6 +174,9 @@ async def set_dictionary(context: Context, dictionary: Dictionary) -> None:
         current = await context.node.store.read_dictionary(context.state.dictionary_digest)
         settings = {name: entry.schedule.settings for name, entry in context.state.schedules.items()}
         await asyncio.to_thread(_check_schedules, settings, current, dictionary)
+        for fallback in list_restorable_settings(context.state):
+            restored = {name: fallback for name, item in settings.items() if item.kind == "official"}
+            await asyncio.to_thread(_check_schedules, restored, current, dictionary)
     content = encode_canonical(dictionary)
     await context.commit(commands.SetDictionary(compute_digest(content)), content)
     _log_action(context, "dictionary replaced")
@@ -190,7 +194,8 @@ def _check_schedules(schedules: dict[str, SearchSettings], current: Dictionary, 
         except InputError as error:
             raise InputError(
                 f"every search of schedule {name!r} would fail: {error}. The dictionary was not changed; "
-                "first run `fedcausal search schedule` with other settings, or `search unschedule`"
+                "first run `fedcausal search schedule` with other settings, or `search unschedule`. "
+                "A search that changes the official settings must finish first"
             ) from error
 
 

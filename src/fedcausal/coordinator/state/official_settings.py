@@ -101,6 +101,13 @@ def restore_fallback_settings(state: State, changed_by: str) -> None:
             record_official_settings(state, fallback, changed_by)
 
 
+def list_restorable_settings(state: State) -> list[SearchSettings]:
+    """Return the settings that a cancellation could make official again."""
+    if not state.official_settings or _has_official_graph(state, state.official_settings[-1].settings):
+        return []
+    return [settings for settings in state.fallback_settings if settings]
+
+
 def _has_official_graph(state: State, settings: SearchSettings) -> bool:
     """A graph does not count if an unfinished search with other settings is about to replace it."""
     for search in reversed(state.searches.values()):
