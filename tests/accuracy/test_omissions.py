@@ -153,8 +153,9 @@ def test_cause_that_is_recorded_for_one_sex_or_above_an_age_gives_no_false_claim
     "seed",
     [
         8,
+        1,
         pytest.param(
-            1,
+            2,
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="two effects of age and z keep an edge"
             ),
