@@ -18,4 +18,7 @@
 
 **Still open.** A second independent test, by a model, moved the checkpoint while its disk was unmounted, and later restored the site and the cluster. The site released rho 0.303 of a budget of 0.22. `enrol` cannot mark that file, and no restored file shows the move. It now warns the steward to delete the file, which is no fix. A refusal was rejected, because an unmounted disk looks like a failed one, which the steward must be able to replace. `test_checkpoint_that_was_unmounted_during_its_move_is_not_trusted` is an expected failure.
 
+A third test, by a model, found that `site ledger` states only an old copy's charges after a restore, although the service refuses to start. Checking every copy would make the command fail offline, and was not tried.
+`test_ledger_report_of_an_old_copy_does_not_understate_the_spending_after_a_restore` is an expected failure.
+
 **Tests.** `test_incomplete_copy_is_not_trusted_after_a_restore` and the next two in `tests/site/test_restored_coordinator.py`.

@@ -41,3 +41,5 @@ and `verify` called the bundle altered. Both causes now need a path: `test_path_
 
 The same test showed that a probe's set can hold a common effect, which separated a true edge in 4 of 30 additive studies. A probe now only doubts its edge, so such a false edge stays `unresolved`.
 `test_probe_that_conditions_on_a_common_effect_separates_no_edge` has the two of 36 seeds that this repairs. Twelve others, whose weights start at 0.05, separate some true edge either way.
+
+A third test, by a model, found false edges also in a small study if the slopes are exactly opposite. No fix was tried: `test_exactly_opposite_slopes_give_no_false_edge` is an expected failure.

@@ -6,7 +6,7 @@
 
 **Cause.** A new disk has no marker, and that was taken for a site without charges.
 
-**Fix.** `ledger` asks the coordinator if the directory has never compared its ledger. **Cost:** it then fails if the coordinator is unavailable, or its ledger may be incomplete after a restore.
+**Fix.** `ledger` asks the coordinator if the directory has never compared its ledger. **Cost:** it then fails if the coordinator is unavailable, or its ledger may be incomplete after a restore and `--assume-ledger-complete` was not given.
 
 **Failed attempt.** On a new disk with any charge, a second export waited for the approval. A further independent test, by a model, froze a wrong export first: even `--replace` then kept it, and the site
 approved its columns or served its values. That is worse, so it is undone. Before the approval, no cohort has an id that shows which export is paid for.

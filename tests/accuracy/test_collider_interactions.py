@@ -130,3 +130,8 @@ def test_probe_that_conditions_on_a_common_effect_separates_no_edge(seed):
     graph = search_case(case, ROW_COUNTS, seed).graph
 
     assert not any((is_edge | is_edge.T)[int(item.x[1:]), int(item.y[1:])] for item in graph.separated)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="age has no mean effect, so it is in no probe")
+def test_exactly_opposite_slopes_give_no_false_edge():
+    assert "false" not in find_case_errors(3, male_slope=-1.0, treatment_slope=0.5)

@@ -17,6 +17,7 @@ from fedcausal.protocol.settings import SearchSettings
 from fedcausal.site.enrolment import enrol_site, withdraw_site
 from fedcausal.site.ledger_marker import read_marker, write_marker
 from fedcausal.site.replicated_ledger import fetch_lost_ledger
+from fedcausal.site.reports import build_ledger_report
 from fedcausal.site.snapshots import take_snapshot
 from tests.coordinator.harness import TIMEOUT, Cluster, wait_until
 from tests.site.harness import DICTIONARY, SECRET, Site, generate_table
@@ -345,3 +346,32 @@ def test_checkpoint_that_was_unmounted_during_its_move_is_not_trusted(deployment
     with suppress(LedgerError):
         fetch_lost_ledger(site.directory, TIMEOUT)
         raise PrivacyLimitError("the site accepts a ledger without the charges since the move")
+
+
+def test_new_directory_has_a_ledger_report_after_a_restore_once_it_is_assumed_complete(deployment):
+    site, credential = deployment.site, deployment.site.directory.read_credential()
+    site.stop()
+    deployment.write_backup()
+    deployment.restore_backup()
+    shutil.rmtree(site.path)
+    enrol_site(site.path, credential, SECRET)
+    with pytest.raises(LedgerError, match="spent rho is unknown"):
+        build_ledger_report(site.path)
+    enrol_site(site.path, credential, is_ledger_assumed_complete=True)
+    assert build_ledger_report(site.path).spent_rho < 0.01
+
+
+@mark_open_limit("the report does not check whether the directory is a copy")
+def test_ledger_report_of_an_old_copy_does_not_understate_the_spending_after_a_restore(deployment, tmp_path):
+    site = deployment.site
+    site.stop()
+    fetch_lost_ledger(site.directory, TIMEOUT)
+    shutil.copytree(site.path, tmp_path / "copy")
+    deployment.write_backup()
+    site.start()
+    spent_rho = deployment.run_search()
+    site.stop()
+    deployment.restore_backup()
+    with suppress(LedgerError):
+        if (stated_rho := build_ledger_report(tmp_path / "copy").spent_rho) < spent_rho:
+            raise PrivacyLimitError(f"the report states rho {stated_rho} for {spent_rho}")

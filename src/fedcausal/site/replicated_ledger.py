@@ -74,6 +74,12 @@ def has_recorded_charge(directory: SiteDirectory) -> bool:
     return any(sequence_number for sequence_number, _ in read_recorded_heads(directory))
 
 
+def is_assumed_complete(directory: SiteDirectory) -> bool:
+    with suppress(LedgerError):
+        return read_checkpoint(directory.get_checkpoint_path(directory.read_config())).is_assumed_complete
+    return False
+
+
 def fetch_lost_ledger(directory: SiteDirectory, timeout: float) -> None:
     """Return once the local ledger shows what has been spent, so that a steward's command can rely on it."""
     deadline, config = time.monotonic() + timeout, directory.read_config()

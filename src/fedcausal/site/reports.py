@@ -33,7 +33,7 @@ from fedcausal.site.directory import Approval, SiteDirectory, Snapshot
 from fedcausal.site.frozen_cohorts import open_frozen_cohorts
 from fedcausal.site.ledger_marker import read_marker
 from fedcausal.site.release_plan import ReleasePlan, plan_releases
-from fedcausal.site.replicated_ledger import has_recorded_charge, read_recorded_heads
+from fedcausal.site.replicated_ledger import has_recorded_charge, is_assumed_complete, read_recorded_heads
 
 _LEDGER_TIMEOUT = 10.0
 QUERY_NAMES: dict[Query, str] = {
@@ -103,7 +103,7 @@ def _read_all_entries(directory: SiteDirectory, chain: LedgerChain) -> Iterator[
     if not (is_compared or has_recorded_charge(directory)):
         with closing(CoordinatorLink(directory.credential_path, _LEDGER_TIMEOUT)) as link:
             page = link.get_ledger_page(0)
-        if page.may_be_incomplete:
+        if page.may_be_incomplete and not is_assumed_complete(directory):
             raise LedgerError(
                 "the site has no ledger and the coordinator's is from a backup, so the spent rho is unknown"
             )
