@@ -25,11 +25,11 @@ from scipy.special import chdtrc, log_ndtr
 from threadpoolctl import threadpool_limits
 
 from benchmarks.answer_cache import add_search_options, search_tables
+from fedcausal.ingest.table import find_missing
 from fedcausal.simulation.accuracy import score_adjacencies, score_edges
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import SCENARIOS, get_scenario
 from fedcausal.simulation.synthetic.truth import build_truth
-from fedcausal.site.table import find_missing
 
 DEFAULT_SCENARIOS = [
     name for name in SCENARIOS if name not in ("demo", "consortium", "registry", "linear_gaussian")

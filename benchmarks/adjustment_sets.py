@@ -15,9 +15,9 @@ from pathlib import Path
 
 import numpy as np
 
-from fedcausal.evidence.adjustment import AdjustmentFinder
-from fedcausal.graph.formats.export import export_graph
-from tests.evidence.adjustment_cases import draw_case, is_right_in_dag, weaken_document
+from fedcausal.effects.adjustment import AdjustmentFinder
+from fedcausal.export.formats import export_graph
+from testbed.adjustment_cases import draw_case, is_right_in_dag, weaken_document
 
 # For each line of questions.tsv: whether the canonical set is valid, and whether the given set is.
 R_PROGRAM = """

@@ -18,17 +18,19 @@ import numpy as np
 
 from benchmarks.answer_cache import search_tables
 from benchmarks.scoring import get_marks
+from fedcausal.api.site_messages import Charge
 from fedcausal.coordinator.searches.costs import select_unaffordable_queries
-from fedcausal.method.availability import Availability
-from fedcausal.method.decided_tests import DecidedTests
-from fedcausal.method.pipeline import run_analysis
+from fedcausal.discovery.availability import Availability
+from fedcausal.discovery.pipeline import run_analysis
+from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.ingest.table import ConcatenatedTable, MemoryTable, load_table
 from fedcausal.privacy.accounting import Accountant, get_charged_rho
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.queries import CountQuery, MomentQuery
 from fedcausal.protocol.roster import Roster, RosterCohort, RosterSite
 from fedcausal.protocol.settings import SearchSettings
-from fedcausal.protocol.site_messages import Charge
+from fedcausal.queries.executor import get_query_rho
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.simulation.accuracy import score_edges
 from fedcausal.simulation.local_study import derive_site_secret
@@ -36,13 +38,11 @@ from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.new_edge import add_new_edge
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.simulation.synthetic.truth import build_truth
-from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
-from fedcausal.site.directory import Approval, CohortEntry, Snapshot
-from fedcausal.site.frozen_cohorts import PlannedCohort
-from fedcausal.site.queries.executor import get_query_rho
-from fedcausal.site.release_plan import plan_releases
-from fedcausal.site.release_schedule import DAY
-from fedcausal.site.table import ConcatenatedTable, MemoryTable, load_table
+from fedcausal.site.lifecycle.frozen_cohorts import PlannedCohort
+from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
+from fedcausal.site.publication.release_plan import plan_releases
+from fedcausal.site.publication.release_schedule import DAY
+from fedcausal.site.storage.directory import Approval, CohortEntry, Snapshot
 
 
 def draw_addition_sizes(model, night_count, growth):

@@ -19,14 +19,14 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from fedcausal.api import endpoints as api
 from fedcausal.privacy.accounting import Budget
-from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.simulation.local_cluster import create_local_cluster
 from fedcausal.simulation.local_study import open_study
-from fedcausal.site import enrolment
+from fedcausal.site.lifecycle import enrolment
+from fedcausal.transport.connection import Connection
 from fedcausal.web import endpoints
 
 ANALYST_PROCESS_COUNT = 4

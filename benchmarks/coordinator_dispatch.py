@@ -10,12 +10,12 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.searches.enrolment import encode_queries
-from fedcausal.protocol import api
 from fedcausal.protocol.queries import MomentQuery
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from tests.coordinator.harness import Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+from testbed.coordinator_cluster import Cluster, wait_until
+from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
 
 SITE_COUNT = 8
 ROUND_TRIP = 0.04

@@ -21,18 +21,18 @@ import msgspec
 from msgspec.structs import replace
 
 from benchmarks.coordinator import replace_cohorts, run_search, submit_search, wait_for_status
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.setup import (
     SETTINGS_FILE_NAME,
     ReplicaAddress,
     init_cluster,
     read_replica_settings,
 )
-from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.simulation.local_cluster import LocalCluster, reserve_port
 from fedcausal.simulation.local_study import open_study
 from fedcausal.simulation.node import Node
+from fedcausal.transport.connection import Connection
 
 # Each replica advertises its own loopback address, where the proxy listens. All listen on this one.
 BIND_HOST = "127.0.0.2"

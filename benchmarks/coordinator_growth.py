@@ -14,16 +14,16 @@ from itertools import pairwise
 from pathlib import Path
 
 from benchmarks.coordinator import submit_search, wait_for_status
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.state.machine import decode_state
 from fedcausal.coordinator.storage.segment_packs import encode_pack
-from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection
+from fedcausal.ingest.sources.source import open_source
+from fedcausal.ingest.table import MemoryTable, load_table
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.simulation.local_cluster import create_local_cluster
 from fedcausal.simulation.local_study import open_study
-from fedcausal.site.data.source import open_source
-from fedcausal.site.snapshots import add_cohort
-from fedcausal.site.table import MemoryTable, load_table
+from fedcausal.site.lifecycle.snapshots import add_cohort
+from fedcausal.transport.connection import Connection
 
 
 def add_cohorts(cluster, study, connection, nights, row_count):

@@ -9,12 +9,12 @@ python -m benchmarks.coordinator_state
 import secrets
 import time
 
+from fedcausal.api.endpoints import SearchProgress
 from fedcausal.coordinator.maintenance import RETENTION
 from fedcausal.coordinator.state.commands import administration, searches, sites
 from fedcausal.coordinator.state.machine import CoordinatorStateMachine, encode_state
 from fedcausal.coordinator.state.records import OfferState, State
 from fedcausal.coordinator.storage import packing
-from fedcausal.protocol.api import SearchProgress
 from fedcausal.protocol.settings import SearchSettings
 
 SITE_NAMES = [f"site_{index:02d}" for index in range(40)]

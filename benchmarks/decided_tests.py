@@ -5,8 +5,8 @@ import time
 
 import numpy as np
 
-from fedcausal.method.decided_tests import DecidedTests
-from fedcausal.method.records import RECORD_DTYPE
+from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.records import RECORD_DTYPE
 from fedcausal.protocol.tester import TestBatch
 
 BATCH_COUNT, BATCH_SIZE = 20, 500_000

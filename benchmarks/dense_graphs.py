@@ -25,13 +25,13 @@ import numpy as np
 from benchmarks.answer_cache import add_search_options, search_tables
 from benchmarks.peers.compare_pooled_search import install_peer
 from benchmarks.scoring import build_dag_truth, format_score, format_search
+from fedcausal.ingest.table import BLOCK_ROW_COUNT
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.graph_document import Edge
 from fedcausal.protocol.settings import Thresholds
 from fedcausal.simulation.accuracy import score_edges
 from fedcausal.simulation.synthetic.projection import list_ancestor_sets
 from fedcausal.simulation.synthetic.study import write_parquet
-from fedcausal.site.table import BLOCK_ROW_COUNT
 
 WEIGHT_RANGE = (0.15, 0.6)
 PEER_ROW_COUNT = 100_000

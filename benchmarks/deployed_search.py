@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from fedcausal import Client
-from fedcausal.protocol.api import SearchStatus
+from fedcausal.api.endpoints import SearchStatus
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.simulation.accuracy import score_graph
 from fedcausal.simulation.synthetic.truth import Truth, read_truth

@@ -18,13 +18,13 @@ import numpy as np
 from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
-from fedcausal.evidence.effects.estimator import EffectEstimator
+from fedcausal.effects.estimator import EffectEstimator
 from fedcausal.simulation.local_study import open_study
 from fedcausal.simulation.reference import PooledSites, open_tables
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.simulation.synthetic.truth import build_truth
-from tests.evidence.effects.reference import fit_reference, read_columns
+from testbed.effect_reference import fit_reference, read_columns
 
 SITE_COUNT, VARIABLE_COUNT = 6, 12
 SCENARIOS = ["homogeneous", *(f"{name}_shift" for name in ("mean", "scale", "prevalence", "noise", "slope"))]

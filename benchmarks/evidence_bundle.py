@@ -12,7 +12,7 @@ import zlib
 
 import numpy as np
 
-from fedcausal.evidence.bundle import BundleContent, write_bundle
+from fedcausal.evidence.bundle.archive import BundleContent, write_bundle
 from fedcausal.protocol.answers import AnswerKey, SignedAnswer
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.graph_document import GraphDocument

@@ -9,8 +9,8 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from itertools import product
 
-from tests.accuracy.cases import CASES
-from tests.accuracy.harness import find_errors, search_case
+from testbed.accuracy_cases import CASES
+from testbed.accuracy_harness import find_errors, search_case
 
 ROW_COUNTS = {
     "tiny": (2_000, 3_000, 2_500),

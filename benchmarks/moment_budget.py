@@ -13,13 +13,13 @@ from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
+from fedcausal.ingest.table import load_table
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.simulation.accuracy import score_graph
 from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.simulation.synthetic.truth import build_truth
-from fedcausal.site.table import load_table
 
 SEARCH_RHOS = (0.008, 0.03, 0.125, 0.5)
 COUNT_COLUMNS = ("Changed", "Marked", "Adjacent marked", "Separated marked")

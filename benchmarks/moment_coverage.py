@@ -17,7 +17,7 @@ from functools import partial
 import numpy as np
 
 from benchmarks.moment_null import NULL_SCENARIOS, build_engine, generate_study_model, list_alternative_keys
-from fedcausal.method.verdicts import VerdictRule
+from fedcausal.independence.verdicts import VerdictRule
 from fedcausal.protocol.settings import Thresholds
 from fedcausal.protocol.test_keys import build_batch
 from fedcausal.simulation.synthetic.truth import build_truth

@@ -18,14 +18,14 @@ import numpy as np
 from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
-from fedcausal.method.engine import TestEngine
+from fedcausal.independence.engine import TestEngine
+from fedcausal.ingest.table import load_table
 from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.settings import Thresholds
 from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import SCENARIOS, get_scenario
 from fedcausal.simulation.synthetic.truth import build_truth
-from fedcausal.site.table import load_table
 
 EXCLUDED_SCENARIOS = ("demo", "consortium", "linear_gaussian", "discrete_network")
 NULL_SCENARIOS = [name for name in SCENARIOS if name not in EXCLUDED_SCENARIOS]

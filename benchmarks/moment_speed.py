@@ -16,16 +16,16 @@ from pathlib import Path
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from fedcausal.method.engine import TestEngine
+from fedcausal.independence.engine import TestEngine
+from fedcausal.ingest.frozen.cohort import freeze_cohort, open_cohort
+from fedcausal.ingest.table import load_table
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import Cohort, NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.tester import TestBatch
+from fedcausal.queries.executor import compute_answers, get_query_rho
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
-from fedcausal.site.data.cohort import freeze_cohort, open_cohort
-from fedcausal.site.queries.executor import compute_answers, get_query_rho
-from fedcausal.site.table import load_table
 
 QUERIES = (CountQuery(), MarginalQuery(), MomentQuery())
 

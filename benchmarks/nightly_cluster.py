@@ -25,15 +25,15 @@ from unittest import mock
 from benchmarks.continual_release import draw_addition_sizes, draw_additions
 from fedcausal.client import Client, SearchFailedError
 from fedcausal.coordinator.setup import ReplicaAddress, init_cluster
+from fedcausal.ingest.table import ConcatenatedTable, load_table
 from fedcausal.simulation.local_cluster import LocalCluster, reserve_port
 from fedcausal.simulation.local_study import derive_site_secret
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
-from fedcausal.site.enrolment import approve_study, enrol_site, get_default_approval
-from fedcausal.site.release_schedule import DAY
-from fedcausal.site.service import serve_site
-from fedcausal.site.snapshots import add_cohort, take_snapshot
-from fedcausal.site.table import ConcatenatedTable, load_table
+from fedcausal.site.lifecycle.enrolment import approve_study, enrol_site, get_default_approval
+from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
+from fedcausal.site.publication.release_schedule import DAY
+from fedcausal.site.service.startup import serve_site
 
 
 class Site:
@@ -80,7 +80,7 @@ class SiteGroup:
         # Refusals for lack of quota are expected.
         logging.disable(logging.WARNING)
         self._night, self._pool = 0, ThreadPoolExecutor(len(credentials))
-        for module_name in ("offer", "reports", "snapshots"):
+        for module_name in ("publication.offer", "reports", "lifecycle.snapshots"):
             mock.patch(f"fedcausal.site.{module_name}.time", self).start()
         self._sites = [Site(directory / item.name, item, model, sizes[item.name]) for item in credentials]
 

@@ -15,8 +15,8 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.answer_cache import CachedSites, add_search_options
-from fedcausal.method.decided_tests import DecidedTests
-from fedcausal.method.inspection import Inspector
+from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.inspection import Inspector
 from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.settings import Thresholds
 from fedcausal.simulation.synthetic.model import generate_model

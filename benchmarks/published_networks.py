@@ -18,9 +18,9 @@ import numpy as np
 from benchmarks.answer_cache import add_search_options, search_tables
 from benchmarks.independent_accuracy import ROW_COUNTS
 from benchmarks.scoring import build_dag_truth, format_search
+from fedcausal.ingest.table import BLOCK_ROW_COUNT
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.simulation.accuracy import score_edges
-from fedcausal.site.table import BLOCK_ROW_COUNT
 
 SIZES = ROW_COUNTS | {"equal": (1_000_000,) * 4}
 

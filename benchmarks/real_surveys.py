@@ -27,10 +27,10 @@ from scipy.stats import rankdata
 from threadpoolctl import threadpool_limits
 
 from benchmarks.scoring import get_marks
+from fedcausal.ingest.table import find_missing, load_table
 from fedcausal.protocol.graph_document import decode_graph
 from fedcausal.simulation.local_study import open_study
 from fedcausal.simulation.reference import open_tables
-from fedcausal.site.table import find_missing, load_table
 
 MIN_RESIDUAL_DEGREES_OF_FREEDOM = 30
 RECURRENCE_SHARE = 0.8

@@ -6,7 +6,7 @@ python -m benchmarks.replication_model_check --replicas 3 --ballots 3 --entries 
 import argparse
 import time
 
-from tests.replication.gate_model import Bounds, GateModel
+from testbed.replication.gate_model import Bounds, GateModel
 
 
 def main():

@@ -23,7 +23,7 @@ from fedcausal.protocol.errors import UnavailableError
 from fedcausal.replication.interface import ReplicaConfig
 from fedcausal.replication.replica import Replica
 from fedcausal.replication.transport import parse_address
-from tests.replication.cluster import Cluster, RecordingStateMachine, wait_until
+from testbed.replication.cluster import Cluster, RecordingStateMachine, wait_until
 
 
 class ReplicaProcess:

@@ -11,8 +11,8 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from tests.replication.planted_bugs import PLANTED_BUGS
-from tests.replication.random_schedule import RandomSchedule
+from testbed.replication.planted_bugs import PLANTED_BUGS
+from testbed.replication.random_schedule import RandomSchedule
 
 
 def run_schedule(bug_name, seed):

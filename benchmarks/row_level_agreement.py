@@ -11,8 +11,8 @@ from functools import partial
 
 import numpy as np
 
-from tests.rowlevel import statsmodels_comparison as comparison
-from tests.rowlevel.harness import LEVEL_COUNTS
+from testbed import statsmodels_comparison as comparison
+from testbed.row_level_harness import LEVEL_COUNTS
 
 
 def compare_statistics(row_count, seed):

@@ -12,12 +12,12 @@ from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
-from fedcausal.method.verdicts import VerdictRule
+from fedcausal.independence.verdicts import VerdictRule
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.settings import Thresholds
 from fedcausal.protocol.tester import create_batch
-from tests.method.search.cases import pad_sets
-from tests.rowlevel.harness import PAIR_QUERY, run_test, simulate_pair
+from testbed.row_level_harness import PAIR_QUERY, run_test, simulate_pair
+from testbed.search.cases import pad_sets
 
 CASES = [
     *(

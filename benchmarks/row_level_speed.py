@@ -26,16 +26,16 @@ from pathlib import Path
 
 import numpy as np
 
-from fedcausal.method.rowlevel.engine import combine_answers
+from fedcausal.independence.row_level.engine import combine_answers
+from fedcausal.ingest.frozen.cohort import freeze_cohort, open_cohort
 from fedcausal.protocol.dictionary import build_dictionary
 from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import CountQuery, MarginalQuery
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.queries.regression.stages import plan_regression
+from fedcausal.queries.row_level.executor import compute_row_level_answers
 from fedcausal.simulation.synthetic.study import write_parquet
-from fedcausal.site.data.cohort import freeze_cohort, open_cohort
-from fedcausal.site.queries.rowlevel.executor import compute_row_level_answers
-from fedcausal.site.queries.rowlevel.regression import plan_regression
-from tests.rowlevel.harness import (
+from testbed.row_level_harness import (
     PAIR_QUERY,
     answer_queries,
     create_mechanism_factory,

@@ -19,13 +19,13 @@ from causallearn.search.ConstraintBased.FCI import fci
 
 from benchmarks.answer_cache import add_search_options, search_tables
 from benchmarks.scoring import format_score, format_search
+from fedcausal.ingest.table import find_missing
 from fedcausal.protocol.graph_document import Edge
 from fedcausal.simulation.accuracy import score_edges
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.simulation.synthetic.truth import build_truth
-from fedcausal.site.table import find_missing
-from tests.method.search.comparisons import get_causal_learn_marks
+from testbed.search.comparisons import get_causal_learn_marks
 
 MAX_PEER_VALUE_COUNT = 100_000_000
 

@@ -11,7 +11,7 @@ import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
-from tests.method.search import comparisons
+from testbed.search import comparisons
 
 
 def check_overlap(seed):

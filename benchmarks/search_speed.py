@@ -12,8 +12,8 @@ import time
 
 import numpy as np
 
-from tests.method.search.cases import create_random_dag, run_search
-from tests.method.search.gaussian import GaussianTester, compute_covariance, draw_weights
+from testbed.search.cases import create_random_dag, run_search
+from testbed.search.gaussian import GaussianTester, compute_covariance, draw_weights
 
 
 def create_pooled_tester(rng, variable_count=300):

@@ -20,9 +20,9 @@ from functools import partial
 from pathlib import Path
 
 from benchmarks.replication_processes import run_measurement
-from fedcausal.method.decided_tests import DecidedTests
-from fedcausal.method.inspection import Inspector
-from fedcausal.method.pipeline import build_graph
+from fedcausal.discovery.pipeline import build_graph
+from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.inspection import Inspector
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.tester import Method
 from fedcausal.simulation.local_study import open_study

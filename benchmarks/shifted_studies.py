@@ -22,9 +22,9 @@ from checker.plan import RunDirectory
 from checker.promises.accuracy import check_site_differences, list_false_edges
 from checker.study import StudySize, prepare_run
 from fedcausal.coordinator.setup import ReplicaAddress
-from fedcausal.method.decided_tests import DecidedTests
-from fedcausal.method.inspection import Inspector
-from fedcausal.method.pipeline import build_graph
+from fedcausal.discovery.pipeline import build_graph
+from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.inspection import Inspector
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.simulation.local_study import open_study

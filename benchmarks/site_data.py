@@ -16,14 +16,14 @@ from pathlib import Path
 import pyarrow.csv
 import pyarrow.dataset
 
+from fedcausal.ingest.digest import compute_content_digest
+from fedcausal.ingest.frozen.cohort import freeze_cohort, open_cohort
+from fedcausal.ingest.sources.source import open_source
+from fedcausal.ingest.study import list_sites
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.simulation.synthetic.study import write_study
-from fedcausal.site.data.cohort import freeze_cohort, open_cohort
-from fedcausal.site.data.digest import compute_content_digest
-from fedcausal.site.data.source import open_source
-from fedcausal.site.data.study import list_sites
 
 COLUMNS_PER_READ = 8
 

@@ -13,10 +13,10 @@ from pathlib import Path
 import numpy as np
 import opendp.prelude as dp
 
+from fedcausal.api.site_messages import Charge
 from fedcausal.privacy.discrete_gaussian import sample_discrete_gaussian
 from fedcausal.privacy.ledger import Ledger, read_chain
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
-from fedcausal.protocol.site_messages import Charge
 
 KEY = bytes(32)
 

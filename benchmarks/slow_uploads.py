@@ -13,12 +13,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
 
-from fedcausal.protocol import site_messages as messages
-from fedcausal.protocol.connection import write_credential
+from fedcausal.api import site_messages as messages
 from fedcausal.protocol.errors import UnavailableError
-from fedcausal.site.coordinator_link import CoordinatorLink
-from tests.coordinator.harness import HOST, Cluster
-from tests.coordinator.scripted_site import DICTIONARY
+from fedcausal.site.service.coordinator_link import CoordinatorLink
+from fedcausal.transport.connection import write_credential
+from testbed.coordinator_cluster import HOST, Cluster
+from testbed.scripted_site import DICTIONARY
 
 ONE_WAY_DELAY = 0.04
 PACKET_BYTES = 1460

@@ -16,12 +16,12 @@ import numpy as np
 
 from benchmarks.answer_cache import add_search_options, search_tables
 from benchmarks.scoring import build_dag_truth, format_search
+from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.simulation.accuracy import find_ancestor_names
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import SCENARIOS, get_scenario
 from fedcausal.simulation.synthetic.truth import build_truth
-from fedcausal.site.table import MemoryTable
 
 BIN_STARTS = (0.0, 0.3, 0.5, 0.7, 0.9, 0.99)
 SEMPLER_SITE_COUNT = 8

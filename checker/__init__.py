@@ -1,1 +1,5 @@
 """Records what analysts and sites send and receive under faults, and checks it against P1 to P8."""
+
+from checker.earlier_layout import alias_moved_modules
+
+alias_moved_modules()

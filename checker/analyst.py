@@ -9,8 +9,8 @@ import httpx
 import msgspec
 
 from checker.history import Recorder
-from fedcausal.protocol.connection import Credential
-from fedcausal.protocol.credentials import create_client_context
+from fedcausal.transport.connection import Credential
+from fedcausal.transport.credentials import create_client_context
 
 # A replica that takes longer to serve a graph has failed the read.
 READ_TIMEOUT = 10.0

@@ -11,15 +11,15 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from checker.plan import RunDirectory
+from fedcausal.ingest.digest import compute_content_digest
+from fedcausal.ingest.sources.source import open_source
+from fedcausal.ingest.table import MemoryTable, load_table
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.simulation.local_study import derive_site_secret
-from fedcausal.site.data.digest import compute_content_digest
-from fedcausal.site.data.source import open_source
-from fedcausal.site.frozen_cohorts import compute_addition_digest
-from fedcausal.site.table import MemoryTable, load_table
+from fedcausal.site.lifecycle.frozen_cohorts import compute_addition_digest
 
 # By variable name, in ascending order. A level is its index, and a missing value is NaN.
 Columns = dict[str, NDArray[np.float32]]

@@ -14,12 +14,12 @@ from checker import operations
 from checker.history import Condition, Fault, Report
 from checker.plan import CLONE_SUFFIX
 from checker.supervisor import Supervisor
+from fedcausal.ingest.sources.source import open_source
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.errors import UnavailableError
-from fedcausal.site import enrolment
-from fedcausal.site.data.source import open_source
-from fedcausal.site.directory import SiteDirectory
-from fedcausal.site.snapshots import take_snapshot
+from fedcausal.site.lifecycle import enrolment
+from fedcausal.site.lifecycle.snapshots import take_snapshot
+from fedcausal.site.storage.directory import SiteDirectory
 
 SITE_TIMEOUT = 5.0
 _DISK_KINDS = ("empty_disk", "old_disk", "corrupt_disk")

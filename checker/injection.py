@@ -121,7 +121,7 @@ def shorten_retention() -> None:
 
 def shorten_merges() -> None:
     """Make a growing site merge its cohorts within the nights of one run."""
-    from fedcausal.site.release_schedule import POLICY
+    from fedcausal.site.publication.release_schedule import POLICY
 
     # Functions hold this frozen instance as a default value.
     object.__setattr__(POLICY, "merge_age", 24)
@@ -129,6 +129,6 @@ def shorten_merges() -> None:
 
 def shorten_uploads() -> None:
     """Make a site upload the answers of a small study in chunks, as it does those of a large one."""
-    from fedcausal.site import coordinator_link, uploader
+    from fedcausal.site.service import coordinator_link, uploader
 
     coordinator_link.MAX_WHOLE_BODY_BYTES = uploader.MAX_WHOLE_BODY_BYTES = 8 << 10

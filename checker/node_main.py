@@ -75,9 +75,9 @@ def _serve_replica(directory: RunDirectory, name: str, recorder: Recorder, bind_
 
 
 def _serve_site(directory: RunDirectory, plan: RunPlan, name: str, recorder: Recorder) -> None:
-    from fedcausal.protocol.site_messages import ANSWERS_PATH
+    from fedcausal.api.site_messages import ANSWERS_PATH
     from fedcausal.simulation.local_study import derive_site_secret
-    from fedcausal.site.enrolment import enrol_site
+    from fedcausal.site.lifecycle.enrolment import enrol_site
 
     site = name.removesuffix(CLONE_SUFFIX)
     if name != site:

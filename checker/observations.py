@@ -15,7 +15,7 @@ from checker.concealment import PairPredicate, has_concealed_flag, is_concealed_
 from checker.history import Condition, Exchange, History
 from checker.plan import RunDirectory
 from checker.wire import CanonicalKey, Json, canonicalize_key
-from fedcausal.protocol import site_messages as messages
+from fedcausal.api import site_messages as messages
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION, TEST_CODE_VERSION
 
 # The clocks of two machines may differ by this many seconds.

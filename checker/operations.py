@@ -13,16 +13,16 @@ from msgspec.structs import replace
 from checker.analyst import Analyst
 from checker.history import Fault, Recorder, Report
 from checker.plan import RunDirectory
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.cluster_report import connect_to_replica
 from fedcausal.coordinator.operations import create_joining_replica
 from fedcausal.coordinator.setup import read_authority
 from fedcausal.coordinator.state.machine import decode_state
-from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection, read_credential
-from fedcausal.protocol.credentials import sign_as_authority
+from fedcausal.ingest.sources.source import open_source
 from fedcausal.protocol.dictionary_file import read_dictionary
-from fedcausal.site.data.source import open_source
-from fedcausal.site.snapshots import add_cohort
+from fedcausal.site.lifecycle.snapshots import add_cohort
+from fedcausal.transport.connection import Connection, read_credential
+from fedcausal.transport.credentials import sign_as_authority
 
 OPERATOR_NAME = "operator"
 _REPLACEMENT_TIMEOUT = 120.0

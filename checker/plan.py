@@ -6,8 +6,8 @@ from pathlib import Path
 import msgspec
 
 from fedcausal.coordinator.setup import ReplicaAddress
-from fedcausal.protocol.connection import Credential, read_credential
 from fedcausal.protocol.encoding import check_format_version
+from fedcausal.transport.connection import Credential, read_credential
 
 PLAN_FORMAT_VERSION = 2
 # The node SITE + CLONE_SUFFIX is a second process of that site, with its own directory.

@@ -17,7 +17,7 @@ from checker import operations
 from checker.analyst import READ_TIMEOUT, Analyst
 from checker.history import Recorder, Report
 from checker.plan import RunDirectory
-from fedcausal.protocol.credentials import create_client_context
+from fedcausal.transport.credentials import create_client_context
 
 PROBER_NAME = "prober"
 # Sends requests with a token whose revocation was confirmed.

@@ -14,10 +14,10 @@ from msgspec.structs import replace
 from checker.exports import Exports, load_exports
 from checker.observations import Observations
 from checker.wire import Json
-from fedcausal.method.availability import Availability
-from fedcausal.method.decided_tests import DecidedTests
-from fedcausal.method.inspection import Inspector
-from fedcausal.method.pipeline import build_graph
+from fedcausal.discovery.availability import Availability
+from fedcausal.discovery.pipeline import build_graph
+from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.inspection import Inspector
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import Arrays, decode_arrays
@@ -25,7 +25,7 @@ from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.queries import CountQuery, Query
 from fedcausal.protocol.roster import Cohort, Roster, RosterCohort
 from fedcausal.simulation.local_study import derive_site_secret
-from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
+from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
 
 
 class _ExportAnswers:

@@ -13,9 +13,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from fedcausal.ingest.frozen.chunks import encode_chunk, read_chunks
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
-from fedcausal.site.data.chunks import encode_chunk, read_chunks
 
 
 def create_format(encode, decode):

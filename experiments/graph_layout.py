@@ -11,8 +11,9 @@ from unittest import mock
 
 import numpy as np
 
-from fedcausal.graph.formats import component_layout, layout
-from fedcausal.graph.formats.layout_kernels import meets_box
+from fedcausal.export.layout import components as component_layout
+from fedcausal.export.layout import drawing as layout
+from fedcausal.export.layout.kernels import meets_box
 from fedcausal.protocol.graph_document import decode_graph
 
 

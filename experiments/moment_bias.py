@@ -11,16 +11,16 @@ from unittest import mock
 
 import numpy as np
 
-from fedcausal.answers.features import FEATURE_UNIT, MISSING_MASK, build_feature_maps
-from fedcausal.answers.marginals import decode_marginals
 from fedcausal.protocol.queries import RHO_SHARES, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import NoisePlan
+from fedcausal.queries.encoder import BlockEncoder
+from fedcausal.queries.features import FEATURE_UNIT, MISSING_MASK, build_feature_maps
+from fedcausal.queries.marginal.answer import decode_marginals
+from fedcausal.queries.moment.gram import FeatureReader
+from fedcausal.queries.moment.noisy_gram import _choose_summed_map
 from fedcausal.simulation.local_study import open_study
 from fedcausal.simulation.reference import open_tables
-from fedcausal.site.queries.encoder import BlockEncoder
-from fedcausal.site.queries.gram import FeatureReader
-from fedcausal.site.queries.moments import _choose_summed_map
-from tests.method.studies import answer_queries, build_table, infer_dictionary
+from testbed.moment_studies import answer_queries, build_table, infer_dictionary
 
 # Variable count, mean degree (0 for the collider with two children), site count, rows at each site.
 CASES = {

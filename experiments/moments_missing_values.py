@@ -9,10 +9,10 @@ share of nulls whose partial correlation exceeds 0.01 plus four standard errors 
 import numpy as np
 
 from benchmarks.moment_null import list_null_keys
+from fedcausal.ingest.table import find_missing, load_table
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.simulation.synthetic.truth import build_truth
-from fedcausal.site.table import find_missing, load_table
 
 DESIGNS = ("masks as conditioners", "pairwise", "one Gram for each panel", "complete cases")
 

@@ -17,8 +17,8 @@ from functools import partial
 from benchmarks.continual_release import compare_designs
 from fedcausal.protocol.queries import RHO_SHARES, CountQuery
 from fedcausal.protocol.roster import WaitingRecords
-from fedcausal.site.release_plan import combine_cohorts, plan_releases
-from fedcausal.site.release_schedule import Policy, get_min_record_count, get_pool_plan
+from fedcausal.site.publication.release_plan import combine_cohorts, plan_releases
+from fedcausal.site.publication.release_schedule import Policy, get_min_record_count, get_pool_plan
 
 TREE_POLICY = Policy(interval=7, release_count=4)
 

@@ -9,14 +9,14 @@ import random
 import sys
 from collections import Counter
 
+from fedcausal.ingest.table import load_table
 from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery, get_query_cost, is_within_limits
 from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.simulation.synthetic.truth import build_truth
-from fedcausal.site.table import load_table
-from tests.accuracy.harness import find_ancestors
+from testbed.accuracy_harness import find_ancestors
 
 RIGHT_MARK_COUNT = 10
 

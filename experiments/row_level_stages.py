@@ -5,17 +5,18 @@ import timeit
 import numba
 import numpy as np
 
-from fedcausal.site.queries.rowlevel import encoding, kernels, tiles
-from fedcausal.site.queries.rowlevel.design import DesignKey
-from fedcausal.site.queries.rowlevel.models import allocate_models
-from fedcausal.site.queries.rowlevel.products import (
+from fedcausal.queries.regression import kernels, tiles
+from fedcausal.queries.regression.design import DesignKey
+from fedcausal.queries.regression.models import allocate_models
+from fedcausal.queries.regression.products import (
     COLUMN_STRIDE,
     TILE_ROW_COUNT,
     add_products,
     align_columns,
 )
-from fedcausal.site.queries.rowlevel.regression import plan_regression
-from fedcausal.site.queries.rowlevel.residuals import fill_continuous_residuals
+from fedcausal.queries.regression.residuals import fill_continuous_residuals
+from fedcausal.queries.regression.stages import plan_regression
+from fedcausal.queries.row_level import encoding
 
 ROW_COUNT = 65536
 

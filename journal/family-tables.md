@@ -1,7 +1,7 @@
 # One table for a variable and its neighbours
 
 Figures are on tuning seeds with default privacy. "Nine networks" are five `discrete_network` studies, and Alarm, Insurance, Child and Hepar II at 4 million rows.
-"Random tables" are 48 networks of 10 or 20 variables from `tests/accuracy/cases.py`, at 25,000 and 215,000 rows.
+"Random tables" are 48 networks of 10 or 20 variables from `testbed/accuracy_cases.py`, at 25,000 and 215,000 rows.
 
 ## Problem
 

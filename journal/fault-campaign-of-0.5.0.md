@@ -18,7 +18,7 @@ A small campaign on one machine, with up to four runs at a time. `upgrade` start
 
 | Finding | Outcome |
 |---|---|
-| 40014, 50001, 50016, 50018: searches paused with "no available site holds planted_sparse". Two runs had no graph | Fixed for a site that is over budget (`bug-quorum-undercounts-a-missing-site.md`), and for one with any answer about its snapshot. **Open** otherwise. Every site offers that variable with 9 values. Since 53c612a, a site that is absent before its first answer is taken to measure all that it offers, which prevents a false edge. So a column that is unusable everywhere pauses each search of that variable until the site answers. The rule is unchanged, and reports it |
+| 40014, 50001, 50016, 50018: searches paused with "no available site holds planted_sparse". Two runs had no graph | Fixed for a site that is over budget (`bugs/quorum-undercounts-a-missing-site.md`), and for one with any answer about its snapshot. **Open** otherwise. Every site offers that variable with 9 values. Since 53c612a, a site that is absent before its first answer is taken to measure all that it offers, which prevents a false edge. So a column that is unusable everywhere pauses each search of that variable until the site answers. The rule is unchanged, and reports it |
 | `combined` 60102: additions arrived late (P10) | The checker's error. A wiped site holds new additions back while it awaits the charged ones. The rule now accepts that, and a reviewer narrowed it to faults before the offer. A second reviewer found it still weaker than before: it has no deadline, and accepts an understated number of additions. Only the site's tests check those |
 | `upgrade` 50002: a refusal was "not exactly a message of the protocol" (P3) | The checker's error. It let an earlier release omit only top-level fields, and `Refusal` has a new one. An unknown field is still reported at any depth |
 | `mixed` 40012, [the late exit](fault-campaign-of-0.4.0.md) | Did not recur in one run. Still not traced. The recorded time is when the single-threaded supervisor noticed the exit, which can be later than the exit |

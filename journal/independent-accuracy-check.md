@@ -4,7 +4,7 @@
 
 Every accuracy figure came from the project's simulator, which was also used for tuning: many variables, millions of rows, and
 weights screened against cancellation. A first trial looks different: 3 to 8 sites of 5,000 to 100,000 rows, 4 to 30 variables,
-and whatever mechanisms its author writes down. `tests/accuracy/cases.py` has 106 such generators in plain NumPy, written
+and whatever mechanisms its author writes down. `testbed/accuracy_cases.py` has 106 such generators in plain NumPy, written
 without reading the simulator. `python -m benchmarks.independent_accuracy` scores a default search against their DAGs, with its
 own separation code.
 

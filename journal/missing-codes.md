@@ -26,7 +26,7 @@ one typing error would hide any code. The check takes 0.45-0.64 s of CPU on 2 mi
 
 ## Limits of this first rule
 
-`bug-undetected-misreads.md` and `bug-several-missing-codes.md` describe the later rules.
+`bugs/undetected-misreads.md` and `bugs/several-missing-codes.md` describe the later rules.
 
 - 999 inside a real range (triglycerides, vitamin B12, FEV: the 15 misses), and -1 below counts that start at 0, are not found.
 - Zero is never reported. It is too often a real amount.

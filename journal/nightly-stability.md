@@ -1,6 +1,6 @@
 # A graph that changes only with the evidence
 
-Releases 0.3.0 and 0.4.0 had this design. `bug-history-changes-graph.md` says why it was removed.
+Releases 0.3.0 and 0.4.0 had this design. `bugs/history-changes-graph.md` says why it was removed.
 
 ## Problem
 

@@ -35,6 +35,6 @@ what remains in use if the coordinator does not confirm it.
 
 - The ids of searches submitted after the backup. Generated ids have a random part, and schedules skip what fell due since.
 - Charges that are missing from the backup and from a site without a checkpoint, whose ledger is not visibly shorter.
-- Revocations and rotations. So every token is [suspended](bug-restore-revives-access.md).
+- Revocations and rotations. So every token is [suspended](bugs/restore-revives-access.md).
 - A later `--no-evidence`, until the site connects. Bundles and reports withhold every unconfirmed site. Reads of tests and
   explanations follow the backup's consent, because concealing all sites would change every decided test's display at once.

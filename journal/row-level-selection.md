@@ -34,7 +34,7 @@ search's 132 s and removed one edge. I logged the score of every test that remov
 | All discrete | up to 0.245 | 0.25 |
 
 The simulator has no interactions between continuous causes, so two common neighbors get a cutoff of 0.22 by
-argument: it covers an interaction as strong as the main effects, as `tests/rowlevel/test_refinement.py` checks. It adds 2 queries
+argument: it covers an interaction as strong as the main effects, as `tests/row_level/test_refinement.py` checks. It adds 2 queries
 to the 46 of a 300-variable search with a cutoff of 0.12.
 
 With the cutoffs, `homogeneous` went from 78 queries and 80 s of CPU to 4 and 8 s, and `demo` from 32 queries to 6. F1 on

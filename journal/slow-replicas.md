@@ -58,7 +58,7 @@ consensus core did not change. Load that follows the leader could still move it 
 
 Progress is now counted in bytes. It was counted in chunks of 256 KiB, so a link below 52 kB/s looked silent and no download finished.
 
-Not covered: a link above 4 MB/s is never compared, so a segment of over 20 MB can take over 5 s there. [Other writes no longer wait for it](bug-large-segment-stops-writes.md). A leader that is slow only towards the sites is not detected.
+Not covered: a link above 4 MB/s is never compared, so a segment of over 20 MB can take over 5 s there. [Other writes no longer wait for it](bugs/large-segment-stops-writes.md). A leader that is slow only towards the sites is not detected.
 
 ## Event loop
 
@@ -108,4 +108,4 @@ But all measurements were passive: a follower that keeps up on 1 Mbit/s has no l
 | **The command times a download from each replica** | Chosen. Closing the connection ends it, and it also covers the path that sites and analysts use |
 
 The second download is timed, because the first opens TCP's window and uses the burst of a rate limit. A slow one is repeated, because it can be a pause of the
-process. A replica is named only if the others' median is 4 times faster, so the operator's own slow link names none. `/health` and the metrics do not have this measurement, but [a smaller one](bug-status-is-wrong.md).
+process. A replica is named only if the others' median is 4 times faster, so the operator's own slow link names none. `/health` and the metrics do not have this measurement, but [a smaller one](bugs/status-is-wrong.md).

@@ -19,6 +19,7 @@ from typing import NamedTuple
 
 from threadpoolctl import threadpool_limits
 
+from fedcausal.ingest.table import load_table
 from fedcausal.protocol.graph_document import decode_graph
 from fedcausal.simulation.accuracy import score_adjacencies
 from fedcausal.simulation.local_study import open_study
@@ -27,7 +28,6 @@ from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.simulation.synthetic.study import write_study
 from fedcausal.simulation.synthetic.truth import build_truth
-from fedcausal.site.table import load_table
 
 PEERS = ("tetrad_port", "causal_learn")
 

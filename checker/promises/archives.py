@@ -12,9 +12,9 @@ import msgspec
 
 from checker.observations import Observations
 from checker.wire import Json
-from fedcausal.evidence.bundle import GRAPH_NAME, TEST_PREFIX, BundleReader
-from fedcausal.evidence.verification import verify_bundle
-from fedcausal.method.decided_tests import DecidedTests
+from fedcausal.evidence.bundle.archive import GRAPH_NAME, TEST_PREFIX, BundleReader
+from fedcausal.evidence.verification.verifier import verify_bundle
+from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.protocol.errors import InputError
 
 

@@ -14,7 +14,7 @@ from checker.exports import Exports
 from checker.observations import Observations, Release
 from checker.promises.quotas import check_reserves
 from checker.wire import decode_arrays
-from fedcausal.protocol import site_messages as messages
+from fedcausal.api import site_messages as messages
 
 _EXPLORATORY_FRACTION = Fraction(1, 4)
 # For a total that the site states as a float.

@@ -7,7 +7,7 @@ from checker.observations import Observations
 from checker.probes import DELAYED_NAME, MAX_WRITE_GAP, REVOKED_NAME
 from checker.promises.slow_parts import measure_write_gap
 from checker.workload import AUDITOR_NAME
-from fedcausal.protocol import site_messages as messages
+from fedcausal.api import site_messages as messages
 
 
 def check_cluster(observations: Observations) -> Iterator[str]:

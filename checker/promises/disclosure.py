@@ -13,8 +13,8 @@ from checker.exports import Columns, Exports
 from checker.observations import Observations, Release
 from checker.study import CANARY_IDENTIFIER_PREFIX, CANARY_VALUES
 from checker.wire import decode_arrays
-from fedcausal.answers.features import NO_MASK
-from fedcausal.protocol import site_messages as messages
+from fedcausal.api import site_messages as messages
+from fedcausal.queries.features import NO_MASK
 
 MIN_RECORD_COUNT = 10
 _REQUEST_TYPES: dict[tuple[str, str], Any] = {

@@ -13,7 +13,7 @@ from checker.history import Exchange
 from checker.observations import Observations
 from checker.promises.disclosure import MIN_RECORD_COUNT
 from checker.wire import FINAL_STATES, Json, canonicalize_key, list_graph_tests
-from fedcausal.evidence.verification import verify_bundle
+from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.protocol.settings import Thresholds
 
 # The other fields of a summary depend on the thresholds, and a read of tests has the default ones.

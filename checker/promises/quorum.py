@@ -9,8 +9,8 @@ import numpy as np
 from checker.exports import Exports
 from checker.observations import Observations
 from checker.wire import Json
+from fedcausal.api.site_messages import Offer
 from fedcausal.protocol.roster import NoisePlan
-from fedcausal.protocol.site_messages import Offer
 
 # An upgrade to another answer version changes the ids of a site's cohorts.
 _UPGRADE_REASONS = ("other_release", "snapshot_changed")

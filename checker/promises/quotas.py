@@ -8,11 +8,11 @@ from collections.abc import Iterator, Sequence
 import msgspec
 
 from checker.observations import Observations
-from fedcausal.method.rowlevel.engine import create_query
+from fedcausal.api.site_messages import LEDGER_PATH, LedgerEntry, SignedLedgerEntry
+from fedcausal.independence.row_level.engine import create_query
 from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import compute_query_id
 from fedcausal.protocol.roster import Roster
-from fedcausal.protocol.site_messages import LEDGER_PATH, LedgerEntry, SignedLedgerEntry
 
 # The defaults in docs/privacy.md.
 _SEARCH_RHO = 0.125

@@ -10,7 +10,7 @@ from checker.history import Exchange, History, Report
 from checker.impairments import DAY
 from checker.observations import Observations
 from checker.wire import Json
-from fedcausal.protocol.site_messages import LEDGER_PATH, Offer
+from fedcausal.api.site_messages import LEDGER_PATH, Offer
 
 # Additions are released every 14 nights.
 MAX_WAITING_ADDITION_COUNT = 14

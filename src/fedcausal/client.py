@@ -18,23 +18,23 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 
-from fedcausal.evidence.adjustment import Adjustment
+from fedcausal.api import endpoints as api
+from fedcausal.effects.adjustment import Adjustment
+from fedcausal.effects.results import Effect
 from fedcausal.evidence.concealment import CONCEALED_FLAG
-from fedcausal.evidence.effects.results import Effect
-from fedcausal.evidence.explanation import Explanation
-from fedcausal.evidence.graph_diff import GraphDiff
+from fedcausal.evidence.explanation.explainer import Explanation
+from fedcausal.evidence.explanation.graph_diff import GraphDiff
+from fedcausal.evidence.explanation.stability import EdgeStability, assess_edges
 from fedcausal.evidence.releases import is_recomputable
-from fedcausal.evidence.stability import EdgeStability, assess_edges
-from fedcausal.graph.formats.export import export_graph
-from fedcausal.graph.formats.names import ExportFormat, UndeterminedAs
-from fedcausal.graph.formats.tables import EDGE_COLUMNS, list_edge_rows
-from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection, Credential, read_credential
+from fedcausal.export.formats import export_graph
+from fedcausal.export.names import ExportFormat, UndeterminedAs
+from fedcausal.export.tables import EDGE_COLUMNS, list_edge_rows
 from fedcausal.protocol.errors import FedcausalError, InputError, UnavailableError
 from fedcausal.protocol.files import remove_output, write_output
 from fedcausal.protocol.graph_document import GraphDocument, MethodName, TestKey
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import SearchSettings, Thresholds, override_settings
+from fedcausal.transport.connection import STALE_HEADER, Connection, Credential, read_credential
 from fedcausal.web import endpoints
 
 if TYPE_CHECKING:
@@ -234,7 +234,7 @@ class Client:
             page_size = _PAGE_SIZE if limit is None else min(_PAGE_SIZE, limit - len(statuses))
             request = api.SearchListRequest(offset, page_size, state, allow_stale)
             response = api.LIST_SEARCHES.send_request(self._connection, request, _RESPONSE_TIMEOUT)
-            if on_stale and api.STALE_HEADER in response.headers:
+            if on_stale and STALE_HEADER in response.headers:
                 on_stale()
             page = api.LIST_SEARCHES.decode_response(response)
             # A search that is submitted meanwhile shifts the pages, so one can repeat.
@@ -345,7 +345,7 @@ class Client:
         return self._call_slow(api.LIST_TESTS, request, roster_version=roster_version)
 
     def download_evidence(self, path: Path | str, search_id: str = api.LATEST) -> None:
-        from fedcausal.evidence.bundle import check_replacement
+        from fedcausal.evidence.bundle.archive import check_replacement
 
         content = self._call_slow(api.GET_EVIDENCE_BUNDLE, None, search_id=search_id)
         if Path(path).is_file():
@@ -364,7 +364,7 @@ class Client:
 
     def download_results(self, search_id: str, output_directory: Path | str) -> Graph:
         """Write graph.json, report.html and evidence.zip, all of one search, even after an interruption."""
-        from fedcausal.evidence.bundle import check_replacement
+        from fedcausal.evidence.bundle.archive import check_replacement
 
         graph = self.get_graph(search_id)
         evidence = self._call_slow(api.GET_EVIDENCE_BUNDLE, None, search_id=graph.search_id)

@@ -8,8 +8,8 @@ import pytest
 
 from fedcausal.protocol.dictionary import Derivation, Subgroup
 from fedcausal.protocol.settings import Knowledge, SearchSettings
-from tests.accuracy.cases import add_noise, hide_values
-from tests.accuracy.harness import Case, find_errors, search_case
+from testbed.accuracy_cases import add_noise, hide_values
+from testbed.accuracy_harness import Case, find_errors, search_case
 
 SITES = (250_000,) * 4
 EFFECTS = [f"y{index}" for index in range(7)]

@@ -5,9 +5,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from fedcausal.method.search import allowance, colliders
+from fedcausal.discovery.checks import colliders
+from fedcausal.discovery.row_level import allowance
 from fedcausal.protocol.tester import Verdict
-from tests.accuracy.harness import Case, find_errors, search_case
+from testbed.accuracy_harness import Case, find_errors, search_case
 
 ROW_COUNTS = (400_000,) * 4
 EDGES = (
@@ -80,12 +81,12 @@ def test_regression_confirms_a_true_edge_as_weak_as_an_induced_one():
     assert find_case_errors(42402, male_slope=1, treatment_slope=0.5, distance_slope=-0.04) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-interaction-at-collider.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/interaction-at-collider.md")
 def test_treatment_edge_that_the_interaction_cancels_is_not_separated():
     assert "missed" not in find_case_errors(42108, male_slope=0.3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-interaction-at-collider.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/interaction-at-collider.md")
 def test_interaction_gives_no_arrowhead_at_a_treatment_with_a_weak_effect():
     assert "wrong_marks" not in find_case_errors(42101, (40_000,) * 4, treatment_slope=-0.125)
 

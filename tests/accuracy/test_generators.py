@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
+from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.settings import Knowledge, SearchSettings
 from fedcausal.simulation.reference import PooledSites, run_reference
-from fedcausal.site.table import MemoryTable
-from tests.accuracy.cases import CASES, create_random_network, draw_linear
-from tests.accuracy.harness import Case, build_study, find_errors, search_case
+from testbed.accuracy_cases import CASES, create_random_network, draw_linear
+from testbed.accuracy_harness import Case, build_study, find_errors, search_case
 
 SMALL = (5_000, 8_000, 12_000)
 MEDIUM = (100_000, 20_000, 50_000)

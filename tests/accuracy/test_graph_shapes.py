@@ -9,11 +9,11 @@ import pytest
 from fedcausal.protocol.dictionary import Derivation, Subgroup
 from fedcausal.protocol.graph_document import encode_graph
 from fedcausal.simulation.reference import PooledSites, run_reference
-from tests.accuracy.cases import CASES, FORK, add_noise, generate_many_levels, hide_values
-from tests.accuracy.harness import Case, build_study, find_errors, search_case
-from tests.method.search.cases import create_random_dag, format_edges
-from tests.method.search.gaussian import draw_weights
-from tests.method.search.reference_pag import build_mag, build_pag
+from testbed.accuracy_cases import CASES, FORK, add_noise, generate_many_levels, hide_values
+from testbed.accuracy_harness import Case, build_study, find_errors, search_case
+from testbed.search.cases import create_random_dag, format_edges
+from testbed.search.gaussian import draw_weights
+from testbed.search.reference_pag import build_mag, build_pag
 
 MEDIUM = (100_000, 20_000, 50_000)
 

@@ -3,21 +3,21 @@
 import numpy as np
 import pytest
 
-from fedcausal.method.availability import Availability
+from fedcausal.discovery.availability import Availability
 from fedcausal.protocol.graph_document import TestKey as Key
 from fedcausal.protocol.settings import Thresholds
 from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
-from tests.accuracy.cases import CASES, add_noise, hide_values
-from tests.accuracy.harness import Case, find_errors, search_case
+from testbed.accuracy_cases import CASES, add_noise, hide_values
+from testbed.accuracy_harness import Case, find_errors, search_case
+from testbed.search.comparisons import compare_with_iod
 from tests.accuracy.test_clinical_shapes import EFFECTS, create_season_case, draw_binary, list_false_claims
 from tests.accuracy.test_omissions import (
     create_interaction_case,
     create_risk_score_case,
     create_symmetric_mask_case,
 )
-from tests.method.search.comparisons import compare_with_iod
 
 MEDIUM = (100_000, 20_000, 50_000)
 

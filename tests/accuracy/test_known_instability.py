@@ -7,10 +7,10 @@ import pytest
 
 from benchmarks.scoring import get_marks
 from fedcausal.simulation.reference import PooledSites, run_reference
-from tests.accuracy.cases import create_random_network
-from tests.accuracy.harness import build_study
+from testbed.accuracy_cases import create_random_network
+from testbed.accuracy_harness import build_study
+from testbed.moment_studies import Study
 from tests.accuracy.test_known_errors import mark_open
-from tests.method.studies import Study
 
 
 def get_claims(graph):

@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from tests.accuracy.cases import add_noise, create_random_network, draw_binary
-from tests.accuracy.harness import Case, search_case
+from testbed.accuracy_cases import add_noise, create_random_network, draw_binary
+from testbed.accuracy_harness import Case, search_case
+from testbed.moment_studies import Study
 from tests.accuracy.test_known_errors import mark_open
 from tests.accuracy.test_known_instability import get_claims
-from tests.method.studies import Study
 
 
 @mark_open("support measures stability, and a replicate without a verdict counts against the edge")

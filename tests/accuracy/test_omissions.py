@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.accuracy.cases import CASES, add_noise, draw_binary, hide_values
-from tests.accuracy.harness import Case, find_errors, search_case
+from testbed.accuracy_cases import CASES, add_noise, draw_binary, hide_values
+from testbed.accuracy_harness import Case, find_errors, search_case
 
 ROW_COUNTS = (100_000, 20_000, 50_000)
 EFFECTS = [f"y{index:02}" for index in range(12)]

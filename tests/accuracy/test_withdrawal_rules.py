@@ -6,8 +6,8 @@ import pytest
 from fedcausal.protocol.dictionary import Derivation, Subgroup
 from fedcausal.protocol.settings import Knowledge, SearchSettings
 from fedcausal.simulation.reference import PooledSites, run_reference
-from tests.accuracy.cases import add_noise, create_random_network, hide_values
-from tests.accuracy.harness import Case, build_study, find_errors, search_case
+from testbed.accuracy_cases import add_noise, create_random_network, hide_values
+from testbed.accuracy_harness import Case, build_study, find_errors, search_case
 from tests.accuracy.test_clinical_shapes import SITES, draw_binary, get_status
 
 

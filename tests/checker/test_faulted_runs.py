@@ -10,7 +10,7 @@ from checker.observations import Observations
 from checker.plan import RunDirectory
 from checker.study import StudySize
 from checker.verdict import check_history, list_checks
-from tests.checker import planted_violations
+from tests.support import planted_violations
 
 SIZE = StudySize(site_count=5, variable_count=8, row_count=150_000)
 

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from checker.history import Condition, Exchange, Fault, History, Report
 from checker.impairments import DAY
 from checker.promises.records import OFFER_TAG_QUERY, _is_held_back, check_records
+from fedcausal.api.site_messages import LEDGER_PATH, OFFER_PATH, Offer
 from fedcausal.protocol.roster import Cohort, NoisePlan, WaitingRecords
-from fedcausal.protocol.site_messages import LEDGER_PATH, OFFER_PATH, Offer
 
 FIRST, ADDITION = (Cohort(cohort_id, (), NoisePlan()) for cohort_id in ("first", "addition"))
 LISTING_TIME, OFFER_TIME = 10, 20

@@ -5,10 +5,10 @@ import typer
 from typer.testing import CliRunner
 
 from fedcausal.cli.data import dictionary_app, simulate_command
+from fedcausal.ingest.sources.source import open_source
+from fedcausal.ingest.study import list_sites
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.errors import InputError
-from fedcausal.site.data.source import open_source
-from fedcausal.site.data.study import list_sites
 
 SIZES = ("--sites", 3, "--variables", 20, "--rows", 9000)
 

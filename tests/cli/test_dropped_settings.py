@@ -2,8 +2,8 @@
 
 import pytest
 
-from fedcausal.method.search.tetrad_knowledge import parse_tetrad_knowledge
-from tests.client.commands import run_command
+from fedcausal.discovery.knowledge.tetrad_format import parse_tetrad_knowledge
+from tests.support.commands import run_command
 
 
 @pytest.mark.parametrize("command", [("search", "submit"), ("run", "study")])

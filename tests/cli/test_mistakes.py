@@ -10,8 +10,8 @@ from fedcausal.cli.analyst_options import build_settings
 from fedcausal.protocol.errors import InputError
 from fedcausal.simulation.local_cluster import LocalCluster
 from fedcausal.simulation.local_study import open_study
-from tests.client.commands import run_command, start_small_cluster
-from tests.system.studies import create_study
+from tests.support.commands import run_command, start_small_cluster
+from tests.support.system_studies import create_study
 
 
 @pytest.fixture(scope="module")

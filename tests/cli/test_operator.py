@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.client.commands import run_command, start_small_cluster
+from tests.support.commands import run_command, start_small_cluster
 
 
 @pytest.fixture(scope="module")

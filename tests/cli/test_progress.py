@@ -1,5 +1,5 @@
+from fedcausal.api.endpoints import SearchStatus
 from fedcausal.cli.analyst_progress import ProgressDisplay
-from fedcausal.protocol.api import SearchStatus
 from fedcausal.protocol.progress import SearchProgress
 from fedcausal.protocol.settings import SearchSettings
 

@@ -8,18 +8,18 @@ import pytest
 
 from fedcausal.client import Client
 from fedcausal.evidence.local_graph import LocalGraph
+from fedcausal.ingest.digest import compute_content_digest
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.roster import NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.simulation.added_cohorts import PooledCohorts
 from fedcausal.simulation.local_cluster import create_local_cluster
 from fedcausal.simulation.local_study import derive_site_secret, open_study
-from fedcausal.site.data.digest import compute_content_digest
-from fedcausal.site.frozen_cohorts import PlannedCohort, describe_addition
-from fedcausal.site.release_plan import combine_cohorts
-from tests.client.commands import run_command
-from tests.coordinator.harness import wait_until
-from tests.coordinator.scripted_site import DICTIONARY, create_table
-from tests.system.studies import create_study, read_graph
+from fedcausal.site.lifecycle.frozen_cohorts import PlannedCohort, describe_addition
+from fedcausal.site.publication.release_plan import combine_cohorts
+from testbed.coordinator_cluster import wait_until
+from testbed.scripted_site import DICTIONARY, create_table
+from tests.support.commands import run_command
+from tests.support.system_studies import create_study, read_graph
 
 
 @pytest.fixture(scope="module")

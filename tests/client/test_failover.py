@@ -3,7 +3,7 @@ import threading
 import pytest
 
 from fedcausal.client import Client
-from tests.client.commands import start_small_cluster
+from tests.support.commands import start_small_cluster
 
 
 @pytest.mark.parametrize("has_other_thread_switched", [False, True])

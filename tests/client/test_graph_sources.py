@@ -6,7 +6,7 @@ import pytest
 
 from fedcausal.client import Client
 from fedcausal.protocol import files
-from tests.client.commands import run_command, start_small_cluster
+from tests.support.commands import run_command, start_small_cluster
 
 
 @pytest.fixture(scope="module")

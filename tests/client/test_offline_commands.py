@@ -7,9 +7,7 @@ from fedcausal.cli.analyst_options import build_settings
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import encode_graph
 from fedcausal.protocol.settings import SearchSettings
-from tests.client.commands import run_command
-from tests.evidence.signed_search import run_small_search
-from tests.graph.formats.documents import (
+from testbed.graph_documents import (
     HOSTILE_NAMES,
     build_document,
     build_edge,
@@ -17,7 +15,9 @@ from tests.graph.formats.documents import (
     build_supported_document,
     build_undetermined_document,
 )
-from tests.system.studies import create_study, run_fedcausal
+from tests.support.commands import run_command
+from tests.support.signed_search import run_small_search
+from tests.support.system_studies import create_study, run_fedcausal
 
 
 @pytest.fixture(scope="module")
@@ -58,7 +58,7 @@ def test_bundle_of_another_graph_is_not_used(search, output_directory):
 
 
 def test_stability_from_a_bundle_repeats_the_search_without_every_site(search, output_directory, monkeypatch):
-    monkeypatch.setattr("fedcausal.evidence.site_omission.MAX_REPEATED_TEST_COUNT", 0)
+    monkeypatch.setattr("fedcausal.evidence.explanation.site_omission.MAX_REPEATED_TEST_COUNT", 0)
     result = run_command("graph", "stability", output_directory, "--json")
     assert {entry["repeat_count"] for entry in result.decode_json()} == {len(search.graph.sites)}
     assert "only each edge's own tests" not in result.stderr

@@ -7,7 +7,7 @@ import fedcausal
 from fedcausal.client import SearchFailedError, build_test_frame, build_test_key
 from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.web.evidence_sections import create_evidence
-from tests.client.commands import run_command, start_small_cluster
+from tests.support.commands import run_command, start_small_cluster
 
 
 @pytest.fixture(scope="module")

@@ -8,14 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal import client as client_module
+from fedcausal.api import endpoints as api
 from fedcausal.client import Client, SearchFailedError
 from fedcausal.coordinator.http import routing
-from fedcausal.protocol import api
 from fedcausal.protocol.errors import NotFoundError, UnavailableError
 from fedcausal.replication.driver import Driver
-from tests.client.commands import run_command
-from tests.coordinator.harness import TIMEOUT, Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY
+from testbed.coordinator_cluster import TIMEOUT, Cluster, wait_until
+from testbed.scripted_site import DICTIONARY
+from tests.support.commands import run_command
 
 
 @pytest.fixture

@@ -3,10 +3,10 @@
 from contextlib import ExitStack, closing
 
 from fedcausal.client import Client
-from fedcausal.evidence.site_omission import MAX_REPEAT_COUNT
-from tests.client.commands import run_command
-from tests.coordinator.harness import Cluster
-from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+from fedcausal.evidence.explanation.site_omission import MAX_REPEAT_COUNT
+from testbed.coordinator_cluster import Cluster
+from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
+from tests.support.commands import run_command
 
 
 def test_stability_on_a_cluster_equals_that_of_the_downloaded_graph(tmp_path, monkeypatch):

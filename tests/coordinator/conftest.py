@@ -2,10 +2,10 @@ import logging
 
 import pytest
 
-from fedcausal.protocol import api
+from fedcausal.api import endpoints as api
 from fedcausal.simulation.reference import PooledSites, run_reference
-from tests.coordinator.harness import Cluster
-from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+from testbed.coordinator_cluster import Cluster
+from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
 
 
 @pytest.fixture(autouse=True)

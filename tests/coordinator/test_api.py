@@ -6,17 +6,17 @@ import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.archive import archive_searches
 from fedcausal.coordinator.state.commands.searches import DeleteSearch
-from fedcausal.evidence.verification import verify_bundle
-from fedcausal.protocol import api
+from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.graph_document import TestKey, decode_graph
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.web import endpoints
-from tests.coordinator.harness import wait_until
-from tests.coordinator.scripted_site import DICTIONARY
+from testbed.coordinator_cluster import wait_until
+from testbed.scripted_site import DICTIONARY
 
 ENDPOINTS = [
     value for module in (api, endpoints) for value in vars(module).values() if isinstance(value, api.Endpoint)

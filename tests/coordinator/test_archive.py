@@ -8,17 +8,17 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.api import endpoints as api
 from fedcausal.client import build_test_key
 from fedcausal.coordinator import archive
 from fedcausal.coordinator.archive import archive_searches, build_directory_name
 from fedcausal.coordinator.evidence_copy import compute_evidence_digest
 from fedcausal.coordinator.state.commands.searches import DeleteSearch
 from fedcausal.coordinator.storage.backup import write_backup
-from fedcausal.evidence.verification import verify_bundle
-from fedcausal.protocol import api
+from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.protocol.errors import InputError, NotFoundError
-from tests.coordinator.harness import Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+from testbed.coordinator_cluster import Cluster, wait_until
+from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
 from tests.evidence.test_verification import rewrite_members
 
 

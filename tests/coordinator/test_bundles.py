@@ -4,22 +4,22 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.api import endpoints as api
+from fedcausal.api.bundle_signing import create_bundle_key, sign_manifest
 from fedcausal.coordinator.state.commands.sites import RecordAnswers
 from fedcausal.coordinator.storage.answer_segments import encode_answer_segment
-from fedcausal.evidence.bundle import MANIFEST_NAME, SIGNATURE_NAME
+from fedcausal.evidence.bundle.archive import MANIFEST_NAME, SIGNATURE_NAME
 from fedcausal.evidence.local_graph import LocalGraph
-from fedcausal.evidence.trusted_keys import TrustedKey
-from fedcausal.evidence.verification import verify_bundle
-from fedcausal.protocol import api
-from fedcausal.protocol.bundle_signing import create_bundle_key, sign_manifest
-from fedcausal.protocol.credentials import KeyPair, compute_authority_fingerprint
+from fedcausal.evidence.verification.trusted_keys import TrustedKey
+from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.graph_document import TestKey as Key
 from fedcausal.protocol.queries import compute_query_id
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.transport.credentials import KeyPair, compute_authority_fingerprint
 from fedcausal.web import endpoints
-from tests.coordinator.harness import Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+from testbed.coordinator_cluster import Cluster, wait_until
+from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
 from tests.coordinator.test_replicas import run_command
 from tests.evidence.test_forgeries import read_members
 from tests.evidence.test_verification import rewrite_members

@@ -11,14 +11,15 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 from typer.testing import CliRunner
 
+from fedcausal.api import endpoints as api
 from fedcausal.cli.operator import cluster_app
 from fedcausal.coordinator import setup
-from fedcausal.protocol import api, credentials
-from fedcausal.protocol.connection import read_credential
 from fedcausal.protocol.errors import InputError
-from tests.coordinator.harness import Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY
-from tests.replication.cluster import run_async, run_cluster
+from fedcausal.transport import credentials
+from fedcausal.transport.connection import read_credential
+from testbed.coordinator_cluster import Cluster, wait_until
+from testbed.replication.cluster import run_async, run_cluster
+from testbed.scripted_site import DICTIONARY
 
 DAY_SECONDS = 86400
 

@@ -6,8 +6,8 @@ from itertools import count
 from fedcausal.coordinator.searches.collection import AnswerCollector
 from fedcausal.coordinator.sites.dispatch import SiteQueue
 from fedcausal.protocol.settings import Quorum
-from tests.coordinator.harness import Cluster
-from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+from testbed.coordinator_cluster import Cluster
+from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
 from tests.coordinator.test_roster_life_cycle import check_graph
 
 

@@ -4,9 +4,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from fedcausal.api.endpoints import Schedule
 from fedcausal.coordinator.maintenance import RETENTION, Maintenance
 from fedcausal.coordinator.state.commands import administration, searches
-from fedcausal.protocol.api import Schedule
 from tests.coordinator.test_state_machine import DAY, Replica
 
 

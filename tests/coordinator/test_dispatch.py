@@ -3,6 +3,7 @@ from itertools import count
 import msgspec
 import pytest
 
+from fedcausal.api.site_messages import MAX_BATCH_QUERY_COUNT, WorkPoll
 from fedcausal.coordinator.sites.dispatch import (
     MAX_RESTART_COUNT,
     REFUSAL_RETRY_INTERVAL,
@@ -10,7 +11,6 @@ from fedcausal.coordinator.sites.dispatch import (
     SiteQueue,
     split_queries,
 )
-from fedcausal.protocol.site_messages import MAX_BATCH_QUERY_COUNT, WorkPoll
 
 QUERY = msgspec.Raw(b"\xc0")
 

@@ -2,10 +2,10 @@
 
 import pytest
 
-from fedcausal.protocol import api
+from fedcausal.api import endpoints as api
 from fedcausal.protocol.settings import Thresholds
-from tests.coordinator.harness import Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY
+from testbed.coordinator_cluster import Cluster, wait_until
+from testbed.scripted_site import DICTIONARY
 from tests.coordinator.test_roster_life_cycle import hold_publication
 
 

@@ -3,12 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator import setup
-from fedcausal.protocol import api
-from fedcausal.protocol.credentials import create_authority, sign_as_authority
 from fedcausal.protocol.errors import AuthorizationError, InputError
-from tests.coordinator.harness import Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY
+from fedcausal.transport.credentials import create_authority, sign_as_authority
+from testbed.coordinator_cluster import Cluster, wait_until
+from testbed.scripted_site import DICTIONARY
 from tests.coordinator.test_replicas import run_command
 
 GONE_IDS = ("replica-2", "replica-3")

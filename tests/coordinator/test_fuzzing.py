@@ -7,18 +7,18 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedcausal.answers.checks import check_answer
-from fedcausal.method.decided_tests import DecidedTests
-from fedcausal.method.pipeline import run_analysis
-from fedcausal.protocol import api
+from fedcausal.api import endpoints as api
+from fedcausal.discovery.pipeline import run_analysis
+from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.protocol.encoding import decode_arrays, encode_arrays
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import TestKey, decode_graph, encode_graph
 from fedcausal.protocol.settings import Knowledge, SearchSettings
+from fedcausal.queries.answer_checks import check_answer
 from fedcausal.simulation.reference import PooledSites
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
-from tests.coordinator.scripted_site import DICTIONARY
+from testbed.scripted_site import DICTIONARY
 
 EXTREME_VALUES = (0, 1, -1, 2, 255, 1e-300, 1e-40, 1e14, -1e14, 1e41, np.inf, np.nan)
 

@@ -4,15 +4,15 @@ import asyncio
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.state.commands.searches import DecideTests
 from fedcausal.coordinator.state.records import RosterState
-from fedcausal.protocol import api
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.replication import peers
 from fedcausal.replication.frames import SegmentChunk
 from fedcausal.replication.transport import Transport
-from tests.coordinator.harness import Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY
+from testbed.coordinator_cluster import Cluster, wait_until
+from testbed.scripted_site import DICTIONARY
 
 SEGMENTS = (bytes(24 << 20), b"small")
 

@@ -1,5 +1,6 @@
 import pytest
 
+from fedcausal.api.endpoints import Schedule
 from fedcausal.coordinator.state.commands.administration import UpgradeFormat
 from fedcausal.coordinator.state.commands.searches import (
     CancelSearch,
@@ -8,7 +9,6 @@ from fedcausal.coordinator.state.commands.searches import (
     SubmitSearch,
 )
 from fedcausal.coordinator.state.records import Publication, State
-from fedcausal.protocol.api import Schedule
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 
 STRICT = Thresholds(alpha=0.001)

@@ -9,11 +9,11 @@ from pathlib import Path
 
 import pytest
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator import server
-from fedcausal.protocol import api
-from fedcausal.protocol.credentials import create_client_context
-from tests.coordinator.harness import HOST, TIMEOUT, Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY
+from fedcausal.transport.credentials import create_client_context
+from testbed.coordinator_cluster import HOST, TIMEOUT, Cluster, wait_until
+from testbed.scripted_site import DICTIONARY
 
 
 def start_process(directory):

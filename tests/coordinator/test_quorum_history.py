@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.api.site_messages import OFFER_PATH
 from fedcausal.coordinator.state.commands.searches import DeleteSearch
+from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.settings import Quorum
-from fedcausal.protocol.site_messages import OFFER_PATH
-from fedcausal.site.table import MemoryTable
-from tests.coordinator.harness import wait_until
-from tests.coordinator.scripted_site import DICTIONARY, create_table
+from testbed.coordinator_cluster import wait_until
+from testbed.scripted_site import DICTIONARY, create_table
 from tests.coordinator.test_roster_life_cycle import start_sites
 
 

@@ -5,20 +5,20 @@ import random
 import pytest
 
 from fedcausal.client import Client, SearchFailedError
-from fedcausal.evidence.verification import verify_bundle
-from fedcausal.method.availability import Availability
+from fedcausal.discovery.availability import Availability
+from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.privacy.accounting import Budget
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.simulation.local_study import derive_site_secret
 from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
-from fedcausal.site.directory import Approval
-from fedcausal.site.enrolment import approve_study, enrol_site, withdraw_site
-from fedcausal.site.snapshots import add_cohort, take_snapshot
+from fedcausal.site.lifecycle.enrolment import approve_study, enrol_site, withdraw_site
+from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
+from fedcausal.site.storage.directory import Approval
+from testbed.coordinator_cluster import Cluster, wait_until
 from tests.accuracy.test_known_errors import mark_open
-from tests.coordinator.harness import Cluster, wait_until
-from tests.site.harness import Site
+from tests.support.site_harness import Site
 
 SEED = 1
 

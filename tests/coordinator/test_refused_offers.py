@@ -2,9 +2,9 @@
 
 import pytest
 
-from fedcausal.protocol import api
+from fedcausal.api import endpoints as api
 from fedcausal.protocol.errors import InputError
-from tests.coordinator.scripted_site import DICTIONARY, create_table
+from testbed.scripted_site import DICTIONARY, create_table
 
 
 @pytest.mark.parametrize(

@@ -9,14 +9,14 @@ import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
+from fedcausal.api import endpoints as api
+from fedcausal.api import site_messages as messages
 from fedcausal.cli.operator import cluster_app
-from fedcausal.protocol import api
-from fedcausal.protocol import site_messages as messages
-from fedcausal.protocol.connection import read_credential
 from fedcausal.protocol.dictionary_file import write_dictionary
 from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
-from tests.coordinator.harness import TIMEOUT, Cluster, wait_until
-from tests.coordinator.scripted_site import (
+from fedcausal.transport.connection import read_credential
+from testbed.coordinator_cluster import TIMEOUT, Cluster, wait_until
+from testbed.scripted_site import (
     DICTIONARY,
     ScriptedSite,
     compute_reference,

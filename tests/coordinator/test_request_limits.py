@@ -9,14 +9,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.api import endpoints as api
+from fedcausal.api import site_messages as messages
 from fedcausal.coordinator import duties
 from fedcausal.coordinator.state.commands.sites import RecordOffer, RecordPresence
 from fedcausal.coordinator.state.records import OfferState
 from fedcausal.coordinator.state.store import Writer
-from fedcausal.method.search.knowledge import IndexedKnowledge
-from fedcausal.method.search.tetrad_knowledge import parse_tetrad_knowledge
-from fedcausal.protocol import api
-from fedcausal.protocol import site_messages as messages
+from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+from fedcausal.discovery.knowledge.tetrad_format import parse_tetrad_knowledge
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.encoding import compute_digest, encode_arrays, encode_canonical
 from fedcausal.protocol.errors import FedcausalError, InputError, UnavailableError
@@ -24,7 +24,7 @@ from fedcausal.protocol.queries import CountQuery
 from fedcausal.protocol.roster import Cohort, NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.settings import Knowledge, SearchSettings, override_settings
-from tests.coordinator.harness import wait_until
+from testbed.coordinator_cluster import wait_until
 from tests.coordinator.test_roster_life_cycle import check_graph, start_sites
 from tests.coordinator.test_state_machine import Replica
 

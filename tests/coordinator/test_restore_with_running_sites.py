@@ -3,18 +3,18 @@
 import shutil
 from contextlib import closing
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator import setup
 from fedcausal.coordinator.storage.backup import restore_backup, write_backup
-from fedcausal.evidence.trusted_keys import TrustedKey
-from fedcausal.evidence.verification import verify_bundle
-from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection, read_credential
+from fedcausal.evidence.verification.trusted_keys import TrustedKey
+from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.simulation.local_cluster import create_local_cluster
 from fedcausal.simulation.local_study import open_study
 from fedcausal.site.reports import get_cluster_fingerprint, get_key_fingerprint
-from tests.coordinator.harness import TIMEOUT, wait_until
-from tests.system.studies import create_study
+from fedcausal.transport.connection import Connection, read_credential
+from testbed.coordinator_cluster import TIMEOUT, wait_until
+from tests.support.system_studies import create_study
 
 
 def run_search(connection):

@@ -8,12 +8,13 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fedcausal.protocol import api, site_messages
-from fedcausal.protocol.connection import read_credential
-from fedcausal.protocol.credentials import create_token, hash_token
+from fedcausal.api import endpoints as api
+from fedcausal.api import site_messages
 from fedcausal.protocol.errors import InputError
-from tests.coordinator.harness import Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+from fedcausal.transport.connection import read_credential
+from fedcausal.transport.credentials import create_token, hash_token
+from testbed.coordinator_cluster import Cluster, wait_until
+from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
 from tests.coordinator.test_replicas import run_command
 from tests.coordinator.test_revoked_access import restore_cluster
 

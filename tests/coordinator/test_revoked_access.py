@@ -10,18 +10,18 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator import setup
 from fedcausal.coordinator.searches.collection import AnswerCollector
 from fedcausal.coordinator.state.commands.searches import SubmitSearch
 from fedcausal.coordinator.state.commands.sites import AppendLedgerEntry, RecordOffer, get_offer_tag
 from fedcausal.coordinator.state.records import Identity, LedgerSegment, OfferState, SiteState, State
 from fedcausal.coordinator.storage.backup import mark_restored
-from fedcausal.protocol import api
-from fedcausal.protocol.connection import read_credential, write_credential
 from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
 from fedcausal.protocol.settings import SearchSettings
-from tests.coordinator.harness import HOST, TIMEOUT, Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY
+from fedcausal.transport.connection import read_credential, write_credential
+from testbed.coordinator_cluster import HOST, TIMEOUT, Cluster, wait_until
+from testbed.scripted_site import DICTIONARY
 from tests.coordinator.test_replicas import format_address, run_command
 
 

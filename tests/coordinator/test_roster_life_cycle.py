@@ -13,17 +13,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.api import endpoints as api
+from fedcausal.api.site_messages import CONSENT_PATH, CohortQuota, Consent, decode_message
 from fedcausal.coordinator.searches.attempt import SearchAttempt
 from fedcausal.coordinator.searches.run import SearchRun
-from fedcausal.protocol import api
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.encoding import encode_arrays
 from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.queries import CountQuery, MomentQuery
 from fedcausal.protocol.settings import Quorum, Thresholds
-from fedcausal.protocol.site_messages import CONSENT_PATH, CohortQuota, Consent, decode_message
-from tests.coordinator.harness import wait_until
-from tests.coordinator.scripted_site import DICTIONARY, compute_reference, create_table, is_row_level
+from testbed.coordinator_cluster import wait_until
+from testbed.scripted_site import DICTIONARY, compute_reference, create_table, is_row_level
 
 # Longer than a poll, so that a healthy site never times out.
 SITE_TIMEOUT = 3.0

@@ -6,13 +6,13 @@ from types import SimpleNamespace
 
 import pytest
 
+from fedcausal.api.endpoints import Schedule, SearchProgress
 from fedcausal.coordinator.http.search_routes import _check_may_cancel
 from fedcausal.coordinator.maintenance import RETENTION, Maintenance
 from fedcausal.coordinator.state.commands import administration, searches
 from fedcausal.coordinator.state.commands.base import ConflictError
 from fedcausal.coordinator.state.official_settings import get_official_settings, list_restorable_settings
 from fedcausal.coordinator.storage import packing
-from fedcausal.protocol.api import Schedule, SearchProgress
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.replication.interface import MAX_PAYLOAD_BYTES

@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from fedcausal.protocol import api
+from fedcausal.api import endpoints as api
 from fedcausal.protocol.dictionary import Derivation, build_dictionary
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.settings import Knowledge, SearchSettings, Thresholds
-from tests.coordinator.scripted_site import DICTIONARY
+from testbed.scripted_site import DICTIONARY
 
 
 def submit_request(cluster, search_id=None, name="", changes_official=False, **settings):

@@ -7,15 +7,15 @@ from itertools import count
 
 import pytest
 
+from fedcausal.api import endpoints as api
+from fedcausal.api.site_messages import WORK_PATH, WorkPoll
 from fedcausal.coordinator.searches import attempt, run
 from fedcausal.coordinator.sites import dispatch
 from fedcausal.coordinator.workers import pool
-from fedcausal.protocol import api
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.settings import Quorum
-from fedcausal.protocol.site_messages import WORK_PATH, WorkPoll
-from tests.coordinator.harness import wait_until
-from tests.coordinator.scripted_site import DICTIONARY, create_table
+from testbed.coordinator_cluster import wait_until
+from testbed.scripted_site import DICTIONARY, create_table
 from tests.coordinator.test_dispatch import add_batch
 from tests.coordinator.test_roster_life_cycle import (
     SITE_TIMEOUT,

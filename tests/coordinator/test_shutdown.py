@@ -6,11 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator import server
-from fedcausal.protocol import api
 from fedcausal.protocol.errors import UnavailableError
-from tests.coordinator.harness import TIMEOUT, Cluster
-from tests.coordinator.scripted_site import DICTIONARY
+from testbed.coordinator_cluster import TIMEOUT, Cluster
+from testbed.scripted_site import DICTIONARY
 
 
 def test_response_that_a_stop_interrupts_is_no_error(tmp_path, monkeypatch):

@@ -8,14 +8,14 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from fedcausal.api import endpoints as api
+from fedcausal.api import site_messages as messages
 from fedcausal.coordinator.sites.ledgers import MERGE_SEGMENT_COUNT
-from fedcausal.protocol import api
-from fedcausal.protocol import site_messages as messages
-from fedcausal.protocol.connection import Connection
-from fedcausal.protocol.credentials import create_client_context, create_token, hash_token
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.queries import CountQuery
-from tests.coordinator.harness import HOST, wait_until
+from fedcausal.transport.connection import Connection
+from fedcausal.transport.credentials import create_client_context, create_token, hash_token
+from testbed.coordinator_cluster import HOST, wait_until
 
 
 def compute_count_answer(site):

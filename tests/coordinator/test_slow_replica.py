@@ -5,13 +5,13 @@ import threading
 import pytest
 from typer.testing import CliRunner
 
+from fedcausal.api import endpoints as api
 from fedcausal.cli.operator import cluster_app
 from fedcausal.coordinator import cluster_report
 from fedcausal.coordinator.http import routing
-from fedcausal.protocol import api
 from fedcausal.protocol.errors import UnavailableError
-from tests.coordinator.harness import Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+from testbed.coordinator_cluster import Cluster, wait_until
+from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
 
 
 @pytest.fixture

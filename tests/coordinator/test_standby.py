@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.workers import messages
-from fedcausal.protocol import api
-from tests.coordinator.harness import Cluster, wait_until
-from tests.coordinator.scripted_site import (
+from testbed.coordinator_cluster import Cluster, wait_until
+from testbed.scripted_site import (
     DICTIONARY,
     ScriptedSite,
     compute_reference,

@@ -1,6 +1,7 @@
 import msgspec
 import pytest
 
+from fedcausal.api.endpoints import Schedule, SearchProgress
 from fedcausal.coordinator.maintenance import RETENTION, find_last_occurrence
 from fedcausal.coordinator.state.commands import administration, searches, sites
 from fedcausal.coordinator.state.commands.base import ConflictError
@@ -13,7 +14,6 @@ from fedcausal.coordinator.state.machine import (
 from fedcausal.coordinator.state.records import OfferState
 from fedcausal.coordinator.storage import packing
 from fedcausal.coordinator.storage.backup import mark_restored
-from fedcausal.protocol.api import Schedule, SearchProgress
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import SearchSettings
 

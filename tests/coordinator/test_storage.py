@@ -5,19 +5,19 @@ from contextlib import ExitStack
 
 import pytest
 
+from fedcausal.api import endpoints as api
+from fedcausal.api import site_messages as messages
 from fedcausal.coordinator.http.routing import MAX_UPLOAD_COUNT
 from fedcausal.coordinator.sites import storage_quota
 from fedcausal.coordinator.sites.storage_quota import QuotaError, StorageQuota
 from fedcausal.coordinator.state.records import CohortState, SiteState
 from fedcausal.coordinator.storage import packing
 from fedcausal.coordinator.storage.segment_packs import encode_pack, unpack_segments
-from fedcausal.protocol import api
-from fedcausal.protocol import site_messages as messages
-from fedcausal.protocol.credentials import create_client_context
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import TestKey
-from tests.coordinator.harness import HOST, wait_until
-from tests.coordinator.scripted_site import DICTIONARY, create_table
+from fedcausal.transport.credentials import create_client_context
+from testbed.coordinator_cluster import HOST, wait_until
+from testbed.scripted_site import DICTIONARY, create_table
 
 HOUR = 3600.0
 

@@ -1,7 +1,7 @@
 import time
 
 from fedcausal.protocol.settings import Quorum
-from tests.coordinator.harness import wait_until
+from testbed.coordinator_cluster import wait_until
 
 SITE_TIMEOUT = 10.0
 

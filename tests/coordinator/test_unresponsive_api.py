@@ -6,16 +6,17 @@ import socket
 import httpx
 import pytest
 
+from fedcausal.api import endpoints as api
+from fedcausal.api import site_messages
 from fedcausal.coordinator import listener, server
 from fedcausal.coordinator.api_monitor import ProbeHistory
 from fedcausal.coordinator.http import routing
-from fedcausal.protocol import api, site_messages
-from fedcausal.protocol.connection import write_credential
-from fedcausal.protocol.credentials import create_client_context
 from fedcausal.protocol.errors import UnavailableError
-from fedcausal.site.coordinator_link import CoordinatorLink
-from tests.coordinator.harness import HOST, Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+from fedcausal.site.service.coordinator_link import CoordinatorLink
+from fedcausal.transport.connection import write_credential
+from fedcausal.transport.credentials import create_client_context
+from testbed.coordinator_cluster import HOST, Cluster, wait_until
+from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
 from tests.coordinator.test_replicas import run_command
 
 

@@ -5,6 +5,7 @@ import contextlib
 import msgspec
 import pytest
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator import setup, upgrade
 from fedcausal.coordinator.state import machine
 from fedcausal.coordinator.state.commands.searches import (
@@ -19,14 +20,13 @@ from fedcausal.coordinator.state.records import (
     PreviousGraph,
     State,
 )
-from fedcausal.protocol import api
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
 from fedcausal.protocol.settings import Quorum, SearchSettings
 from fedcausal.replication.peers import PeerMonitor
 from fedcausal.simulation.local_cluster import reserve_port
-from tests.coordinator.harness import HOST, Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+from testbed.coordinator_cluster import HOST, Cluster, wait_until
+from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
 from tests.coordinator.test_roster_life_cycle import SITE_TIMEOUT, check_graph, start_sites
 
 

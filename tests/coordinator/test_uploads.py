@@ -4,11 +4,11 @@ import random
 
 import pytest
 
+from fedcausal.api import site_messages as messages
 from fedcausal.coordinator.sites import uploads
-from fedcausal.protocol import site_messages as messages
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError, UnavailableError
-from fedcausal.site.uploader import Uploader
+from fedcausal.site.service.uploader import Uploader
 
 
 class FlakyConnection:

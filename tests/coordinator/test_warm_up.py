@@ -17,7 +17,7 @@ def test_warm_up_reaches_conditional_tests_and_orientation():
 
 
 def list_loaded_kernels():
-    packages = tuple(f"fedcausal.{name}" for name in ("method", "runtime.key_index"))
+    packages = tuple(f"fedcausal.{name}" for name in ("discovery", "independence", "numerics"))
     return {
         f"{kernel.py_func.__module__}.{kernel.__name__}, signature {index}"
         for kernel in gc.get_objects()

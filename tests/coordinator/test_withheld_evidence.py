@@ -5,13 +5,13 @@ from threading import Event
 
 import pytest
 
+from fedcausal.api import endpoints as api
 from fedcausal.client import Client, _run_in_background
-from fedcausal.protocol import api
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.web import endpoints
-from tests.coordinator.harness import Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+from testbed.coordinator_cluster import Cluster, wait_until
+from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
 
 OFFICIAL_THRESHOLDS = Thresholds(alpha=0.02)
 

@@ -2,11 +2,11 @@
 
 import pytest
 
-from fedcausal.protocol import api
+from fedcausal.api import endpoints as api
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.web import endpoints
-from tests.coordinator.harness import Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY, ScriptedSite, create_table
+from testbed.coordinator_cluster import Cluster, wait_until
+from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
 from tests.coordinator.test_replicas import run_command
 
 PAIR = api.PairRequest(*(variable.name for variable in DICTIONARY.variables[:2]))

@@ -7,10 +7,10 @@ import sys
 
 import pytest
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.searches import run
 from fedcausal.coordinator.workers import liveness, messages, pool
-from fedcausal.protocol import api
-from tests.coordinator.harness import wait_until
+from testbed.coordinator_cluster import wait_until
 from tests.coordinator.test_replicas import run_command
 from tests.coordinator.test_roster_life_cycle import check_graph
 

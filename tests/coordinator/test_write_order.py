@@ -7,17 +7,18 @@ import json
 import msgspec
 import pytest
 
+from fedcausal.api import endpoints as api
+from fedcausal.api import site_messages
 from fedcausal.coordinator import server
 from fedcausal.coordinator.state import write_order
 from fedcausal.coordinator.state.commands.administration import SetDictionary
 from fedcausal.coordinator.state.machine import CoordinatorStateMachine, encode_entry
 from fedcausal.coordinator.state.write_order import StaleWriteError, WriteRequest
-from fedcausal.protocol import api, site_messages
-from fedcausal.protocol.credentials import create_client_context, create_token, hash_token
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
-from tests.coordinator.harness import HOST, TIMEOUT, Cluster, wait_until
-from tests.coordinator.scripted_site import DICTIONARY
+from fedcausal.transport.credentials import create_client_context, create_token, hash_token
+from testbed.coordinator_cluster import HOST, TIMEOUT, Cluster, wait_until
+from testbed.scripted_site import DICTIONARY
 
 
 @pytest.fixture(scope="module")

@@ -7,12 +7,12 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from fedcausal.ingest.mapping.mapping_file import read_mapping
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import MAX_GIVEN_COUNT
 from fedcausal.simulation.local_cluster import reserve_port
-from fedcausal.site.data.mapping import read_mapping
-from tests.docs.manual import PAGES, Terminal, list_blocks, list_commands, read_page, wait_until
+from tests.support.manual import PAGES, Terminal, list_blocks, list_commands, read_page, wait_until
 
 TESTED_PAGES = {
     "README.md",

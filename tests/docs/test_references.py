@@ -6,7 +6,7 @@ import pytest
 from typer.main import get_command
 
 from fedcausal.cli.main import app
-from tests.docs.manual import PAGES, REPOSITORY, read_page
+from tests.support.manual import PAGES, REPOSITORY, read_page
 
 
 def read_prose(page):

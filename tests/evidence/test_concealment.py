@@ -8,23 +8,23 @@ import numpy as np
 import pytest
 
 from fedcausal.client import Client, build_test_key
-from fedcausal.evidence.bundle import TEST_PREFIX, BundleReader
+from fedcausal.evidence.bundle.archive import TEST_PREFIX, BundleReader
+from fedcausal.evidence.bundle.stored_answers import StoredAnswers, list_irregular_names
 from fedcausal.evidence.concealment import Concealment
-from fedcausal.evidence.explanation import PairExplainer
+from fedcausal.evidence.explanation.explainer import PairExplainer
 from fedcausal.evidence.local_graph import LocalGraph
-from fedcausal.evidence.stored_answers import StoredAnswers, list_irregular_names
-from fedcausal.evidence.verification import verify_bundle
-from fedcausal.method.decided_tests import DecidedTests
-from fedcausal.method.inspection import Inspector
-from fedcausal.method.segments import decode_segment
+from fedcausal.evidence.verification.verifier import verify_bundle
+from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.inspection import Inspector
+from fedcausal.independence.segments import decode_segment
+from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.encoding import decode_arrays, encode_arrays
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import MomentQuery
 from fedcausal.protocol.test_keys import list_keys
-from fedcausal.site.table import MemoryTable
-from tests.client.commands import run_command, start_small_cluster
-from tests.evidence.signed_search import SignedSearch, run_small_search
+from tests.support.commands import run_command, start_small_cluster
+from tests.support.signed_search import SignedSearch, run_small_search
 
 
 @pytest.fixture(scope="module")

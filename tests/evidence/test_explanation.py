@@ -4,25 +4,25 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedcausal.evidence.explanation import PairExplainer
-from fedcausal.evidence.stability import assess_edges, assess_tests, describe_stability
+from fedcausal.discovery.pipeline import build_graph
+from fedcausal.evidence.explanation.explainer import PairExplainer
+from fedcausal.evidence.explanation.stability import assess_edges, assess_tests, describe_stability
 from fedcausal.evidence.wording import format_p_value
-from fedcausal.method.decided_tests import DecidedTests
-from fedcausal.method.inspection import Inspector
-from fedcausal.method.pipeline import build_graph
+from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.inspection import Inspector
+from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Subgroup, Variable, build_dictionary
 from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.graph_document import Conflict, MarkReason, TestKey
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.simulation.reference import PooledSites
-from fedcausal.site.table import MemoryTable
-from tests.evidence.signed_search import run_small_search
-from tests.graph.formats.documents import (
+from testbed.graph_documents import (
     build_document,
     build_edge,
     build_supported_document,
     build_undetermined_document,
 )
+from tests.support.signed_search import run_small_search
 
 
 @pytest.mark.parametrize(

@@ -8,23 +8,23 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fedcausal.evidence import verification
-from fedcausal.evidence.bundle import MANIFEST_NAME, SIGNATURE_NAME
-from fedcausal.evidence.stored_answers import StoredAnswers
-from fedcausal.evidence.verification import verify_bundle
-from fedcausal.method.availability import Availability
-from fedcausal.method.decided_tests import DecidedTests
-from fedcausal.method.pipeline import run_analysis
-from fedcausal.protocol import credentials
-from fedcausal.protocol.credentials import create_authority
+from fedcausal.discovery.availability import Availability
+from fedcausal.discovery.pipeline import run_analysis
+from fedcausal.evidence.bundle.archive import MANIFEST_NAME, SIGNATURE_NAME
+from fedcausal.evidence.bundle.stored_answers import StoredAnswers
+from fedcausal.evidence.verification import verifier as verification
+from fedcausal.evidence.verification.verifier import verify_bundle
+from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.protocol.dictionary import Derivation
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import ExcludedSite, RosterSite, WaitingRecords
 from fedcausal.protocol.settings import override_settings
-from tests.evidence.signed_search import create_signing, run_small_search
+from fedcausal.transport import credentials
+from fedcausal.transport.credentials import create_authority
 from tests.evidence.test_verification import get_problems, rewrite_members
+from tests.support.signed_search import create_signing, run_small_search
 
 
 @pytest.fixture(scope="module")

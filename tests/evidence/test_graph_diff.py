@@ -3,13 +3,13 @@ from itertools import permutations
 import pytest
 from msgspec.structs import replace
 
-from fedcausal.evidence.graph_diff import compare_graphs
+from fedcausal.evidence.explanation.graph_diff import compare_graphs
 from fedcausal.protocol.baseline import Baseline
 from fedcausal.protocol.dictionary import Derivation, Dictionary, Subgroup, Variable, build_dictionary
 from fedcausal.protocol.graph_document import TestKey as Key
 from fedcausal.protocol.roster import ExcludedSite, NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.settings import SearchSettings, Thresholds
-from tests.graph.formats.documents import build_document, build_edge
+from testbed.graph_documents import build_document, build_edge
 
 
 def parse_document(*edges, **fields):

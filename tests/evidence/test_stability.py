@@ -3,14 +3,14 @@
 import numpy as np
 import pytest
 
-from fedcausal.evidence import site_omission
-from fedcausal.evidence.explanation import PairExplainer
-from fedcausal.evidence.stability import assess_edges
+from fedcausal.evidence.explanation import site_omission
+from fedcausal.evidence.explanation.explainer import PairExplainer
+from fedcausal.evidence.explanation.stability import assess_edges
+from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.graph_document import TestKey as Key
 from fedcausal.protocol.settings import Knowledge, SearchSettings, Thresholds
 from fedcausal.simulation.reference import PooledSites, run_reference
-from fedcausal.site.table import MemoryTable
 
 
 def run_search(sites, **settings):

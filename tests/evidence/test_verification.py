@@ -5,17 +5,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedcausal.evidence.bundle import BundleReader
-from fedcausal.evidence.trusted_keys import TrustedKey, read_trusted_keys
-from fedcausal.evidence.verification import verify_bundle
-from fedcausal.method.segments import decode_segment, encode_segment
+from fedcausal.evidence.bundle.archive import BundleReader
+from fedcausal.evidence.verification.trusted_keys import TrustedKey, read_trusted_keys
+from fedcausal.evidence.verification.verifier import verify_bundle
+from fedcausal.independence.segments import decode_segment, encode_segment
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import encode_graph
 from fedcausal.protocol.queries import CountQuery, MomentQuery
 from fedcausal.protocol.roster import ExcludedSite, Roster
 from fedcausal.protocol.settings import Thresholds
-from tests.evidence.signed_search import create_cohort_key, run_small_search, sign_answer
+from tests.support.signed_search import create_cohort_key, run_small_search, sign_answer
 
 
 @pytest.fixture(scope="module")

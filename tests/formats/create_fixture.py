@@ -16,7 +16,7 @@ from fedcausal.protocol.settings import SearchSettings
 from fedcausal.simulation.local_cluster import LocalCluster
 from fedcausal.simulation.local_search import LocalSearch
 from fedcausal.simulation.local_study import open_study
-from tests.system.studies import create_study, run_fedcausal
+from tests.support.system_studies import create_study, run_fedcausal
 
 SEED = 1
 # The log stores the addresses. These are outside the range that other tests draw their ports from.

@@ -10,12 +10,12 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.client import Client
-from fedcausal.evidence.bundle import BundleReader
-from fedcausal.evidence.explanation import PairExplainer
+from fedcausal.evidence.bundle.archive import BundleReader
+from fedcausal.evidence.bundle.stored_answers import load_inspector
+from fedcausal.evidence.explanation.explainer import PairExplainer
 from fedcausal.evidence.local_graph import LocalGraph
-from fedcausal.evidence.stored_answers import load_inspector
-from fedcausal.evidence.trusted_keys import read_trusted_keys
-from fedcausal.evidence.verification import verify_bundle
+from fedcausal.evidence.verification.trusted_keys import read_trusted_keys
+from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.graph_document import decode_graph, encode_graph
@@ -25,11 +25,11 @@ from fedcausal.simulation.local_cluster import LocalCluster
 from fedcausal.simulation.local_search import SEARCH_ID
 from fedcausal.simulation.local_study import open_study
 from fedcausal.simulation.reference import PooledSites, open_tables
-from tests.client.commands import run_command
-from tests.coordinator.harness import wait_until
+from testbed.coordinator_cluster import wait_until
 from tests.evidence.test_verification import get_problems, rewrite_members
 from tests.formats.create_fixture import ADDRESSES, SEED
-from tests.system.studies import list_charges, read_graph, run_fedcausal
+from tests.support.commands import run_command
+from tests.support.system_studies import list_charges, read_graph, run_fedcausal
 
 EARLIER_COMMITS = {
     "0.1.0": "5bd2c7f",

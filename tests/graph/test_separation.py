@@ -3,7 +3,7 @@ import numpy as np
 
 from fedcausal.graph.enumeration import GraphConstraints, enumerate_classes
 from fedcausal.protocol.tester import Verdict, create_batch
-from tests.method.search.cases import create_complete_case, create_oracle, pad_sets
+from testbed.search.cases import create_complete_case, create_oracle, pad_sets
 
 
 def test_oracle_agrees_with_networkx():

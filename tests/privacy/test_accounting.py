@@ -3,8 +3,8 @@ import random
 import opendp.prelude as dp
 import pytest
 
+from fedcausal.api.site_messages import Charge
 from fedcausal.privacy.accounting import Accountant, Budget, convert_rho_to_epsilon, get_charged_rho
-from fedcausal.protocol.site_messages import Charge
 
 
 def add_charge(accountant, snapshot_ids, cohort_id, rho, kind="official"):

@@ -5,9 +5,9 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.api.site_messages import Charge
 from fedcausal.privacy.ledger import Ledger, LedgerChain, LedgerError, read_chain
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.site_messages import Charge
 
 KEY = b"s" * 32
 

@@ -8,7 +8,7 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.replication.database import DATABASE_NAME, Identity, LogDatabase
 from fedcausal.replication.log import DiskState, DiskWrite
 from fedcausal.replication.records import Entry, Membership, Snapshot
-from tests.replication.simulated_cluster import apply_write
+from testbed.replication.simulated_cluster import apply_write
 
 IDENTITY = Identity("cluster", "a")
 SNAPSHOT = Snapshot(1, 0, Membership({"a": "localhost:1"}))

@@ -18,7 +18,7 @@ from fedcausal.replication.interface import (
     StorageError,
     UnknownOutcomeError,
 )
-from tests.replication.cluster import Cluster, run_async, run_cluster, wait_until
+from testbed.replication.cluster import Cluster, run_async, run_cluster, wait_until
 
 
 def roll_back_disk(data_directory):

@@ -7,8 +7,8 @@ import pytest
 from fedcausal.replication import core
 from fedcausal.replication.core import Campaign
 from fedcausal.replication.leader import Leader
-from tests.replication.planted_bugs import accept_all_but_one_member, count_replies_of_any_boot
-from tests.replication.simulated_cluster import SafetyViolation, SimulatedCluster
+from testbed.replication.planted_bugs import accept_all_but_one_member, count_replies_of_any_boot
+from testbed.replication.simulated_cluster import SafetyViolation, SimulatedCluster
 
 
 def elect_leader(cluster, candidate_id):

@@ -12,7 +12,7 @@ from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.replication.interface import NotLeaderError, UnknownOutcomeError
 from fedcausal.replication.maintenance import MaintenanceSchedule
-from tests.replication.cluster import run_async, run_cluster, wait_until
+from testbed.replication.cluster import run_async, run_cluster, wait_until
 
 SCHEDULE = MaintenanceSchedule(
     check_seconds=0.05, snapshot_bytes=3000, collection_seconds=0.2, scrub_seconds=2

@@ -6,7 +6,7 @@ import pytest
 
 from fedcausal.replication import keepalive
 from fedcausal.replication.replica import Replica
-from tests.replication.cluster import Cluster, RecordingStateMachine, run_async, wait_until
+from testbed.replication.cluster import Cluster, RecordingStateMachine, run_async, wait_until
 
 
 @pytest.mark.parametrize(("max_stall_seconds", "expected_leader_count"), [(60, 1), (0, 2)])

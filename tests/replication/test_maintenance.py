@@ -12,8 +12,8 @@ from fedcausal.replication.database import DATABASE_NAME
 from fedcausal.replication.frames import RepairReply
 from fedcausal.replication.maintenance import MaintenanceSchedule
 from fedcausal.replication.transport import Transport
-from tests.replication.cluster import run_async, run_cluster, wait_until
-from tests.replication.links import run_linked_cluster
+from testbed.replication.cluster import run_async, run_cluster, wait_until
+from tests.support.replication.links import run_linked_cluster
 
 SCHEDULE = MaintenanceSchedule(
     check_seconds=0.05, snapshot_bytes=2000, collection_seconds=0.1, scrub_seconds=0.2

@@ -6,7 +6,7 @@ import pytest
 
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.replication.administration import initialize_replica
-from tests.replication.cluster import Cluster, run_async, run_cluster, wait_until
+from testbed.replication.cluster import Cluster, run_async, run_cluster, wait_until
 
 
 @run_async

@@ -9,7 +9,7 @@ import pytest
 from fedcausal.replication.frames import MAX_HANDSHAKE_BYTES, Hello, Receipt, encode_frame
 from fedcausal.replication.records import Accept, Prepare
 from fedcausal.replication.rollback import MAX_RECEIPT_COUNT, RollbackDetector
-from tests.replication.cluster import run_async, run_cluster, wait_until
+from testbed.replication.cluster import run_async, run_cluster, wait_until
 
 ROLLBACK_DETAIL = "resumed from a snapshot"
 

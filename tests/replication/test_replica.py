@@ -13,7 +13,7 @@ from fedcausal.replication.interface import (
     SegmentUnavailableError,
     UnknownOutcomeError,
 )
-from tests.replication.cluster import run_async, run_cluster, wait_until
+from testbed.replication.cluster import run_async, run_cluster, wait_until
 
 
 @pytest.mark.parametrize("member_ids", ["a", "abc", "abcde"])

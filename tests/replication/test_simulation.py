@@ -4,10 +4,10 @@ from collections import Counter
 
 import pytest
 
-from tests.replication.gate_model import Bounds, GateModel, ModelViolation
-from tests.replication.planted_bugs import PLANTED_BUGS
-from tests.replication.random_schedule import RandomSchedule
-from tests.replication.simulated_cluster import SafetyViolation
+from testbed.replication.gate_model import Bounds, GateModel, ModelViolation
+from testbed.replication.planted_bugs import PLANTED_BUGS
+from testbed.replication.random_schedule import RandomSchedule
+from testbed.replication.simulated_cluster import SafetyViolation
 
 
 def test_random_schedules_are_safe_and_make_progress():

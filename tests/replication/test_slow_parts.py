@@ -15,8 +15,8 @@ from fedcausal.replication import peers, segments
 from fedcausal.replication.database import LogDatabase
 from fedcausal.replication.disk_probe import PROBE_FILE_NAME
 from fedcausal.replication.frames import Presence, SlowLink
-from tests.replication.cluster import run_async, run_cluster, wait_until
-from tests.replication.links import run_linked_cluster
+from testbed.replication.cluster import run_async, run_cluster, wait_until
+from tests.support.replication.links import run_linked_cluster
 
 
 @contextlib.contextmanager

@@ -9,13 +9,13 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from fedcausal.protocol import credentials
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.replication import frames
 from fedcausal.replication.frames import FrameError, Hello, HelloReply, encode_frame, read_frame
 from fedcausal.replication.records import Accept, Entry, Membership, Prepare, Promise, Snapshot, Standing
 from fedcausal.replication.transport import parse_address
-from tests.replication.cluster import run_async, run_cluster, wait_until
+from fedcausal.transport import credentials
+from testbed.replication.cluster import run_async, run_cluster, wait_until
 
 PREPARE = Prepare(5, True, 1, (2, 3), frozenset("c"))
 SNAPSHOT = Snapshot(1, 0, Membership({"a": "localhost:1"}), "a" * 64, ("b" * 64,))

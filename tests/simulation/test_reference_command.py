@@ -5,8 +5,8 @@ import pytest
 
 from fedcausal.evidence.noise_free import is_noise_free
 from fedcausal.protocol.graph_document import decode_graph
-from tests.client.commands import run_command
-from tests.system.studies import create_study
+from tests.support.commands import run_command
+from tests.support.system_studies import create_study
 
 
 @pytest.fixture

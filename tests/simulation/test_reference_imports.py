@@ -1,7 +1,7 @@
 import subprocess
 import sys
 
-from tests.system.studies import create_study
+from tests.support.system_studies import create_study
 
 # Each takes 0.05 to 0.4 s.
 UNUSED_MODULES = {"scipy.special", "cryptography.x509", "httpx"}

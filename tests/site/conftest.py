@@ -5,7 +5,7 @@ import pytest
 
 @pytest.fixture
 def network(tmp_path):
-    from tests.site.harness import Network
+    from tests.support.site_harness import Network
 
     with closing(Network(tmp_path)) as network:
         yield network

@@ -4,12 +4,12 @@ from dataclasses import replace
 
 import pytest
 
+from fedcausal.ingest.table import MemoryTable
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
-from fedcausal.site.table import MemoryTable
-from tests.site.harness import DICTIONARY, SECRET, generate_columns
+from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
+from tests.support.site_harness import DICTIONARY, SECRET, generate_columns
 
 HAS_MORE_NOISE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="new tables of such a plan have more noise than those of 0.4.0"

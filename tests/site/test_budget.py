@@ -5,15 +5,15 @@ from types import SimpleNamespace
 
 import pytest
 
+from fedcausal.api.site_messages import OFFER_PATH
+from fedcausal.ingest.table import MemoryTable
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.queries import CountQuery, compute_query_id
-from fedcausal.protocol.site_messages import OFFER_PATH
+from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
 from fedcausal.site.reports import build_ledger_report, build_outlook
-from fedcausal.site.snapshots import add_cohort, take_snapshot
-from fedcausal.site.table import MemoryTable
-from tests.site.fake_coordinator import get_refusal_reason
-from tests.site.harness import (
+from tests.support.fake_coordinator import get_refusal_reason
+from tests.support.site_harness import (
     DICTIONARY,
     ROW_LEVEL_QUERIES,
     SCREENING_QUERIES,
@@ -109,7 +109,7 @@ def test_pool_is_released_on_its_day_and_survives_a_clock_error(network, coordin
         wait_for_new_offer(coordinator, partial(add_cohort, site.path, table, is_known_disjoint=True))
     later = time.time() + 14 * 86400
     with monkeypatch.context() as patch:
-        patch.setattr("fedcausal.site.offer.time", SimpleNamespace(time=lambda: later))
+        patch.setattr("fedcausal.site.publication.offer.time", SimpleNamespace(time=lambda: later))
         pool = coordinator.wait_for_offer(lambda offer: len(offer.cohorts) == 2).cohorts[1]
         answers = coordinator.request_answers(SCREENING_QUERIES, pool.cohort_id)
     assert pool.variable_names == DICTIONARY.names

@@ -8,27 +8,27 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.api.site_messages import encode_message
+from fedcausal.ingest.digest import compute_content_digest
+from fedcausal.ingest.sources.source import open_source
+from fedcausal.ingest.table import MemoryTable
 from fedcausal.privacy.accounting import Accountant
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.site_messages import encode_message
-from fedcausal.site.data.digest import compute_content_digest
-from fedcausal.site.data.source import open_source
-from fedcausal.site.enrolment import enrol_site
-from fedcausal.site.frozen_cohorts import open_frozen_cohorts
-from fedcausal.site.release_schedule import DAY
-from fedcausal.site.snapshots import add_cohort, take_snapshot
-from fedcausal.site.table import MemoryTable
+from fedcausal.site.lifecycle.enrolment import enrol_site
+from fedcausal.site.lifecycle.frozen_cohorts import open_frozen_cohorts
+from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
+from fedcausal.site.publication.release_schedule import DAY
 from tests.site import test_steward_commands
-from tests.site.harness import (
+from tests.site.test_steward_commands import run_command
+from tests.site.test_steward_decisions import convert_to_format_1
+from tests.support.site_harness import (
     DICTIONARY,
     ROW_LEVEL_QUERIES,
     SCREENING_QUERIES,
     generate_columns,
     generate_table,
 )
-from tests.site.test_steward_commands import run_command
-from tests.site.test_steward_decisions import convert_to_format_1
 
 site = test_steward_commands.site
 BINARY_NAMES = ("diabetes", "event", "female")

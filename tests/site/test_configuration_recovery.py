@@ -7,14 +7,14 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fedcausal.protocol.site_messages import verify_ledger_entry
-from fedcausal.site.enrolment import enrol_site
-from fedcausal.site.snapshots import take_snapshot
-from fedcausal.site.table import MemoryTable
+from fedcausal.api.site_messages import verify_ledger_entry
+from fedcausal.ingest.table import MemoryTable
+from fedcausal.site.lifecycle.enrolment import enrol_site
+from fedcausal.site.lifecycle.snapshots import take_snapshot
 from tests.site import test_steward_commands
-from tests.site.harness import DICTIONARY, SCREENING_QUERIES, generate_columns, generate_table
 from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
 from tests.site.test_steward_commands import run_command, write_export
+from tests.support.site_harness import DICTIONARY, SCREENING_QUERIES, generate_columns, generate_table
 
 site = test_steward_commands.site
 approved_site = test_steward_commands.approved_site
@@ -82,7 +82,7 @@ def test_recovery_keeps_both_snapshots_whichever_was_frozen_last(network, coordi
     freeze_table(site, generate_table(1))
     with pytest.MonkeyPatch.context() as patch:
         frozen_at = site.directory.read_newest_snapshot().cohorts[0].frozen_at
-        patch.setattr("fedcausal.site.snapshots.time.time", lambda: frozen_at + 60)
+        patch.setattr("fedcausal.site.lifecycle.snapshots.time.time", lambda: frozen_at + 60)
         freeze_table(site, generate_table())
     site.directory.config_path.unlink()
     enrol_site(site.path, coordinator.invitation)

@@ -5,19 +5,19 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.api import endpoints as api
+from fedcausal.api import site_messages as messages
 from fedcausal.coordinator.operations import rotate_token
-from fedcausal.protocol import api
-from fedcausal.protocol import site_messages as messages
-from fedcausal.protocol.connection import Connection
 from fedcausal.protocol.errors import InputError
-from fedcausal.site import enrolment
-from fedcausal.site.coordinator_link import CoordinatorLink
-from fedcausal.site.enrolment import approve_study, get_default_approval, withdraw_site
-from fedcausal.site.snapshots import add_cohort
-from tests.coordinator.harness import wait_until
+from fedcausal.site.lifecycle import enrolment
+from fedcausal.site.lifecycle.enrolment import approve_study, get_default_approval, withdraw_site
+from fedcausal.site.lifecycle.snapshots import add_cohort
+from fedcausal.site.service.coordinator_link import CoordinatorLink
+from fedcausal.transport.connection import Connection
+from testbed.coordinator_cluster import wait_until
 from tests.site import test_restored_coordinator
-from tests.site.harness import generate_table
 from tests.site.test_steward_commands import run_command
+from tests.support.site_harness import generate_table
 
 deployment = test_restored_coordinator.deployment
 

@@ -7,14 +7,15 @@ import shutil
 import pytest
 
 from fedcausal.protocol.errors import InputError
-from fedcausal.site import directory as directory_module
-from fedcausal.site import enrolment, replicated_ledger
-from fedcausal.site.enrolment import enrol_site, withdraw_site
-from tests.site.fake_coordinator import get_refusal_reason
-from tests.site.harness import SCREENING_QUERIES, generate_table
+from fedcausal.site.lifecycle import enrolment
+from fedcausal.site.lifecycle.enrolment import enrol_site, withdraw_site
+from fedcausal.site.service import replicated_ledger
+from fedcausal.site.storage import directory as directory_module
 from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site
 from tests.site.test_interleaved_commands import run_with_kills
 from tests.site.test_steward_commands import run_command
+from tests.support.fake_coordinator import get_refusal_reason
+from tests.support.site_harness import SCREENING_QUERIES, generate_table
 
 
 def raise_disk_full(*_, **__):

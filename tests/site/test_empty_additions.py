@@ -8,14 +8,14 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fedcausal.protocol.site_messages import verify_ledger_entry
-from fedcausal.site.snapshots import take_snapshot
-from fedcausal.site.table import MemoryTable, load_table
+from fedcausal.api.site_messages import verify_ledger_entry
+from fedcausal.ingest.table import MemoryTable, load_table
+from fedcausal.site.lifecycle.snapshots import take_snapshot
 from tests.site import test_steward_commands
-from tests.site.harness import DICTIONARY, generate_columns, generate_table
 from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
 from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
 from tests.site.test_steward_commands import run_command, write_export
+from tests.support.site_harness import DICTIONARY, generate_columns, generate_table
 
 site, approved_site = test_steward_commands.site, test_steward_commands.approved_site
 

@@ -7,10 +7,10 @@ from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
-from fedcausal.protocol import site_messages as messages
-from fedcausal.protocol.connection import Credential
-from fedcausal.protocol.credentials import create_authority, issue_replica_certificate
-from fedcausal.site.leader_connection import LeaderConnection
+from fedcausal.api import site_messages as messages
+from fedcausal.site.service.leader_connection import LeaderConnection
+from fedcausal.transport.connection import Credential
+from fedcausal.transport.credentials import create_authority, issue_replica_certificate
 
 AUTHORITY = create_authority("test")
 TIMEOUT = 60

@@ -6,13 +6,13 @@ import pytest
 
 from fedcausal.client import Client
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from fedcausal.site.enrolment import enrol_site
-from fedcausal.site.release import Releaser
-from fedcausal.site.snapshots import take_snapshot
-from tests.coordinator.harness import TIMEOUT, Cluster, wait_until
+from fedcausal.site.lifecycle.enrolment import enrol_site
+from fedcausal.site.lifecycle.snapshots import take_snapshot
+from fedcausal.site.publication.release import Releaser
+from testbed.coordinator_cluster import TIMEOUT, Cluster, wait_until
 from tests.site import test_noise_floor
-from tests.site.harness import DICTIONARY, SECRET, generate_table
 from tests.site.test_cohort_identity import add_tables, set_addition_ages
+from tests.support.site_harness import DICTIONARY, SECRET, generate_table
 
 site = test_noise_floor.site
 # One for each release day in 224 days.

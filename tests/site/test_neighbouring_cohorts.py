@@ -9,14 +9,14 @@ import itertools
 import numpy as np
 import pytest
 
+from fedcausal.ingest.table import MISSING_CODE, MemoryTable
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
-from fedcausal.site.table import MISSING_CODE, MemoryTable
+from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
 
 ROW_COUNT = 12_000
 FLOAT_MAX = np.finfo(np.float32).max

@@ -7,10 +7,10 @@ from contextlib import contextmanager
 import numpy as np
 import pytest
 
-from fedcausal.answers.features import FEATURE_UNIT, build_feature_maps
-from fedcausal.answers.marginals import decode_marginals
+from fedcausal.api.site_messages import verify_ledger_entry
 from fedcausal.client import Client
-from fedcausal.evidence.verification import verify_bundle
+from fedcausal.evidence.verification.verifier import verify_bundle
+from fedcausal.ingest.table import MISSING_CODE, MemoryTable
 from fedcausal.privacy.accounting import Budget
 from fedcausal.privacy.ledger import LedgerChain
 from fedcausal.protocol.dictionary import Variable, build_dictionary
@@ -20,20 +20,20 @@ from fedcausal.protocol.queries import SUMMARY_QUERIES, MarginalQuery, MomentQue
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.settings import SearchSettings
-from fedcausal.protocol.site_messages import verify_ledger_entry
+from fedcausal.queries.features import FEATURE_UNIT, build_feature_maps
+from fedcausal.queries.marginal.answer import decode_marginals
 from fedcausal.simulation.reference import PooledSites, run_reference
-from fedcausal.site.answering import CohortAnswerer
-from fedcausal.site.directory import Approval
-from fedcausal.site.enrolment import approve_study, enrol_site
-from fedcausal.site.snapshots import take_snapshot
-from fedcausal.site.table import MISSING_CODE, MemoryTable
-from tests.accuracy.cases import create_random_network
-from tests.accuracy.harness import build_study
-from tests.coordinator.harness import Cluster, wait_until
-from tests.site.fake_coordinator import get_refusal_reason
-from tests.site.harness import SECRET, Site
+from fedcausal.site.lifecycle.enrolment import approve_study, enrol_site
+from fedcausal.site.lifecycle.snapshots import take_snapshot
+from fedcausal.site.publication.answering import CohortAnswerer
+from fedcausal.site.storage.directory import Approval
+from testbed.accuracy_cases import create_random_network
+from testbed.accuracy_harness import build_study
+from testbed.coordinator_cluster import Cluster, wait_until
 from tests.site.test_cohort_identity import add_tables, restart_site, set_addition_ages
 from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
+from tests.support.fake_coordinator import get_refusal_reason
+from tests.support.site_harness import SECRET, Site
 
 # Variables k to r are rare, and s to z are constant.
 PREVALENCES = dict.fromkeys("abcdefgh", 0.4) | dict.fromkeys("klmnopqr", 0.02) | dict.fromkeys("stuvwxyz", 0)
@@ -93,7 +93,7 @@ def emulate_release_without_floor():
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(LedgerChain, "build_entry", lambda *arguments: build_entry(*arguments[:5]))
         patch.setattr(CohortAnswerer, "cell_query_rho_share", 1.0)
-        patch.setattr("fedcausal.site.release.select_excess_queries", lambda *arguments: [])
+        patch.setattr("fedcausal.site.publication.release.select_excess_queries", lambda *arguments: [])
         yield
 
 
@@ -373,7 +373,7 @@ def test_search_skips_only_the_tables_that_a_site_refuses(site, tmp_path, monkey
         refused_queries.update(list(arguments[-1])[: not refused_queries])
         return list(refused_queries & arguments[-1].keys())
 
-    monkeypatch.setattr("fedcausal.site.release.select_excess_queries", refuse_first_query)
+    monkeypatch.setattr("fedcausal.site.publication.release.select_excess_queries", refuse_first_query)
     with open_discrete_study(site, tmp_path) as (client, _):
         graph = client.run_search()
         skipped = {

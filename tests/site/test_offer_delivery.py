@@ -7,14 +7,14 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 
+from fedcausal.api.site_messages import OFFER_PATH
 from fedcausal.protocol.errors import NotFoundError
-from fedcausal.protocol.site_messages import OFFER_PATH
-from fedcausal.site import enrolment
-from fedcausal.site.coordinator_link import CoordinatorLink
-from tests.coordinator.harness import wait_until
-from tests.site.fake_coordinator import WAIT_TIMEOUT
-from tests.site.harness import generate_columns
+from fedcausal.site.lifecycle import enrolment
+from fedcausal.site.service.coordinator_link import CoordinatorLink
+from testbed.coordinator_cluster import wait_until
 from tests.site.test_steward_commands import run_command
+from tests.support.fake_coordinator import WAIT_TIMEOUT
+from tests.support.site_harness import generate_columns
 
 
 def freeze_export(site, directory, *options):

@@ -5,20 +5,26 @@ import threading
 import numpy as np
 import pytest
 
+from fedcausal.api.site_messages import LEDGER_PATH
+from fedcausal.ingest.errors import DataError
+from fedcausal.ingest.table import MemoryTable
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from fedcausal.protocol.site_messages import LEDGER_PATH
-from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
-from fedcausal.site.data.errors import DataError
-from fedcausal.site.snapshots import take_snapshot
-from fedcausal.site.table import MemoryTable
-from tests.method.studies import Study
-from tests.site.data.test_few_patients import check_export, generate_visits
-from tests.site.fake_coordinator import WAIT_TIMEOUT, DroppedConnectionError, get_refusal_reason
-from tests.site.harness import DICTIONARY, ROW_LEVEL_QUERIES, SCREENING_QUERIES, SECRET, generate_columns
+from fedcausal.site.lifecycle.snapshots import take_snapshot
+from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
+from testbed.moment_studies import Study
+from tests.ingest.test_few_patients import check_export, generate_visits
 from tests.site.test_cohort_identity import add_tables, create_patient, restart_site
+from tests.support.fake_coordinator import WAIT_TIMEOUT, DroppedConnectionError, get_refusal_reason
+from tests.support.site_harness import (
+    DICTIONARY,
+    ROW_LEVEL_QUERIES,
+    SCREENING_QUERIES,
+    SECRET,
+    generate_columns,
+)
 
 
 class PrivacyLimitError(Exception):

@@ -9,19 +9,25 @@ import struct
 import numpy as np
 import pytest
 
+from fedcausal.api import site_messages as messages
+from fedcausal.ingest.table import MemoryTable
 from fedcausal.privacy.keys import SiteKeys
-from fedcausal.protocol import site_messages as messages
 from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.queries import executor
 from fedcausal.runtime.json_logging import JsonFormatter
-from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
-from fedcausal.site.queries import executor
-from fedcausal.site.table import MemoryTable
-from tests.site.fake_coordinator import get_refusal_reason
-from tests.site.harness import DICTIONARY, ROW_LEVEL_QUERIES, SCREENING_QUERIES, SECRET, generate_columns
+from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
+from tests.support.fake_coordinator import get_refusal_reason
+from tests.support.site_harness import (
+    DICTIONARY,
+    ROW_LEVEL_QUERIES,
+    SCREENING_QUERIES,
+    SECRET,
+    generate_columns,
+)
 
 CANARY = np.float32(7654.321)
 

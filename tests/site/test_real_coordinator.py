@@ -7,12 +7,12 @@ from contextlib import ExitStack, closing
 from fedcausal.client import Client
 from fedcausal.coordinator.operations import rotate_token
 from fedcausal.coordinator.setup import ReplicaAddress, init_cluster
-from fedcausal.protocol.connection import Connection, read_credential
 from fedcausal.simulation.local_cluster import LocalCluster, reserve_port
-from fedcausal.site.enrolment import enrol_site
-from fedcausal.site.snapshots import take_snapshot
-from tests.site.fake_coordinator import WAIT_TIMEOUT
-from tests.site.harness import DICTIONARY, SECRET, Site, generate_table
+from fedcausal.site.lifecycle.enrolment import enrol_site
+from fedcausal.site.lifecycle.snapshots import take_snapshot
+from fedcausal.transport.connection import Connection, read_credential
+from tests.support.fake_coordinator import WAIT_TIMEOUT
+from tests.support.site_harness import DICTIONARY, SECRET, Site, generate_table
 
 
 def start_cluster(stack, directory):

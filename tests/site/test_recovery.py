@@ -5,15 +5,15 @@ import shutil
 import numpy as np
 import pytest
 
+from fedcausal.api import site_messages as messages
 from fedcausal.privacy.ledger import Ledger, LedgerChain, LedgerError
-from fedcausal.protocol import site_messages as messages
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
-from fedcausal.site import agent, replicated_ledger
-from fedcausal.site.answer_store import AnswerStore
-from fedcausal.site.coordinator_link import CoordinatorLink
-from fedcausal.site.queries import executor
-from tests.site.fake_coordinator import DroppedConnectionError, get_refusal_reason
-from tests.site.harness import ROW_LEVEL_QUERIES, SCREENING_QUERIES
+from fedcausal.queries import executor
+from fedcausal.site.service import agent, replicated_ledger
+from fedcausal.site.service.coordinator_link import CoordinatorLink
+from fedcausal.site.storage.answer_store import AnswerStore
+from tests.support.fake_coordinator import DroppedConnectionError, get_refusal_reason
+from tests.support.site_harness import ROW_LEVEL_QUERIES, SCREENING_QUERIES
 
 
 class CrashError(BaseException):

@@ -4,7 +4,14 @@ from collections import Counter
 import pytest
 
 from fedcausal.protocol.roster import NoisePlan
-from fedcausal.site.release_schedule import DAY, POLICY, FrozenCohort, History, Policy, build_schedule
+from fedcausal.site.publication.release_schedule import (
+    DAY,
+    POLICY,
+    FrozenCohort,
+    History,
+    Policy,
+    build_schedule,
+)
 
 
 def run_nights(

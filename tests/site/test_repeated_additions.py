@@ -6,17 +6,17 @@ import time
 import pandas as pd
 import pytest
 
+from fedcausal.ingest.validation import identifiers
 from fedcausal.protocol.errors import InputError
-from fedcausal.site.data import identifiers
-from fedcausal.site.enrolment import enrol_site
-from fedcausal.site.replicated_ledger import ReplicatedLedger
-from fedcausal.site.snapshots import take_snapshot
+from fedcausal.site.lifecycle.enrolment import enrol_site
+from fedcausal.site.lifecycle.snapshots import take_snapshot
+from fedcausal.site.service.replicated_ledger import ReplicatedLedger
 from tests.site import test_steward_commands
-from tests.site.harness import generate_table
 from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
 from tests.site.test_kept_additions import EXTENDED_DICTIONARY, generate_extended_table
 from tests.site.test_open_privacy_limits import mark_open_limit
 from tests.site.test_steward_commands import run_command, write_export
+from tests.support.site_harness import generate_table
 
 site = test_steward_commands.site
 approved_site = test_steward_commands.approved_site

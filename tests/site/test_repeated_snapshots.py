@@ -5,14 +5,14 @@ import shutil
 import pytest
 
 from fedcausal.protocol.errors import InputError
-from fedcausal.site.enrolment import enrol_site
-from fedcausal.site.snapshots import take_snapshot
+from fedcausal.site.lifecycle.enrolment import enrol_site
+from fedcausal.site.lifecycle.snapshots import take_snapshot
 from tests.site import test_steward_commands
-from tests.site.harness import DICTIONARY, SCREENING_QUERIES, generate_columns, generate_table
 from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
 from tests.site.test_kept_additions import EXTENDED_DICTIONARY, generate_extended_table
 from tests.site.test_repeated_additions import add_export, edit_export
 from tests.site.test_steward_commands import run_command, write_export
+from tests.support.site_harness import DICTIONARY, SCREENING_QUERIES, generate_columns, generate_table
 
 site = test_steward_commands.site
 approved_site = test_steward_commands.approved_site

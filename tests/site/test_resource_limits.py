@@ -8,17 +8,17 @@ from contextlib import closing
 import httpx
 import pytest
 
+from fedcausal.api import site_messages as messages
 from fedcausal.privacy.ledger import LedgerChain, LedgerError
-from fedcausal.protocol import site_messages as messages
-from fedcausal.protocol.connection import Connection, Request, Route
 from fedcausal.protocol.queries import CountQuery
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from fedcausal.site import answer_store
-from fedcausal.site.leader_connection import LeaderConnection
-from fedcausal.site.release import Releaser
-from tests.site.fake_coordinator import WAIT_TIMEOUT, get_refusal_reason
-from tests.site.harness import ROW_LEVEL_QUERIES
+from fedcausal.site.publication.release import Releaser
+from fedcausal.site.service.leader_connection import LeaderConnection
+from fedcausal.site.storage import answer_store
+from fedcausal.transport.connection import Connection, Request, Route
+from tests.support.fake_coordinator import WAIT_TIMEOUT, get_refusal_reason
+from tests.support.site_harness import ROW_LEVEL_QUERIES
 
 # About 1 KB each, when encoded.
 LARGE_QUERY = RowLevelQuery("w" * 250, "x" * 250, ("y" * 250, "z" * 250))

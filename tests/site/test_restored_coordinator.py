@@ -6,22 +6,22 @@ from contextlib import closing, suppress
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator import setup
 from fedcausal.coordinator.operations import rotate_token
 from fedcausal.coordinator.storage.backup import restore_backup, write_backup
 from fedcausal.privacy.ledger import LedgerError
-from fedcausal.protocol import api
-from fedcausal.protocol.connection import read_credential
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.settings import SearchSettings
-from fedcausal.site.enrolment import enrol_site, withdraw_site
-from fedcausal.site.ledger_marker import read_marker, write_marker
-from fedcausal.site.replicated_ledger import fetch_lost_ledger
+from fedcausal.site.lifecycle.enrolment import enrol_site, withdraw_site
+from fedcausal.site.lifecycle.ledger_marker import read_marker, write_marker
+from fedcausal.site.lifecycle.snapshots import take_snapshot
 from fedcausal.site.reports import build_ledger_report
-from fedcausal.site.snapshots import take_snapshot
-from tests.coordinator.harness import TIMEOUT, Cluster, wait_until
-from tests.site.harness import DICTIONARY, SECRET, Site, generate_table
+from fedcausal.site.service.replicated_ledger import fetch_lost_ledger
+from fedcausal.transport.connection import read_credential
+from testbed.coordinator_cluster import TIMEOUT, Cluster, wait_until
 from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
+from tests.support.site_harness import DICTIONARY, SECRET, Site, generate_table
 
 REPLICA_ID = "replica-1"
 
@@ -218,7 +218,7 @@ def test_rolled_back_disk_image_is_not_trusted_after_a_restore(deployment, monke
     deployment.site.stop()
     identity = read_marker(deployment.site.directory).checkpoint_identity
     spent_rho = spend_and_restore_site_and_cluster(deployment)
-    monkeypatch.setattr("fedcausal.site.replicated_ledger.read_file_identity", lambda path: identity)
+    monkeypatch.setattr("fedcausal.site.service.replicated_ledger.read_file_identity", lambda path: identity)
     check_start_refunds_no_charge(deployment, spent_rho)
 
 

@@ -3,18 +3,24 @@ from unittest import mock
 
 import pytest
 
+from fedcausal.api import site_messages as messages
+from fedcausal.ingest.digest import compute_content_digest
 from fedcausal.privacy.keys import SiteKeys
-from fedcausal.protocol import site_messages as messages
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.queries import CountQuery, MomentQuery
 from fedcausal.protocol.roster import NoisePlan
-from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
-from fedcausal.site.data.digest import compute_content_digest
-from fedcausal.site.enrolment import enrol_site, withdraw_site
-from fedcausal.site.queries import executor
-from fedcausal.site.snapshots import take_snapshot
-from tests.site.fake_coordinator import WAIT_TIMEOUT, DroppedConnectionError, get_refusal_reason
-from tests.site.harness import DICTIONARY, ROW_LEVEL_QUERIES, SCREENING_QUERIES, SECRET, generate_table
+from fedcausal.queries import executor
+from fedcausal.site.lifecycle.enrolment import enrol_site, withdraw_site
+from fedcausal.site.lifecycle.snapshots import take_snapshot
+from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
+from tests.support.fake_coordinator import WAIT_TIMEOUT, DroppedConnectionError, get_refusal_reason
+from tests.support.site_harness import (
+    DICTIONARY,
+    ROW_LEVEL_QUERIES,
+    SCREENING_QUERIES,
+    SECRET,
+    generate_table,
+)
 
 
 class PausedExecutor:

@@ -17,16 +17,16 @@ import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
+from fedcausal.api import site_messages as messages
 from fedcausal.cli.site import site_app
-from fedcausal.protocol import site_messages as messages
-from fedcausal.protocol.connection import write_credential
-from fedcausal.protocol.credentials import compute_authority_fingerprint
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import CountQuery
-from fedcausal.site.directory import SiteDirectory
-from tests.site.fake_coordinator import WAIT_TIMEOUT, DroppedConnectionError
-from tests.site.harness import SCREENING_QUERIES, Site, generate_columns
+from fedcausal.site.storage.directory import SiteDirectory
+from fedcausal.transport.connection import write_credential
+from fedcausal.transport.credentials import compute_authority_fingerprint
+from tests.support.fake_coordinator import WAIT_TIMEOUT, DroppedConnectionError
+from tests.support.site_harness import SCREENING_QUERIES, Site, generate_columns
 
 
 def run_command(*arguments, user_input=None):

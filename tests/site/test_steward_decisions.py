@@ -11,17 +11,18 @@ import pytest
 import typer
 from msgspec.structs import replace
 
+from fedcausal.ingest.sources.source import open_source
+from fedcausal.ingest.validation.identifiers import write_identifier_hashes
 from fedcausal.privacy.ledger import read_entries
 from fedcausal.protocol.errors import InputError, UnavailableError
-from fedcausal.site import preview, snapshots
-from fedcausal.site.data.identifiers import write_identifier_hashes
-from fedcausal.site.data.source import open_source
-from fedcausal.site.enrolment import enrol_site, withdraw_site
-from fedcausal.site.replicated_ledger import read_checkpoint
+from fedcausal.site.lifecycle import snapshots
+from fedcausal.site.lifecycle.enrolment import enrol_site, withdraw_site
+from fedcausal.site.publication import preview
+from fedcausal.site.service.replicated_ledger import read_checkpoint
 from tests.site import test_steward_commands
-from tests.site.fake_coordinator import DroppedConnectionError
-from tests.site.harness import DICTIONARY, SCREENING_QUERIES, generate_table
 from tests.site.test_steward_commands import run_command, write_export
+from tests.support.fake_coordinator import DroppedConnectionError
+from tests.support.site_harness import DICTIONARY, SCREENING_QUERIES, generate_table
 
 site, approved_site = test_steward_commands.site, test_steward_commands.approved_site
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.system.studies import COMMAND, create_study, read_graph, run_fedcausal
+from tests.support.system_studies import COMMAND, create_study, read_graph, run_fedcausal
 
 REPOSITORY = Path(__file__).parents[2]
 

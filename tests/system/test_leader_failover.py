@@ -4,7 +4,7 @@ from fedcausal.client import Client
 from fedcausal.simulation.local_cluster import create_local_cluster
 from fedcausal.simulation.local_study import open_study
 from fedcausal.simulation.reference import PooledSites, open_tables, run_reference
-from tests.system.studies import create_study, list_charges
+from tests.support.system_studies import create_study, list_charges
 
 OUTAGE_TIMEOUT = 300
 

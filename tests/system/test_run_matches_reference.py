@@ -2,7 +2,7 @@ import pytest
 
 from fedcausal.simulation.local_study import open_study
 from fedcausal.simulation.reference import PooledSites, open_tables, run_reference
-from tests.system.studies import create_study, read_graph, run_fedcausal
+from tests.support.system_studies import create_study, read_graph, run_fedcausal
 
 SCENARIO_NAMES = [
     "demo",

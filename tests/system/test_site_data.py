@@ -6,7 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedcausal.protocol.dictionary_file import read_dictionary
-from tests.system.studies import create_study, list_charges, read_graph, run_fedcausal
+from tests.support.system_studies import create_study, list_charges, read_graph, run_fedcausal
 
 
 @pytest.fixture

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.web.browser import launch_browser
+from tests.support.browser import launch_browser
 
 
 @pytest.fixture(scope="module")

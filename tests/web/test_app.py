@@ -4,10 +4,10 @@ from typing import get_args
 
 from playwright.sync_api import expect
 
-from fedcausal.graph.formats.export import export_graph
-from fedcausal.graph.formats.names import ExportFormat
-from tests.web.app_session import start_app
-from tests.web.browser import count_drawn, download_file, get_printed_text, open_page, pick_variables
+from fedcausal.export.formats import export_graph
+from fedcausal.export.names import ExportFormat
+from tests.support.app_session import start_app
+from tests.support.browser import count_drawn, download_file, get_printed_text, open_page, pick_variables
 
 
 def check_sign_in(app):

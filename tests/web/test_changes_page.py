@@ -4,9 +4,9 @@ import re
 
 from playwright.sync_api import expect
 
-from tests.client.commands import run_command
-from tests.coordinator.harness import wait_until
-from tests.web.app_session import start_app
+from testbed.coordinator_cluster import wait_until
+from tests.support.app_session import start_app
+from tests.support.commands import run_command
 
 
 def compare_graphs(app, old_id, new_id):

@@ -5,8 +5,8 @@ import re
 from itertools import chain
 
 from fedcausal.client import Client
-from tests.client.commands import run_command, start_small_cluster
-from tests.coordinator.harness import wait_until
+from testbed.coordinator_cluster import wait_until
+from tests.support.commands import run_command, start_small_cluster
 
 
 def decompress_json(encoded):

@@ -4,9 +4,9 @@ from contextlib import closing
 
 from playwright.sync_api import expect
 
-from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection
-from tests.web.app_session import start_app
+from fedcausal.api import endpoints as api
+from fedcausal.transport.connection import Connection
+from tests.support.app_session import start_app
 
 
 def test_departed_sites_have_no_false_time_and_are_named_by_later_graphs(tmp_path):

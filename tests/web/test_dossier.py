@@ -5,13 +5,13 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
-from fedcausal.evidence.effects.results import AbsentSite, Effect, Interval, SiteInterval
-from fedcausal.evidence.explanation import PairExplainer
-from tests.client.commands import run_command
-from tests.evidence.signed_search import run_small_search
-from tests.graph.formats.documents import HOSTILE_NAMES, build_document, build_edge
-from tests.web.browser import get_printed_text, open_page, pick_variables
-from tests.web.offline_files import write_dossier, write_page, write_report
+from fedcausal.effects.results import AbsentSite, Effect, Interval, SiteInterval
+from fedcausal.evidence.explanation.explainer import PairExplainer
+from testbed.graph_documents import HOSTILE_NAMES, build_document, build_edge
+from tests.support.browser import get_printed_text, open_page, pick_variables
+from tests.support.commands import run_command
+from tests.support.offline_files import write_dossier, write_page, write_report
+from tests.support.signed_search import run_small_search
 
 _LIST_CENTRES = """elements => elements.map((element) => {
   const { left, right } = element.getBoundingClientRect();

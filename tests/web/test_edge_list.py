@@ -6,8 +6,8 @@ from playwright.sync_api import expect
 from fedcausal.client import build_test_key
 from fedcausal.protocol.settings import Knowledge, Thresholds
 from tests.evidence.test_stability import generate_pairs, run_search
-from tests.web.browser import open_page
-from tests.web.offline_files import write_report
+from tests.support.browser import open_page
+from tests.support.offline_files import write_report
 
 
 def open_report(browser, directory, result):

@@ -4,7 +4,7 @@ import pytest
 from playwright.sync_api import expect
 
 from fedcausal.protocol.settings import SearchSettings, override_settings
-from tests.web.app_session import start_app
+from tests.support.app_session import start_app
 
 
 @pytest.fixture(scope="module")

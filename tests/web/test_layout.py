@@ -5,9 +5,9 @@ from itertools import pairwise
 import pytest
 from playwright.sync_api import expect
 
-from tests.graph.formats.documents import build_document, build_edge
-from tests.web.browser import open_page, pick_variables
-from tests.web.offline_files import write_report
+from testbed.graph_documents import build_document, build_edge
+from tests.support.browser import open_page, pick_variables
+from tests.support.offline_files import write_report
 
 LONG_NAMES = ("収縮期血圧の過去十二か月間の平均値と最大値の差" * 2, "systolic_blood_pressure_" * 5)
 

@@ -2,9 +2,9 @@
 
 from playwright.sync_api import expect
 
-from tests.client.commands import run_command
-from tests.web.app_session import start_app
-from tests.web.browser import pick_variables
+from tests.support.app_session import start_app
+from tests.support.browser import pick_variables
+from tests.support.commands import run_command
 
 
 def show_pair(page, *pair):

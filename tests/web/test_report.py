@@ -5,20 +5,20 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from fedcausal.evidence.noise_free import mark_noise_free
-from fedcausal.graph.formats.layout import HUB_DEGREE
+from fedcausal.export.layout.geometry import HUB_DEGREE
 from fedcausal.protocol.graph_document import MarkReason, TestKey, TestSummary
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.web.report import render_report
-from tests.evidence.signed_search import run_small_search
-from tests.graph.formats.documents import (
+from testbed.graph_documents import (
     HOSTILE_NAMES,
     build_document,
     build_edge,
     build_hostile_document,
     build_undetermined_document,
 )
-from tests.web.browser import click_edge, count_drawn, open_page, pick_variables
-from tests.web.offline_files import write_page, write_report
+from tests.support.browser import click_edge, count_drawn, open_page, pick_variables
+from tests.support.offline_files import write_page, write_report
+from tests.support.signed_search import run_small_search
 
 
 def test_click_on_an_edge_shows_its_evidence(browser, tmp_path):

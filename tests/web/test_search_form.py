@@ -4,7 +4,7 @@ from playwright.sync_api import expect
 
 from fedcausal.client import Client
 from fedcausal.protocol.settings import Knowledge
-from tests.web.app_session import start_app
+from tests.support.app_session import start_app
 
 
 def submit_form(app, name):

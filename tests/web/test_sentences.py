@@ -4,11 +4,11 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
-from fedcausal.evidence.explanation import PairExplainer
+from fedcausal.evidence.explanation.explainer import PairExplainer
 from fedcausal.web import report
-from tests.graph.formats.documents import build_document, build_edge
-from tests.web.browser import open_page, pick_variables
-from tests.web.offline_files import write_dossier, write_report
+from testbed.graph_documents import build_document, build_edge
+from tests.support.browser import open_page, pick_variables
+from tests.support.offline_files import write_dossier, write_report
 
 NUMERATOR, DENOMINATOR = "אלבומין", "קריאטינין"
 _LIST_LEFT_EDGES = """(text) => {

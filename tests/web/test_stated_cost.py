@@ -5,9 +5,9 @@ from itertools import count
 
 from playwright.sync_api import expect
 
+from fedcausal.api.endpoints import Quota, SiteCost
 from fedcausal.coordinator.searches.estimate_summary import summarize_estimate
-from fedcausal.protocol.api import Quota, SiteCost
-from tests.web.app_session import start_app
+from tests.support.app_session import start_app
 
 
 def test_form_follows_the_cost_and_stops_if_it_has_risen(tmp_path):

@@ -46,7 +46,7 @@ def decide_test_command(
     from fedcausal.cli.analyst_source import open_source
     from fedcausal.client import build_test_key
     from fedcausal.evidence import wording
-    from fedcausal.evidence.explanation import check_variables
+    from fedcausal.evidence.explanation.explainer import check_variables
     from fedcausal.evidence.releases import check_recomputable
 
     source, given = open_source(graph, credential), split_names(",".join(given or []))
@@ -126,8 +126,8 @@ def verify_command(
     Exits with 0 if it is verified (without --trusted-keys: only consistent), 1 if something was altered
     or left out, 7 if withheld answers, another release or a missing key left a part unchecked.
     """
-    from fedcausal.evidence.trusted_keys import read_trusted_keys
-    from fedcausal.evidence.verification import verify_bundle
+    from fedcausal.evidence.verification.trusted_keys import read_trusted_keys
+    from fedcausal.evidence.verification.verifier import verify_bundle
 
     report = verify_bundle(bundle, read_trusted_keys(trusted_keys) if trusted_keys else None)
     if as_json:

@@ -3,13 +3,14 @@
 from collections.abc import Sequence
 
 from fedcausal.cli.analyst_output import print_heading, print_line, print_table
-from fedcausal.evidence.adjustment import Adjustment
-from fedcausal.evidence.effects.results import Effect, Interval
-from fedcausal.evidence.effects.wording import format_interval
-from fedcausal.evidence.explanation import Explanation
-from fedcausal.evidence.findings import ExplainedTest
-from fedcausal.evidence.wording import MARK_LEGEND, MAX_LISTED_NAME_COUNT, join_names
-from fedcausal.graph.formats.pairs import isolate_name
+from fedcausal.effects.adjustment import Adjustment
+from fedcausal.effects.results import Effect, Interval
+from fedcausal.effects.wording import format_interval
+from fedcausal.evidence.explanation.explainer import Explanation
+from fedcausal.evidence.explanation.findings import ExplainedTest
+from fedcausal.evidence.wording import MARK_LEGEND
+from fedcausal.graph.pairs import isolate_name
+from fedcausal.graph.phrases import MAX_LISTED_NAME_COUNT, join_names
 from fedcausal.web.forest_plot import group_absent_sites
 from fedcausal.web.plot_axis import Axis
 

@@ -8,11 +8,11 @@ import typer
 
 from fedcausal.cli.analyst_options import GRAPH_HELP, CredentialOption, JsonOption
 from fedcausal.cli.analyst_output import print_json, print_line, print_table, print_warning
-from fedcausal.graph.formats.names import ExportFormat, UndeterminedAs
+from fedcausal.export.names import ExportFormat, UndeterminedAs
 from fedcausal.protocol.errors import InputError
 
 if TYPE_CHECKING:
-    from fedcausal.evidence.graph_diff import PairChange
+    from fedcausal.evidence.explanation.graph_diff import PairChange
     from fedcausal.protocol.graph_document import Edge
 
 graph_app = typer.Typer(help="Show, export and compare published graphs.", no_args_is_help=True)
@@ -45,9 +45,10 @@ def show_graph(
 ) -> None:
     """List a graph's edges, with the weakest test of each."""
     from fedcausal.cli.analyst_source import open_source
-    from fedcausal.evidence.explanation import check_variables
-    from fedcausal.evidence.wording import MARK_LEGEND, describe_conflicts, describe_waiting, format_count
-    from fedcausal.graph.formats.pairs import format_edge, orient_pair
+    from fedcausal.evidence.explanation.explainer import check_variables
+    from fedcausal.evidence.wording import MARK_LEGEND, describe_conflicts, describe_waiting
+    from fedcausal.graph.pairs import format_edge, orient_pair
+    from fedcausal.graph.phrases import format_count
 
     if as_json and variable:
         raise InputError("--json prints the whole graph.json, so it does not take --variable")
@@ -88,7 +89,7 @@ def show_graph(
 
 def _format_edge_row(edge: "Edge") -> tuple[str, ...]:
     from fedcausal.evidence.wording import describe_adjustment
-    from fedcausal.graph.formats.pairs import format_edge, format_mark_support, format_support, orient_pair
+    from fedcausal.graph.pairs import format_edge, format_mark_support, format_support, orient_pair
 
     strength = edge.weakest_test.effect if edge.weakest_test else None
     return (
@@ -123,7 +124,7 @@ def export_graph_command(
     """Write a graph in another tool's format."""
     from fedcausal.cli.analyst_source import open_source
     from fedcausal.evidence.noise_free import NOISE_FREE_NOTE, is_noise_free
-    from fedcausal.graph.formats.export import export_graph
+    from fedcausal.export.formats import export_graph
     from fedcausal.protocol.files import write_output
 
     export_format = export_format or _SUFFIX_FORMATS.get(output.suffix.lower() if output else ".csv")
@@ -151,8 +152,8 @@ def show_diff(
 ) -> None:
     """List the pairs that changed, and whether the data, the roster or the settings differ."""
     from fedcausal.cli.analyst_source import open_source
-    from fedcausal.evidence.graph_diff import compare_graphs
-    from fedcausal.evidence.wording import format_count
+    from fedcausal.evidence.explanation.graph_diff import compare_graphs
+    from fedcausal.graph.phrases import format_count
 
     old_source, new_source = open_source(old, credential), open_source(new, credential)
     diff = compare_graphs(
@@ -180,7 +181,7 @@ def show_diff(
 
 
 def _format_change_row(change: "PairChange") -> tuple[str, ...]:
-    from fedcausal.graph.formats.pairs import format_support, isolate_name
+    from fedcausal.graph.pairs import format_support, isolate_name
 
     cells = []
     for state, support, grade, leaning in (
@@ -201,9 +202,9 @@ def show_stability(
     """List the edges that depend on one site or on the thresholds. This costs no budget."""
     from fedcausal.cli.analyst_source import open_source
     from fedcausal.evidence.concealment import CONCEALED_FLAG
+    from fedcausal.evidence.explanation.stability import describe_stability
     from fedcausal.evidence.releases import check_recomputable
-    from fedcausal.evidence.stability import describe_stability
-    from fedcausal.evidence.wording import format_count, join_names
+    from fedcausal.graph.phrases import format_count, join_names
 
     source = open_source(graph, credential)
     if roster := source.get_roster():

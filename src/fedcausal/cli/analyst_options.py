@@ -137,7 +137,7 @@ def _read_knowledge(path: Path) -> object:
 
     import msgspec
 
-    from fedcausal.method.search.tetrad_knowledge import parse_tetrad_knowledge
+    from fedcausal.discovery.knowledge.tetrad_format import parse_tetrad_knowledge
     from fedcausal.protocol.settings import Knowledge
 
     text = _read_text(path)

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 from fedcausal.cli.analyst_output import create_console, escape_controls, print_warning
 
 if TYPE_CHECKING:
-    from fedcausal.protocol.api import SearchProgress, SearchStatus
+    from fedcausal.api.endpoints import SearchProgress, SearchStatus
 
 _MAX_NAMED_SITE_COUNT = 4
 

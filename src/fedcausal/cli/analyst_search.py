@@ -17,8 +17,8 @@ from fedcausal.cli.analyst_progress import ProgressDisplay, describe_progress
 from fedcausal.protocol.errors import InputError, NotFoundError, UnavailableError
 
 if TYPE_CHECKING:
+    from fedcausal.api.endpoints import SearchEstimate, SearchState, SearchStatus
     from fedcausal.client import Client
-    from fedcausal.protocol.api import SearchEstimate, SearchState, SearchStatus
     from fedcausal.protocol.settings import SearchSettings
 
 search_app = typer.Typer(help="Submit, follow, cancel and schedule searches.", no_args_is_help=True)

@@ -3,16 +3,16 @@
 from collections.abc import Sequence
 from pathlib import Path
 
+from fedcausal.api.endpoints import LATEST
 from fedcausal.cli.analyst_output import format_time, print_warning
 from fedcausal.client import CREDENTIAL_VARIABLE, Client
-from fedcausal.evidence.adjustment import Adjustment
+from fedcausal.effects.adjustment import Adjustment
+from fedcausal.effects.results import Effect
 from fedcausal.evidence.concealment import Concealment
-from fedcausal.evidence.effects.results import Effect
-from fedcausal.evidence.explanation import Explanation
+from fedcausal.evidence.explanation.explainer import Explanation
+from fedcausal.evidence.explanation.stability import EdgeStability, assess_edges
 from fedcausal.evidence.local_graph import LocalGraph
-from fedcausal.evidence.stability import EdgeStability, assess_edges
-from fedcausal.evidence.wording import join_names
-from fedcausal.protocol.api import LATEST
+from fedcausal.graph.phrases import join_names
 from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError
 from fedcausal.protocol.files import write_output
 from fedcausal.protocol.graph_document import TestKey, TestSummary

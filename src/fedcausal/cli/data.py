@@ -77,8 +77,8 @@ def draft_command(
     ] = None,
 ) -> None:
     """Draft variables.csv from the columns of exports. Notes for the review go to standard error."""
+    from fedcausal.ingest.draft import draft_dictionary
     from fedcausal.protocol.dictionary_file import format_dictionary, write_dictionary
-    from fedcausal.site.data.draft import draft_dictionary
 
     if output is not None and output.exists():
         raise InputError(f"{output} already exists; remove it or choose another --output")

@@ -14,7 +14,7 @@ from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.runtime.garbage_collection import defer_collection
 
 if TYPE_CHECKING:
-    from fedcausal.method.search.result import Progress
+    from fedcausal.discovery.result import Progress
     from fedcausal.protocol.graph_document import GraphDocument
     from fedcausal.protocol.settings import SearchSettings
     from fedcausal.simulation.faults import Fault
@@ -96,10 +96,10 @@ def reference_command(
     threads: ThreadsOption = None,
 ) -> None:
     """Search a study's pooled rows in one process, with the site as a stratum."""
+    from fedcausal.discovery.availability import Availability
+    from fedcausal.discovery.validation import check_settings
     from fedcausal.evidence.local_graph import LocalGraph
     from fedcausal.evidence.noise_free import mark_noise_free
-    from fedcausal.method.availability import Availability
-    from fedcausal.method.search.validation import check_settings
     from fedcausal.protocol.files import write_output
     from fedcausal.protocol.graph_document import encode_graph
     from fedcausal.protocol.progress import SearchProgress
@@ -222,8 +222,8 @@ def _run_study(
     cluster_directory: Path | None = None,
     thread_count: int | None = None,
 ) -> None:
-    from fedcausal.evidence.wording import format_count
-    from fedcausal.method.search.validation import check_settings
+    from fedcausal.discovery.validation import check_settings
+    from fedcausal.graph.phrases import format_count
     from fedcausal.simulation.faults import FaultInjector
     from fedcausal.simulation.local_cluster import create_local_cluster
     from fedcausal.simulation.local_search import LocalSearch
@@ -259,8 +259,8 @@ def _run_study(
 
 
 def _warn_about_columns(study: "LocalStudy") -> None:
-    from fedcausal.site.data.similar_columns import describe_similar_columns
-    from fedcausal.site.data.source import open_source
+    from fedcausal.ingest.mapping.similar_columns import describe_similar_columns
+    from fedcausal.ingest.sources.source import open_source
 
     for name, path in study.site_paths.items():
         # The site reports an invalid export itself.
@@ -289,7 +289,7 @@ def _check_outside_sites(study_directory: Path, *directories: Path | None) -> No
 
 
 def _print_summary(graph: "GraphDocument", study_directory: Path, output_directory: Path) -> None:
-    from fedcausal.evidence.wording import format_count
+    from fedcausal.graph.phrases import format_count
 
     for site in graph.excluded_sites:
         print_line(f"Excluded site {site.name}: {site.reason}. {site.detail}")

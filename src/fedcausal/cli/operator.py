@@ -10,7 +10,7 @@ from fedcausal.cli.analyst_options import JsonOption
 from fedcausal.cli.analyst_output import print_json, print_line, print_table, print_warning
 
 if TYPE_CHECKING:
-    from fedcausal.protocol.connection import Connection
+    from fedcausal.transport.connection import Connection
 
 cluster_app = typer.Typer(
     help="Create and administer a cluster of coordinator replicas.", no_args_is_help=True
@@ -31,7 +31,7 @@ ReplicaAddresses = Annotated[
 
 
 def _connect(credential_path: Path) -> "Connection":
-    from fedcausal.protocol.connection import Connection, read_credential
+    from fedcausal.transport.connection import Connection, read_credential
 
     return Connection(read_credential(credential_path))
 
@@ -99,7 +99,7 @@ def init_command(
 def status_command(credential: AdminCredential, as_json: JsonOption = False) -> None:
     """Show the replicas and the sites. The exit code is 1 if the cluster is degraded."""
     from fedcausal.coordinator.cluster_report import inspect_cluster
-    from fedcausal.protocol.connection import read_credential
+    from fedcausal.transport.connection import read_credential
 
     report = inspect_cluster(read_credential(credential))
     status = report.status
@@ -140,7 +140,7 @@ def status_command(credential: AdminCredential, as_json: JsonOption = False) -> 
 @cluster_app.command("identities")
 def identities_command(credential: AdminCredential, as_json: JsonOption = False) -> None:
     """List the sites, analysts and admins."""
-    from fedcausal.protocol import api
+    from fedcausal.api import endpoints as api
 
     identities = api.LIST_IDENTITIES.call(_connect(credential))
     if as_json:
@@ -183,7 +183,7 @@ def rotate_command(name: IdentityName, output: CredentialOutput, credential: Adm
 @cluster_app.command("revoke")
 def revoke_command(name: IdentityName, credential: AdminCredential) -> None:
     """Revoke an identity's token. A revoked site is left out of unfinished and later searches."""
-    from fedcausal.protocol import api
+    from fedcausal.api import endpoints as api
 
     api.REVOKE_IDENTITY.call(_connect(credential), name=name)
     print_line(f"Revoked {name}.")
@@ -197,7 +197,7 @@ def reinstate_command(
     credential: AdminCredential,
 ) -> None:
     """Accept tokens again that a restore suspended."""
-    from fedcausal.protocol import api
+    from fedcausal.api import endpoints as api
 
     connection = _connect(credential)
     for name in names:
@@ -217,7 +217,7 @@ def confirm_consent_command(
     credential: AdminCredential,
 ) -> None:
     """After a restore, stop waiting for a site that has left, and serve the evidence that it allowed."""
-    from fedcausal.protocol import api
+    from fedcausal.api import endpoints as api
 
     connection = _connect(credential)
     for name in names:
@@ -234,7 +234,7 @@ def set_dictionary_command(
 
     Only new and changed variables need a steward's approval. Only a change of approved ones is charged.
     """
-    from fedcausal.protocol import api
+    from fedcausal.api import endpoints as api
     from fedcausal.protocol.dictionary_file import read_dictionary
 
     dictionary = read_dictionary(dictionary_path)
@@ -257,8 +257,8 @@ def create_replica_command(
 
 
 def _add_member(directory: Path, replica_id: str, removed_id: str | None, credential: Path) -> None:
+    from fedcausal.api import endpoints as api
     from fedcausal.coordinator.setup import get_replica_directory, read_replica_settings
-    from fedcausal.protocol import api
 
     address = read_replica_settings(get_replica_directory(directory, replica_id)).address
     request = api.MemberRequest(address.url, address.peer_address, removed_id)
@@ -321,9 +321,9 @@ def remove_replica_command(
     ] = None,
 ) -> None:
     """Remove replicas from the cluster."""
+    from fedcausal.api import endpoints as api
     from fedcausal.coordinator.forced_removal import force_removal
     from fedcausal.coordinator.setup import read_authority
-    from fedcausal.protocol import api
     from fedcausal.protocol.errors import InputError
 
     connection = _connect(credential)

@@ -13,9 +13,9 @@ from fedcausal.cli.analyst_output import print_json, print_line, print_warning
 from fedcausal.protocol.errors import FedcausalError, InputError
 
 if TYPE_CHECKING:
+    from fedcausal.ingest.sources.source import Source
     from fedcausal.protocol.dictionary import Dictionary
-    from fedcausal.site.data.source import Source
-    from fedcausal.site.directory import Approval, SiteConfig, SiteDirectory, Snapshot
+    from fedcausal.site.storage.directory import Approval, SiteConfig, SiteDirectory, Snapshot
 
 site_app = typer.Typer(
     help="Run a site: enrol, freeze data, approve the study and serve.", no_args_is_help=True
@@ -53,9 +53,9 @@ def enrol_site(
     ] = False,
 ) -> None:
     """Create a site directory, or install a new invitation in an existing one."""
-    from fedcausal.protocol.connection import read_credential
-    from fedcausal.site import enrolment
-    from fedcausal.site.directory import SiteDirectory, read_secret
+    from fedcausal.site.lifecycle import enrolment
+    from fedcausal.site.storage.directory import SiteDirectory, read_secret
+    from fedcausal.transport.connection import read_credential
 
     credential, directory = read_credential(invitation), SiteDirectory(site_directory)
     is_new = not directory.config_path.exists()
@@ -93,8 +93,8 @@ def check_data(
     as_json: JsonOption = False,
 ) -> None:
     """Validate data, and preview what a search would release and cost. Nothing is sent or charged."""
-    from fedcausal.site.directory import Approval, SiteDirectory
-    from fedcausal.site.preview import preview_cohort, preview_source
+    from fedcausal.site.publication.preview import preview_cohort, preview_source
+    from fedcausal.site.storage.directory import Approval, SiteDirectory
 
     directory = SiteDirectory(site_directory)
     approval = directory.read_config().approval
@@ -150,8 +150,8 @@ def freeze_data(
 
     It needs patient_id in the mapping file, or --one-row-per-patient.
     """
-    from fedcausal.site import snapshots
-    from fedcausal.site.directory import SiteDirectory
+    from fedcausal.site.lifecycle import snapshots
+    from fedcausal.site.storage.directory import SiteDirectory
 
     directory = SiteDirectory(site_directory)
     if add and (dictionary_path or may_shrink):
@@ -217,10 +217,10 @@ def approve_study(
     yes: Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")] = False,
 ) -> None:
     """Approve the study's variables and budget. An option that is left out keeps its current value."""
-    from fedcausal.site import enrolment
-    from fedcausal.site.directory import SiteDirectory
-    from fedcausal.site.ledger_marker import read_marker
-    from fedcausal.site.snapshots import commit_approval, complete_recovery, match_charged_additions
+    from fedcausal.site.lifecycle import enrolment
+    from fedcausal.site.lifecycle.ledger_marker import read_marker
+    from fedcausal.site.lifecycle.snapshots import commit_approval, complete_recovery, match_charged_additions
+    from fedcausal.site.storage.directory import SiteDirectory
 
     directory = SiteDirectory(site_directory)
     complete_recovery(directory)
@@ -299,7 +299,7 @@ def serve_site(
 ) -> None:
     """Answer the coordinator's queries until stopped. Connections are outbound only."""
     from fedcausal.runtime.cores import count_usable_cores
-    from fedcausal.site.service import serve_until_signal
+    from fedcausal.site.service.startup import serve_until_signal
 
     serve_until_signal(site_directory, threads or count_usable_cores())
 
@@ -313,8 +313,8 @@ def show_ledger(
     as_json: JsonOption = False,
 ) -> None:
     """Show every charge, and the privacy budget that has been spent."""
-    from fedcausal.site.directory import SiteDirectory
     from fedcausal.site.reports import build_ledger_report, get_cluster_fingerprint, get_key_fingerprint
+    from fedcausal.site.storage.directory import SiteDirectory
 
     if fingerprint:
         site_name = SiteDirectory(site_directory).read_config().site_name
@@ -330,8 +330,8 @@ def show_ledger(
 @site_app.command("withdraw")
 def withdraw_site(site_directory: SiteArgument) -> None:
     """Stop releasing answers and leave new graphs, until the next approval. The service need not run."""
-    from fedcausal.site import enrolment
-    from fedcausal.site.directory import SiteDirectory
+    from fedcausal.site.lifecycle import enrolment
+    from fedcausal.site.storage.directory import SiteDirectory
 
     enrolment.withdraw_site(site_directory)
     print_line("Withdrawn, and the coordinator has confirmed it. No new graph uses this site.")
@@ -346,7 +346,7 @@ def withdraw_site(site_directory: SiteArgument) -> None:
 
 def _confirm_delivery(directory: "SiteDirectory") -> bool:
     """Return whether the next search sees the command's change, which is saved in any case."""
-    from fedcausal.site.enrolment import wait_for_delivery
+    from fedcausal.site.lifecycle.enrolment import wait_for_delivery
 
     try:
         return wait_for_delivery(directory, _OUTPUT_LEDGER_TIMEOUT)
@@ -357,7 +357,7 @@ def _confirm_delivery(directory: "SiteDirectory") -> bool:
 
 def _fetch_ledger(directory: "SiteDirectory", timeout: float) -> bool:
     """Return whether the local ledger is complete. A steward can restrict an approval without it."""
-    from fedcausal.site.replicated_ledger import fetch_lost_ledger
+    from fedcausal.site.service.replicated_ledger import fetch_lost_ledger
 
     try:
         with directory.hold_lock("ledger"):
@@ -381,9 +381,9 @@ def _approve_refresh(
     directory: "SiteDirectory", config: "SiteConfig", select_variables: Callable[["Snapshot"], "Approval"]
 ) -> "Approval | None":
     """Return the approval that puts the waiting snapshot into service, or None if it keeps waiting."""
-    from fedcausal.site.data.errors import CorruptCohortError
+    from fedcausal.ingest.errors import CorruptCohortError
+    from fedcausal.site.lifecycle.snapshots import fetch_dictionary
     from fedcausal.site.reports import build_outlook
-    from fedcausal.site.snapshots import fetch_dictionary
 
     if not (config.snapshot and (waiting := config.waiting_snapshot)):
         return None
@@ -422,10 +422,10 @@ def _review_approval(
 
 
 def _print_snapshot(directory: "SiteDirectory") -> None:
-    from fedcausal.site.data.errors import CorruptCohortError
-    from fedcausal.site.directory import Approval
-    from fedcausal.site.preview import passes_count_gate
+    from fedcausal.ingest.errors import CorruptCohortError
+    from fedcausal.site.publication.preview import passes_count_gate
     from fedcausal.site.reports import build_outlook, build_release_plan
+    from fedcausal.site.storage.directory import Approval
 
     snapshot, config = directory.read_newest_snapshot(), directory.read_config()
     entries = (*directory.read_snapshot().cohorts, *snapshot.cohorts)
@@ -472,7 +472,7 @@ def _print_snapshot(directory: "SiteDirectory") -> None:
 
 def _load_dictionary(site_directory: Path, path: Path | None) -> "Dictionary":
     from fedcausal.protocol.dictionary_file import read_dictionary
-    from fedcausal.site.snapshots import fetch_dictionary
+    from fedcausal.site.lifecycle.snapshots import fetch_dictionary
 
     return read_dictionary(path) if path else fetch_dictionary(site_directory)
 
@@ -481,9 +481,9 @@ def _open_source(
     directory: "SiteDirectory", data: Path, dictionary: "Dictionary", mapping_path: Path | None
 ) -> tuple["Source", Path | None]:
     """Also return the mapping file, unless there is none or it is empty."""
-    from fedcausal.site.data.mapping import SiteMapping, read_mapping
-    from fedcausal.site.data.similar_columns import describe_similar_columns
-    from fedcausal.site.data.source import open_source
+    from fedcausal.ingest.mapping.mapping_file import SiteMapping, read_mapping
+    from fedcausal.ingest.mapping.similar_columns import describe_similar_columns
+    from fedcausal.ingest.sources.source import open_source
 
     mapping_path = mapping_path or _find_mapping(directory, data)
     mapping = read_mapping(mapping_path, dictionary) if mapping_path else SiteMapping()
@@ -496,7 +496,7 @@ def _open_source(
 
 def _find_mapping(directory: "SiteDirectory", data: Path) -> Path | None:
     """Without its mapping, an export can be valid and wrong: -99 is a number, and codes are swapped."""
-    from fedcausal.site.data.mapping import MAPPING_SUFFIX, get_mapping_path
+    from fedcausal.ingest.mapping.mapping_file import MAPPING_SUFFIX, get_mapping_path
 
     path, misnamed_path = get_mapping_path(data), data.parent / (data.name + MAPPING_SUFFIX)
     if path.exists():
@@ -523,7 +523,7 @@ def _select_variables(
     snapshot: "Snapshot",
 ) -> "Approval":
     """Return `approval` with the variables that the options select from `snapshot`."""
-    from fedcausal.site.enrolment import list_frozen_variables
+    from fedcausal.site.lifecycle.enrolment import list_frozen_variables
 
     if not variables:
         if config.approval and not config.approved_variables:

@@ -6,10 +6,10 @@ from typing import TYPE_CHECKING
 from fedcausal.cli.analyst_output import format_time, print_line, print_table, print_warning
 
 if TYPE_CHECKING:
-    from fedcausal.site.directory import Approval, CohortEntry
-    from fedcausal.site.preview import CohortPreview, VariablePreview
-    from fedcausal.site.release_plan import ReleasePlan
+    from fedcausal.site.publication.preview import CohortPreview, VariablePreview
+    from fedcausal.site.publication.release_plan import ReleasePlan
     from fedcausal.site.reports import BudgetOutlook, LedgerReport
+    from fedcausal.site.storage.directory import Approval, CohortEntry
 
 TOO_FEW_RECORDS_WARNING = "the cohort has too few records to pass the count gate, so it would release nothing"
 
@@ -129,7 +129,7 @@ def warn_about_lost_additions(entries: Sequence["CohortEntry"]) -> None:
 
 def print_release_plan(plan: "ReleasePlan") -> None:
     """Say when the added records will count."""
-    from fedcausal.site.release_schedule import POLICY
+    from fedcausal.site.publication.release_schedule import POLICY
 
     schedule = plan.schedule
     if schedule is None and not plan.waiting.addition_count:

@@ -13,8 +13,8 @@ from contextlib import suppress
 
 import httpx
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.node import Node
-from fedcausal.protocol import api
 from fedcausal.replication.keepalive import (
     MAX_STALL_SECONDS,
     SUCCESSOR_PERIOD_SECONDS,

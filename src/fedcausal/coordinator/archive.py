@@ -8,19 +8,19 @@ from pathlib import Path
 
 import msgspec
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.evidence_copy import compute_evidence_digest, list_exclusive_rosters
-from fedcausal.evidence.bundle import GRAPH_NAME, KEYS_NAME, TEST_PREFIX, BundleReader, CohortKey
+from fedcausal.evidence.bundle.archive import GRAPH_NAME, KEYS_NAME, TEST_PREFIX, BundleReader, CohortKey
 from fedcausal.evidence.concealment import CONCEALED_FLAG, Concealment
 from fedcausal.evidence.local_graph import read_graph_file
-from fedcausal.evidence.verification import verify_bundle
-from fedcausal.evidence.wording import join_names
-from fedcausal.method.decided_tests import DecidedTests
-from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection
+from fedcausal.evidence.verification.verifier import verify_bundle
+from fedcausal.graph.phrases import join_names
+from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.files import create_directory, write_atomically
 from fedcausal.protocol.graph_document import GraphDocument
+from fedcausal.transport.connection import Connection
 
 _PAGE_SIZE = 1000
 _EXPORT_TIMEOUT = 600.0

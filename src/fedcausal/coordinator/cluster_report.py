@@ -17,9 +17,9 @@ from typing import TypeVar
 import httpx
 from msgspec.structs import replace
 
-from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection, Credential
+from fedcausal.api import endpoints as api
 from fedcausal.protocol.errors import AuthorizationError, NotFoundError, UnavailableError
+from fedcausal.transport.connection import Connection, Credential
 
 # Takes `SLOW_PROBE_SECONDS` at 2 Mbit/s.
 PROBE_BYTES = 250_000

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from fedcausal.coordinator.state.store import Store
 from fedcausal.coordinator.workers.messages import GraphReference, RosterView
 from fedcausal.evidence.concealment import STANDARD_THRESHOLDS_TEXT, is_standard
-from fedcausal.evidence.wording import join_some_names
+from fedcausal.graph.phrases import join_some_names
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import SearchSettings
 

@@ -3,8 +3,8 @@
 from collections.abc import Iterable
 from pathlib import Path
 
-from fedcausal.evidence.bundle import ANSWER_PREFIX, GRAPH_NAME, TEST_PREFIX, BundleReader
-from fedcausal.protocol.api import SearchStatus
+from fedcausal.api.endpoints import SearchStatus
+from fedcausal.evidence.bundle.archive import ANSWER_PREFIX, GRAPH_NAME, TEST_PREFIX, BundleReader
 from fedcausal.protocol.encoding import compute_digest
 
 

@@ -5,12 +5,12 @@ from contextlib import closing
 
 from msgspec.structs import replace
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.cluster_report import connect_to_replica, fetch_health_reports
 from fedcausal.coordinator.setup import Authority
-from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection, Credential
-from fedcausal.protocol.credentials import sign_as_authority
 from fedcausal.protocol.errors import InputError, UnavailableError
+from fedcausal.transport.connection import Connection, Credential
+from fedcausal.transport.credentials import sign_as_authority
 
 _REMOVAL_TIMEOUT = 60.0
 

@@ -9,19 +9,19 @@ from pathlib import Path
 
 import httpx
 
+from fedcausal.api.bundle_signing import create_bundle_key
 from fedcausal.coordinator.leader import Leader
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.setup import read_replica_settings
 from fedcausal.coordinator.sites.storage_quota import StorageQuota, compute_quota
 from fedcausal.coordinator.sites.write_pacing import WritePacer
 from fedcausal.coordinator.state.store import ChangeSignal, Store
-from fedcausal.protocol.bundle_signing import create_bundle_key
-from fedcausal.protocol.credentials import KeyPair
 from fedcausal.protocol.endorsement import BundleKey
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.replication.certificates import CertificateFiles
 from fedcausal.replication.interface import Leadership, NotLeaderError, ReplicaConfig
 from fedcausal.replication.replica import Replica
+from fedcausal.transport.credentials import KeyPair
 
 logger = logging.getLogger(__name__)
 

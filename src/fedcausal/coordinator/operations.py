@@ -6,13 +6,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator import setup
-from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection, read_credential, write_credential
-from fedcausal.protocol.credentials import create_token, hash_token
 from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.files import sync_directory
 from fedcausal.protocol.roles import Role
+from fedcausal.transport.connection import Connection, read_credential, write_credential
+from fedcausal.transport.credentials import create_token, hash_token
 
 DEFAULT_API_PORT = 7443
 _ADDRESS = re.compile(

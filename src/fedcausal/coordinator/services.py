@@ -8,6 +8,7 @@ from functools import partial
 
 import msgspec
 
+from fedcausal.api.endpoints import PairRequest, SearchStatus, TestRequest
 from fedcausal.coordinator.consent import conceal_graph, conceal_tests
 from fedcausal.coordinator.duties import log_failure
 from fedcausal.coordinator.searches.costs import select_skipped_queries
@@ -19,7 +20,6 @@ from fedcausal.coordinator.storage.answer_index import AnswerIndex
 from fedcausal.coordinator.storage.cache import AsyncCache
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.pool import CallHandler, WorkerPool
-from fedcausal.protocol.api import PairRequest, SearchStatus, TestRequest
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.endorsement import BundleKey
 from fedcausal.protocol.errors import NotFoundError

@@ -10,13 +10,10 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from fedcausal.api.endpoints import check_name
 from fedcausal.coordinator.state.commands.administration import InviteIdentity
 from fedcausal.coordinator.state.machine import encode_state
 from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, State
-from fedcausal.protocol import credentials
-from fedcausal.protocol.api import check_name
-from fedcausal.protocol.connection import Credential, read_credential, write_credential
-from fedcausal.protocol.credentials import KeyPair
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
 from fedcausal.protocol.errors import InputError
@@ -24,6 +21,9 @@ from fedcausal.protocol.files import read_input, write_atomically, write_output
 from fedcausal.protocol.roles import Role
 from fedcausal.replication.administration import initialize_replica
 from fedcausal.replication.interface import ReplicaConfig
+from fedcausal.transport import credentials
+from fedcausal.transport.connection import Credential, read_credential, write_credential
+from fedcausal.transport.credentials import KeyPair
 
 CONFIGURATION_FORMAT_VERSION = 1
 ADMIN_NAME = "admin"

@@ -4,9 +4,9 @@ from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from fedcausal.evidence.bundle import BundleReader
+from fedcausal.evidence.bundle.archive import BundleReader
 from fedcausal.evidence.concealment import Concealment
-from fedcausal.evidence.explanation import PairExplainer
+from fedcausal.evidence.explanation.explainer import PairExplainer
 from fedcausal.evidence.releases import is_recomputable
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import read_input
@@ -14,7 +14,7 @@ from fedcausal.protocol.graph_document import GraphDocument, decode_graph
 from fedcausal.protocol.roster import Roster
 
 if TYPE_CHECKING:
-    from fedcausal.method.inspection import Inspector
+    from fedcausal.independence.inspection import Inspector
 
 
 _MAX_GRAPH_BYTES = 2 << 30
@@ -51,7 +51,7 @@ class LocalGraph:
 
     @cached_property
     def inspector(self) -> "Inspector":
-        from fedcausal.evidence.stored_answers import load_inspector
+        from fedcausal.evidence.bundle.stored_answers import load_inspector
 
         if self.bundle_path is None:
             raise InputError(f"this needs the graph's evidence.zip, which is not beside {self.path}")

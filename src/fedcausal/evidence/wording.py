@@ -3,8 +3,9 @@
 import math
 from collections.abc import Sequence
 
-from fedcausal.graph.formats.pairs import Pair, format_marks, format_support, isolate_name, orient_pair
-from fedcausal.method.parameters import MIN_SUPPORT
+from fedcausal.graph.pairs import Pair, format_marks, format_support, isolate_name, orient_pair
+from fedcausal.graph.phrases import format_count, join_names, join_some_names
+from fedcausal.independence.parameters import MIN_SUPPORT
 from fedcausal.protocol.graph_document import (
     Conflict,
     Edge,
@@ -16,8 +17,6 @@ from fedcausal.protocol.graph_document import (
 )
 from fedcausal.protocol.roster import WaitingRecords
 from fedcausal.protocol.settings import Thresholds
-
-MAX_LISTED_NAME_COUNT = 6
 
 _WAITING_REASONS = {
     "next_release": "until the site's next release",
@@ -88,17 +87,6 @@ def round_upper_bound(bound: float) -> float:
     return math.ceil(round(1000 * bound, 6)) / 1000
 
 
-def join_names(names: Sequence[str]) -> str:
-    names = list(map(isolate_name, names))
-    return " and ".join(names) if len(names) <= 2 else f"{', '.join(names[:-1])} and {names[-1]}"
-
-
-def join_some_names(names: Sequence[str]) -> str:
-    if len(names) <= MAX_LISTED_NAME_COUNT:
-        return join_names(names)
-    return join_names([*names[: MAX_LISTED_NAME_COUNT - 1], f"{len(names) - MAX_LISTED_NAME_COUNT + 1} more"])
-
-
 def describe_waiting(waiting: WaitingRecords) -> str:
     """Return the records that a site has frozen and a graph does not use, or "" if there are none."""
     parts = []
@@ -109,10 +97,6 @@ def describe_waiting(waiting: WaitingRecords) -> str:
     if waiting.has_waiting_refresh:
         parts.append("a refresh, for budget")
     return "; ".join(parts)
-
-
-def format_count(count: float, noun: str) -> str:
-    return f"{count:,.0f} {noun}{'' if count == 1 else 's'}"
 
 
 def format_p_value(log_p: float) -> str:

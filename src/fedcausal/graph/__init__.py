@@ -1,1 +1,1 @@
-"""Partial ancestral graphs, m-separation and interchange formats."""
+"""Partial ancestral graphs: m-separation, enumeration, and their notation and wording."""

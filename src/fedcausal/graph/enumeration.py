@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.graph.bitsets import create_bitset
-from fedcausal.runtime.kernels import compile_cached
+from fedcausal.numerics.kernels import compile_cached
 
 # The states of a pair (a, b) with a < b.
 NO_EDGE, FORWARD, BACKWARD, BOTH_WAYS = range(4)

@@ -4,7 +4,7 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.runtime.kernels import compile_cached
+from fedcausal.numerics.kernels import compile_cached
 
 
 @numba.njit(nogil=True)

@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Meta
 
 if TYPE_CHECKING:
-    from fedcausal.protocol.site_messages import Charge, SearchKind
+    from fedcausal.api.site_messages import Charge, SearchKind
 
 # A query's count gates differ from post-processing with probability at most rho times this value.
 GATE_DELTA_PER_RHO = 1e-9

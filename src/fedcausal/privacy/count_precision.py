@@ -1,6 +1,6 @@
 """The precision (inverse variance) with which several noisy tables together determine a count.
 
-See journal/bug-tables-average-noise.md and journal/bug-estimators-compose.md for the derivation.
+See journal/bugs/tables-average-noise.md and journal/bugs/estimators-compose.md for the derivation.
 """
 
 from collections import defaultdict

@@ -19,7 +19,7 @@ import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
-from fedcausal.runtime.kernels import compile_cached
+from fedcausal.numerics.kernels import compile_cached
 
 # A sample exceeds 64 times the scale with probability below 1e-880, so it stays below 2**62.
 MAX_SCALE = 1 << 56

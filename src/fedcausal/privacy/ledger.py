@@ -9,13 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import asdict
 
-from fedcausal.privacy.accounting import Accountant
-from fedcausal.privacy.database import DATABASE_ERRORS, is_corruption, open_database, set_aside_database
-from fedcausal.privacy.query_history import QueryHistory
-from fedcausal.protocol.credentials import get_public_key, sign_content
-from fedcausal.protocol.errors import FedcausalError, InputError
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from fedcausal.protocol.site_messages import (
+from fedcausal.api.site_messages import (
     LEDGER_FORMAT_VERSION,
     Charge,
     EndorsedLedgerEntry,
@@ -29,6 +23,12 @@ from fedcausal.protocol.site_messages import (
     get_entry_format_version,
     verify_ledger_entry,
 )
+from fedcausal.privacy.accounting import Accountant
+from fedcausal.privacy.database import DATABASE_ERRORS, is_corruption, open_database, set_aside_database
+from fedcausal.privacy.query_history import QueryHistory
+from fedcausal.protocol.errors import FedcausalError, InputError
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.transport.credentials import get_public_key, sign_content
 
 _SCHEMA = (
     "CREATE TABLE IF NOT EXISTS entries (sequence_number INTEGER PRIMARY KEY, signed_entry BLOB NOT NULL)"

@@ -5,9 +5,9 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
+from fedcausal.api.site_messages import LedgerEntry, SearchKind
 from fedcausal.protocol.queries import SUMMARY_QUERIES, compute_query_id
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from fedcausal.protocol.site_messages import LedgerEntry, SearchKind
 
 
 class RowLevelCharge(NamedTuple):

@@ -2,9 +2,9 @@
 
 from dataclasses import dataclass
 
+from fedcausal.api.site_messages import CohortQuota
 from fedcausal.privacy.accounting import ROUNDING_FACTOR, Budget, EarlierSpending
 from fedcausal.protocol.queries import SUMMARY_RHO_SHARE
-from fedcausal.protocol.site_messages import CohortQuota
 
 
 @dataclass(frozen=True)

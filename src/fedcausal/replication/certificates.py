@@ -5,9 +5,9 @@ import ssl
 import time
 from collections.abc import Callable, Collection
 
-from fedcausal.protocol import credentials
 from fedcausal.protocol.errors import InputError
 from fedcausal.replication.interface import ReplicaConfig
+from fedcausal.transport import credentials
 
 REFRESH_SECONDS = 1.0
 # OpenSSL's X509_V_FLAG_NO_CHECK_TIME, which `ssl.VerifyFlags` does not name.

@@ -13,12 +13,12 @@ from collections import Counter
 from collections.abc import Mapping
 from typing import Protocol
 
-from fedcausal.protocol.credentials import REPLICA_DNS_NAME
 from fedcausal.protocol.errors import InputError
 from fedcausal.replication import frames
 from fedcausal.replication.certificates import CertificateFiles
 from fedcausal.replication.frames import Channel, FrameError, Hello, HelloReply, Message, Receipt
 from fedcausal.replication.interface import ReplicaConfig
+from fedcausal.transport.credentials import REPLICA_DNS_NAME
 
 _HANDSHAKE_TIMEOUT_SECONDS = 5.0
 _CONNECT_TIMEOUT_SECONDS = 1.5

@@ -1,1 +1,1 @@
-"""Compilation, the SIMD vector type, the key index and process settings."""
+"""Process settings: cores, garbage collection and logging."""

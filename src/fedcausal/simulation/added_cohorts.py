@@ -6,6 +6,11 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from fedcausal.ingest.digest import compute_content_digest
+from fedcausal.ingest.mapping.mapping_file import get_mapping_path
+from fedcausal.ingest.sources.files import is_ignored
+from fedcausal.ingest.sources.source import open_source
+from fedcausal.ingest.table import CohortTable
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary
@@ -15,14 +20,9 @@ from fedcausal.protocol.queries import CountQuery
 from fedcausal.protocol.roster import ExcludedSite, NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.simulation.local_study import LocalStudy, derive_site_secret
 from fedcausal.simulation.reference import PooledSites
-from fedcausal.site.answering import CohortAnswerer
-from fedcausal.site.data.digest import compute_content_digest
-from fedcausal.site.data.files import is_ignored
-from fedcausal.site.data.mapping import get_mapping_path
-from fedcausal.site.data.source import open_source
-from fedcausal.site.frozen_cohorts import PlannedCohort, describe_addition
-from fedcausal.site.release_plan import combine_cohorts
-from fedcausal.site.table import CohortTable
+from fedcausal.site.lifecycle.frozen_cohorts import PlannedCohort, describe_addition
+from fedcausal.site.publication.answering import CohortAnswerer
+from fedcausal.site.publication.release_plan import combine_cohorts
 
 
 def open_additions(study: LocalStudy, directory: Path) -> dict[str, list[CohortTable]]:

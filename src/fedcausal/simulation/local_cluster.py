@@ -16,16 +16,16 @@ from pathlib import Path
 import httpx
 import msgspec
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.setup import ReplicaAddress, init_cluster
-from fedcausal.protocol import api
-from fedcausal.protocol.connection import Credential, read_credential
-from fedcausal.protocol.credentials import create_client_context
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.simulation.local_study import LocalStudy, derive_site_secret
 from fedcausal.simulation.node import Node
-from fedcausal.site.directory import SiteDirectory
-from fedcausal.site.enrolment import enrol_site
+from fedcausal.site.lifecycle.enrolment import enrol_site
+from fedcausal.site.storage.directory import SiteDirectory
+from fedcausal.transport.connection import Credential, read_credential
+from fedcausal.transport.credentials import create_client_context
 
 _HOST = "127.0.0.1"
 # Below every usual ephemeral range, so that no outgoing connection takes the port of a stopped replica.

@@ -5,8 +5,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
+from fedcausal.api.endpoints import SearchStatus
 from fedcausal.client import Client
-from fedcausal.protocol.api import SearchStatus
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.settings import SearchSettings

@@ -4,10 +4,10 @@ import hashlib
 from dataclasses import dataclass
 from pathlib import Path
 
+from fedcausal.ingest.study import list_sites
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.encoding import encode_canonical
-from fedcausal.site.data.study import list_sites
 
 
 @dataclass(frozen=True)

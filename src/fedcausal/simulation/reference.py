@@ -6,12 +6,17 @@ from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from fedcausal.method.availability import Availability
-from fedcausal.method.decided_tests import DecidedTests
-from fedcausal.method.inspection import Inspector
-from fedcausal.method.pipeline import build_graph
-from fedcausal.method.search.result import ProgressCallback
-from fedcausal.method.search.validation import check_settings
+from fedcausal.discovery.availability import Availability
+from fedcausal.discovery.pipeline import build_graph
+from fedcausal.discovery.result import ProgressCallback
+from fedcausal.discovery.validation import check_settings
+from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.inspection import Inspector
+from fedcausal.ingest.digest import compute_content_digest
+from fedcausal.ingest.sources.source import Source, open_source
+from fedcausal.ingest.table import CachedTable, CohortTable, MemoryTable
+from fedcausal.ingest.validation.missing_codes import check_missing_codes
+from fedcausal.ingest.validation.totals import check_totals
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary
@@ -21,16 +26,11 @@ from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.queries import CountQuery, Query
 from fedcausal.protocol.roster import Cohort, ExcludedSite, NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.settings import SearchSettings
+from fedcausal.queries.executor import TooFewRecordsError
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.simulation.exact_mechanism import ExactMechanism
 from fedcausal.simulation.local_study import LocalStudy, derive_site_secret
-from fedcausal.site.answering import CohortAnswerer, create_keyed_factory
-from fedcausal.site.data.digest import compute_content_digest
-from fedcausal.site.data.missing_codes import check_missing_codes
-from fedcausal.site.data.source import Source, open_source
-from fedcausal.site.data.totals import check_totals
-from fedcausal.site.queries.executor import TooFewRecordsError
-from fedcausal.site.table import CachedTable, CohortTable, MemoryTable
+from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
 
 # Tables are decoded once and kept in memory if they fit in this share of it.
 _MEMORY_SHARE = 0.2

@@ -7,22 +7,22 @@ import multiprocessing
 
 import numpy as np
 
-from fedcausal.graph.formats.component_layout import draw_component
+from fedcausal.discovery.engine import search_graph
+from fedcausal.discovery.order.search import propose_order
+from fedcausal.discovery.orientation.facts import NO_FACTS
+from fedcausal.discovery.orientation.fixpoint import Premises, apply_premises, create_graph
+from fedcausal.discovery.skeleton.candidates import Edges, find_ancestry, propose_separators
+from fedcausal.export.layout.components import draw_component
 from fedcausal.graph.oracle import SeparationOracle
-from fedcausal.method.matrices import find_ridges
-from fedcausal.method.search.candidates import Edges, find_ancestry, propose_separators
-from fedcausal.method.search.engine import search_graph
-from fedcausal.method.search.facts import NO_FACTS
-from fedcausal.method.search.order import propose_order
-from fedcausal.method.search.orientation import Premises, apply_premises, create_graph
+from fedcausal.ingest.table import MemoryTable
+from fedcausal.numerics.arithmetic import compute_logarithm
+from fedcausal.numerics.matrices import find_ridges
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.tester import Correlations
-from fedcausal.runtime.arithmetic import compute_logarithm
 from fedcausal.simulation.reference import PooledSites, run_reference
-from fedcausal.site.table import MemoryTable
 from fedcausal.web.report import render_report
 
 _ROW_COUNT = 50_000

@@ -1,1 +1,1 @@
-"""The data reader, query executor and agent that run at a hospital."""
+"""The node that runs at a hospital."""

@@ -11,9 +11,9 @@ from fedcausal.privacy.accounting import Budget
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.errors import FedcausalError
 from fedcausal.protocol.roster import NoisePlan
-from fedcausal.site.directory import Approval, SiteDirectory
-from fedcausal.site.enrolment import approve_study
-from fedcausal.site.service import serve_until_signal
+from fedcausal.site.lifecycle.enrolment import approve_study
+from fedcausal.site.service.startup import serve_until_signal
+from fedcausal.site.storage.directory import Approval, SiteDirectory
 
 
 def main() -> None:
@@ -39,8 +39,8 @@ def _prepare_site(arguments: argparse.Namespace) -> None:
     """Do only the steps that an earlier start has not done."""
     directory = SiteDirectory(arguments.site_directory)
     if directory.read_config().snapshot is None:
-        from fedcausal.site.data.source import open_source
-        from fedcausal.site.snapshots import fetch_dictionary, take_snapshot
+        from fedcausal.ingest.sources.source import open_source
+        from fedcausal.site.lifecycle.snapshots import fetch_dictionary, take_snapshot
 
         path = arguments.dictionary
         dictionary = read_dictionary(path) if path else fetch_dictionary(directory.path)

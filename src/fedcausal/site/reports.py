@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from fedcausal.api.site_messages import Charge, SearchKind, SignedLedgerEntry
 from fedcausal.privacy.accounting import (
     CONVERSION_DELTA,
     ROUNDING_FACTOR,
@@ -18,7 +19,6 @@ from fedcausal.privacy.accounting import (
     convert_rho_to_epsilon,
 )
 from fedcausal.privacy.ledger import LedgerChain, LedgerError, read_chain, read_entries
-from fedcausal.protocol.credentials import compute_authority_fingerprint
 from fedcausal.protocol.queries import (
     SUMMARY_RHO_SHARE,
     CountQuery,
@@ -27,13 +27,17 @@ from fedcausal.protocol.queries import (
     Query,
     compute_query_id,
 )
-from fedcausal.protocol.site_messages import Charge, SearchKind, SignedLedgerEntry
-from fedcausal.site.coordinator_link import CoordinatorLink
-from fedcausal.site.directory import Approval, SiteDirectory, Snapshot
-from fedcausal.site.frozen_cohorts import open_frozen_cohorts
-from fedcausal.site.ledger_marker import read_marker
-from fedcausal.site.release_plan import ReleasePlan, plan_releases
-from fedcausal.site.replicated_ledger import has_recorded_charge, is_assumed_complete, read_recorded_heads
+from fedcausal.site.lifecycle.frozen_cohorts import open_frozen_cohorts
+from fedcausal.site.lifecycle.ledger_marker import read_marker
+from fedcausal.site.publication.release_plan import ReleasePlan, plan_releases
+from fedcausal.site.service.coordinator_link import CoordinatorLink
+from fedcausal.site.service.replicated_ledger import (
+    has_recorded_charge,
+    is_assumed_complete,
+    read_recorded_heads,
+)
+from fedcausal.site.storage.directory import Approval, SiteDirectory, Snapshot
+from fedcausal.transport.credentials import compute_authority_fingerprint
 
 _LEDGER_TIMEOUT = 10.0
 QUERY_NAMES: dict[Query, str] = {

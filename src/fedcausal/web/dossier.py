@@ -9,7 +9,7 @@ from html import escape
 
 import msgspec
 
-from fedcausal.evidence.explanation import Explanation
+from fedcausal.evidence.explanation.explainer import Explanation
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.roster import Roster
 from fedcausal.web.evidence_sections import create_evidence

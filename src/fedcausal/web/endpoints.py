@@ -1,16 +1,16 @@
-"""The endpoints that present a published graph. They follow the conventions of `protocol.api`."""
+"""The endpoints that present a published graph. They follow the conventions of `api.endpoints`."""
 
 from typing import Literal
 
 import msgspec
 
-from fedcausal.evidence.adjustment import Adjustment
-from fedcausal.evidence.effects.results import Effect
-from fedcausal.evidence.explanation import Explanation
-from fedcausal.evidence.graph_diff import GraphDiff
-from fedcausal.evidence.stability import EdgeStability
-from fedcausal.graph.formats.names import ExportFormat, UndeterminedAs
-from fedcausal.protocol.api import Endpoint, Name, PairRequest
+from fedcausal.api.endpoints import Endpoint, Name, PairRequest
+from fedcausal.effects.adjustment import Adjustment
+from fedcausal.effects.results import Effect
+from fedcausal.evidence.explanation.explainer import Explanation
+from fedcausal.evidence.explanation.graph_diff import GraphDiff
+from fedcausal.evidence.explanation.stability import EdgeStability
+from fedcausal.export.names import ExportFormat, UndeterminedAs
 from fedcausal.protocol.settings import Knowledge
 from fedcausal.web.graph_view import GraphView
 

@@ -7,12 +7,13 @@ Every `details` element is open. The panel closes those with `data-collapsed`, a
 import json
 from collections.abc import Sequence
 
-from fedcausal.evidence.adjustment import Adjustment
-from fedcausal.evidence.effects.results import Effect, Interval, SiteInterval
-from fedcausal.evidence.effects.wording import format_interval
-from fedcausal.evidence.explanation import Explanation
-from fedcausal.evidence.findings import ExplainedMark, ExplainedTest
-from fedcausal.evidence.wording import MARK_LEGEND, MAX_LISTED_NAME_COUNT, format_count
+from fedcausal.effects.adjustment import Adjustment
+from fedcausal.effects.results import Effect, Interval, SiteInterval
+from fedcausal.effects.wording import format_interval
+from fedcausal.evidence.explanation.explainer import Explanation
+from fedcausal.evidence.explanation.findings import ExplainedMark, ExplainedTest
+from fedcausal.evidence.wording import MARK_LEGEND
+from fedcausal.graph.phrases import MAX_LISTED_NAME_COUNT, format_count
 from fedcausal.web.forest_plot import create_forest_plot
 from fedcausal.web.markup import (
     Content,

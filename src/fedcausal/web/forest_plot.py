@@ -6,8 +6,8 @@ Every number is also text, for a viewer that removes the drawings.
 import math
 from collections.abc import Iterable, Sequence
 
-from fedcausal.evidence.effects.results import AbsentSite, Interval, SiteInterval
-from fedcausal.evidence.effects.wording import format_interval
+from fedcausal.effects.results import AbsentSite, Interval, SiteInterval
+from fedcausal.effects.wording import format_interval
 from fedcausal.web.markup import Html, create_element, create_name, create_name_list, create_table
 from fedcausal.web.plot_axis import Axis
 

@@ -5,9 +5,10 @@ from collections import Counter
 import msgspec
 
 from fedcausal.evidence.wording import describe_conflicts
-from fedcausal.graph.formats.bends import compute_bends
-from fedcausal.graph.formats.layout import HUB_DEGREE, compute_layout
-from fedcausal.graph.formats.pairs import format_edge, orient_pair
+from fedcausal.export.layout.bends import compute_bends
+from fedcausal.export.layout.drawing import compute_layout
+from fedcausal.export.layout.geometry import HUB_DEGREE
+from fedcausal.graph.pairs import format_edge, orient_pair
 from fedcausal.protocol.graph_document import Edge, Grade, GraphDocument, MarkName
 from fedcausal.protocol.roster import Roster
 from fedcausal.web.provenance import (

@@ -5,7 +5,7 @@ import statistics
 import sys
 from collections.abc import Sequence
 
-from fedcausal.evidence.effects.results import Interval
+from fedcausal.effects.results import Interval
 
 _MAX_TICK_COUNT = 4
 # An interval this many times wider than the median is cut, so that it does not shrink the others.

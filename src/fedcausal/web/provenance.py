@@ -5,7 +5,8 @@ import datetime
 import msgspec
 
 from fedcausal.evidence.noise_free import is_noise_free
-from fedcausal.evidence.wording import describe_waiting, format_count
+from fedcausal.evidence.wording import describe_waiting
+from fedcausal.graph.phrases import format_count
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.roster import ExcludedSite, Roster
 from fedcausal.protocol.settings import SearchSettings

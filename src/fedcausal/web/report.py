@@ -7,10 +7,10 @@ import msgspec
 from msgspec.structs import replace
 
 from fedcausal.evidence.concealment import Concealment
-from fedcausal.evidence.explanation import Explanation, PairExplainer
-from fedcausal.evidence.stability import EdgeStability
+from fedcausal.evidence.explanation.explainer import Explanation, PairExplainer
+from fedcausal.evidence.explanation.stability import EdgeStability
 from fedcausal.evidence.wording import round_upper_bound
-from fedcausal.method.inspection import Inspector
+from fedcausal.independence.inspection import Inspector
 from fedcausal.protocol.graph_document import Edge, GraphDocument, Separation
 from fedcausal.protocol.roster import Roster
 from fedcausal.runtime.garbage_collection import reduce_collection_frequency

@@ -5,15 +5,15 @@ import pytest
 from scipy import stats
 
 from fedcausal.graph.separation import find_separations
+from fedcausal.ingest.digest import compute_content_digest
+from fedcausal.ingest.sources.source import open_source
+from fedcausal.ingest.study import list_sites
+from fedcausal.ingest.table import find_missing, load_table
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.simulation.synthetic import study
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import SCENARIOS, get_scenario
 from fedcausal.simulation.synthetic.truth import build_truth, read_truth
-from fedcausal.site.data.digest import compute_content_digest
-from fedcausal.site.data.source import open_source
-from fedcausal.site.data.study import list_sites
-from fedcausal.site.table import find_missing, load_table
 
 
 def create_model(name, seed=5, **sizes):

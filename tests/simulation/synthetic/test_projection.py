@@ -3,7 +3,7 @@ import pytest
 
 from benchmarks.true_pag import build_pag
 from fedcausal.simulation.synthetic.projection import build_mag
-from tests.method.search import reference_pag
+from testbed.search import reference_pag
 
 
 def draw_graph(seed):

@@ -3,11 +3,11 @@ from itertools import combinations
 import numpy as np
 import pytest
 
+from fedcausal.ingest.table import MISSING_CODE, find_missing, load_table
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.new_edge import add_new_edge
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.simulation.synthetic.truth import build_truth
-from fedcausal.site.table import MISSING_CODE, find_missing, load_table
 
 
 @pytest.fixture(scope="module")

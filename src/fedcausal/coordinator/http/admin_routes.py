@@ -5,6 +5,7 @@ import logging
 
 from starlette.responses import Response
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.cluster_report import PROBE_BYTES
 from fedcausal.coordinator.http.routing import Consistency, Context, Router, has_quorum
 from fedcausal.coordinator.node import Node
@@ -14,14 +15,13 @@ from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, State
 from fedcausal.coordinator.state.write_order import check_not_refused
 from fedcausal.coordinator.storage.backup import encode_backup_state
 from fedcausal.coordinator.upgrade import UPGRADE_PENDING
-from fedcausal.method.search.validation import check_settings
-from fedcausal.protocol import api
-from fedcausal.protocol.credentials import verify_authority_signature
+from fedcausal.discovery.validation import check_settings
 from fedcausal.protocol.dictionary import MAX_LEVEL_COUNT, MAX_VARIABLE_COUNT, Dictionary
 from fedcausal.protocol.dictionary_file import BINARY_LEVELS, is_valid_name
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
 from fedcausal.protocol.settings import SearchSettings
+from fedcausal.transport.credentials import verify_authority_signature
 
 logger = logging.getLogger(__name__)
 router = Router()

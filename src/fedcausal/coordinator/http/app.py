@@ -11,6 +11,7 @@ from starlette.requests import Request
 from starlette.responses import Response
 from starlette.routing import Mount, Route
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.http import admin_routes, graph_routes, search_routes, site_routes, web_app
 from fedcausal.coordinator.http.metrics import Metrics
 from fedcausal.coordinator.http.openapi import build_openapi_document
@@ -23,7 +24,6 @@ from fedcausal.coordinator.http.routing import (
     handle_request,
 )
 from fedcausal.coordinator.node import Node
-from fedcausal.protocol import api
 
 
 def create_app(node: Node) -> Starlette:

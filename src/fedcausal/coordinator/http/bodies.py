@@ -7,10 +7,10 @@ from typing import Any
 import msgspec
 from starlette.requests import ClientDisconnect, Request
 
+from fedcausal.api import site_messages
+from fedcausal.api.endpoints import Endpoint
 from fedcausal.coordinator.sites.service import SiteService
 from fedcausal.coordinator.sites.uploads import Upload
-from fedcausal.protocol import site_messages
-from fedcausal.protocol.api import Endpoint
 from fedcausal.protocol.errors import InputError, UnavailableError
 
 _BODY_IDLE_TIMEOUT = 30.0

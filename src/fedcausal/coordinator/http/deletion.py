@@ -4,12 +4,12 @@ from pathlib import Path
 
 import msgspec
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.evidence_copy import compute_evidence_digest, list_exclusive_rosters
 from fedcausal.coordinator.http.graph_routes import write_temporary_bundle
 from fedcausal.coordinator.http.routing import Context
 from fedcausal.coordinator.state.commands.searches import DeleteSearch, check_deletable
 from fedcausal.coordinator.workers import messages
-from fedcausal.protocol import api
 from fedcausal.protocol.errors import InputError, UnavailableError
 
 # A graph, and by version the rosters that expire after its deletion.

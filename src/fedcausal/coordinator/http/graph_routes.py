@@ -12,11 +12,11 @@ import msgspec
 from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.consent import allows_evidence, conceal_graph
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router
 from fedcausal.coordinator.workers import messages
-from fedcausal.evidence.bundle import FIRST_SIGNED_TEST_CODE_VERSION, CohortKey, Signing
-from fedcausal.protocol import api
+from fedcausal.evidence.bundle.archive import FIRST_SIGNED_TEST_CODE_VERSION, CohortKey, Signing
 from fedcausal.protocol.errors import NotFoundError, UnavailableError
 from fedcausal.protocol.roster import Roster
 from fedcausal.replication.interface import SegmentUnavailableError

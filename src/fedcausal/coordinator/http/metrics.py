@@ -8,9 +8,9 @@ from typing import get_args
 from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
 from prometheus_client.core import GaugeMetricFamily
 
+from fedcausal.api.endpoints import SearchState
 from fedcausal.coordinator.http.admin_routes import describe_cluster
 from fedcausal.coordinator.node import Node
-from fedcausal.protocol.api import SearchState
 
 
 class Metrics:

@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from fedcausal.protocol.api import Endpoint, Name
+from fedcausal.api.endpoints import Endpoint, Name
 
 _SCHEMA_PREFIX = "#/components/schemas/"
 

@@ -13,6 +13,8 @@ import msgspec
 from starlette.requests import Request
 from starlette.responses import Response
 
+from fedcausal.api import site_messages
+from fedcausal.api.endpoints import REPLICAS_HEADER, Endpoint, check_name
 from fedcausal.coordinator.http.bodies import (
     BodyTooLargeError,
     decode_body,
@@ -26,10 +28,6 @@ from fedcausal.coordinator.state.commands.administration import RecordRefusal
 from fedcausal.coordinator.state.commands.base import Command, ConflictError
 from fedcausal.coordinator.state.records import State
 from fedcausal.coordinator.state.write_order import StaleWriteError, WriteRequest
-from fedcausal.protocol import site_messages
-from fedcausal.protocol.api import REPLICAS_HEADER, STALE_HEADER, Endpoint, check_name
-from fedcausal.protocol.connection import IDEMPOTENCY_HEADER, LEADER_HEADER, RETRY_HEADER, UNREACHABLE_HEADER
-from fedcausal.protocol.credentials import hash_token
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import (
     AuthorizationError,
@@ -39,6 +37,14 @@ from fedcausal.protocol.errors import (
     UnavailableError,
 )
 from fedcausal.protocol.roles import Role
+from fedcausal.transport.connection import (
+    IDEMPOTENCY_HEADER,
+    LEADER_HEADER,
+    RETRY_HEADER,
+    STALE_HEADER,
+    UNREACHABLE_HEADER,
+)
+from fedcausal.transport.credentials import hash_token
 
 DEFAULT_MAX_BODY_BYTES = 512 << 10
 # Bounds the memory of one site's request bodies. A site sends at most three at once.

@@ -8,6 +8,8 @@ import msgspec
 from msgspec.structs import asdict, replace
 from starlette.responses import Response
 
+from fedcausal.api import endpoints as api
+from fedcausal.api.site_messages import LedgerPage, Offer
 from fedcausal.coordinator.consent import check_thresholds
 from fedcausal.coordinator.http.deletion import delete_copied_search
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router, build_json_response
@@ -17,13 +19,11 @@ from fedcausal.coordinator.state.commands import searches as commands
 from fedcausal.coordinator.state.official_settings import get_official_settings, list_official_differences
 from fedcausal.coordinator.state.records import SearchRecord, State
 from fedcausal.coordinator.workers import messages
-from fedcausal.method.search.validation import check_settings
-from fedcausal.protocol import api
+from fedcausal.discovery.validation import check_settings
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION, Roster
 from fedcausal.protocol.settings import SearchSettings
-from fedcausal.protocol.site_messages import LedgerPage, Offer
 
 logger = logging.getLogger(__name__)
 router = Router()

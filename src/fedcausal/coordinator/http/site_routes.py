@@ -1,13 +1,13 @@
-"""The endpoints that sites call. `fedcausal.protocol.site_messages` specifies them."""
+"""The endpoints that sites call. `fedcausal.api.site_messages` specifies them."""
 
 from typing import Any
 
 from msgspec.structs import replace
 
+from fedcausal.api import site_messages as messages
+from fedcausal.api.endpoints import Endpoint, LedgerRequest
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router
 from fedcausal.coordinator.state.commands.sites import get_offer_tag
-from fedcausal.protocol import site_messages as messages
-from fedcausal.protocol.api import Endpoint, LedgerRequest
 
 router = Router()
 

@@ -13,7 +13,7 @@ from starlette.types import Scope
 import fedcausal.web
 from fedcausal.coordinator.http.routing import Consistency, Context, Router
 from fedcausal.coordinator.node import Node
-from fedcausal.method.search.tetrad_knowledge import parse_tetrad_knowledge
+from fedcausal.discovery.knowledge.tetrad_format import parse_tetrad_knowledge
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import Knowledge
 from fedcausal.web import endpoints

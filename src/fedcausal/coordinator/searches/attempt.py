@@ -5,6 +5,7 @@ import time
 from collections import deque
 from contextlib import suppress
 
+from fedcausal.api.endpoints import SearchStatus
 from fedcausal.coordinator.searches.collection import AnswerCollector, Readiness, wait_for_next_check
 from fedcausal.coordinator.searches.progress import ProgressTracker
 from fedcausal.coordinator.searches.slots import ComputeSlots
@@ -12,7 +13,6 @@ from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.state.commands.searches import DecideTests
 from fedcausal.coordinator.state.store import Writer
 from fedcausal.coordinator.workers import messages
-from fedcausal.protocol.api import SearchStatus
 from fedcausal.protocol.roster import ExcludedSite
 
 # How far the worker may compute ahead of the log. Many small segments then share the round trips.

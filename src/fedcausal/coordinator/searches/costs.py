@@ -3,18 +3,18 @@
 import math
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
+from fedcausal.api.endpoints import Quota, SiteCost
+from fedcausal.api.site_messages import CohortQuota, Offer
 from fedcausal.coordinator.sites.ledgers import Ledgers
 from fedcausal.coordinator.state.records import CohortState
 from fedcausal.coordinator.state.store import Store
 from fedcausal.coordinator.storage.answer_index import AnswerIndex
 from fedcausal.coordinator.workers.messages import CohortCosts, SelectSkippedQueries
 from fedcausal.privacy.accounting import get_charged_rho
-from fedcausal.protocol.api import Quota, SiteCost
 from fedcausal.protocol.queries import SUMMARY_RHO_SHARE
 from fedcausal.protocol.roster import Cohort
 from fedcausal.protocol.rowlevel_queries import ROW_LEVEL_RHO_SHARE
 from fedcausal.protocol.settings import SettingsKind
-from fedcausal.protocol.site_messages import CohortQuota, Offer
 
 _KINDS = ("official", "exploratory")
 

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
+from fedcausal.api.site_messages import Offer, describe_version_mismatch
 from fedcausal.coordinator.searches.collection import AnswerCollector, Readiness, wait_for_next_check
 from fedcausal.coordinator.searches.quorum import (
     SiteShare,
@@ -33,7 +34,6 @@ from fedcausal.protocol.roster import (
     RosterSite,
     WaitingRecords,
 )
-from fedcausal.protocol.site_messages import Offer, describe_version_mismatch
 
 
 def encode_queries(queries: Sequence[Query]) -> EncodedQueries:

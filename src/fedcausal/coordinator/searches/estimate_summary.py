@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from fedcausal.protocol.api import Quota, SiteCost
+from fedcausal.api.endpoints import Quota, SiteCost
 from fedcausal.protocol.settings import SettingsKind
 
 

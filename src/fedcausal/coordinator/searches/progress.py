@@ -7,9 +7,9 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from fedcausal.api.endpoints import SearchProgress
 from fedcausal.coordinator.state.commands.searches import ReportProgress
 from fedcausal.coordinator.state.store import Writer
-from fedcausal.protocol.api import SearchProgress
 from fedcausal.protocol.errors import FedcausalError
 
 _REPORT_INTERVAL = 0.25

@@ -9,6 +9,8 @@ from collections.abc import Sequence
 import msgspec
 from msgspec.structs import replace
 
+from fedcausal.api.endpoints import SearchStatus
+from fedcausal.api.site_messages import MAX_REFUSAL_DETAIL_LENGTH
 from fedcausal.coordinator.consent import check_thresholds
 from fedcausal.coordinator.searches.attempt import SearchAttempt, SitesFailedError
 from fedcausal.coordinator.searches.collection import AnswerCollector, wait_for_next_check
@@ -25,11 +27,9 @@ from fedcausal.coordinator.state.commands.searches import CommitRoster, FailSear
 from fedcausal.coordinator.state.store import Writer
 from fedcausal.coordinator.storage.segment_packs import encode_pack
 from fedcausal.coordinator.workers.messages import WorkerCrashedError, WorkerStarvedError
-from fedcausal.protocol.api import SearchStatus
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import FedcausalError, UnavailableError
 from fedcausal.protocol.roster import TEST_CODE_VERSION, ExcludedSite, Roster, RosterSite, WaitingRecords
-from fedcausal.protocol.site_messages import MAX_REFUSAL_DETAIL_LENGTH
 
 logger = logging.getLogger(__name__)
 

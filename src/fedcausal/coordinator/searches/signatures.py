@@ -2,9 +2,9 @@
 
 import asyncio
 
+from fedcausal.api.bundle_signing import verify_cohort
 from fedcausal.coordinator.state.commands.signatures import RecordBundleKey, RecordCohortSignatures
 from fedcausal.coordinator.state.store import Store, Writer
-from fedcausal.protocol.bundle_signing import verify_cohort
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.endorsement import BundleKey
 from fedcausal.protocol.roster import Roster, RosterSite

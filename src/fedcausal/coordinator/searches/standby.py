@@ -5,11 +5,11 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from fedcausal.api.endpoints import SearchStatus
 from fedcausal.coordinator.state.records import State
 from fedcausal.coordinator.state.store import Store
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.pool import CallHandler, WorkerPool
-from fedcausal.protocol.api import SearchStatus
 from fedcausal.protocol.errors import UnavailableError
 
 _CHECK_INTERVAL = 0.05

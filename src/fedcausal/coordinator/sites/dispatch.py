@@ -6,10 +6,7 @@ from itertools import islice
 
 import msgspec
 
-from fedcausal.protocol.encoding import compute_digest, encode_canonical
-from fedcausal.protocol.roster import ANSWER_CODE_VERSION
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from fedcausal.protocol.site_messages import (
+from fedcausal.api.site_messages import (
     MAX_BATCH_BYTES,
     MAX_BATCH_QUERY_COUNT,
     MAX_HELD_BATCH_COUNT,
@@ -19,6 +16,9 @@ from fedcausal.protocol.site_messages import (
     WorkUpdate,
     encode_message,
 )
+from fedcausal.protocol.encoding import compute_digest, encode_canonical
+from fedcausal.protocol.roster import ANSWER_CODE_VERSION
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 
 # A site that has not polled for this many seconds is offline.
 OFFLINE_TIMEOUT = 5.0

@@ -8,16 +8,7 @@ from collections.abc import Collection, Iterable
 import msgspec
 from msgspec.structs import replace
 
-from fedcausal.coordinator.state.commands.base import ConflictError
-from fedcausal.coordinator.state.commands.sites import AppendLedgerEntry, MergeLedgerSegments
-from fedcausal.coordinator.state.records import LedgerSegment
-from fedcausal.coordinator.state.store import Store, Writer
-from fedcausal.coordinator.storage.cache import AsyncCache
-from fedcausal.protocol.credentials import verify_signature
-from fedcausal.protocol.encoding import check_format_version, compute_digest
-from fedcausal.protocol.errors import AuthorizationError
-from fedcausal.protocol.queries import SUMMARY_QUERIES, compute_query_id
-from fedcausal.protocol.site_messages import (
+from fedcausal.api.site_messages import (
     TARGET_PAGE_BYTES,
     EndorsedLedgerEntry,
     LedgerEntry,
@@ -27,6 +18,15 @@ from fedcausal.protocol.site_messages import (
     encode_endorsement,
     verify_ledger_entry,
 )
+from fedcausal.coordinator.state.commands.base import ConflictError
+from fedcausal.coordinator.state.commands.sites import AppendLedgerEntry, MergeLedgerSegments
+from fedcausal.coordinator.state.records import LedgerSegment
+from fedcausal.coordinator.state.store import Store, Writer
+from fedcausal.coordinator.storage.cache import AsyncCache
+from fedcausal.protocol.encoding import check_format_version, compute_digest
+from fedcausal.protocol.errors import AuthorizationError
+from fedcausal.protocol.queries import SUMMARY_QUERIES, compute_query_id
+from fedcausal.transport.credentials import verify_signature
 
 LEDGER_SEGMENT_FORMAT_VERSION = 1
 # Each entry is its own segment at first. This many small segments at the end of a ledger are merged.

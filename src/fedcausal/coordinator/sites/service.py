@@ -12,6 +12,19 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
+from fedcausal.api.site_messages import (
+    MAX_BATCH_QUERY_COUNT,
+    POLL_DURATION,
+    ChargedAnswer,
+    EndorsedLedgerEntry,
+    Offer,
+    OrderedOffer,
+    SearchKind,
+    Submission,
+    WorkPoll,
+    WorkUpdate,
+    compute_answer_commitment,
+)
 from fedcausal.coordinator.sites.dispatch import Batch, EncodedQueries, SiteQueue, split_queries
 from fedcausal.coordinator.sites.ledgers import Ledgers
 from fedcausal.coordinator.sites.running_clock import RunningClock
@@ -29,27 +42,14 @@ from fedcausal.coordinator.storage.answer_index import AnswerIndex
 from fedcausal.coordinator.storage.answer_segments import encode_answer_segment
 from fedcausal.coordinator.storage.cache import AsyncCache
 from fedcausal.protocol.answers import ANSWER_FORMAT_VERSION, SignedAnswer, encode_signed_content
-from fedcausal.protocol.credentials import verify_signature
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import check_format_version, compute_digest, decode_arrays, encode_canonical
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.queries import SUMMARY_QUERIES, CountQuery, compute_query_id
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from fedcausal.protocol.site_messages import (
-    MAX_BATCH_QUERY_COUNT,
-    POLL_DURATION,
-    ChargedAnswer,
-    EndorsedLedgerEntry,
-    Offer,
-    OrderedOffer,
-    SearchKind,
-    Submission,
-    WorkPoll,
-    WorkUpdate,
-    compute_answer_commitment,
-)
 from fedcausal.replication.interface import MAX_SEGMENT_BYTES, NotLeaderError
+from fedcausal.transport.credentials import verify_signature
 
 COUNT_QUERY_ID = compute_query_id(CountQuery())
 _MAX_RECORD_COUNT = 10**11

@@ -2,9 +2,9 @@
 
 from dataclasses import dataclass, field
 
+from fedcausal.api.site_messages import UploadChunk
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.site_messages import UploadChunk
 
 # Seconds without a chunk, after which an upload is discarded.
 UPLOAD_IDLE_TIMEOUT = 600.0

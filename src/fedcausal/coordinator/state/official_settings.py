@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
+from fedcausal.api.endpoints import OfficialSettings, SearchStatus
 from fedcausal.coordinator.state.records import PreviousGraph, SearchRecord, State
-from fedcausal.protocol.api import OfficialSettings, SearchStatus
 from fedcausal.protocol.settings import SearchSettings
 
 _FORMAT_1_DEFAULT_DEPTH = 6

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 import msgspec
 
-from fedcausal.protocol.api import FINAL_SEARCH_STATES, OfficialSettings, Schedule, SearchStatus
+from fedcausal.api.endpoints import FINAL_SEARCH_STATES, OfficialSettings, Schedule, SearchStatus
 from fedcausal.protocol.endorsement import BundleKey
 from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.roles import Role

@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from fedcausal.api.site_messages import Offer, compute_dictionary_digest
 from fedcausal.coordinator.state.commands.administration import UpgradeFormat
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.commands.searches import DecideTests
@@ -21,7 +22,6 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.roster import Roster
-from fedcausal.protocol.site_messages import Offer, compute_dictionary_digest
 from fedcausal.replication.interface import MAX_PAYLOAD_BYTES, ReplicatedLog, StateMachine
 
 _Document = TypeVar("_Document")

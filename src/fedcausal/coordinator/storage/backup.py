@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.cluster_report import fetch_health_reports
 from fedcausal.coordinator.maintenance import choose_search_id, find_last_occurrence
 from fedcausal.coordinator.setup import (
@@ -21,17 +22,16 @@ from fedcausal.coordinator.state.commands.administration import UpgradeFormat
 from fedcausal.coordinator.state.commands.searches import FailSearch
 from fedcausal.coordinator.state.machine import decode_state, encode_state
 from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, Identity, State
-from fedcausal.protocol import api
-from fedcausal.protocol.connection import Connection, Credential
-from fedcausal.protocol.credentials import (
+from fedcausal.protocol.encoding import check_format_version, compute_digest
+from fedcausal.protocol.errors import InputError, UnavailableError
+from fedcausal.protocol.files import create_directory, write_atomically
+from fedcausal.transport.connection import Connection, Credential
+from fedcausal.transport.credentials import (
     create_token,
     decrypt_as_authority,
     encrypt_for_authority,
     hash_token,
 )
-from fedcausal.protocol.encoding import check_format_version, compute_digest
-from fedcausal.protocol.errors import InputError, UnavailableError
-from fedcausal.protocol.files import create_directory, write_atomically
 
 BACKUP_FORMAT_VERSION = 1
 RESTORE_ADMIN_NAME = "restore-admin"

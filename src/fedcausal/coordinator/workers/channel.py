@@ -11,11 +11,10 @@ from typing import Any
 
 import msgspec
 
-from fedcausal.answers.checks import check_answer
 from fedcausal.coordinator.storage.answer_segments import decode_answer_segment
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.messages import HEADER, Call, InvalidAnswerError, Message, Reply, Task
-from fedcausal.method.rowlevel.engine import create_query
+from fedcausal.independence.row_level.engine import create_query
 from fedcausal.protocol.answers import AnswerKey, SignedAnswer
 from fedcausal.protocol.encoding import Arrays, compute_digest, decode_arrays
 from fedcausal.protocol.errors import InputError, UnavailableError
@@ -23,6 +22,7 @@ from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import Query, compute_query_id
 from fedcausal.protocol.roster import TEST_CODE_VERSION, Roster
 from fedcausal.protocol.rowlevel_queries import get_row_level_rho
+from fedcausal.queries.answer_checks import check_answer
 
 _DECODER: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(Task | Reply)
 _PROGRESS_INTERVAL = 0.1

@@ -5,8 +5,8 @@ from collections.abc import Callable, Iterable
 from fedcausal.coordinator.storage.segment_packs import unpack_segments
 from fedcausal.coordinator.workers.channel import Channel
 from fedcausal.coordinator.workers.messages import FollowTests
-from fedcausal.method.decided_tests import DecidedTests
-from fedcausal.method.records import Records
+from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.records import Records
 from fedcausal.protocol.tester import TestBatch
 
 

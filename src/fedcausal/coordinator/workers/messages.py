@@ -9,8 +9,8 @@ from typing import Literal
 
 import msgspec
 
-from fedcausal.evidence.bundle import CohortKey, Signing
-from fedcausal.protocol.api import PairRequest, TestPageRequest, TestRequest
+from fedcausal.api.endpoints import PairRequest, TestPageRequest, TestRequest
+from fedcausal.evidence.bundle.archive import CohortKey, Signing
 from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.roster import ExcludedSite, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings, Thresholds

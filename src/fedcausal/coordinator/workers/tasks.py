@@ -7,27 +7,27 @@ from functools import lru_cache
 
 import msgspec
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator.storage.answer_segments import decode_answer_segment
 from fedcausal.coordinator.storage.segment_packs import unpack_document, unpack_segments
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.channel import Channel, ReplicaAnswerSource, check_test_code_version
 from fedcausal.coordinator.workers.following import FollowedTests
-from fedcausal.evidence.answer_selection import select_answers
-from fedcausal.evidence.bundle import BundleContent, write_bundle
+from fedcausal.discovery.availability import Availability
+from fedcausal.discovery.pipeline import run_analysis
+from fedcausal.discovery.result import Progress
+from fedcausal.evidence.bundle.answer_selection import select_answers
+from fedcausal.evidence.bundle.archive import BundleContent, write_bundle
+from fedcausal.evidence.bundle.stored_answers import list_irregular_names
 from fedcausal.evidence.concealment import Concealment, is_standard
-from fedcausal.evidence.explanation import PairExplainer
-from fedcausal.evidence.graph_diff import compare_graphs
+from fedcausal.evidence.explanation.explainer import PairExplainer
+from fedcausal.evidence.explanation.graph_diff import compare_graphs
+from fedcausal.evidence.explanation.stability import assess_edges
 from fedcausal.evidence.releases import is_recomputable
-from fedcausal.evidence.stability import assess_edges
-from fedcausal.evidence.stored_answers import list_irregular_names
-from fedcausal.graph.formats.export import export_graph
-from fedcausal.method.availability import Availability
-from fedcausal.method.decided_tests import DecidedTests
-from fedcausal.method.inspection import InspectedTest, Inspector
-from fedcausal.method.pipeline import run_analysis
-from fedcausal.method.search.result import Progress
-from fedcausal.method.segments import encode_segment
-from fedcausal.protocol import api
+from fedcausal.export.formats import export_graph
+from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.inspection import InspectedTest, Inspector
+from fedcausal.independence.segments import encode_segment
 from fedcausal.protocol.graph_document import GraphDocument, TestKey, decode_graph, encode_graph
 from fedcausal.protocol.roster import TEST_CODE_VERSION, Roster
 from fedcausal.protocol.settings import Thresholds

@@ -4,12 +4,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fedcausal.answers.checks import check_answer
-from fedcausal.answers.marginals import QUANTILE_PROBABILITIES
-from fedcausal.answers.rowlevel import create_empty_answer
-from fedcausal.method.decided_tests import DecidedTests
-from fedcausal.method.kernel.combination import combine_effects
-from fedcausal.method.pipeline import run_analysis
+from fedcausal.discovery.pipeline import run_analysis
+from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.kernel.combination import combine_effects
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import Arrays, decode_arrays, encode_arrays
@@ -18,6 +15,9 @@ from fedcausal.protocol.queries import MarginalQuery, Query
 from fedcausal.protocol.roster import NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.settings import SearchSettings
+from fedcausal.queries.answer_checks import check_answer
+from fedcausal.queries.marginal.answer import QUANTILE_PROBABILITIES
+from fedcausal.queries.row_level.answer import create_empty_answer
 
 _RECORD_COUNT = 1_000_000
 _DICTIONARY = Dictionary(tuple(Variable(name, "binary", ("0", "1")) for name in "abcd"))

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.random import Generator
 from numpy.typing import NDArray
 
+from fedcausal.ingest.table import BLOCK_ROW_COUNT, MISSING_CODE, Column
 from fedcausal.protocol.dictionary import Derivation, Dictionary, Subgroup, build_dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.simulation.synthetic.calibration import Calibrator, solve_cutpoint
@@ -29,7 +30,6 @@ from fedcausal.simulation.synthetic.sites import (
 from fedcausal.simulation.synthetic.spec import Scenario
 from fedcausal.simulation.synthetic.structure import Structure, draw_structure
 from fedcausal.simulation.synthetic.traits import Traits, draw_traits, select_share
-from fedcausal.site.table import BLOCK_ROW_COUNT, MISSING_CODE, Column
 
 _PANEL_SIZE = 4
 # Identifiers of the random streams within a block.

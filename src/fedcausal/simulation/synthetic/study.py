@@ -15,13 +15,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
+from fedcausal.ingest.table import MISSING_CODE, CohortTable, Column
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.dictionary_file import write_dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import write_atomically
 from fedcausal.simulation.synthetic.model import Model
 from fedcausal.simulation.synthetic.truth import Truth, build_truth, read_truth
-from fedcausal.site.table import MISSING_CODE, CohortTable, Column
 
 # A larger site is a directory of parts, which workers write independently.
 _PART_BLOCK_COUNT = 16

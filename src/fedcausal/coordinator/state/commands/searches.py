@@ -5,6 +5,15 @@ from typing import ClassVar
 from msgspec import field
 from msgspec.structs import replace
 
+from fedcausal.api.endpoints import (
+    CANCEL_SEARCH,
+    LATEST,
+    LIST_OFFICIAL_SETTINGS,
+    Schedule,
+    SearchProgress,
+    SearchState,
+    SearchStatus,
+)
 from fedcausal.coordinator.state.commands.base import Command, ConflictError
 from fedcausal.coordinator.state.official_settings import (
     find_previous_graph,
@@ -15,15 +24,6 @@ from fedcausal.coordinator.state.official_settings import (
     restore_fallback_settings,
 )
 from fedcausal.coordinator.state.records import Publication, RosterState, ScheduleState, SearchRecord, State
-from fedcausal.protocol.api import (
-    CANCEL_SEARCH,
-    LATEST,
-    LIST_OFFICIAL_SETTINGS,
-    Schedule,
-    SearchProgress,
-    SearchState,
-    SearchStatus,
-)
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import ExcludedSite, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings

@@ -1,25 +1,0 @@
-# One search prevented the merge
-
-**Found by** an independent test of recorded releases, by a model (records 4).
-
-**Symptom.** A site that had grown by half never merged.
-
-**Cause.** A merge had to divide the noise's variance by 1.5, with what a search had left of the budget: 9/16 of `search_rho`. That needs a growth of
-65%.
-
-**Fix.** Once a site has grown by a third, the variance only must not rise, since the added records then get their full weight. With 9/16 that takes a
-growth of 35%. The case is still open after exploratory searches have used their quota: 3/16 remain, and a merge at a third would triple the variance.
-
-**Cost.** Such a merge uses up the snapshot's budget, so no later one follows.
-
-**Failed or rejected.** Taking the rho from later snapshots would break the promise that no query uses their part.
-Reserving it within the snapshot does not fit: one official search (0.125), the exploratory quota (0.05) and a merge at 9/16 (0.070) need 0.245 of 0.2.
-
-**A regression.** Without baselines (`bug-history-changes-graph.md`), nightly searches use the whole official quota, and 9 of 10 doubling sites never merged. Now a site whose pools would
-reach a third within 98 nights at their present rate lowers its quotas by the merge's 0.070. That also covers exploratory searches from then on. Cost: until its merge, such a site has a
-quota for little more than one search's row-level queries, and a tenth of the exploratory one. Reserving at every site was rejected, since most never grow by a third. With seed 6002 all 10 sites now merge. The first test is skipped on night 8 instead of 22, 6.1 instead of 1.4 of 310 pairs differ from a search without
-quotas, and the mean recall of `adjacent` edges over 120 nights is unchanged (0.38).
-
-**Open.** Searches can use the quota before the first pool is released, or before the growth begins.
-
-**Tests.** `test_searches_that_use_every_quota_prevent_no_merge`. The open cases are expected failures: `test_searches_before_the_first_addition_prevent_no_merge`, and one in `tests/site/test_release_schedule.py`.

@@ -1,1 +1,0 @@
-"""What a site releases: features, marginals, array layouts and their checks."""

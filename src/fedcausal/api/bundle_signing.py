@@ -1,0 +1,68 @@
+"""What the cluster and the sites sign for evidence bundles, beside answers.
+
+The authority issues a replica's certificate, that replica endorses the cluster's bundle key, and the bundle
+key signs each manifest. All replicas share the bundle key, so that they serve the same bytes.
+"""
+
+import secrets
+
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.encoding import compute_digest, encode_canonical
+from fedcausal.protocol.endorsement import BundleKey, Endorsement
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.roster import Cohort
+from fedcausal.transport import credentials
+from fedcausal.transport.credentials import KeyPair
+
+
+def sign_manifest(key: BundleKey, manifest: bytes) -> bytes:
+    return credentials.sign_content(key.signing_key, _encode_signed_manifest(manifest))
+
+
+def create_bundle_key(authority_pem: str, replica: KeyPair) -> BundleKey:
+    signing_key = secrets.token_bytes(32)
+    public_key = credentials.get_public_key(signing_key)
+    signature = credentials.sign_as_replica(replica, _encode_signed_key(public_key))
+    return BundleKey(signing_key, Endorsement(authority_pem, replica.certificate_pem, public_key, signature))
+
+
+def verify_manifest(manifest: bytes, signature: bytes, endorsement: Endorsement) -> str:
+    """Return the fingerprint of the authority under which `manifest` is signed, or raise InputError."""
+    if not credentials.verify_signature(endorsement.public_key, signature, _encode_signed_manifest(manifest)):
+        raise InputError("the cluster's signature does not match the manifest")
+    try:
+        credentials.verify_replica_signature(
+            endorsement.authority_pem,
+            endorsement.replica_certificate_pem,
+            endorsement.signature,
+            _encode_signed_key(endorsement.public_key),
+        )
+    except ValueError as error:
+        raise InputError(f"no replica endorsed the key that signed the manifest: {error}") from error
+    return credentials.compute_authority_fingerprint(endorsement.authority_pem)
+
+
+def sign_cohort(signing_key: bytes, site: str, cohort: Cohort, dictionary: Dictionary) -> bytes:
+    """Sign what the cohort's answers mean: its noise plan, and its variables' types, levels and bounds."""
+    return credentials.sign_content(signing_key, _encode_signed_cohort(site, cohort, dictionary))
+
+
+def verify_cohort(
+    public_key: bytes, signature: bytes, site: str, cohort: Cohort, dictionary: Dictionary
+) -> bool:
+    return credentials.verify_signature(
+        public_key, signature, _encode_signed_cohort(site, cohort, dictionary)
+    )
+
+
+def _encode_signed_cohort(site: str, cohort: Cohort, dictionary: Dictionary) -> bytes:
+    variables = [dictionary.get_variable(name) for name in cohort.variable_names]
+    return encode_canonical(["fedcausal cohort", site, cohort.cohort_id, variables, cohort.noise_plan])
+
+
+def _encode_signed_key(public_key: bytes) -> bytes:
+    return encode_canonical(["fedcausal bundle key", public_key.hex()])
+
+
+def _encode_signed_manifest(manifest: bytes) -> bytes:
+    return encode_canonical(["fedcausal manifest", compute_digest(manifest)])

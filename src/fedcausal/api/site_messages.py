@@ -1,0 +1,368 @@
+"""The protocol between a site and the coordinator.
+
+The site sends every request, with its bearer token, which alone determines the site's name. Bodies are
+MessagePack. Every request is idempotent. Any replica serves a GET; a follower answers the rest with 503.
+
+    GET  LEADER_PATH?known_url=URL           -> LeaderReport
+    GET  STUDY_PATH                          -> Study
+    PUT  OFFER_PATH    OrderedOffer          -> 204 once committed, or 409
+    GET  CONSENT_PATH                        -> Consent (a linearizable read)
+    GET  LEDGER_PATH?after=SEQUENCE_NUMBER   -> LedgerPage (a linearizable read)
+    POST LEDGER_PATH   SignedLedgerEntry     -> 204 once committed, or 409
+    POST WORK_PATH     WorkPoll              -> WorkUpdate
+    POST ANSWERS_PATH  Submission            -> 204 once the answers are committed
+
+A large body is sent in chunks, each to the usual path with an UploadChunk as its query string. The response
+is 202 with an UploadReceipt until the leader has the whole body, and then the usual one.
+"""
+
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+from msgspec import Meta
+
+from fedcausal.protocol.answers import SignedAnswer
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.queries import Query
+from fedcausal.protocol.roster import Cohort, WaitingRecords
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.transport.credentials import verify_signature
+
+LEADER_PATH = "/v1/site/leader"
+STUDY_PATH = "/v1/site/study"
+OFFER_PATH = "/v1/site/offer"
+CONSENT_PATH = "/v1/site/consent"
+LEDGER_PATH = "/v1/site/ledger"
+WORK_PATH = "/v1/site/work"
+ANSWERS_PATH = "/v1/site/answers"
+CONTENT_TYPE = "application/msgpack"
+
+LEDGER_FORMAT_VERSION = 1
+# Of an entry with `member_ids`. A release that ignored them would undercount, so it must refuse the entry.
+POOL_ENTRY_FORMAT_VERSION = 2
+
+# Limits on request bodies.
+MAX_OFFER_BYTES = 32 << 20
+MAX_LEDGER_ENTRY_BYTES = 4 << 20
+MAX_POLL_BYTES = 1 << 20
+MAX_SUBMISSION_BYTES = 512 << 20
+# A ledger page, and a submission, end with the first item that takes them past this size.
+TARGET_PAGE_BYTES = 8 << 20
+
+# The first and 400 additions. A site keeps a file open for each, and during a refresh for those of two
+# snapshots; 1,024 is a common limit.
+MAX_COHORT_COUNT = 401
+MAX_BATCH_QUERY_COUNT = 16_384
+MAX_ENTRY_CHARGE_COUNT = 16_384
+MAX_REFUSAL_DETAIL_LENGTH = 1000
+# The most batches that a site holds at once. The coordinator keeps the rest for later polls.
+MAX_HELD_BATCH_COUNT = 4096
+# Of one encoded batch. An update ends with the first batch that takes it past this size.
+MAX_BATCH_BYTES = 8 << 20
+
+# The coordinator answers a poll within this many seconds, so a site detects a paused leader quickly.
+POLL_DURATION = 1.0
+# A replica holds a request for LEADER_PATH for at most this many seconds.
+LEADER_WATCH_DURATION = 20.0
+
+SearchKind = Literal["official", "exploratory"]
+RefusalReason = Literal[
+    "too_few_records",
+    "over_budget",
+    # Of row-level queries. The search continues without those tests.
+    "quota_exhausted",
+    "withdrawn",
+    "not_approved",
+    "unknown_cohort",
+    "invalid_query",
+    "site_error",
+]
+
+_Identifier = Annotated[str, Meta(min_length=1, max_length=128)]
+_Bytes32 = Annotated[bytes, Meta(min_length=32, max_length=32)]
+_Cost = Annotated[float, Meta(ge=0, le=1e9)]
+
+
+class LeaderWatch(msgspec.Struct, frozen=True):
+    # The `url` of this replica's previous report.
+    known_url: str = ""
+
+
+class LeaderReport(msgspec.Struct, frozen=True):
+    """Returned as soon as `url` differs from `known_url`, or else after LEADER_WATCH_DURATION."""
+
+    # The leader's base URL as far as the replica knows, or "".
+    url: Annotated[str, Meta(max_length=300)]
+
+
+class UploadChunk(msgspec.Struct, frozen=True):
+    # Both describe the whole body.
+    digest: Annotated[str, Meta(max_length=64)]
+    size: Annotated[int, Meta(ge=1)]
+    # Of the chunk's first byte.
+    offset: Annotated[int, Meta(ge=0)]
+
+
+class UploadReceipt(msgspec.Struct, frozen=True):
+    # The next chunk starts here. It can be past the last chunk after a retry, or 0 at a new leader.
+    received_byte_count: Annotated[int, Meta(ge=0)]
+
+
+class Study(msgspec.Struct, frozen=True):
+    dictionary: Dictionary
+
+
+class CohortQuota(msgspec.Struct, frozen=True):
+    """Limits on row-level queries. The cohort's count, marginals and moments are set aside within `rho`."""
+
+    cohort_id: _Identifier
+    rho: _Cost
+    # The part of `rho` that exploratory searches may use.
+    exploratory_rho: _Cost
+
+
+class Offer(msgspec.Struct, frozen=True):
+    """Replaces the site's previous offer. Only an "approved" offer has cohorts."""
+
+    # Pinned by the first offer under each token: another key gets 403 until a new invitation is issued.
+    # Cohort ids depend on the same secret as the key, so each cohort's answers have one key.
+    public_key: _Bytes32
+    status: Literal["approved", "not_approved", "withdrawn"]
+    # Mutually disjoint. A cohort that is refused as too_few_records is left out, and the rest are used.
+    cohorts: Annotated[tuple[Cohort, ...], Meta(max_length=MAX_COHORT_COUNT)]
+    # `compute_dictionary_digest` of the dictionary that the cohorts were frozen and approved under.
+    dictionary_digest: str
+    allows_evidence_bundles: bool
+    # The remaining budget is this value minus `spent_rho` of the last ledger entry.
+    lifetime_rho: _Cost
+    # The site's ANSWER_CODE_VERSION. The default is that of the release which did not send it.
+    answer_code_version: int = 1
+    # For each of `cohorts`, and for any superseded cohort that a running search may still ask.
+    quotas: Annotated[tuple[CohortQuota, ...], Meta(max_length=MAX_COHORT_COUNT + 1)] = ()
+    waiting: WaitingRecords = WaitingRecords()
+    # What the steward has frozen, pooled and waiting cohorts included. Empty if it equals `cohorts`.
+    # An addition that is not among `cohorts` lists no variables.
+    frozen_cohorts: Annotated[tuple[Cohort, ...], Meta(max_length=MAX_COHORT_COUNT + 1)] = ()
+    # By cohort id: `sign_cohort` of each answerable cohort. Empty from an earlier release.
+    cohort_signatures: Annotated[
+        dict[_Identifier, Annotated[bytes, Meta(max_length=64)]], Meta(max_length=2 * MAX_COHORT_COUNT)
+    ] = {}
+    # Of `cohorts`, by the counts that were charged for the release schedule. 0 without those, or if small.
+    # The quorum needs it if the site fails before it answers a new cohort's CountQuery.
+    noisy_record_count: Annotated[int, Meta(ge=0, le=10**11)] = 0
+
+    @property
+    def answerable_ids(self) -> tuple[str, ...]:
+        ids = [cohort.cohort_id for cohort in self.cohorts] + [quota.cohort_id for quota in self.quotas]
+        return tuple(dict.fromkeys(ids))
+
+
+class OrderedOffer(Offer, frozen=True):
+    """A compare-and-swap on the stored offer, so that a delayed request cannot replace a later decision.
+
+    A site reads `LedgerPage.offer_tag` first and the steward's decision second. The order thus needs no
+    state and no clock at the site.
+    """
+
+    # None from a release without this field. Once the site has sent a tag, that can only withdraw.
+    expected_tag: Annotated[str, Meta(max_length=64)] | None = None
+    # No request with another offer can be in flight, so an equal stored offer may keep its tag.
+    is_repeat: bool = True
+    # Only from a service, whose ledger is complete. With a withdrawal, it confirms an equal restored copy.
+    ledger_head_digest: Annotated[str, Meta(max_length=64)] | None = None
+
+    def get_offer(self) -> Offer:
+        return Offer(**{name: getattr(self, name) for name in Offer.__struct_fields__})
+
+
+class Charge(msgspec.Struct, frozen=True, array_like=True):
+    cohort_id: _Identifier
+    query_id: _Identifier
+    rho: _Cost
+    delta: _Cost
+    # `compute_answer_commitment`. It reveals nothing about an answer whose charge is never committed.
+    commitment: _Bytes32
+
+
+class LedgerEntry(msgspec.Struct, frozen=True):
+    site: _Identifier
+    # The first entry has number 1, and "" as `previous_digest`.
+    sequence_number: Annotated[int, Meta(ge=1, le=1 << 53)]
+    previous_digest: Annotated[str, Meta(max_length=64)]
+    # Unix time in seconds, by the site's clock.
+    created_at: Annotated[int, Meta(ge=0, le=1 << 37)]
+    # Cohorts that are charged under one index are mutually disjoint.
+    snapshot_index: Annotated[int, Meta(ge=0, le=1 << 53)]
+    kind: SearchKind
+    charges: Annotated[tuple[Charge, ...], Meta(max_length=MAX_ENTRY_CHARGE_COUNT)]
+    # The most that any one patient has been charged, including this entry. For display only.
+    spent_rho: _Cost
+    format_version: int = LEDGER_FORMAT_VERSION
+    # If the charged cohort is a pool: the frozen cohorts in it, each of whose patients pays the charges.
+    member_ids: Annotated[tuple[_Identifier, ...], Meta(max_length=MAX_COHORT_COUNT)] = ()
+    # Those of `charges`, and any that an entry of release 0.4.0 or earlier charged without listing them.
+    row_level_queries: Annotated[tuple[RowLevelQuery, ...], Meta(max_length=MAX_ENTRY_CHARGE_COUNT)] = ()
+    # Sets of variables whose cells are all large, according to tables that earlier entries paid for.
+    dense_sets: Annotated[tuple[tuple[str, ...], ...], Meta(max_length=MAX_ENTRY_CHARGE_COUNT)] = ()
+
+
+class SignedLedgerEntry(msgspec.Struct, frozen=True):
+    """Appended only if it extends the chain head and `public_key` is the pinned key.
+
+    An entry whose digest is already in the chain gets 204. Any other entry gets 409.
+    """
+
+    # `encode_message` of a LedgerEntry.
+    content: bytes
+    public_key: _Bytes32
+    # Of `encode_signed_entry(content)`.
+    signature: Annotated[bytes, Meta(min_length=64, max_length=64)]
+
+    @property
+    def digest(self) -> str:
+        return compute_digest(self.content)
+
+
+class EndorsedLedgerEntry(SignedLedgerEntry, frozen=True):
+    """An entry under any key, which the pinned key vouches for.
+
+    A site that replaced its secret resends its earlier entries this way.
+    """
+
+    # The pinned key's signature of `encode_endorsement(digest)`. Not needed if `public_key` is that key.
+    endorsement: Annotated[bytes, Meta(max_length=64)] = b""
+
+
+class Consent(msgspec.Struct, frozen=True):
+    """What the site's stored offer permits."""
+
+    variable_names: tuple[str, ...] = ()
+    allows_evidence_bundles: bool = False
+
+
+class LedgerPage(msgspec.Struct, frozen=True):
+    # Consecutive, from sequence number `after` + 1.
+    entries: tuple[SignedLedgerEntry, ...]
+    # 0 and "" for an empty ledger.
+    head_sequence_number: int
+    head_digest: str
+    # The ledger is from a backup, and the site has not confirmed since that it lacks no later entry.
+    may_be_incomplete: bool = False
+    # Only at LEDGER_PATH. It changes with each committed offer, and at a restore.
+    offer_tag: str = ""
+
+
+class WorkPoll(msgspec.Struct, frozen=True):
+    """Sent continuously, also during a long pass over the records."""
+
+    held_batch_ids: Annotated[tuple[_Identifier, ...], Meta(max_length=MAX_HELD_BATCH_COUNT)]
+    # Changes from one poll to the next while the site is making progress on held batches.
+    progress_count: int
+    # Random for each start of the site, which resets `progress_count`. Empty before release 0.5.0.
+    boot_id: Annotated[str, Meta(max_length=64)] = ""
+
+
+class WorkBatch(msgspec.Struct, frozen=True):
+    """Queries that the site charges for together, or refuses together."""
+
+    # Chosen by the coordinator. A hash of the batch as first issued lets a pass survive a failover.
+    batch_id: _Identifier
+    kind: SearchKind
+    cohort_id: _Identifier
+    # Only those whose answers the coordinator still lacks.
+    queries: Annotated[tuple[Query, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)]
+    # The leader's ANSWER_CODE_VERSION. A site of another version refuses the batch without a charge.
+    answer_code_version: int = 1
+    # The queries that the site's ledger has only as ids. Its noise floor assumes the worst of any other.
+    paid_queries: Annotated[tuple[RowLevelQuery, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)] = ()
+
+
+class WorkUpdate(msgspec.Struct, frozen=True):
+    """Returned as soon as either field is not empty, or else after POLL_DURATION."""
+
+    # Incomplete batches that are not in `held_batch_ids`.
+    batches: Annotated[tuple[WorkBatch, ...], Meta(max_length=MAX_HELD_BATCH_COUNT)] = ()
+    # Held batches that are complete, refused, cancelled or unknown to this leader.
+    dropped_batch_ids: tuple[str, ...] = ()
+    # The stored offer is from a backup, or has another answer version: send the ledger and offer again.
+    needs_offer: bool = False
+
+
+class ChargedAnswer(msgspec.Struct, frozen=True):
+    """Accepted only if the signature is valid and the committed ledger has a matching charge."""
+
+    answer: SignedAnswer
+    salt: _Bytes32
+
+
+class Refusal(msgspec.Struct, frozen=True):
+    """Ends a batch. too_few_records is final for the cohort; the steward can change the other causes."""
+
+    batch_id: _Identifier
+    reason: RefusalReason
+    # Never depends on records.
+    detail: Annotated[str, Meta(max_length=MAX_REFUSAL_DETAIL_LENGTH)] = ""
+    # With quota_exhausted: the queries that exceed the noise floor. The site would answer the others.
+    query_ids: Annotated[tuple[_Identifier, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)] = ()
+
+
+class Submission(msgspec.Struct, frozen=True):
+    """A batch's answers may span several submissions. An answer that no run waits for is still valid."""
+
+    answers: Annotated[tuple[ChargedAnswer, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)] = ()
+    refusals: Annotated[tuple[Refusal, ...], Meta(max_length=MAX_HELD_BATCH_COUNT)] = ()
+
+
+_Message = TypeVar("_Message")
+
+
+def encode_message(message: msgspec.Struct) -> bytes:
+    return msgspec.msgpack.encode(message)
+
+
+def decode_message(content: bytes, message_type: type[_Message]) -> _Message:
+    try:
+        return msgspec.msgpack.decode(content, type=message_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InputError(f"malformed {message_type.__name__} message: {error}") from error
+
+
+def compute_dictionary_digest(dictionary: Dictionary) -> str:
+    """Declarations affect no answer, so they need no new approval."""
+    return compute_digest(encode_canonical(Dictionary(dictionary.variables)))
+
+
+def describe_version_mismatch(site_version: int, coordinator_version: int) -> str:
+    outdated = "site" if site_version < coordinator_version else "replicas"
+    return (
+        f"the site has answer version {site_version} and the coordinator {coordinator_version}; "
+        f"upgrade the {outdated}"
+    )
+
+
+def compute_answer_commitment(salt: bytes, body: bytes) -> bytes:
+    return bytes.fromhex(compute_digest(salt + compute_digest(body).encode()))
+
+
+def encode_signed_entry(content: bytes) -> bytes:
+    return encode_canonical(["fedcausal ledger entry", compute_digest(content)])
+
+
+def encode_endorsement(entry_digest: str) -> bytes:
+    return encode_canonical(["fedcausal ledger endorsement", entry_digest])
+
+
+def get_entry_format_version(member_ids: tuple[str, ...]) -> int:
+    return POOL_ENTRY_FORMAT_VERSION if member_ids else LEDGER_FORMAT_VERSION
+
+
+def verify_ledger_entry(signed_entry: SignedLedgerEntry) -> LedgerEntry:
+    """Return the decoded entry, or raise InputError if `signed_entry.public_key` did not sign it."""
+    signed_content = encode_signed_entry(signed_entry.content)
+    if not verify_signature(signed_entry.public_key, signed_entry.signature, signed_content):
+        raise InputError("ledger entry has an invalid signature")
+    entry = decode_message(signed_entry.content, LedgerEntry)
+    check_format_version("ledger entry", entry.format_version, get_entry_format_version(entry.member_ids))
+    return entry

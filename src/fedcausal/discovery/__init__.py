@@ -1,0 +1,1 @@
+"""The causal search: from tests to a graph. No I/O."""

@@ -1,0 +1,1 @@
+"""Checks that leave a pair unresolved if its evidence is ambiguous."""

@@ -1,0 +1,1 @@
+"""Background knowledge: tiers, and required and forbidden edges."""

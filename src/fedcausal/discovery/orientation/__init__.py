@@ -1,0 +1,1 @@
+"""Derives the marks of the edges from the separations."""

@@ -1,0 +1,1 @@
+"""Selects the tests that are repeated with row-level answers."""

@@ -1,0 +1,1 @@
+"""Decides which pairs are adjacent, and which sets separate the others."""

@@ -1,0 +1,239 @@
+"""Whether a graph identifies a total effect by adjustment, and a valid set that sites hold."""
+
+import math
+from collections import Counter
+from itertools import pairwise
+from typing import Literal
+
+import msgspec
+
+from fedcausal.effects.adjustment_criterion import AdjustmentProblem, PossibleGraph, iterate_members
+from fedcausal.effects.results import Effect
+from fedcausal.graph.pairs import format_marks, isolate_name
+from fedcausal.graph.phrases import format_count, join_names, join_some_names
+from fedcausal.protocol.graph_document import GraphDocument, MarkName
+from fedcausal.protocol.roster import Roster
+
+AdjustmentStatus = Literal["identified", "no_effect", "not_identified", "not_held"]
+
+_ASSUMPTIONS = "This assumes that the graph is right, and that selection into the data adds no bias."
+_PC_ASSUMPTION = " The algorithm pc also assumes that no two variables have an unmeasured common cause."
+
+
+class Adjustment(msgspec.Struct, frozen=True, kw_only=True):
+    exposure: str
+    outcome: str
+    # "not_held": a valid set exists, but no site holds one together with the exposure and the outcome.
+    status: AdjustmentStatus
+    # A valid set, if the status is "identified" or "not_held".
+    given: tuple[str, ...] = ()
+    # The sites that hold the exposure, the outcome and the set. Empty if the roster is unknown.
+    sites: tuple[str, ...] = ()
+    sentences: tuple[str, ...]
+    effects: tuple[Effect, ...] = ()
+
+
+class AdjustmentFinder:
+    def __init__(self, graph: GraphDocument, roster: Roster | None = None) -> None:
+        subgroups = roster.dictionary.subgroups if roster else ()
+        self._graph = PossibleGraph(graph, roster.dictionary.names if roster else (), subgroups)
+        self._selectors = {item.name: item.selector for item in subgroups}
+        self._inputs = {item.name: item.inputs for item in roster.dictionary.derivations} if roster else {}
+        self._assumptions = _ASSUMPTIONS + ("" if self._graph.allows_confounding else _PC_ASSUMPTION)
+        indices, sites = self._graph.indices, roster.sites if roster else ()
+        self._site_variables = {
+            s.name: sum(1 << indices[n] for n in s.variable_names if n in indices) for s in sites
+        }
+        self._record_counts = {site.name: site.noisy_record_count for site in sites}
+
+    def find_adjustment(self, exposure: str, outcome: str) -> Adjustment:
+        x, y = self._graph.indices[exposure], self._graph.indices[outcome]
+        pair = 1 << x | 1 << y
+        problem = AdjustmentProblem(self._graph, x, y, self._find_selectors(pair))
+        cause, result = isolate_name(exposure), isolate_name(outcome)
+        subject = f"The total effect of {cause} on {result}"
+
+        def build_result(status: AdjustmentStatus, *sentences: str, given: int = 0) -> Adjustment:
+            sites = self._list_sites(given | pair) if status == "identified" else ()
+            return Adjustment(
+                exposure=exposure,
+                outcome=outcome,
+                status=status,
+                given=self._list_names(given),
+                sites=sites,
+                sentences=sentences,
+            )
+
+        if hidden_names := sorted(self._graph.hidden_names & {exposure, outcome}):
+            reason = f"No test has {join_names(hidden_names)} together with another variable."
+            return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
+        if edge := problem.find_undirected_edge():
+            reason = f"The edge {self._format_path(list(edge))} shows selection bias."
+            return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
+        if not problem.mediators:
+            sentence = f"The graph shows no effect of {cause} on {result}: it has no possibly causal path."
+            return build_result("no_effect", sentence, *self._describe_bounds(x, y), self._assumptions)
+        if reason := self._describe_obstacle(problem, x) or self._describe_selection(
+            problem, exposure, outcome
+        ):
+            return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
+        largest_sets = (*self._rank_held_sets(problem, pair), problem.candidates)
+        permitted = self._find_permitted_covariates(problem, pair)
+        usable_sets = (
+            s for given in largest_sets for s in self._list_usable_sets(given & permitted, exposure)
+        )
+        valid_set = next((given for given in usable_sets if self._is_valid_set(problem, given, pair)), None)
+        if valid_set is None:
+            reason = f"Every valid set fixes {cause}, which the dictionary derives from variables of the set."
+            return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
+        given = self._reduce_set(problem, valid_set, pair)
+        sentence = f"{subject} is identified " + (
+            f"by adjusting for {join_some_names(self._list_names(given))}."
+            if given
+            else "without adjustment."
+        )
+        site_count = len(self._list_sites(given | pair))
+        if not self._site_variables:
+            return build_result("identified", sentence, self._assumptions, given=given)
+        if not site_count:
+            reason = f"But no site holds {join_names([exposure, outcome])} together with a valid set."
+            return build_result("not_held", sentence, reason, given=given)
+        holders = f"All these variables are held by {format_count(site_count, 'site')}."
+        return build_result("identified", sentence, holders, self._assumptions, given=given)
+
+    def _describe_bounds(self, x: int, y: int) -> list[str]:
+        """A separation excludes only the effects above its bound, and so does the lack of a path."""
+        graph = self._graph
+        descendants, ancestors = (
+            graph.find_possible_descendants(1 << x),
+            graph.find_possible_ancestors(1 << y),
+        )
+        bounds = {
+            "The pair's separation allows": graph.find_largest_bound(1 << x, 1 << y),
+            "The separations that rule out a path allow": graph.find_largest_bound(descendants, ancestors),
+        }
+        return [
+            f"{subject} a partial correlation of up to {math.ceil(1000 * bound) / 1000:g}."
+            if bound < 1
+            else f"{subject} an effect whose bound is concealed."
+            for subject, bound in bounds.items()
+            if bound is not None
+        ]
+
+    def _describe_obstacle(self, problem: AdjustmentProblem, x: int) -> str:
+        if steps := problem.list_invisible_steps():
+            if all(self._graph.is_visible(x, node, if_concealed=True) for node in steps):
+                return (
+                    f"Whether {self._format_path([x, steps[0]])} has an unmeasured common cause depends on "
+                    "statistics that are concealed, because a site withholds its evidence."
+                )
+            step = max(steps, key=lambda node: self._graph.certain_neighbors[x] >> node & 1)
+            return (
+                f"A causal path may start with {self._format_path([x, step])}, and the graph does not show "
+                "that this edge points away from the exposure and has no unmeasured common cause."
+            )
+        if path := problem.find_open_path(problem.candidates):
+            return f"No permitted set is sure to block the non-causal path {self._format_path(path)}."
+        return ""
+
+    def _describe_selection(self, problem: AdjustmentProblem, exposure: str, outcome: str) -> str:
+        """Return why no set is valid once the estimate conditions on the selectors of its variables."""
+        graph = self._graph
+        pair = 1 << graph.indices[exposure] | 1 << graph.indices[outcome]
+        earlier_names = [exposure, *self._list_selector_names(exposure)]
+        for name in self._list_selector_names(outcome):
+            is_known = name in graph.indices and name not in graph.hidden_names
+            if name not in earlier_names and not (is_known and problem.candidates >> graph.indices[name] & 1):
+                return (
+                    f"{isolate_name(name)} decides where {isolate_name(outcome)} applies, and the graph "
+                    f"does not rule out that {isolate_name(exposure)} affects it."
+                )
+        if path := problem.find_open_path(self._find_permitted_covariates(problem, pair)):
+            return (
+                f"A set that blocks the non-causal path {self._format_path(path)} needs a variable whose "
+                "selector is no permitted covariate."
+            )
+        return ""
+
+    def _is_valid_set(self, problem: AdjustmentProblem, given: int, pair: int) -> bool:
+        """The exports decide whether an estimate conditions on the selectors, so both cases must be valid."""
+        conditioned = given | self._find_selectors(given | pair) & problem.candidates
+        return not any(map(problem.find_open_path, {given, conditioned}))
+
+    def _find_permitted_covariates(self, problem: AdjustmentProblem, pair: int) -> int:
+        permitted_names = set(self._list_names(problem.candidates | pair))
+        # The estimate conditions on these with any set.
+        permitted_names.update(*map(self._list_selector_names, self._list_names(pair)))
+        return sum(
+            1 << node
+            for node in iterate_members(problem.candidates)
+            if permitted_names.issuperset(self._list_selector_names(self._graph.names[node]))
+        )
+
+    def _find_selectors(self, nodes: int) -> int:
+        names = {item for name in self._list_names(nodes) for item in self._list_selector_names(name)}
+        graph = self._graph
+        return sum(1 << graph.indices[name] for name in (names - graph.hidden_names) & graph.indices.keys())
+
+    def _list_selector_names(self, name: str) -> list[str]:
+        """Return the variable's selector, that selector's own, and so on."""
+        selector = self._selectors.get(name)
+        return [selector, *self._list_selector_names(selector)] if selector else []
+
+    def _list_usable_sets(self, given: int, exposure: str) -> list[int]:
+        """Return the largest subsets of `given` under which a derived exposure still varies."""
+        subsets = [given & ~chain for chain in self._list_input_chains(exposure)]
+        return [given] if given in subsets else subsets
+
+    def _list_input_chains(self, name: str) -> list[int]:
+        """Return each chain of inputs down to an underived one. A set that meets them all fixes `name`."""
+        if name not in self._inputs:
+            return [0]
+        indices = self._graph.indices
+        return [
+            chain | (1 << indices[item] if item in indices else 0)
+            for item in self._inputs[name]
+            for chain in self._list_input_chains(item)
+        ]
+
+    def _rank_held_sets(self, problem: AdjustmentProblem, pair: int) -> list[int]:
+        """Return the candidates that each site holds. First come those that most records have."""
+        record_counts: Counter[int] = Counter()
+        for site in self._list_sites(pair):
+            record_counts[self._site_variables[site] & problem.candidates] += self._record_counts[site]
+        return [given for given, _ in record_counts.most_common()]
+
+    def _reduce_set(self, problem: AdjustmentProblem, given: int, pair: int) -> int:
+        """Drop each variable that the set does not need, starting with those that fewest records have."""
+
+        def count_records(node: int) -> int:
+            return sum(self._record_counts[site] for site in self._list_sites(pair | 1 << node))
+
+        for node in sorted(iterate_members(given), key=count_records):
+            if self._is_valid_set(problem, given & ~(1 << node), pair):
+                given &= ~(1 << node)
+        return given
+
+    def _list_sites(self, nodes: int) -> tuple[str, ...]:
+        return tuple(site for site, held in self._site_variables.items() if held & nodes == nodes)
+
+    def _list_names(self, nodes: int) -> tuple[str, ...]:
+        return tuple(self._graph.names[node] for node in iterate_members(nodes))
+
+    def _format_path(self, path: list[int]) -> str:
+        graph = self._graph
+
+        def get_mark(node: int, other: int) -> MarkName:
+            return (
+                "arrow"
+                if graph.arrows[node] >> other & 1
+                else "tail"
+                if graph.tails[node] >> other & 1
+                else "circle"
+            )
+
+        parts = [isolate_name(graph.names[path[0]])]
+        for a, b in pairwise(path):
+            doubt = "" if graph.certain_neighbors[a] >> b & 1 else " (a possible edge)"
+            parts += [format_marks(get_mark(a, b), get_mark(b, a)), isolate_name(graph.names[b]) + doubt]
+        return " ".join(parts)

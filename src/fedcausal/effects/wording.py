@@ -1,0 +1,146 @@
+"""Titles and sentences for effects."""
+
+import math
+from collections.abc import Collection, Sequence
+
+from fedcausal.effects.results import AbsentSite, Interval
+from fedcausal.graph.pairs import isolate_name
+from fedcausal.graph.phrases import format_count, join_some_names
+from fedcausal.protocol.dictionary import Subgroup, Variable
+
+
+def choose_step(deviation: float) -> float:
+    """Return 1, or the power of ten below a standard deviation that is far from 1."""
+    return 1.0 if 0.3 <= deviation < 10 else 10.0 ** math.floor(math.log10(deviation))
+
+
+def describe_correlation(x: Variable, y: Variable) -> str:
+    first, second = (_name_level(v, 1) if len(v.levels) == 2 else isolate_name(v.name) for v in (x, y))
+    return f"Correlation of {first} and {second}"
+
+
+def describe_contrast(
+    x: Variable, x_levels: tuple[int, int] | None, step: float, y: Variable, y_levels: tuple[int, int] | None
+) -> str:
+    """A pair of levels is the compared level and the reference. A numeric variable has None."""
+    if y_levels:
+        outcome = f"Odds ratio of {_name_levels(y, *y_levels)}"
+    else:
+        outcome = f"Difference in {isolate_name(y.name)}{', in levels,' if y.levels else ''}"
+    if x_levels:
+        return f"{outcome} for {_name_levels(x, *x_levels)}"
+    unit = "level" if x.levels else "unit" if step == 1 else f"{step:g} units"
+    return f"{outcome} per {unit} of {isolate_name(x.name)}"
+
+
+def format_interval(interval: Interval) -> str:
+    estimate, lower, upper = _format_numbers(interval)
+    return f"{estimate} ({lower} to {upper})"
+
+
+def describe_combination(combined: Interval, prediction: Interval | None, site_count: int) -> str:
+    estimate, lower, upper = _format_numbers(combined)
+    sentence = f"{estimate} (95% interval {lower} to {upper})"
+    if site_count == 1:
+        return f"{sentence}, at 1 site. The interval does not allow for differences between sites."
+    sentence += f", as the mean over {format_count(site_count, 'site')}."
+    if prediction:
+        _, lower, upper = _format_numbers(prediction)
+        sentence += f" A further site would be expected between {lower} and {upper}."
+    return sentence
+
+
+def describe_clipping(name: str) -> str:
+    return (
+        f"most of the effect comes from extreme values of {isolate_name(name)}, which the sites clip; "
+        "an ordinal variable of a few wide ranges would keep them"
+    )
+
+
+def describe_fixed_selector(subgroup: Subgroup) -> str:
+    name, selector = isolate_name(subgroup.name), isolate_name(subgroup.selector)
+    return (
+        f"{name} exists only where {selector} is {' or '.join(map(isolate_name, subgroup.levels))}, so no "
+        f"effect of or on {selector} can compare records with equal {name}"
+    )
+
+
+def describe_outside_values(subgroup: Subgroup) -> str:
+    name, selector = isolate_name(subgroup.name), isolate_name(subgroup.selector)
+    return (
+        f"{name} exists only where {selector} is {' or '.join(map(isolate_name, subgroup.levels))}, but the "
+        "sites' exports seem to have values of it in other records too, such as 0; leave those values empty, "
+        f"and export {selector} for every record that it applies to"
+    )
+
+
+def describe_restrictions(subgroups: Sequence[Subgroup]) -> str:
+    """Return the end of a title, which is empty without `subgroups`."""
+    conditions = dict.fromkeys(
+        f"{isolate_name(item.selector)} is {' or '.join(map(isolate_name, item.levels))}"
+        for item in subgroups
+    )
+    return f", where {' and '.join(conditions)}" if conditions else ""
+
+
+def describe_filled_site(site: str, subgroup: Subgroup, has_selector: bool) -> AbsentSite:
+    name, selector = isolate_name(subgroup.name), isolate_name(subgroup.selector)
+    if has_selector:
+        return AbsentSite(site, "lacks_pair", f"has values of {name} outside its subgroup")
+    return AbsentSite(
+        site, "lacks_pair", f"does not hold {selector}, and may have values of {name} outside its subgroup"
+    )
+
+
+def describe_fixed_ends(names: Sequence[str]) -> str:
+    return f"the covariates leave too little of the variance of {join_some_names(names)} for an estimate"
+
+
+def describe_exposure_gap(exposure: str, name: str) -> str:
+    return (
+        f"{isolate_name(name)} explains nearly all variance of {isolate_name(exposure)}, so the "
+        "sites' features cannot resolve the rest; if an export has 0 for an absent value, leave it empty"
+    )
+
+
+def describe_selective_covariates(names: Sequence[str]) -> str:
+    return (
+        f"the records that have {join_some_names(names)} differ from the others in the exposure or outcome, "
+        "and a second variable of the question is also recorded selectively, so the sites' moments do not "
+        "determine the adjusted effect; if a variable such as age decides what is recorded, add it as a "
+        "covariate"
+    )
+
+
+def describe_absence(
+    site: str, lacking: Sequence[str], pair: Collection[str], is_withheld: bool
+) -> AbsentSite:
+    if lacking_ends := [name for name in lacking if name in pair]:
+        return AbsentSite(site, "lacks_pair", f"does not hold {join_some_names(lacking_ends)}")
+    if is_withheld:
+        return AbsentSite(site, "withheld", "withholds its evidence")
+    if lacking:
+        return AbsentSite(site, "lacks_covariate", f"does not hold {join_some_names(lacking)}")
+    return AbsentSite(site, "too_noisy", "has too few records, or too much privacy noise, for an estimate")
+
+
+def _format_numbers(interval: Interval) -> tuple[str, ...]:
+    """Use at least three significant digits, and enough to tell the estimate from its bounds."""
+    margin = min(interval.upper - interval.estimate, interval.estimate - interval.lower)
+    ratio = abs(interval.estimate) / margin if margin > 0 else 1.0
+    digit_count = min(5, max(3, 2 + math.floor(math.log10(max(ratio, 1)))))
+    values = interval.estimate, interval.lower, interval.upper
+    return tuple(
+        f"{value:,.0f}" if 1000 <= abs(value) < 1e9 else f"{value:.{digit_count}g}" for value in values
+    )
+
+
+def _name_level(variable: Variable, level: int) -> str:
+    name = isolate_name(variable.name)
+    return name if variable.type == "binary" else f"{name} = {isolate_name(variable.levels[level])}"
+
+
+def _name_levels(variable: Variable, level: int, reference: int) -> str:
+    if variable.type == "binary":
+        return isolate_name(variable.name)
+    return f"{_name_level(variable, level)} (versus {isolate_name(variable.levels[reference])})"

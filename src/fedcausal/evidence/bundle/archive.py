@@ -1,0 +1,238 @@
+"""evidence.zip: everything that a graph was computed from. docs/evidence.md describes the layout."""
+
+import io
+import zipfile
+import zlib
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import IO, TypeVar
+
+import msgspec
+
+from fedcausal.evidence.bundle.format_1 import SEARCH_INPUTS_NAME, encode_search_inputs
+from fedcausal.evidence.concealment import Concealment
+from fedcausal.graph.phrases import join_some_names
+from fedcausal.independence.segments import decode_segment, encode_segment
+from fedcausal.protocol.answers import SignedAnswer
+from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
+from fedcausal.protocol.endorsement import BundleKey, Endorsement
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.graph_document import GraphDocument, decode_graph, encode_graph
+from fedcausal.protocol.roster import Roster
+
+# Version 3 is signed by the cluster. A graph of an earlier test code version keeps the format of its release.
+BUNDLE_FORMAT_VERSION = 3
+FIRST_SIGNED_TEST_CODE_VERSION = 4
+
+MANIFEST_NAME = "manifest.json"
+SIGNATURE_NAME = "manifest.sig"
+GRAPH_NAME = "graph.json"
+ROSTER_NAME = "roster.json"
+SETTINGS_NAME = "settings.json"
+KEYS_NAME = "keys.json"
+ANSWER_PREFIX = "answers/"
+TEST_PREFIX = "tests/"
+
+# Row-level answers are small and many, so answers share members of about this size.
+_ANSWER_MEMBER_SIZE = 16 << 20
+_MAX_MEMBER_SIZE = 4 << 30
+
+T = TypeVar("T")
+
+
+class CohortKey(msgspec.Struct, frozen=True, order=True, omit_defaults=True):
+    site: str
+    cohort_id: str
+    # The Ed25519 key that signs the cohort's answers. Base64 in JSON.
+    public_key: bytes
+    # The site's `sign_cohort`. Empty if the site runs an earlier release.
+    signature: bytes = b""
+
+
+class Signing(msgspec.Struct, frozen=True):
+    key: BundleKey
+    search_id: str
+    published_at: float
+
+
+class Origin(msgspec.Struct, frozen=True):
+    search_id: str
+    # Unix time, by the leader's clock.
+    published_at: float
+    endorsement: Endorsement
+
+
+class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    format_version: int
+    roster_version: str
+    # Sites whose stewards did not allow their answers in bundles.
+    withheld_sites: tuple[str, ...]
+    # The SHA-256 digest of every other member, by name. Test segments are named in log order.
+    digests: dict[str, str]
+    # Set in format 3 only.
+    origin: Origin | None = None
+    # With withheld sites: the variables that enter the tests with all their polynomials.
+    irregular_names: tuple[str, ...] | None = None
+
+
+@dataclass(frozen=True)
+class BundleContent:
+    graph: GraphDocument
+    roster: Roster
+    keys: Sequence[CohortKey]
+    # The bundle omits their answers, and the tests and statistics of every pair that they hold.
+    withheld_sites: Sequence[str]
+    # Every answer that the tests rest on, and each cohort's count.
+    answers: Iterable[SignedAnswer]
+    # In log order.
+    test_segments: Iterable[bytes | memoryview]
+    signing: Signing | None = None
+    irregular_names: tuple[str, ...] | None = None
+
+    @property
+    def format_version(self) -> int:
+        """The release that recomputes test code version 1 reads only format 1, which conceals nothing."""
+        if self.signing:
+            return BUNDLE_FORMAT_VERSION
+        return 1 if self.roster.test_code_version == 1 and not self.withheld_sites else 2
+
+
+def write_bundle(file: IO[bytes], content: BundleContent) -> None:
+    """Stream the bundle to `file`, which need not be seekable. Equal content gives equal bytes."""
+    digests, signing = {}, content.signing
+    with zipfile.ZipFile(file, "w") as archive:
+        for name, member in _generate_members(content):
+            _write_member(archive, name, member)
+            digests[name] = compute_digest(member)
+        manifest = Manifest(
+            format_version=content.format_version,
+            roster_version=content.roster.version,
+            withheld_sites=tuple(sorted(content.withheld_sites)),
+            digests=digests,
+            irregular_names=content.irregular_names,
+            origin=Origin(signing.search_id, signing.published_at, signing.key.endorsement)
+            if signing
+            else None,
+        )
+        encoded = msgspec.json.format(msgspec.json.encode(manifest))
+        _write_member(archive, MANIFEST_NAME, encoded)
+        if signing:
+            from fedcausal.api.bundle_signing import sign_manifest
+
+            _write_member(archive, SIGNATURE_NAME, sign_manifest(signing.key, encoded))
+
+
+def _generate_members(content: BundleContent) -> Iterator[tuple[str, bytes | memoryview]]:
+    concealment = Concealment(content.roster, content.withheld_sites)
+    yield GRAPH_NAME, encode_graph(concealment.conceal_graph(content.graph))
+    yield ROSTER_NAME, encode_canonical(content.roster)
+    yield SETTINGS_NAME, msgspec.json.format(msgspec.json.encode(content.graph.settings))
+    yield KEYS_NAME, msgspec.json.format(msgspec.json.encode(sorted(content.keys)))
+    answers: Iterable[SignedAnswer] = (a for a in content.answers if a.key.site not in content.withheld_sites)
+    if content.format_version == 1:
+        answers = list(answers)
+        yield SEARCH_INPUTS_NAME, encode_search_inputs(content.roster, {a.key: a.body for a in answers})
+    for index, group in enumerate(_group_answers(answers)):
+        yield f"{ANSWER_PREFIX}{index:06d}.msgpack", msgspec.msgpack.encode(group)
+    for index, segment in enumerate(content.test_segments):
+        yield f"{TEST_PREFIX}{index:06d}.msgpack", _remove_covered_tests(segment, concealment)
+
+
+def _remove_covered_tests(segment: bytes | memoryview, concealment: Concealment) -> bytes | memoryview:
+    if not concealment.withheld_sites:
+        return segment
+    batch, records = decode_segment(segment)
+    is_kept = ~concealment.find_covered_tests(batch)
+    return encode_segment(batch.select_rows(is_kept), records[is_kept])
+
+
+def _group_answers(answers: Iterable[SignedAnswer]) -> Iterator[list[SignedAnswer]]:
+    group, size = [], 0
+    for answer in answers:
+        group.append(answer)
+        size += len(answer.body)
+        if size >= _ANSWER_MEMBER_SIZE:
+            yield group
+            group, size = [], 0
+    if group:
+        yield group
+
+
+def _write_member(archive: zipfile.ZipFile, name: str, member: bytes | memoryview) -> None:
+    # ZipInfo's default timestamp is constant. Deflate halves tests, but saves only a fifth of answers.
+    entry = zipfile.ZipInfo(name)
+    entry.external_attr = 0o644 << 16
+    method = zipfile.ZIP_STORED if name.startswith(ANSWER_PREFIX) else zipfile.ZIP_DEFLATED
+    archive.writestr(entry, member, method, compresslevel=1)
+
+
+class BundleReader:
+    """Decodes members. It checks no digest or signature: `evidence.verification.verifier` does."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        try:
+            self._archive = zipfile.ZipFile(path)
+        except (OSError, zipfile.BadZipFile, NotImplementedError) as error:
+            raise InputError(f"cannot read evidence bundle {path}: {error}") from error
+        version = self.read_json(MANIFEST_NAME, dict[str, object]).get("format_version")
+        if version not in (1, 2):
+            check_format_version(f"evidence bundle {path}", version, BUNDLE_FORMAT_VERSION)  # type: ignore[arg-type]
+        self.manifest = self.read_json(MANIFEST_NAME, Manifest)
+
+    def __enter__(self) -> "BundleReader":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._archive.close()
+
+    def list_members(self, prefix: str = "") -> list[str]:
+        return sorted(
+            name for name in self._archive.namelist() if name.startswith(prefix) and name[-1:] != "/"
+        )
+
+    def read_member(self, name: str) -> bytes:
+        try:
+            if self._archive.getinfo(name).file_size > _MAX_MEMBER_SIZE:
+                raise InputError(f"{name} in {self._path} is larger than {_MAX_MEMBER_SIZE} bytes")
+            return self._archive.read(name)
+        except KeyError:
+            raise InputError(f"{name} is missing from {self._path}") from None
+        except (OSError, EOFError, RuntimeError, zipfile.BadZipFile, zlib.error) as error:
+            raise InputError(f"{name} in {self._path} is corrupt: {error}") from error
+
+    def read_json(self, name: str, value_type: type[T]) -> T:
+        try:
+            return msgspec.json.decode(self.read_member(name), type=value_type)
+        except msgspec.DecodeError as error:
+            raise InputError(f"{name} in {self._path} is malformed: {error}") from error
+
+    def read_graph(self) -> GraphDocument:
+        return decode_graph(self.read_member(GRAPH_NAME))
+
+    def read_roster(self) -> Roster:
+        return self.read_json(ROSTER_NAME, Roster)
+
+    def read_answers(self, name: str) -> list[SignedAnswer]:
+        try:
+            return msgspec.msgpack.decode(self.read_member(name), type=list[SignedAnswer])
+        except msgspec.DecodeError as error:
+            raise InputError(f"{name} in {self._path} is malformed: {error}") from error
+
+
+def check_replacement(path: Path, content: bytes) -> None:
+    """Raise InputError if `path` has answers that the bundle `content`, of the same roster, withholds."""
+    try:
+        with BundleReader(path) as bundle:
+            existing = bundle.manifest
+    except InputError:
+        return
+    with zipfile.ZipFile(io.BytesIO(content)) as archive:
+        manifest = msgspec.json.decode(archive.read(MANIFEST_NAME), type=Manifest)
+    sites = sorted({*manifest.withheld_sites} - {*existing.withheld_sites})
+    if sites and manifest.roster_version == existing.roster_version:
+        raise InputError(
+            f"{path} has the answers of {join_some_names(sites)}, which the cluster now withholds, so it is "
+            "not overwritten; download to another directory"
+        )

@@ -1,0 +1,80 @@
+"""An inspector over the contents of a bundle."""
+
+from collections.abc import Collection, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from fedcausal.evidence.bundle.archive import ANSWER_PREFIX, TEST_PREFIX, BundleReader
+from fedcausal.evidence.concealment import Concealment
+from fedcausal.evidence.releases import is_recomputable
+from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.inspection import Inspector
+from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.encoding import Arrays, decode_arrays, encode_canonical
+from fedcausal.protocol.errors import InputError, NotFoundError
+from fedcausal.protocol.roster import Roster
+from fedcausal.queries.answer_checks import check_answer
+
+
+def describe_answer_key(key: AnswerKey) -> str:
+    query = encode_canonical(key.query).decode()[:200]
+    return f"the answer of site {key.site} (cohort {key.cohort_id[:12]}) to {query}"
+
+
+class StoredAnswers:
+    """An `AnswerSource` over answer bodies."""
+
+    def __init__(self, bodies: Mapping[AnswerKey, bytes]) -> None:
+        self._bodies = bodies
+
+    def get_answers(self, keys: Sequence[AnswerKey]) -> list[Arrays]:
+        for key in keys:
+            if key not in self._bodies:
+                raise NotFoundError(f"the bundle lacks {describe_answer_key(key)}")
+        return [decode_arrays(self._bodies[key]) for key in keys]
+
+
+class CheckedAnswers(StoredAnswers):
+    """Checks the form of each answer that is read, because the kernels do not check their indices."""
+
+    def __init__(self, bodies: Mapping[AnswerKey, bytes], roster: Roster) -> None:
+        super().__init__(bodies)
+        self._dictionary = roster.dictionary
+        self._cohorts = {(site.name, item.cohort_id): item for site in roster.sites for item in site.cohorts}
+
+    def get_answers(self, keys: Sequence[AnswerKey]) -> list[Arrays]:
+        answers = super().get_answers(keys)
+        for key, arrays in zip(keys, answers, strict=True):
+            try:
+                check_answer(self._cohorts[key.site, key.cohort_id], self._dictionary, key.query, arrays)
+            except InputError as error:
+                raise InputError(f"{describe_answer_key(key)}: {error}") from error
+        return answers
+
+
+def remove_sites(roster: Roster, names: Collection[str]) -> Roster:
+    """With `list_irregular_names`, the result gives the same tests of the pairs that these sites lack."""
+    if not names or not is_recomputable(roster):
+        return roster
+    return replace(roster, sites=tuple(site for site in roster.sites if site.name not in names))
+
+
+def list_irregular_names(inspector: Inspector, withheld_sites: Collection[str]) -> tuple[str, ...]:
+    """Omit a variable whose pairs are all concealed, because no visible test depends on it."""
+    concealment = Concealment(inspector.roster, withheld_sites)
+    held_sets = [site.variable_names for site in inspector.roster.sites]
+    return tuple(
+        x
+        for x in inspector.load_engine().irregular_names
+        if any(not concealment.covers_pair(x, y) for names in held_sets if x in names for y in names)
+    )
+
+
+def load_inspector(bundle: BundleReader) -> Inspector:
+    """Trust the bundle's content: nothing is verified. The inspector's roster lacks the withheld sites."""
+    roster = remove_sites(bundle.read_roster(), bundle.manifest.withheld_sites)
+    decided_tests = DecidedTests(bundle.read_member(name) for name in bundle.list_members(TEST_PREFIX))
+    bodies = {a.key: a.body for name in bundle.list_members(ANSWER_PREFIX) for a in bundle.read_answers(name)}
+    return Inspector(
+        roster, CheckedAnswers(bodies, roster), decided_tests, irregular_names=bundle.manifest.irregular_names
+    )

@@ -1,0 +1,1 @@
+"""Explains a graph's claims, their stability and their changes."""

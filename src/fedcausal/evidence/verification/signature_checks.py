@@ -1,0 +1,89 @@
+"""Whether each answer in a bundle was signed by its site, like the description of its cohort."""
+
+from collections.abc import Iterable, Sequence
+
+from fedcausal.api.bundle_signing import verify_cohort
+from fedcausal.evidence.bundle.archive import KEYS_NAME, CohortKey
+from fedcausal.evidence.bundle.stored_answers import describe_answer_key
+from fedcausal.evidence.verification.checks import Check, build_check
+from fedcausal.graph.phrases import join_names, join_some_names
+from fedcausal.protocol.answers import ANSWER_FORMAT_VERSION, AnswerKey, SignedAnswer, encode_signed_content
+from fedcausal.protocol.encoding import check_format_version, compute_digest, decode_arrays
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.queries import CountQuery
+from fedcausal.protocol.roster import Roster, RosterCohort
+from fedcausal.transport.credentials import verify_signature
+
+
+def list_fingerprints(keys: Iterable[CohortKey]) -> list[tuple[str, str]]:
+    return sorted({(key.site, compute_digest(key.public_key)) for key in keys})
+
+
+def check_cohorts(keys: Sequence[CohortKey], roster: Roster, needs_signatures: bool) -> Check:
+    """A site's signature ties its answers to the variables and the noise plan that the roster states."""
+    cohorts = {(site.name, cohort.cohort_id): cohort for site in roster.sites for cohort in site.cohorts}
+    problems = [f"site {site.name} has no cohort" for site in roster.sites if not site.cohorts]
+    problems += [
+        f"site {site.name} repeats a cohort"
+        for site in roster.sites
+        if len({cohort.cohort_id for cohort in site.cohorts}) < len(site.cohorts)
+    ]
+    if sorted((key.site, key.cohort_id) for key in keys) != sorted(cohorts):
+        problems.append(f"{KEYS_NAME} does not have exactly one key for each cohort of the roster")
+    for key in keys:
+        cohort, name = cohorts.get((key.site, key.cohort_id)), f"cohort {key.cohort_id[:12]} of {key.site}"
+        if cohort is None:
+            continue
+        if list(cohort.variable_names) != sorted({*cohort.variable_names} & {*roster.dictionary.names}):
+            problems.append(f"the variables of {name} are not distinct, ascending and in the dictionary")
+        elif key.signature and not verify_cohort(
+            key.public_key, key.signature, key.site, cohort, roster.dictionary
+        ):
+            problems.append(f"the site signed other variables, or another noise plan, for {name}")
+    summary = f"the variables and noise plans of {len(cohorts):,} cohorts are signed by their sites"
+    if sites := sorted({key.site for key in keys if not key.signature}):
+        summary = f"the variables and noise plans of {join_some_names(sites)} have no site's signature"
+    return build_check("cohorts", summary, problems, is_partial=needs_signatures and bool(sites))
+
+
+def check_signatures(
+    answers: Iterable[SignedAnswer], keys: Sequence[CohortKey], roster: Roster, withheld_sites: Sequence[str]
+) -> tuple[Check, dict[AnswerKey, bytes]]:
+    """Also return the body of every answer that passed."""
+    public_keys = {(key.site, key.cohort_id): key.public_key for key in keys}
+    cohorts = {(site.name, cohort.cohort_id): cohort for site in roster.sites for cohort in site.cohorts}
+    bodies: dict[AnswerKey, bytes] = {}
+    problems, seen_keys = [], set()
+    for answer in answers:
+        cohort_key = answer.key.site, answer.key.cohort_id
+        seen_keys.add(answer.key)
+        try:
+            _check_answer(answer, public_keys.get(cohort_key), cohorts.get(cohort_key))
+            if bodies.setdefault(answer.key, answer.body) != answer.body:
+                raise InputError("it appears twice, with different values")
+        except InputError as error:
+            problems.append(f"{describe_answer_key(answer.key)}: {error}")
+    for site, cohort_id in cohorts:
+        count_key = AnswerKey(site, cohort_id, CountQuery())
+        if site not in withheld_sites and count_key not in seen_keys:
+            problems.append(f"the bundle lacks {describe_answer_key(count_key)}")
+    summary = f"{len(bodies):,} answers are signed by their sites' keys"
+    if withheld_sites:
+        summary += f"; the answers of {join_names(withheld_sites)} are withheld"
+    return build_check("signatures", summary, problems, is_partial=bool(withheld_sites)), bodies
+
+
+def _check_answer(answer: SignedAnswer, public_key: bytes | None, cohort: RosterCohort | None) -> None:
+    """The body's form is checked when a test reads it, as in the cluster."""
+    check_format_version("it", answer.format_version, ANSWER_FORMAT_VERSION)
+    if cohort is None:
+        raise InputError("its cohort is not in the roster")
+    if public_key is None:
+        raise InputError("the bundle has no key for its cohort")
+    if not verify_signature(public_key, answer.signature, encode_signed_content(answer.key, answer.body)):
+        raise InputError("its signature does not match: the answer or the key was altered")
+    if isinstance(answer.key.query, CountQuery):
+        arrays = decode_arrays(answer.body)
+        counts = arrays["record_count"].tolist() if "record_count" in arrays else None
+        if counts != [cohort.noisy_record_count]:
+            raise InputError(f"it says {counts} records, the roster {cohort.noisy_record_count}")

@@ -1,0 +1,1 @@
+"""Conditional-independence tests from a roster's answers. No I/O."""

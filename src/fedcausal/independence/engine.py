@@ -1,0 +1,181 @@
+"""Computes test records from a roster's answers."""
+
+from collections.abc import Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from functools import cached_property
+
+import numpy as np
+
+from fedcausal.independence.description import TestDescription, describe_estimates
+from fedcausal.independence.kernel.batch import BatchRunner
+from fedcausal.independence.moment.covariances import Floats, Indices
+from fedcausal.independence.moment.moments import (
+    ABSENT,
+    Moments,
+    build_moments,
+    count_slots,
+    read_covariances,
+)
+from fedcausal.independence.moment.path_shares import (
+    find_incomplete_variables,
+    measure_clipped_shares,
+    measure_path_shares,
+    pool_curvatures,
+)
+from fedcausal.independence.moment.polynomials import PolynomialCells, PolynomialPool, read_polynomial_cells
+from fedcausal.independence.moment.pooling import CorrelationPool
+from fedcausal.independence.moment.shapes import extend_target_slots, find_irregular_effects
+from fedcausal.independence.moment.subgroup_tests import list_subgroups, restrict_moments
+from fedcausal.independence.notes import collect_notes
+from fedcausal.independence.records import RECORD_DTYPE, Records
+from fedcausal.independence.row_level.engine import RowLevelEngine
+from fedcausal.independence.strata import select_strata
+from fedcausal.protocol.answers import AnswerKey, AnswerSource
+from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.graph_document import TestKey
+from fedcausal.protocol.queries import MarginalQuery, MomentQuery
+from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.test_keys import build_batches, list_keys
+from fedcausal.protocol.tester import Method, Omissions, TestBatch
+from fedcausal.runtime.cores import count_usable_cores
+
+
+class TestEngine:
+    """A record depends on its key alone, bit for bit. Methods may be called from several threads at once."""
+
+    def __init__(
+        self,
+        roster: Roster,
+        source: AnswerSource,
+        *,
+        thread_count: int | None = None,
+        irregular_names: Collection[str] | None = None,
+    ) -> None:
+        """`irregular_names` are from a larger roster: a record's only input from sites without its pair."""
+        self.roster = roster
+        self.thread_count = thread_count or count_usable_cores()
+        # Its threads end when the engine is garbage-collected.
+        self.pool = ThreadPoolExecutor(self.thread_count, "test-engine")
+        self.strata = select_strata(roster)
+        keys = [
+            AnswerKey(stratum.site_name, stratum.cohort.cohort_id, query)
+            for stratum in self.strata
+            for query in (MarginalQuery(), MomentQuery())
+        ]
+        answers, dictionary = source.get_answers(keys), roster.dictionary
+        self.marginal_answers = answers[::2]
+
+        def build_stratum(index: int) -> tuple[Moments, PolynomialCells]:
+            cohort, (marginal_answer, answer) = self.strata[index].cohort, answers[2 * index : 2 * index + 2]
+            covariances = read_covariances(dictionary, cohort, answer)
+            cells = read_polynomial_cells(dictionary, cohort, covariances)
+            return build_moments(dictionary, cohort, marginal_answer, answer, covariances), cells
+
+        self.moments: list[Moments] = []
+        polynomials = PolynomialPool(dictionary)
+        for moments, cells in self.pool.map(build_stratum, range(len(self.strata))):
+            self.moments.append(moments)
+            polynomials.add_cells(cells)
+        is_periodic = polynomials.find_periodic_effects()
+        self.is_irregular = find_irregular_effects(dictionary, self.moments) | is_periodic
+        clipped_shares = [
+            measure_clipped_shares(dictionary, stratum.cohort, answer)
+            for stratum, answer in zip(self.strata, self.marginal_answers, strict=True)
+        ]
+        self.omissions = Omissions(
+            measure_path_shares(dictionary, self.moments, clipped_shares, polynomials.is_selective),
+            is_periodic | is_periodic.T | polynomials.find_dependent_squares(),
+            pool_curvatures(dictionary, self.moments),
+            find_incomplete_variables(dictionary, self.moments),
+            polynomials.compute_z_scores(),
+        )
+        if irregular_names is None:
+            irregular_names = [dictionary.names[i] for i in np.flatnonzero(self.is_irregular.any(axis=1))]
+        self.irregular_names = tuple(irregular_names)
+        is_extended = np.array([[name in irregular_names] for name in dictionary.names])
+        self.slot_counts = extend_target_slots(count_slots(dictionary), is_extended)
+        sites = np.array([stratum.site_index for stratum in self.strata], np.int64)
+        # Shape (stratum, variable) and (site, variable): which hold usable data on which variables.
+        self.stratum_variables = np.array([item.positions != ABSENT for item in self.moments], np.bool_)
+        self.stratum_variables = self.stratum_variables.reshape(len(sites), len(dictionary.names))
+        self.site_variables = np.zeros((len(roster.sites), len(dictionary.names)), bool)
+        np.logical_or.at(self.site_variables, sites, self.stratum_variables)
+        self._runner = BatchRunner(self.moments, sites, self.slot_counts, self.pool)
+        self._subgroups = list_subgroups(dictionary)
+        self.row_level = RowLevelEngine(roster, self.strata, self.stratum_variables, source)
+
+    @cached_property
+    def notes(self) -> tuple[str, ...]:
+        """Findings about the variables and the noise, for the published graph."""
+        return collect_notes(self.roster, self.moments)
+
+    @cached_property
+    def correlations(self) -> CorrelationPool:
+        site_keys = [int(compute_digest(stratum.site_name.encode())[:15], 16) for stratum in self.strata]
+        return CorrelationPool(self.moments, np.array(site_keys, np.int64), self.slot_counts)
+
+    @cached_property
+    def deviations(self) -> Floats:
+        """The standard deviation of each binary variable over all strata, and 1 for any other."""
+        dictionary = self.roster.dictionary
+        counts = np.zeros((len(dictionary.names), 2), np.int64)
+        for stratum, answer in zip(self.strata, self.marginal_answers, strict=True):
+            indices = list(map(dictionary.get_index, stratum.cohort.variable_names))
+            stops = np.cumsum([len(dictionary.variables[index].levels) for index in indices])
+            for index, level_counts in zip(
+                indices, np.split(answer["level_counts"], stops[:-1]), strict=True
+            ):
+                if len(level_counts) == 2:
+                    counts[index] += level_counts
+        shares = counts[:, 1] / np.maximum(counts.sum(axis=1), 1)
+        return np.where(counts.all(axis=1), np.sqrt(shares * (1 - shares)), 1.0)
+
+    def compute_records(self, batch: TestBatch) -> Records:
+        if batch.method == Method.ROW_LEVEL:
+            return self.row_level.compute_records(list_keys(batch, self.roster.dictionary.names))
+        records = np.zeros(len(batch), RECORD_DTYPE)
+        for rows, runner in self._assign_runners(batch):
+            records[rows] = runner.compute_records(batch.select_rows(rows))
+        self._apply_derivations(batch, records)
+        return records
+
+    def describe_test(self, key: TestKey) -> TestDescription:
+        [(_, batch)] = build_batches([key], self.roster.dictionary)
+        return self.describe_batch(batch)[0]
+
+    def describe_batch(self, batch: TestBatch) -> list[TestDescription]:
+        keys = list_keys(batch, self.roster.dictionary.names)
+        if batch.method == Method.ROW_LEVEL:
+            return list(map(self.row_level.describe_test, keys))
+        site_names, descriptions = [site.name for site in self.roster.sites], {}
+        for rows, runner in self._assign_runners(batch):
+            for row in rows.tolist():
+                (record,), estimates, shape = runner.estimate_tests(batch.select_rows(slice(row, row + 1)))
+                component = int(record["component"])
+                descriptions[row] = describe_estimates(keys[row], estimates, shape, component, site_names)
+        return [descriptions[row] for row in range(len(keys))]
+
+    def _assign_runners(self, batch: TestBatch) -> Iterator[tuple[Indices, BatchRunner]]:
+        """Yield rows of `batch` with their runner. Two variables of one subgroup are tested within it."""
+        is_remaining = np.ones(len(batch), np.bool_)
+        for selector, is_member in self._subgroups:
+            if len(rows := np.flatnonzero(is_member[batch.x] & is_member[batch.y])):
+                is_remaining[rows] = False
+                strata = [restrict_moments(item, is_member) for item in self.moments]
+                yield rows, replace(self._runner, strata=strata, selector=selector)
+        yield np.flatnonzero(is_remaining), self._runner
+
+    def _apply_derivations(self, batch: TestBatch, records: Records) -> None:
+        """Given its declared inputs a derived variable is constant, so its effect is exactly 0."""
+        dictionary = self.roster.dictionary
+        for derivation in dictionary.derivations:
+            variable, inputs = (
+                dictionary.get_index(derivation.name),
+                map(dictionary.get_index, derivation.inputs),
+            )
+            rows = np.flatnonzero((batch.x == variable) | (batch.y == variable))
+            rows = rows[np.isin(batch.z[rows], list(inputs)).sum(axis=1) == len(derivation.inputs)]
+            is_held = self.site_variables[:, batch.x[rows]] & self.site_variables[:, batch.y[rows]]
+            records[rows] = 0
+            records["site_count"][rows] = is_held.sum(axis=0)

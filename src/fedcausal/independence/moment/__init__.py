@@ -1,0 +1,1 @@
+"""Covariances from moment answers, and the test that reads them."""

@@ -1,0 +1,191 @@
+"""The strata's correlations, averaged. They propose conditioning sets, and decide nothing."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.independence.moment.covariances import Floats, Indices
+from fedcausal.independence.moment.moments import ABSENT, Moments, SlotCounts
+from fedcausal.independence.parameters import (
+    MIN_CURVED_CORRELATION,
+    MIN_PROPOSED_EFFECT,
+    MIN_RESIDUAL_VARIANCE,
+    NOTABLE_Z,
+)
+from fedcausal.numerics.kernels import compile_cached
+from fedcausal.numerics.matrices import find_ridges, multiply_matrices
+from fedcausal.numerics.randomness import assign_draw_keys, convert_to_normal, draw_keys, mix_key
+from fedcausal.protocol.tester import Correlations
+
+# Bounds the time that a variable with many levels adds to the order search.
+_MAX_DIRECTION_COUNT = 64
+# Of all variables together. The pooled matrices take about 50 bytes for each pair of slots.
+_MAX_SLOT_COUNT = 4096
+
+
+class _Projection(NamedTuple):
+    """One stratum's correlations between the pooled features `features`, and their precisions."""
+
+    features: Indices
+    values: NDArray[np.float32]
+    precisions: NDArray[np.float32]
+
+
+class CorrelationPool:
+    """A variable's pooled features are the polynomials or level contrasts that others depend on most."""
+
+    def __init__(self, strata: Sequence[Moments], site_keys: Indices, slot_counts: SlotCounts) -> None:
+        """`site_keys` identifies the site of each stratum, whichever other sites the roster has."""
+        self._site_keys = site_keys
+        counts = np.maximum(slot_counts.primary, np.minimum(slot_counts.target, 2))
+        is_curved = counts > slot_counts.primary
+        selections = _select_slots(strata, counts, is_curved)
+        self._project_strata(strata, selections)
+        starts, matrix, errors = self._average_strata(0)
+        is_primary = ~np.isin(np.arange(starts[-1]), starts[1:][is_curved] - 1)
+        directions = []
+        for variable in range(len(counts)):
+            rows = slice(*starts[variable : variable + 2])
+            if is_curved[variable]:
+                excess = np.abs(matrix[rows.stop - 1]) - NOTABLE_Z * errors[rows.stop - 1]
+                directions.append(np.eye(1 + (excess[is_primary].max() > MIN_CURVED_CORRELATION), 2))
+            else:
+                found = _find_directions(matrix[rows], errors[rows], rows)
+                directions.append(np.zeros((len(found), counts[variable])))
+                directions[-1][:, selections[variable].argmax(axis=1)] = found
+        self._project_strata(strata, directions)
+
+    def pool_correlations(self, replicate: int) -> Correlations:
+        """Entries from different records and sites can contradict each other, which a search would exploit.
+
+        So the diagonal gets the least ridge that makes the matrix positive definite.
+        """
+        correlations = self._average_strata(replicate)
+        matrix = correlations.matrix
+        return correlations._replace(matrix=matrix + np.diag(find_ridges(matrix, MIN_RESIDUAL_VARIANCE)))
+
+    def _average_strata(self, replicate: int) -> Correlations:
+        """From replicate 1 on, sites get random weights, and the result gets a draw of its error."""
+        weights = np.ones(len(self._site_keys))
+        if replicate:
+            # A Bayesian bootstrap whose weights have mean 1 and variance 1, and are never 0.
+            weights = np.where(draw_keys(replicate, self._site_keys) % np.uint64(5) == 0, 3.0, 0.5)
+        sums = np.zeros((3, self._starts[-1], self._starts[-1]))
+        is_usable = np.zeros(self._starts[-1], np.bool_)
+        for projection, weight in zip(self._projections, weights, strict=True):
+            _add_stratum(projection, weight, sums)
+            is_usable[projection.features] = True
+        keys = assign_draw_keys(is_usable)
+        return Correlations(self._starts, *_divide_sums(sums, self._starts, keys, replicate))
+
+    def _project_strata(self, strata: Sequence[Moments], directions: Sequence[Floats]) -> None:
+        self._starts = np.append(0, np.cumsum([len(rows) for rows in directions]))
+        loadings = np.zeros((self._starts[-1], max(rows.shape[1] for rows in directions)))
+        for start, rows in zip(self._starts, directions, strict=False):
+            loadings[start : start + len(rows), : rows.shape[1]] = rows
+        owners = np.repeat(np.arange(len(directions)), np.diff(self._starts))
+        self._projections = []
+        for moments in strata:
+            features = np.flatnonzero(moments.positions[owners] != ABSENT)
+            self._projections.append(
+                _Projection(
+                    features, *_project(moments, moments.positions[owners[features]], loadings[features])
+                )
+            )
+
+
+def _select_slots(strata: Sequence[Moments], counts: Indices, is_curved: NDArray[np.bool_]) -> list[Floats]:
+    """Return rows of each variable's identity matrix: all of them, unless that exceeds _MAX_SLOT_COUNT.
+
+    Then the slots that no stratum holds are left out, and next the rarest of the variables with the most.
+    """
+    if counts.sum() <= _MAX_SLOT_COUNT:
+        return [np.eye(count) for count in counts]
+    holder_counts = np.zeros((len(counts), counts.max()), np.int64)
+    for moments in strata:
+        for variable in np.flatnonzero(moments.positions != ABSENT):
+            slots = moments.slots[slice(*moments.starts[moments.positions[variable] :][:2])]
+            holder_counts[variable, slots[slots < counts[variable]]] += 1
+    held_counts = np.where(is_curved, counts, np.maximum(np.count_nonzero(holder_counts, axis=1), 1))
+    limit = held_counts.max()
+    while limit > 2 and np.minimum(held_counts, limit).sum() > _MAX_SLOT_COUNT:
+        limit -= 1
+    ranks = np.argsort(-holder_counts, axis=1, kind="stable")
+    return [
+        np.eye(count)[np.sort(slots[: min(held_count, limit)])]
+        for count, held_count, slots in zip(counts, held_counts, ranks, strict=True)
+    ]
+
+
+def _find_directions(rows: Floats, errors: Floats, own: slice) -> Floats:
+    """Orthonormalize the variable's covariances with other features, the largest beyond their noise first."""
+    rows, directions = rows.copy(), []
+    rows[:, own] = 0
+    noise = np.cumsum(np.where(errors < np.inf, errors, 0) ** 2, axis=0)[-1]
+    for _ in range(min(len(rows), _MAX_DIRECTION_COUNT)):
+        squares = np.cumsum(rows * rows, axis=0)[-1]
+        excess = squares - noise * (1 + NOTABLE_Z * math.sqrt(2 / len(rows)))
+        best = int(excess.argmax())
+        if excess[best] < MIN_PROPOSED_EFFECT**2:
+            break
+        directions.append(rows[:, best] / math.sqrt(squares[best]))
+        rows -= multiply_matrices(directions[-1][:, None], multiply_matrices(directions[-1][None], rows))
+    return np.array(directions) if directions else np.eye(1, len(rows))
+
+
+@compile_cached(error_model="numpy")
+def _project(
+    moments: Moments, positions: Indices, loadings: Floats
+) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
+    count, starts = len(positions), moments.starts
+    values, precisions = np.zeros((count, count), np.float32), np.zeros((count, count), np.float32)
+    # The stratum's features that each pooled feature is a weighted sum of.
+    sources, weights, stops, gains = [0][:0], [0.0][:0], np.zeros(count + 1, np.int64), np.zeros(count)
+    for i in range(count):
+        for feature in range(starts[positions[i]], starts[positions[i] + 1]):
+            slot = moments.slots[feature]
+            if slot < loadings.shape[1] and loadings[i, slot] != 0:
+                sources.append(feature)
+                weights.append(loadings[i, slot])
+                gains[i] += loadings[i, slot] ** 2 * moments.noise_gains[feature]
+        stops[i + 1] = len(sources)
+    for i in range(count):
+        for j in range(i):
+            inverse_count = np.float64(moments.inverse_counts[positions[i], positions[j]])
+            if inverse_count and gains[i] and gains[j]:
+                value = 0.0
+                for a in range(stops[i], stops[i + 1]):
+                    for b in range(stops[j], stops[j + 1]):
+                        value += weights[a] * weights[b] * moments.matrix[sources[a], sources[b]]
+                noise = moments.noise_deviation * inverse_count
+                if abs(value) < np.inf:
+                    values[i, j] = min(max(value, -1.0), 1.0)
+                    precisions[i, j] = 1 / (inverse_count + noise * noise * gains[i] * gains[j])
+    return values, precisions
+
+
+@compile_cached()
+def _add_stratum(projection: _Projection, weight: float, sums: Floats) -> None:
+    features, values, precisions = projection
+    for i, row in enumerate(features):
+        for j in range(i):
+            sums[0, row, features[j]] += weight * precisions[i, j] * values[i, j]
+            sums[1, row, features[j]] += weight * precisions[i, j]
+            sums[2, row, features[j]] += precisions[i, j]
+
+
+@compile_cached(error_model="numpy")
+def _divide_sums(sums: Floats, starts: Indices, keys: Indices, replicate: int) -> tuple[Floats, Floats]:
+    matrix, errors = np.eye(sums.shape[1]), np.zeros(sums.shape[1:])
+    for variable in range(len(starts) - 1):
+        for i in range(starts[variable], starts[variable + 1]):
+            state = mix_key(mix_key(np.uint64(1), replicate), keys[i])
+            for j in range(starts[variable]):
+                error = errors[i, j] = errors[j, i] = 1 / math.sqrt(sums[2, i, j])
+                if error < np.inf:
+                    draw = convert_to_normal(mix_key(state, keys[j])) if replicate else 0.0
+                    matrix[i, j] = matrix[j, i] = sums[0, i, j] / sums[1, i, j] + error * draw
+    return matrix, errors

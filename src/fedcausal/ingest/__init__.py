@@ -1,0 +1,1 @@
+"""Reads and validates the records that a site exports."""

@@ -1,0 +1,92 @@
+"""One parallel pass over a table, in bounded memory."""
+
+import math
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
+from typing import Protocol, TypeVar
+
+import numpy as np
+
+from fedcausal.ingest.table import BLOCK_ROW_COUNT, CohortTable, Column
+
+DEFAULT_THREAD_COUNT = 4
+# Bounds the values in the blocks that are in progress. A value takes up to about 15 bytes meanwhile.
+_MAX_PENDING_VALUE_COUNT = 60_000_000
+# A block of text has fewer rows where a full one would exceed this.
+_MAX_BLOCK_BYTE_COUNT = 64 << 20
+
+BlockReader = Callable[[], list[Column]]
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+
+class StreamedTable(CohortTable, Protocol):
+    """A table whose blocks are cheaper to read in order than by index."""
+
+    def iterate_block_readers(self) -> Iterator[BlockReader]:
+        """Yield functions that each return one block of all variables, on any thread."""
+
+
+def map_blocks(
+    function: Callable[[list[Column]], Result],
+    table: CohortTable | StreamedTable,
+    thread_count: int,
+    variable_names: Sequence[str] | None = None,
+) -> Iterator[Result]:
+    """Apply `function` to every block that has rows, and yield the results in order.
+
+    A block has the columns of `variable_names`, by default all.
+    """
+    names = table.variable_names if variable_names is None else variable_names
+    if variable_names is None and hasattr(table, "iterate_block_readers"):
+        readers = table.iterate_block_readers()
+    else:
+        readers = (partial(table.read_block, index, names) for index in range(table.block_count))
+
+    def process_block(read_block: BlockReader) -> list[Result]:
+        columns = read_block()
+        return [function(columns)] if columns and len(columns[0]) else []
+
+    max_pending_count = max(1, _MAX_PENDING_VALUE_COUNT // (BLOCK_ROW_COUNT * max(1, len(names))))
+    pending: deque[Future[list[Result]]] = deque()
+    with ThreadPoolExecutor(thread_count) as executor:
+        for reader in readers:
+            pending.append(executor.submit(process_block, reader))
+            if len(pending) >= min(thread_count + 1, max_pending_count):
+                yield from pending.popleft().result()
+        while pending:
+            yield from pending.popleft().result()
+
+
+def sample_rows(table: CohortTable, variable_names: Sequence[str]) -> list[Column]:
+    """Return about one block of rows, drawn from all blocks of a table that has rows. The draw is fixed."""
+    share = BLOCK_ROW_COUNT / table.row_count
+
+    def sample_block(columns: list[Column]) -> list[Column]:
+        row_count = len(columns[0])
+        indices = np.random.default_rng(0).permutation(row_count)[: math.ceil(share * row_count)]
+        return [column[indices] for column in columns]
+
+    samples = map_blocks(sample_block, table, DEFAULT_THREAD_COUNT, variable_names)
+    return [np.concatenate(pieces) for pieces in zip(*samples, strict=True)]
+
+
+def weigh_rows(row_count: int, byte_count: int) -> int:
+    """Return the rows of a block that these count for."""
+    return max(row_count, BLOCK_ROW_COUNT * byte_count // _MAX_BLOCK_BYTE_COUNT)
+
+
+def group_into_blocks(items: Iterable[Item], count_rows: Callable[[Item], int]) -> Iterator[list[Item]]:
+    """Group consecutive items up to BLOCK_ROW_COUNT rows; a larger item is a group by itself."""
+    group: list[Item] = []
+    row_count = 0
+    for item in items:
+        if group and row_count + count_rows(item) > BLOCK_ROW_COUNT:
+            yield group
+            group, row_count = [], 0
+        group.append(item)
+        row_count += count_rows(item)
+    if group:
+        yield group

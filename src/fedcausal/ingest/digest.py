@@ -1,0 +1,72 @@
+"""A digest of a table's content that ignores the order of rows and the boundaries of blocks.
+
+Each row is hashed to 128 bits, and the row hashes are added. The hash is not cryptographic: it tells
+apart exports that differ by accident or by an update, and it leaves the site only through a keyed hash.
+"""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+import numba
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT, map_blocks
+from fedcausal.ingest.table import CohortTable, Column
+from fedcausal.numerics.kernels import compile_cached
+from fedcausal.protocol.encoding import compute_digest, encode_canonical
+
+_DIGEST_VERSION = 1
+_LANE_SEEDS = (0x243F6A8885A308D3, 0x13198A2E03707344)
+
+
+@dataclass(frozen=True)
+class BlockHash:
+    row_count: int
+    lane_sums: tuple[int, ...]
+
+
+@numba.njit(inline="always")
+def mix_bits(state: np.uint64) -> np.uint64:
+    """The SplitMix64 finalizer: a bijection, so rows that differ in one value never collide."""
+    state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return state ^ (state >> np.uint64(31))
+
+
+@compile_cached()
+def _absorb_column(first_lane: NDArray[np.uint64], second_lane: NDArray[np.uint64], words: Column) -> None:
+    for row in range(len(words)):
+        word = np.uint64(words[row])
+        magnitude = word & np.uint64(0x7FFFFFFF)
+        # Negative zero is zero, and all NaN bit patterns are one missing value.
+        word = np.uint64(0) if magnitude == 0 else word
+        word = np.uint64(0x7FC00000) if magnitude > 0x7F800000 else word
+        first_lane[row] = mix_bits(first_lane[row] + word)
+        second_lane[row] = mix_bits(second_lane[row] ^ word)
+
+
+def hash_rows(columns: Sequence[Column]) -> list[NDArray[np.uint64]]:
+    """Return two independent hashes of each row."""
+    lanes = [np.full(len(columns[0]), seed, np.uint64) for seed in _LANE_SEEDS]
+    for column in columns:
+        words = column.view(np.uint32 if column.dtype == np.float32 else np.uint8)
+        words.flags.writeable = False
+        _absorb_column(lanes[0], lanes[1], words)
+    return lanes
+
+
+def hash_block(columns: Sequence[Column]) -> BlockHash:
+    """`columns` are in ascending order of variable name."""
+    return BlockHash(len(columns[0]), tuple(int(lane.sum()) for lane in hash_rows(columns)))
+
+
+def combine_block_hashes(variable_names: Sequence[str], block_hashes: Iterable[BlockHash]) -> str:
+    hashes = list(block_hashes)
+    lane_sums = [sum(block.lane_sums[lane] for block in hashes) % 2**64 for lane in range(len(_LANE_SEEDS))]
+    row_count = sum(block.row_count for block in hashes)
+    return compute_digest(encode_canonical([_DIGEST_VERSION, variable_names, row_count, lane_sums]))
+
+
+def compute_content_digest(table: CohortTable, thread_count: int = DEFAULT_THREAD_COUNT) -> str:
+    return combine_block_hashes(table.variable_names, map_blocks(hash_block, table, thread_count))

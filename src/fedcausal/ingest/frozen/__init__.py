@@ -1,0 +1,1 @@
+"""The compressed, checksummed copy of validated records."""

@@ -1,0 +1,187 @@
+"""The stored form of one column of one block. journal/frozen-format.md compares it with other formats.
+
+Level codes are bit-packed. Measurements have few distinct values, so they are stored as 8- or 16-bit
+indices into a table of those values, and as plain 32-bit words only if there are too many.
+
+A chunk starts with two 32-bit words: the bits per value, and the code offset or the number of distinct
+values. It is padded to whole 64-bit words.
+"""
+
+from collections.abc import Sequence
+
+import numba
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.ingest.digest import mix_bits
+from fedcausal.ingest.table import Column
+from fedcausal.numerics.kernels import compile_cached
+
+Bytes = NDArray[np.uint8]
+Words = NDArray[np.uint32]
+
+_HEADER_SIZE = 8
+_MAX_DISTINCT_COUNT = 1 << 14
+_HASH_BITS = 15
+_GOLDEN_RATIO = 0x9E3779B97F4A7C15
+
+_pread = numba.types.ExternalFunction(
+    "pread", numba.types.intp(numba.types.intc, numba.types.voidptr, numba.types.uintp, numba.types.int64)
+)
+
+
+def encode_chunk(column: Column) -> tuple[Bytes, int]:
+    """Return the chunk and its checksum."""
+    words = column.view(np.uint8 if column.dtype == np.uint8 else np.uint32)
+    words.flags.writeable = False
+    return _encode_codes(words) if column.dtype == np.uint8 else _encode_words(words)
+
+
+def read_chunks(
+    descriptor: int, locations: NDArray[np.uint64], is_discrete: Sequence[bool], row_count: int
+) -> list[Column]:
+    """Read, verify and decode the chunks whose (offset, size, checksum) are the rows of `locations`.
+
+    Stops before the first chunk that is unreadable or altered. All the work is one call without the
+    interpreter lock: handing the lock over for every chunk made 8 threads slower than one.
+    """
+    discrete_count = sum(is_discrete)
+    codes = np.empty((discrete_count, row_count), np.uint8)
+    values = np.empty((len(is_discrete) - discrete_count, row_count), np.float32)
+    valid_count = _read_chunks(
+        descriptor, locations, np.array(is_discrete, np.bool_), codes, values.view(np.uint32)
+    )
+    codes.flags.writeable = values.flags.writeable = False
+    code_rows, value_rows = iter(codes), iter(values)
+    return [next(code_rows if flag else value_rows) for flag in is_discrete[:valid_count]]
+
+
+@compile_cached()
+def _read_chunks(
+    descriptor: int, locations: NDArray[np.uint64], is_discrete: NDArray[np.bool_], codes: Bytes, words: Words
+) -> int:
+    discrete_count = 0
+    for index in range(len(locations)):
+        chunk = np.empty(np.intp(locations[index, 1]), np.uint8)
+        size = _pread(descriptor, chunk.ctypes, len(chunk), np.int64(locations[index, 0]))
+        if size != len(chunk) or _compute_checksum(chunk) != locations[index, 2]:
+            return index
+        bit_width, parameter = chunk.view(np.uint32)[0], chunk.view(np.uint32)[1]
+        if is_discrete[index]:
+            _decode_codes(chunk[_HEADER_SIZE:], bit_width, parameter, codes[discrete_count])
+            discrete_count += 1
+        else:
+            _decode_words(chunk[_HEADER_SIZE:], bit_width, parameter, words[index - discrete_count])
+    return len(locations)
+
+
+@numba.njit
+def _compute_checksum(chunk: Bytes) -> np.uint64:
+    """Any change within one 64-bit word changes the sum; other damage escapes with probability 2**-64."""
+    words = chunk.view(np.uint64)
+    checksum = np.uint64(0)
+    for index in range(len(words)):
+        checksum += mix_bits(words[index] + np.uint64(index + 1) * np.uint64(_GOLDEN_RATIO))
+    return checksum
+
+
+@numba.njit
+def _allocate_chunk(bit_width: int, parameter: int, content_size: int) -> Bytes:
+    chunk = np.zeros(_HEADER_SIZE + (content_size + 7) // 8 * 8, np.uint8)
+    chunk.view(np.uint32)[0], chunk.view(np.uint32)[1] = bit_width, parameter
+    return chunk
+
+
+@compile_cached()
+def _encode_codes(codes: Bytes) -> tuple[Bytes, int]:
+    """Byte i holds rows i, i + byte_count, i + 2 * byte_count and so on, so that the loops vectorize."""
+    # Adding 1 wraps the missing code, 255, to 0, next to the first level.
+    least, greatest = np.uint8(255), np.uint8(0)
+    for row in range(len(codes)):
+        shifted = np.uint8(codes[row] + 1)
+        least, greatest = min(least, shifted), max(greatest, shifted)
+    bit_width = 1
+    while (int(greatest) - int(least)) >> bit_width:
+        bit_width *= 2
+    offset = (int(least) + 255) % 256
+    chunk = _allocate_chunk(bit_width, offset, (len(codes) * bit_width + 7) // 8)
+    packed = chunk[_HEADER_SIZE:]
+    for plane_index in range(8 // bit_width):
+        plane = codes[plane_index * len(packed) : (plane_index + 1) * len(packed)]
+        shift = (plane_index * bit_width) & 7
+        for index in range(len(plane)):
+            packed[index] |= (plane[index] - offset) % 256 << shift
+    return chunk, _compute_checksum(chunk)
+
+
+@numba.njit
+def _decode_codes(packed: Bytes, bit_width: int, offset: int, codes: Bytes) -> None:
+    mask = (1 << bit_width) - 1
+    for plane_index in range(8 // bit_width):
+        plane = codes[plane_index * len(packed) : (plane_index + 1) * len(packed)]
+        shift = (plane_index * bit_width) & 7
+        for index in range(len(plane)):
+            plane[index] = ((packed[index] >> shift) & mask) + offset
+
+
+@compile_cached()
+def _encode_words(words: Words) -> tuple[Bytes, int]:
+    distinct, indices = _index_words(words)
+    if len(distinct) == 0:
+        chunk = _allocate_chunk(32, 0, 4 * len(words))
+        _copy_values(words, chunk[_HEADER_SIZE:].view(np.uint32))
+        return chunk, _compute_checksum(chunk)
+    bit_width = 8 if len(distinct) <= 256 else 16
+    chunk = _allocate_chunk(bit_width, len(distinct), 4 * len(distinct) + len(words) * bit_width // 8)
+    _copy_values(distinct, chunk[_HEADER_SIZE:].view(np.uint32))
+    stored_indices = chunk[_HEADER_SIZE + 4 * len(distinct) :]
+    if bit_width == 8:
+        _copy_values(indices, stored_indices)
+    else:
+        _copy_values(indices, stored_indices.view(np.uint16))
+    return chunk, _compute_checksum(chunk)
+
+
+@numba.njit
+def _decode_words(content: Bytes, bit_width: int, distinct_count: int, words: Words) -> None:
+    distinct, indices = content.view(np.uint32), content[4 * distinct_count :]
+    if bit_width == 8:
+        for row in range(len(words)):
+            words[row] = distinct[indices[row]]
+    elif bit_width == 16:
+        wide_indices = indices.view(np.uint16)
+        for row in range(len(words)):
+            words[row] = distinct[wide_indices[row]]
+    else:
+        for row in range(len(words)):
+            words[row] = distinct[row]
+
+
+@numba.njit(inline="always")
+def _copy_values(source: Column, destination: Column) -> None:
+    """Slice assignment compiles several times slower than this loop."""
+    for index in range(len(source)):
+        destination[index] = source[index]
+
+
+@numba.njit
+def _index_words(words: Words) -> tuple[Words, Column]:
+    """Return the distinct words and each row's index among them, or no words if there are too many."""
+    # An open-addressing table of indices into `distinct`, counted from 1.
+    slots = np.zeros(1 << _HASH_BITS, np.uint16)
+    distinct = np.empty(_MAX_DISTINCT_COUNT + 1, np.uint32)
+    indices = np.empty(len(words), np.uint16)
+    distinct_count = 0
+    for row in range(len(words)):
+        word = words[row]
+        slot = (np.uint64(word) * np.uint64(_GOLDEN_RATIO)) >> np.uint64(64 - _HASH_BITS)
+        while slots[slot] != 0 and distinct[slots[slot]] != word:
+            slot = (slot + np.uint64(1)) & np.uint64((1 << _HASH_BITS) - 1)
+        if slots[slot] == 0:
+            if distinct_count == _MAX_DISTINCT_COUNT:
+                return distinct[:0], indices
+            distinct_count += 1
+            slots[slot] = distinct_count
+            distinct[distinct_count] = word
+        indices[row] = slots[slot] - 1
+    return distinct[1 : distinct_count + 1], indices

@@ -1,0 +1,1 @@
+"""Converts an export's columns and values to the dictionary's variables."""

@@ -1,0 +1,310 @@
+"""A site's export, read as validated columns of the dictionary's variables."""
+
+import tempfile
+import threading
+from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import nullcontext
+from dataclasses import dataclass, replace
+from functools import cache, partial
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT, BlockReader, group_into_blocks, weigh_rows
+from fedcausal.ingest.errors import DataError
+from fedcausal.ingest.frozen.cohort import FrozenTable, write_records
+from fedcausal.ingest.mapping.columns import ColumnMatcher
+from fedcausal.ingest.mapping.conversion import Converter, InvalidValueError, create_converter, needs_parsing
+from fedcausal.ingest.mapping.mapping_file import SiteMapping, get_mapping_path, read_mapping
+from fedcausal.ingest.sources.files import (
+    FORMAT_ADVICE,
+    PARQUET_SUFFIXES,
+    SAS_STATA_SUFFIXES,
+    TEXT_PART_SUFFIXES,
+    find_content_suffix,
+    list_part_paths,
+    parse_partition_values,
+)
+from fedcausal.ingest.sources.parquet_part import ParquetPart
+from fedcausal.ingest.sources.part import Part, RowRange, translate_read_errors
+from fedcausal.ingest.sources.sas_stata_part import SasStataPart
+from fedcausal.ingest.sources.text_part import TextPart, is_empty_part
+from fedcausal.ingest.table import MISSING_CODE, CohortTable, Column, find_missing
+from fedcausal.protocol.dictionary import Dictionary, Variable, build_dictionary
+from fedcausal.protocol.text_values import NumberFormat, infer_number_format
+from fedcausal.runtime.cores import SHORT_CALL_LOCK
+
+
+def list_data_paths(path: Path) -> list[Path]:
+    """Leave out the empty parts of a directory, unless it has no others."""
+    paths = list_part_paths(path)
+    return [part_path for part_path in paths if not is_empty_part(part_path)] or paths
+
+
+def open_part(path: Path, mapping: SiteMapping, expected_names: Collection[str] | None) -> Part:
+    with translate_read_errors(path), path.open("rb") as file:
+        is_parquet = file.read(4) == b"PAR1"
+        suffix = find_content_suffix(path)
+    if is_parquet or suffix in PARQUET_SUFFIXES:
+        return ParquetPart(path)
+    if suffix in SAS_STATA_SUFFIXES:
+        return SasStataPart(path, mapping.encoding)
+    if suffix in TEXT_PART_SUFFIXES:
+        return TextPart(path, mapping, expected_names)
+    raise DataError(f"{path} has an unknown format; {FORMAT_ADVICE}")
+
+
+@dataclass(frozen=True)
+class MatchedPart:
+    """A file with its columns matched. Partition columns are numbered after the file's own."""
+
+    part: Part
+    column_names: list[str]
+    partition_values: list[str | None]
+    variable_columns: dict[str, int]
+    identifier_column: int | None
+    number_format: NumberFormat
+
+    def iterate_row_ranges(self, column_indices: Collection[int]) -> Iterator[RowRange]:
+        stored_indices = [index for index in column_indices if index < len(self.part.column_names)]
+        return (rows for rows in self.part.iterate_row_ranges(stored_indices or [0]) if rows.row_count)
+
+    def read_arrays(self, rows: RowRange, column_indices: Sequence[int]) -> list[pa.Array]:
+        stored_count = len(self.part.column_names)
+        stored = iter(rows.read_columns([index for index in column_indices if index < stored_count]))
+        return [
+            _combine_chunks(next(stored))
+            if index < stored_count
+            else pa.repeat(
+                pa.scalar(self.partition_values[index - stored_count], pa.string()), rows.row_count
+            )
+            for index in column_indices
+        ]
+
+    def describe_error(self, error: InvalidValueError, rows: RowRange, name: str) -> DataError:
+        column_index = self.variable_columns[name]
+        row_index = None if error.row_index is None else rows.start + error.row_index
+        variable = "" if self.column_names[column_index] == name else f" (variable {name!r})"
+        message = f"{self.describe_cell(row_index, column_index)}{variable}: {error.detail}"
+        return DataError(message, f"the column of variable {name!r} has {error.cause}")
+
+    def describe_cell(self, row_index: int | None, column_index: int) -> str:
+        row = "" if row_index is None else f", {self.part.describe_row(row_index)}"
+        return f"{self.part.path}{row}, column {self.column_names[column_index].strip()!r}"
+
+
+def _combine_chunks(chunks: pa.ChunkedArray) -> pa.Array:
+    if chunks.num_chunks == 1:
+        return chunks.chunk(0)
+    if pa.types.is_dictionary(chunks.type):
+        # The union of the chunks' dictionaries can outgrow a narrow index type.
+        chunks = chunks.cast(pa.dictionary(pa.int32(), chunks.type.value_type))
+    return chunks.combine_chunks()
+
+
+Block = list[tuple[MatchedPart, RowRange]]
+
+
+class Source:
+    """A `CohortTable` over an export. Values are validated when they are read.
+
+    A row that has no value for any variable is not a record and is dropped, so that the blank rows of
+    a spreadsheet count for nothing. `iterate_block_readers` streams any export. Access by block index
+    reads Parquet files with small row groups in place, and anything else from an anonymous temporary copy.
+    """
+
+    def __init__(
+        self, path: Path, parts: list[MatchedPart], dictionary: Dictionary, mapping: SiteMapping
+    ) -> None:
+        self.path, self.parts, self.dictionary, self.mapping = path, parts, dictionary, mapping
+        self.variable_names = tuple(parts[0].variable_columns)
+        self.has_identifiers = mapping.patient_id is not None
+        used_columns = {*parts[0].variable_columns.values(), parts[0].identifier_column}
+        self.ignored_columns = tuple(
+            name for index, name in enumerate(parts[0].column_names) if index not in used_columns
+        )
+        self._get_converter: Callable[[str, NumberFormat], Converter] = cache(
+            lambda name, number_format: create_converter(
+                dictionary.get_variable(name),
+                mapping.resolve_variable(dictionary.get_variable(name)),
+                number_format,
+            )
+        )
+        self._lock = threading.Lock()
+        self._indexed_table: CohortTable | None = None
+
+    @property
+    def row_count(self) -> int:
+        return self._get_indexed_table().row_count
+
+    @property
+    def block_count(self) -> int:
+        return self._get_indexed_table().block_count
+
+    def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
+        return self._get_indexed_table().read_block(block_index, variable_names)
+
+    def remove_bounds(self, variable_names: Sequence[str], bounded_names: Sequence[str] = ()) -> "Source":
+        """Return `variable_names` before `out_of_bounds` applies, and `bounded_names` unchanged."""
+        variables = [Variable(name, "continuous") for name in variable_names]
+        variables += map(self.dictionary.get_variable, bounded_names)
+        parts = [
+            replace(matched, variable_columns={v.name: matched.variable_columns[v.name] for v in variables})
+            for matched in self.parts
+        ]
+        return Source(self.path, parts, build_dictionary(variables), self.mapping)
+
+    def iterate_block_readers(self) -> Iterator[BlockReader]:
+        return (partial(self._read_records, block) for block in self._iterate_blocks())
+
+    def convert_block(self, block: Block, variable_names: Sequence[str]) -> list[Column]:
+        pieces = [self._convert_rows(matched, rows, variable_names) for matched, rows in block]
+        columns = pieces[0] if len(pieces) == 1 else [np.concatenate(p) for p in zip(*pieces, strict=True)]
+        for column in columns:
+            column.flags.writeable = False
+        return columns
+
+    def find_empty_rows(self, block: Block) -> NDArray[np.bool_]:
+        is_empty = np.ones(sum(rows.row_count for _, rows in block), np.bool_)
+        for name in self.variable_names:
+            is_empty &= find_missing(self.convert_block(block, [name])[0])
+            if not is_empty.any():
+                break
+        return is_empty
+
+    def _iterate_blocks(self) -> Iterator[Block]:
+        ranges = (
+            (matched, rows)
+            for matched in self.parts
+            for rows in matched.iterate_row_ranges(matched.variable_columns.values())
+        )
+        return group_into_blocks(ranges, lambda item: weigh_rows(item[1].row_count, item[1].byte_count))
+
+    def _read_records(self, block: Block) -> list[Column]:
+        columns = self.convert_block(block, self.variable_names)
+        is_empty = find_missing(columns[0])
+        for column in columns[1:]:
+            if not is_empty.any():
+                return columns
+            is_empty &= find_missing(column)
+        return [column[~is_empty] for column in columns]
+
+    def _convert_rows(self, matched: MatchedPart, rows: RowRange, names: Sequence[str]) -> list[Column]:
+        column_indices = [matched.variable_columns[name] for name in names]
+        arrays = matched.read_arrays(rows, column_indices)
+        converters = [self._get_converter(name, matched.number_format) for name in names]
+        columns = []
+        with nullcontext() if any(map(needs_parsing, converters, arrays)) else SHORT_CALL_LOCK:
+            for name, converter, array in zip(names, converters, arrays, strict=True):
+                try:
+                    columns.append(converter.convert(array))
+                except InvalidValueError as error:
+                    raise matched.describe_error(error, rows, name) from None
+        if rows.is_blank is not None and rows.is_blank.any():
+            # A partition's value, or a code for the empty text, does not make a blank line a record.
+            columns = [
+                np.where(
+                    rows.is_blank, column.dtype.type(MISSING_CODE if column.itemsize == 1 else np.nan), column
+                )
+                for column in columns
+            ]
+        return columns
+
+    def _get_indexed_table(self) -> CohortTable:
+        with self._lock:
+            if self._indexed_table is None:
+                self._indexed_table = self._create_indexed_table()
+            return self._indexed_table
+
+    def _create_indexed_table(self) -> CohortTable:
+        if all(matched.part.is_random_access for matched in self.parts):
+            blocks = list(self._iterate_blocks())
+            if not any(self.find_empty_rows(block).any() for block in blocks):
+                return _InPlaceTable(self, blocks)
+        with tempfile.TemporaryFile() as file:
+            write_records(file, self, DEFAULT_THREAD_COUNT)
+            return FrozenTable(file.fileno(), "the temporary copy of an export")
+
+
+class _InPlaceTable:
+    def __init__(self, source: Source, blocks: list[Block]) -> None:
+        self._source = source
+        self._blocks = blocks
+        self.variable_names = source.variable_names
+        self.row_count = sum(rows.row_count for block in blocks for _, rows in block)
+        self.block_count = len(blocks)
+
+    def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
+        return self._source.convert_block(self._blocks[block_index], variable_names)
+
+
+def open_source(
+    path: Path,
+    dictionary: Dictionary,
+    mapping: SiteMapping | None = None,
+    variable_names: Sequence[str] | None = None,
+) -> Source:
+    """Open a file or a directory of parts, and match its columns to `variable_names` (by default all).
+
+    Without `mapping`, the file NAME.mapping.toml beside the export applies if it exists.
+    """
+    if mapping is None:
+        mapping_path = get_mapping_path(path)
+        mapping = read_mapping(mapping_path, dictionary) if mapping_path.exists() else SiteMapping()
+    matcher = ColumnMatcher(
+        dictionary, mapping, dictionary.names if variable_names is None else variable_names
+    )
+    parts = [
+        _match_part(part_path, path, dictionary, mapping, matcher) for part_path in list_data_paths(path)
+    ]
+    for inner_path in sorted(path.rglob("*mapping.toml")):
+        if not inner_path.name.startswith(".") and read_mapping(inner_path, dictionary) != mapping:
+            raise DataError(
+                f"{inner_path} would be ignored: one mapping file applies to all parts of a directory. "
+                f"Move it to {get_mapping_path(path)}"
+            )
+    for matched in parts[1:]:
+        for name in sorted(matched.variable_columns.keys() ^ parts[0].variable_columns.keys()):
+            holder, other = (matched, parts[0]) if name in matched.variable_columns else (parts[0], matched)
+            raise DataError(
+                f"{other.part.path} has no column for variable {name!r}, but {holder.part.path} has; "
+                "give every part the column, empty where it was not recorded",
+                f"some of the site's files have no column for variable {name!r}",
+            )
+    if not parts[0].variable_columns:
+        raise DataError(
+            f"no column of {parts[0].part.path} is one of the study's variables; name the columns in the "
+            f"mapping file. They are: {', '.join(map(repr, parts[0].column_names[:20]))}",
+            "the site's files hold none of the study's variables",
+        )
+    return Source(path, parts, dictionary, mapping)
+
+
+def _match_part(
+    path: Path, root: Path, dictionary: Dictionary, mapping: SiteMapping, matcher: ColumnMatcher
+) -> MatchedPart:
+    part = open_part(path, mapping, matcher.expected_names)
+    partitions = {
+        name: value
+        for name, value in parse_partition_values(path, root).items()
+        if name not in part.column_names
+    }
+    column_names = [*part.column_names, *partitions]
+    variable_columns = matcher.match_variables(column_names, path)
+    if mapping.decimal_mark is not None:
+        number_format = NumberFormat(mapping.decimal_mark, is_declared=True)
+    else:
+        continuous_indices = [
+            index
+            for name, index in variable_columns.items()
+            if index < len(part.column_names)
+            and not dictionary.get_variable(name).is_discrete
+            and not (name in mapping.variables and mapping.variables[name].decimal_mark)
+        ]
+        number_format = infer_number_format(part.sample_texts(continuous_indices), part.delimiter)
+    identifier_column = matcher.match_patient_id(column_names, path)
+    return MatchedPart(
+        part, column_names, list(partitions.values()), variable_columns, identifier_column, number_format
+    )

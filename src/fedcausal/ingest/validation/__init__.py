@@ -1,0 +1,1 @@
+"""Checks of a whole export: identifiers, repeated records and undeclared codes."""

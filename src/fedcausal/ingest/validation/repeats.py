@@ -1,0 +1,144 @@
+"""Finds records that are copies of each other, whatever their identifiers say.
+
+Distinct patients often have equal records. But where chance makes two records equal, it makes many more
+equal in only half of the variables. So a copy is evident if no other record shares either half with it.
+With independent halves, the expected number of such pairs is below 1 at any row count
+(journal/repeated-patients.md).
+"""
+
+import hashlib
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT, map_blocks, sample_rows
+from fedcausal.ingest.digest import hash_rows
+from fedcausal.ingest.errors import DataError
+from fedcausal.ingest.table import CohortTable, Column, find_missing
+
+# Fewer evident copies than this count and this share of the records can be chance.
+_MIN_COPY_COUNT = 20
+_MIN_COPY_SHARE = 0.001
+_MIN_DISTINCT_RECORD_COUNT = 20
+_MIN_PATIENT_COUNT = 10
+_MIN_CONSTANT_VARIABLE_COUNT = 4
+
+# Of shape (3, row count): for the whole record, and for each half of its variables.
+_Hashes = NDArray[np.uint64]
+_Counts = NDArray[np.int64]
+
+
+def check_repeated_records(table: CohortTable, earlier_tables: Sequence[CohortTable] = ()) -> None:
+    """Raise DataError if records of `table` evidently repeat each other or those of `earlier_tables`."""
+    names = sorted(
+        set(table.variable_names).intersection(*(other.variable_names for other in earlier_tables))
+    )
+    if len(names) < 2 or not table.row_count:
+        return
+    columns = sample_rows(table, names)
+    indices = _select_independent_columns(columns)
+    if len(indices) < 2:
+        return
+    names, probes = [names[index] for index in indices], _hash_halves([columns[index] for index in indices])
+    own_counts = _count_matches(probes, [table], names)
+    counts = own_counts + _count_matches(probes, earlier_tables, names)
+    is_isolated = (counts == counts[0]).all(axis=0)
+
+    def estimate_copy_count(copy_weights: NDArray) -> int:
+        count = copy_weights[is_isolated].sum()
+        is_evident = count >= max(_MIN_COPY_COUNT, _MIN_COPY_SHARE * len(copy_weights))
+        return round(count * table.row_count / len(copy_weights)) if is_evident else 0
+
+    if copy_count := estimate_copy_count(counts[0] > own_counts[0]):
+        raise DataError(
+            f"about {copy_count:,} of the cohort's {table.row_count:,} records equal one of the snapshot "
+            "in every variable, too many for chance; export only new patients, or take a new snapshot"
+        )
+    if copy_count := estimate_copy_count(1 - 1 / own_counts[0]):
+        raise DataError(
+            f"about {copy_count:,} of the export's {table.row_count:,} records repeat another record in "
+            "every variable, too many for chance; export one row for each patient"
+        )
+
+
+def check_patient_count(table: CohortTable) -> None:
+    """Raise DataError if most variables are constant within fewer than 10 large groups of records.
+
+    The groups are the values of a continuous variable. Variables derived from it are constant too, so
+    unless all are constant, a second continuous one with another order must be. Attributes of a few
+    districts can meet this rule, so it is only for exports without identifiers.
+    """
+    if len(table.variable_names) < _MIN_CONSTANT_VARIABLE_COUNT or not table.row_count:
+        return
+    columns = sample_rows(table, table.variable_names)
+    value_counts = [len(np.unique(column)) for column in columns]
+    varying_count = sum(count > 1 for count in value_counts)
+    coarse_columns = [
+        column for column, count in zip(columns, value_counts, strict=True) if 1 < count < _MIN_PATIENT_COUNT
+    ]
+    for key in (column for column in coarse_columns if column.dtype != np.uint8):
+        _, first_rows, groups, sizes = np.unique(key, True, True, True)
+        if sizes.min() < _MIN_COPY_COUNT:
+            continue
+        reference_rows = first_rows[groups]
+        constants = [
+            column
+            for column in coarse_columns
+            if np.array_equal(column, column[reference_rows], equal_nan=True)
+        ]
+        if len(constants) < _MIN_CONSTANT_VARIABLE_COUNT or 2 * len(constants) <= varying_count:
+            continue
+        orders = {_hash_order(column[first_rows]) for column in constants if column.dtype != np.uint8}
+        if len(orders) > 1 or len(constants) == varying_count:
+            raise DataError(
+                f"the export's {table.row_count:,} records seem to belong to {len(sizes)} patients: "
+                f"{len(constants)} variables are constant within {len(sizes)} groups of records; export one "
+                "row for each patient, or declare patient_id in the mapping file if they are distinct"
+            )
+
+
+def _select_independent_columns(columns: list[Column]) -> list[int]:
+    """Leave out a column that has the order of an earlier one, or its reverse, as birth year has that of age.
+
+    With such a pair, the halves are not independent. In a few distinct records, orders agree by chance.
+    """
+    if len(np.unique(_hash_halves(columns)[0])) < _MIN_DISTINCT_RECORD_COUNT:
+        return list(range(len(columns)))
+    indices: dict[bytes, int] = {}
+    for index, column in enumerate(columns):
+        indices.setdefault(_hash_order(column), index)
+    return list(indices.values())
+
+
+def _hash_order(column: Column) -> bytes:
+    """Return a digest that is equal for columns with the same or the reverse order."""
+    values = np.where(find_missing(column), np.nan, column)
+    ranks = (np.unique(signed, return_inverse=True)[1].astype(np.int32) for signed in (values, -values))
+    return min(hashlib.sha256(part.tobytes()).digest() for part in ranks)
+
+
+def _hash_halves(columns: list[Column]) -> _Hashes:
+    # Both halves get the same number of continuous variables, which tell patients apart best.
+    ordered = sorted(columns, key=lambda column: column.itemsize)
+    first, second = hash_rows(ordered[0::2])[0], hash_rows(ordered[1::2])[1]
+    return np.stack([first + second, first, second])
+
+
+def _count_matches(probes: _Hashes, tables: Sequence[CohortTable], names: Sequence[str]) -> _Counts:
+    """Return, for each hash in `probes`, the number of records in `tables` that have it."""
+    keys, inverses = zip(*(np.unique(hashes, return_inverse=True) for hashes in probes), strict=True)
+
+    def count_block(columns: list[Column]) -> list[_Counts]:
+        block = np.sort(_hash_halves(columns))
+        return [
+            hashes.searchsorted(key, "right") - hashes.searchsorted(key)
+            for hashes, key in zip(block, keys, strict=True)
+        ]
+
+    totals = [np.zeros(len(key), np.int64) for key in keys]
+    for table in tables:
+        for block_counts in map_blocks(count_block, table, DEFAULT_THREAD_COUNT, names):
+            for total, counts in zip(totals, block_counts, strict=True):
+                total += counts
+    return np.stack([total[inverse] for total, inverse in zip(totals, inverses, strict=True)])

@@ -1,1 +1,0 @@
-"""From a roster's answers to tests, and from tests to a graph. No I/O."""

@@ -1,1 +1,0 @@
-"""FCI and PC over a batch tester. No I/O."""

@@ -1,0 +1,1 @@
+"""Kernel compilation, SIMD types, and arithmetic that gives the same bits on every machine."""

@@ -1,0 +1,295 @@
+"""The bounded integer features that a cohort's marginal answer defines for each variable."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.numerics.arithmetic import compute_logarithm
+from fedcausal.numerics.compilation import compile_subroutine
+from fedcausal.numerics.kernels import compile_cached
+from fedcausal.queries.marginal.answer import (
+    LOWER_INDEX,
+    MAX_SKEW_RATIO,
+    MEDIAN_INDEX,
+    QUANTILE_PROBABILITIES,
+    UPPER_INDEX,
+    Grid,
+    Marginal,
+    fit_feature_grid,
+)
+
+# The integer that stands for 1: the intercept, and one standard deviation of a primary feature.
+# Rounding to it leaves 2e-6 of a conditioner's variance unadjusted.
+FEATURE_UNIT = 192
+# The most features of a continuous or ordinal variable.
+MAX_BASIS_SIZE = 8
+
+# Bounds a moment answer at 134 MB. Beyond it, the variables with the most features get fewer.
+MAX_FEATURE_COUNT = 8192
+
+_CELL_COUNT = 1024
+_DISCRETE_CODE_COUNT = 256
+# The feature count of a continuous variable while the noise on a correlation is under each limit.
+_BASIS_SIZES = ((0.0005, MAX_BASIS_SIZE), (0.002, 6), (0.007, 4), (0.03, 3))
+_MIN_BASIS_SIZE = 2
+_MAX_SCORE = 4.0
+# Features after the first are polynomials in score / sqrt(score**2 + width**2), which is bounded.
+_POLYNOMIAL_WIDTH = 2.5
+# Root mean square of each feature. Later ones have small coefficients, so their noise matters less.
+_FEATURE_WEIGHTS = np.array([1.0, 0.55, 0.4, 0.3, 0.25, 0.25, 0.25, 0.25])
+_MAX_SECONDARY_VALUE = 3.0
+_MAX_CATEGORICAL_SQUARED_NORM = 8.0
+_MAX_SQUARED_WEIGHT = 16.0
+
+# Whether a variable has an extra feature, and whether that is 1 on observed or on missing values.
+NO_MASK, MISSING_MASK, OBSERVED_MASK = 0, 1, 2
+
+
+@dataclass(frozen=True)
+class FeatureMap:
+    """Maps a value to a code (its level, or its cell of `grid`), and a code to features."""
+
+    # None for a discrete variable.
+    grid: Grid | None
+    # Shape (feature_count, code_count). Features are 0 on missing values. A mask is the last row.
+    table: NDArray[np.int16]
+    # Aligns features across cohorts: the polynomial degree minus 1, or the level of a categorical variable.
+    slots: NDArray[np.int64]
+    mask_kind: int = NO_MASK
+    # The most that a change of level adds to a product of features; 0 for a continuous variable.
+    count_unit: int = 0
+
+
+def build_feature_maps(
+    marginals: Sequence[Marginal], noise_factor: float, indices: Sequence[int] | None = None
+) -> list[FeatureMap]:
+    """Return the maps of the cohort's variables at `indices`, by default of all.
+
+    `noise_factor` is that of the marginal answer. A suppressed variable has no features.
+    """
+    squared_norm = 1.0 + sum(1.7 for marginal in marginals if marginal.observed_count)
+    # A change of level moves a feature by at most this. More would raise the noise, which must hide
+    # min_record_count such changes, above what the sensitivity needs.
+    max_jump = math.sqrt(max(3.0, 0.22 * squared_norm))
+    # About the standard deviation of the noise on a sum of products of two primary features.
+    product_noise = 0.32 * noise_factor * (1.5 * squared_norm + 12)
+    basis_sizes = [_choose_basis_size(marginal, product_noise) for marginal in marginals]
+    max_basis_size = max(basis_sizes, default=0)
+    while 1 + sum(1 + min(size, max_basis_size) for size in basis_sizes) > MAX_FEATURE_COUNT:
+        max_basis_size -= 1
+    feature_maps, weights = [], _choose_weights(marginals, squared_norm)
+    for index in range(len(marginals)) if indices is None else indices:
+        marginal, basis_size = marginals[index], min(basis_sizes[index], max_basis_size)
+        if marginal.variable.is_discrete:
+            feature_map = _build_discrete_map(marginal, basis_size, max_jump, weights[index])
+        else:
+            skew_ratio = _estimate_skew_ratio(marginal, noise_factor * math.sqrt(len(marginals)))
+            feature_map = _build_continuous_map(marginal, basis_size, skew_ratio, weights[index])
+        feature_maps.append(_add_mask(feature_map, marginal))
+    return feature_maps
+
+
+def _choose_weights(marginals: Sequence[Marginal], max_added_norm: float) -> NDArray[np.float64]:
+    """Return the factor on each variable's first feature: 1 / sqrt(p), if a share p of the records have it.
+
+    That feature then adds as much to the mean squared norm as a complete one, and the noise on its
+    covariances falls by the factor. A common limit holds what the factors add to the squared norm of a record
+    with every variable to `max_added_norm`. They are functions of released counts, and the norm bound applies
+    after them, so the sensitivity is unchanged. See journal/sparse-variables.md.
+    """
+    squares, limit = np.ones(len(marginals)), _MAX_SQUARED_WEIGHT
+    for index, marginal in enumerate(marginals):
+        if marginal.observed_count and marginal.variable.type != "categorical":
+            squares[index] += marginal.missing_count / marginal.observed_count
+    while math.fsum(np.minimum(squares, limit) - 1) > max_added_norm:
+        limit *= 0.9
+    return np.sqrt(np.minimum(squares, limit))
+
+
+def _choose_basis_size(marginal: Marginal, product_noise: float) -> int:
+    """A further polynomial helps only while the noise is under the misfit that it removes."""
+    if marginal.variable.is_discrete:
+        contrast_count = max(int(np.count_nonzero(marginal.level_counts)) - 1, 0)
+        return (
+            contrast_count if marginal.variable.type == "categorical" else min(contrast_count, MAX_BASIS_SIZE)
+        )
+    for max_noise, basis_size in _BASIS_SIZES:
+        if product_noise < max_noise * marginal.observed_count:
+            return basis_size
+    return _MIN_BASIS_SIZE
+
+
+def _build_continuous_map(
+    marginal: Marginal, basis_size: int, skew_ratio: float, weight: float
+) -> FeatureMap:
+    if not marginal.observed_count:
+        return FeatureMap(None, np.zeros((0, _CELL_COUNT + 2), np.int16), np.empty(0, np.int64))
+    grid = fit_feature_grid(marginal.quantiles, _CELL_COUNT, marginal.zero_count > 0)
+    # Two more entries follow the cells: a missing value, whose weight is 0, and an exact 0.
+    values = np.append(grid.decode_positions(np.arange(_CELL_COUNT) + 0.5), [0.0, 0.0])
+    standardized = (values - grid.center) / (grid.scale / 2)
+    scores = _compute_scores(standardized, skew_ratio)
+    quantile_scores = _compute_scores((marginal.quantiles - grid.center) / (grid.scale / 2), skew_ratio)
+    # Polynomials are constant beyond the outer quantiles, where they would grow without fitting anything.
+    bounded = scores.clip(min(quantile_scores[0], -1.5), max(quantile_scores[-1], 1.5))
+    basis = _compute_powers(bounded / np.sqrt(bounded * bounded + _POLYNOMIAL_WIDTH**2), basis_size)
+    basis[0] = scores.clip(-_MAX_SCORE, _MAX_SCORE)
+    # Small bases belong to noisy cohorts, whose outer quantiles are unreliable.
+    prior_share = 0.05 if basis_size > 3 else 0.7
+    zero_share = marginal.zero_count / marginal.observed_count
+    weights = _estimate_cell_weights(scores[:-2], quantile_scores, prior_share)
+    weights = np.append(weights * (1 - zero_share), [0.0, zero_share])
+    features, slots = _orthonormalize(basis, weights)
+    features[:, _CELL_COUNT] = 0
+    limits = np.where(slots == 0, 1.5 * _MAX_SCORE, _MAX_SECONDARY_VALUE)
+    scales = np.minimum(_FEATURE_WEIGHTS[slots], limits / np.abs(features).max(axis=1))
+    scales[0] *= weight
+    return FeatureMap(grid, _quantize(features * scales[:, None]), slots)
+
+
+@compile_cached(error_model="numpy")
+def _estimate_cell_weights(
+    scores: NDArray[np.float64], quantile_scores: NDArray[np.float64], prior_share: float
+) -> NDArray[np.float64]:
+    """Return each cell's probability: uniform between quantiles, mixed with a bell-shaped prior."""
+    # `np.interp` and `np.sum` may round differently on another CPU; these loops do not.
+    cumulative, weights = np.zeros(len(scores)), np.zeros(len(scores))
+    for index in range(len(quantile_scores) - 1):
+        start, step = quantile_scores[index], max(quantile_scores[index + 1] - quantile_scores[index], 1e-9)
+        probability = QUANTILE_PROBABILITIES[index + 1] - QUANTILE_PROBABILITIES[index]
+        for cell in range(len(scores)):
+            cumulative[cell] += min(max((scores[cell] - start) / step, 0.0), 1.0) * probability
+    prior_sum = weight_sum = 0.0
+    for cell in range(len(scores)):
+        kernel = 1 / (1 + scores[cell] * scores[cell] / 10)
+        weights[cell] = (
+            (kernel * kernel) * (kernel * kernel) * (kernel * kernel) * _compute_slope(scores, cell)
+        )
+        prior_sum += weights[cell]
+    for cell in range(len(scores)):
+        prior = weights[cell] * (prior_share / prior_sum)
+        weights[cell] = _compute_slope(cumulative, cell) * (1 - prior_share) + prior
+        weight_sum += weights[cell]
+    for cell in range(len(scores)):
+        weights[cell] /= weight_sum
+    return weights
+
+
+@compile_subroutine
+def _compute_slope(values: NDArray[np.float64], index: int) -> float:
+    """Return `np.gradient(values)[index]`."""
+    lower, upper = max(index - 1, 0), min(index + 1, len(values) - 1)
+    return (values[upper] - values[lower]) / (upper - lower)
+
+
+def _estimate_skew_ratio(marginal: Marginal, count_noise: float) -> float:
+    """Return exp(sigma) of the shifted log-normal distribution with the same three quantiles, or 1."""
+    lower, median, upper = marginal.quantiles[[LOWER_INDEX, MEDIAN_INDEX, UPPER_INDEX]]
+    shorter, longer = sorted([median - lower, upper - median])
+    # The ratio must be clear of the noise in the quantiles.
+    min_ratio = 1.2 + 100 * count_noise / max(marginal.observed_count - marginal.zero_count, 1)
+    if not min_ratio * shorter < longer < MAX_SKEW_RATIO * shorter:
+        return 1.0
+    return float((upper - median) / (median - lower))
+
+
+@compile_cached()
+def _compute_scores(standardized: NDArray[np.float64], skew_ratio: float) -> NDArray[np.float64]:
+    """Return the increasing function that maps a shifted log-normal distribution to the standard normal.
+
+    Beyond three standard deviations on the short side it continues linearly, so it has no pole.
+    """
+    if skew_ratio == 1.0:
+        return standardized.copy()
+    sign, ratio = (1.0, skew_ratio) if skew_ratio > 1 else (-1.0, 1 / skew_ratio)
+    sigma, slope, floor = compute_logarithm(ratio), (ratio - 1 / ratio) / 2, 1 / (ratio * ratio * ratio)
+    scores = np.empty(len(standardized))
+    for index in range(len(scores)):
+        shifted = 1 + sign * slope * standardized[index]
+        logarithm = compute_logarithm(max(shifted, floor)) + min(shifted - floor, 0.0) / floor
+        scores[index] = sign * logarithm / sigma
+    return scores
+
+
+def _build_discrete_map(marginal: Marginal, basis_size: int, max_jump: float, weight: float) -> FeatureMap:
+    """A suppressed level gets the features of a released one, so no sum covers it alone."""
+    counts = marginal.level_counts
+    levels = np.flatnonzero(counts)
+    if marginal.variable.type == "categorical":
+        levels = np.sort(np.argsort(-counts, kind="stable")[: basis_size + 1])
+    if not basis_size:
+        return FeatureMap(None, np.zeros((0, _DISCRETE_CODE_COUNT), np.int16), np.empty(0, np.int64))
+    weights = counts[levels] / counts.sum()
+    mode = int(np.argmax(weights))
+    if marginal.variable.type == "categorical":
+        features, _ = _orthonormalize(np.eye(len(levels))[:-1], weights)
+        slots = levels[:-1]
+        scales = np.full(len(slots), math.sqrt(min(1.0, _MAX_CATEGORICAL_SQUARED_NORM / len(slots))))
+        sources = np.full(len(counts), mode)
+        sources[levels] = np.arange(len(levels))
+    else:
+        positions = (2 * levels - levels[0] - levels[-1]) / (levels[-1] - levels[0])
+        basis = _compute_powers(positions, basis_size)
+        features, slots = _orthonormalize(basis, weights)
+        scales = _FEATURE_WEIGHTS[slots]
+        scales[0] *= weight
+        sources = np.abs(np.arange(len(counts))[:, None] - levels).argmin(axis=1)
+    scales = np.minimum(scales, max_jump / np.abs(features - features[:, mode, None]).max(axis=1))
+    table = np.zeros((len(slots), _DISCRETE_CODE_COUNT), np.int16)
+    table[:, : len(counts)] = _quantize(features * scales[:, None])[:, sources]
+    jumps = table[:, levels].astype(np.int64) - table[:, levels[mode], None]
+    return FeatureMap(None, table, slots, count_unit=int((jumps * jumps).sum(axis=0).max()))
+
+
+def _add_mask(feature_map: FeatureMap, marginal: Marginal) -> FeatureMap:
+    """The mask is 1 on the rarer of the two cases, which adds less to a record's norm.
+
+    Missing values that fail the count gate get no sum of their own: the mask is then 1 on observed values.
+    """
+    if not len(feature_map.slots) or not marginal.needs_mask:
+        return feature_map
+    is_missing = np.arange(feature_map.table.shape[1]) == (_CELL_COUNT if feature_map.grid else 255)
+    mask_kind = MISSING_MASK if 0 < marginal.missing_count < marginal.observed_count else OBSERVED_MASK
+    mask = (is_missing == (mask_kind == MISSING_MASK)).astype(np.int16) * np.int16(FEATURE_UNIT)
+    table = np.vstack([feature_map.table, mask])
+    return FeatureMap(feature_map.grid, table, feature_map.slots, mask_kind, feature_map.count_unit)
+
+
+def _compute_powers(values: NDArray[np.float64], count: int) -> NDArray[np.float64]:
+    powers = np.tile(values, (count, 1))
+    for index in range(1, count):
+        powers[index] *= powers[index - 1]
+    return powers
+
+
+def _quantize(features: NDArray[np.float64]) -> NDArray[np.int16]:
+    return np.rint(features * FEATURE_UNIT).astype(np.int16)
+
+
+def _orthonormalize(
+    basis: NDArray[np.float64], weights: NDArray[np.float64]
+) -> tuple[NDArray[np.float64], NDArray[np.int64]]:
+    """Return centered rows that are orthonormal under `weights`, without dependent ones, and their slots."""
+    rows = np.vstack([np.ones(len(weights)), basis])
+    indices = np.flatnonzero(_apply_gram_schmidt(rows, weights)[1:])
+    return rows[indices + 1], np.arange(len(indices))
+
+
+@compile_cached()
+def _apply_gram_schmidt(rows: NDArray[np.float64], weights: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Orthonormalize in place and return each row's inverse norm, which is 0 for a dependent row."""
+    inverse_norms = np.empty(len(rows))
+    for current in range(len(rows)):
+        for previous in range(current + 1):
+            product = 0.0
+            for index in range(len(weights)):
+                product += weights[index] * rows[current, index] * rows[previous, index]
+            if previous == current:
+                inverse_norms[current] = 1 / math.sqrt(product) if product > 1e-20 else 0.0
+                product = 1 - inverse_norms[current]
+            for index in range(len(weights)):
+                rows[current, index] -= product * rows[previous, index]
+    return inverse_norms

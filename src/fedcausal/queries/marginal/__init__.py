@@ -1,0 +1,1 @@
+"""Marginal queries: a noisy histogram of each variable."""

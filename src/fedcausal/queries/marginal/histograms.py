@@ -1,0 +1,245 @@
+"""Noisy histograms. A record falls in one bin of each, so every histogram has sensitivity 1.
+
+Each variable has an equal share of the query's rho. A continuous variable spends it on fixed logarithmic
+bins and then on grids that are fitted to the earlier noisy counts, so no bound or scale is needed.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.ingest.table import MISSING_CODE, CohortTable
+from fedcausal.numerics.kernels import compile_cached
+from fedcausal.privacy.interface import Mechanism
+from fedcausal.protocol.dictionary import Variable
+from fedcausal.protocol.encoding import Arrays
+from fedcausal.queries.encoder import GROUP_BYTES, LOGARITHMIC_BIN_COUNT, LOGARITHMIC_EDGES, BlockEncoder
+from fedcausal.queries.marginal.answer import (
+    MAX_UNMASKED_SHARE,
+    MEDIAN_INDEX,
+    QUANTILE_PROBABILITIES,
+    Grid,
+    Marginal,
+    encode_marginals,
+    fit_grid,
+)
+from fedcausal.queries.passes import sum_over_blocks
+from fedcausal.runtime.cores import SHORT_CALL_LOCK
+
+# Shares of a continuous variable's rho: the logarithmic histogram, then each refinement.
+_LOGARITHMIC_SHARE = 0.3
+_REFINEMENT_SHARES = (0.2, 0.15, 0.1, 0.1, 0.15)
+_BIN_COUNT = LOGARITHMIC_BIN_COUNT + 2
+
+
+class _Estimator:
+    """One variable's marginal before the count gate.
+
+    The gate applies to its levels, or to its zeros and the values that its quantiles cover, and last to its
+    missing values.
+    """
+
+    marginal: Marginal
+    exact_counts: NDArray[np.int64]
+    noisy_counts: NDArray[np.int64]
+    deviation: float
+
+    def __init__(self, variable: Variable, mechanism: Mechanism, rho_share: float) -> None:
+        self.variable = variable
+        # The grid of the next histogram. None before the first, and after the last.
+        self.grid: Grid | None = None
+        self._mechanism = mechanism
+        self._rho_share = rho_share
+        self._stage = 0
+        self._is_converged = False
+
+    def add_levels(self, counts: NDArray[np.int64]) -> None:
+        exact = np.append(counts[: len(self.variable.levels)], counts[MISSING_CODE])
+        noisy, self.deviation = self._add_noise("levels", exact, 1.0)
+        self.exact_counts, self.noisy_counts = exact, noisy
+        missing_count = _denoise_count(noisy[-1], self.deviation)
+        self.marginal = Marginal(self.variable, 0, missing_count, noisy[:-1], 0, np.empty(0))
+
+    def add_magnitudes(self, exact: NDArray[np.int64], count_answer: Arrays) -> None:
+        noisy, deviation = self._add_noise("magnitudes", exact, _LOGARITHMIC_SHARE)
+        record_count, count_deviation = (
+            int(count_answer["record_count"][0]),
+            count_answer["noise_deviation"][0],
+        )
+        missing_count, zero_count = _denoise_count(noisy[-2], deviation), _denoise_count(noisy[-1], deviation)
+        counts = np.where(noisy[:-2] > 4 * deviation, noisy[:-2], 0)
+        observed_count = max(record_count - missing_count, int(counts.sum()) + zero_count)
+        if 2 * zero_count <= observed_count:
+            counts[LOGARITHMIC_BIN_COUNT // 2] += zero_count
+            zero_count = 0
+        # The quantiles cover the observed values, without the zeros if those are counted apart.
+        excluded = slice(-2, None if zero_count else -1)
+        self.exact_counts = np.array([exact[-1], exact.sum() - exact[excluded].sum(), exact[-2]])
+        self.noisy_counts = np.array([noisy[-1], record_count - noisy[excluded].sum(), noisy[-2]])
+        self.deviation = math.sqrt(
+            len(noisy[excluded]) * deviation * deviation + count_deviation * count_deviation
+        )
+        quantiles = np.zeros(len(QUANTILE_PROBABILITIES))
+        if counts.any():
+            positions = _locate_quantiles(counts, int(counts.sum()), 0.0)
+            bins = np.minimum(positions.astype(np.int64), LOGARITHMIC_BIN_COUNT - 1)
+            quantiles = LOGARITHMIC_EDGES[bins] + (positions - bins) * np.diff(LOGARITHMIC_EDGES)[bins]
+            count = observed_count - zero_count
+            cell_count = 16 if count < 150 * deviation else 32 if count < 1000 * deviation else 128
+            self.grid = fit_grid(quantiles, cell_count, zero_count > 0)
+        else:
+            observed_count = 0
+        self.marginal = Marginal(
+            self.variable, observed_count, missing_count, np.empty(0, np.int64), zero_count, quantiles
+        )
+
+    def add_cells(self, exact: NDArray[np.int64], grid: Grid) -> None:
+        """Fit the next grid to this histogram. Once its scale has settled, the next one spends the rest."""
+        is_last = self._is_converged or self._stage + 1 == len(_REFINEMENT_SHARES)
+        share = math.fsum(_REFINEMENT_SHARES[self._stage :]) if is_last else _REFINEMENT_SHARES[self._stage]
+        noisy, deviation = self._add_noise(f"cells {self._stage}", exact[: grid.cell_count], share)
+        count = self.marginal.observed_count - self.marginal.zero_count
+        positions = _locate_quantiles(noisy, count, deviation)
+        quantiles = grid.decode_positions(positions)
+        fitted = fit_grid(quantiles, grid.cell_count, grid.separates_zero)
+        self._is_converged = 5 * grid.scale / grid.cell_count < fitted.scale < 4 * grid.scale
+        # The grids narrow towards a tied value, and their outermost cells then locate no quantile.
+        earlier = self.marginal.quantiles
+        is_below, is_above = positions < 1, positions > grid.cell_count - 1
+        if self._stage and (not self._is_converged or _is_narrowest(grid) or _is_narrowest(fitted)):
+            quantiles = np.where(is_below, np.minimum(earlier, quantiles), quantiles)
+            quantiles = np.where(is_above, np.maximum(earlier, quantiles), quantiles)
+            if is_last:
+                is_tied = np.abs(positions - positions[MEDIAN_INDEX]) < 1
+                quantiles[is_tied] = quantiles[MEDIAN_INDEX]
+        self.marginal = replace(self.marginal, quantiles=quantiles)
+        self._stage += 1
+        self.grid = None if is_last else fitted
+
+    def apply_gate(self, is_released: NDArray[np.bool_]) -> Marginal:
+        counts, marginal = (self.noisy_counts * is_released)[:-1], self.marginal
+        if self.variable.is_discrete:
+            marginal = replace(marginal, observed_count=int(counts.sum()), level_counts=counts)
+        elif not counts[1] or (marginal.zero_count and not counts[0]):
+            marginal = replace(marginal, observed_count=0)
+        if marginal.observed_count:
+            return replace(
+                marginal,
+                missing_count=marginal.missing_count * bool(is_released[-1]),
+                needs_mask=marginal.missing_count > MAX_UNMASKED_SHARE * marginal.observed_count,
+            )
+        return Marginal(
+            self.variable, 0, 0, np.zeros_like(marginal.level_counts), 0, np.zeros_like(marginal.quantiles)
+        )
+
+    def _add_noise(
+        self, stage: str, counts: NDArray[np.int64], share: float
+    ) -> tuple[NDArray[np.int64], float]:
+        label = f"{stage}:{self.variable.name}"
+        return self._mechanism.add_noise(label, counts, l2_sensitivity=1, rho_share=share * self._rho_share)
+
+
+def compute_marginal_answer(
+    table: CohortTable,
+    variables: Sequence[Variable],
+    count_answer: Arrays,
+    mechanism: Mechanism,
+    thread_count: int,
+) -> Arrays:
+    estimators = [_Estimator(variable, mechanism, 1 / len(variables)) for variable in variables]
+    histograms = _count_values(table, estimators, thread_count)
+    with SHORT_CALL_LOCK:
+        for estimator, counts in zip(estimators, histograms, strict=True):
+            if estimator.variable.is_discrete:
+                estimator.add_levels(counts)
+            else:
+                estimator.add_magnitudes(counts, count_answer)
+    while pending := [estimator for estimator in estimators if estimator.grid]:
+        histograms = _count_values(table, pending, thread_count)
+        with SHORT_CALL_LOCK:
+            for estimator, counts in zip(pending, histograms, strict=True):
+                if estimator.grid:
+                    estimator.add_cells(counts, estimator.grid)
+    marginals: dict[str, Marginal] = {}
+    for deviation in sorted({estimator.deviation for estimator in estimators}):
+        group = [estimator for estimator in estimators if estimator.deviation == deviation]
+        marginals.update((marginal.variable.name, marginal) for marginal in _apply_gate(group, mechanism))
+    noise_factor = 1 / math.sqrt(2 * mechanism.rho)
+    return encode_marginals([marginals[variable.name] for variable in variables], noise_factor)
+
+
+def _apply_gate(estimators: Sequence[_Estimator], mechanism: Mechanism) -> list[Marginal]:
+    """The estimators have the same deviation."""
+    is_released = mechanism.apply_count_gate(
+        np.concatenate([estimator.exact_counts for estimator in estimators]),
+        np.concatenate([estimator.noisy_counts for estimator in estimators]),
+        estimators[0].deviation,
+    )
+    parts = np.split(is_released, np.cumsum([len(estimator.noisy_counts) for estimator in estimators])[:-1])
+    return [estimator.apply_gate(part) for estimator, part in zip(estimators, parts, strict=True)]
+
+
+def _count_values(
+    table: CohortTable, estimators: Sequence[_Estimator], thread_count: int
+) -> NDArray[np.int64]:
+    """Return each variable's next exact histogram, from one pass."""
+    encoder = BlockEncoder(table, [item.variable for item in estimators], [item.grid for item in estimators])
+
+    def count_blocks(block_indices: Iterator[int]) -> NDArray[np.int64]:
+        counts = np.zeros((len(estimators), _BIN_COUNT), np.int64)
+        for block_index in block_indices:
+            for indices, codes in encoder.encode_groups(block_index):
+                _count_codes(codes, indices, counts)
+        return counts
+
+    return sum_over_blocks(table, count_blocks, thread_count, GROUP_BYTES)
+
+
+def _is_narrowest(grid: Grid) -> bool:
+    """Return whether the grid's scale is at the resolution of float32."""
+    return grid.scale < abs(grid.center) * 2.0**-20
+
+
+def _denoise_count(noisy_count: np.int64, deviation: float) -> int:
+    return int(noisy_count) if noisy_count > 3 * deviation else 0
+
+
+def _locate_quantiles(counts: NDArray[np.int64], total: int, deviation: float) -> NDArray[np.float64]:
+    """Return the position of each quantile in a noisy histogram, where bin i spans i to i + 1."""
+    significant = np.where(counts > 3.5 * deviation, counts, 0)
+    if significant.sum() >= 0.85 * total:
+        # A tail that tapers off goes on below the noise. Dropping it would pull every outer quantile inward.
+        first, last = np.flatnonzero(significant)[[0, -1]]
+        for outward in (slice(first, None, -1), slice(last, None)):
+            tail = counts[outward][: 1 + len(counts) // 16]
+            if tail[0] < min(12 * deviation, total / 20):
+                significant[outward][: len(tail)] = tail * np.logical_and.accumulate(tail > 0)
+        cumulative = np.append(0, np.cumsum(significant)) / significant.sum()
+    else:
+        # The values are spread over many bins: constrain the sum, then make the cumulative counts monotone.
+        cumulative = np.append(0, np.cumsum(counts)) / total
+        cumulative = (cumulative + (1 - cumulative[-1]) * (np.arange(len(cumulative)) / len(counts))).clip(
+            0, 1
+        )
+        cumulative = (np.maximum.accumulate(cumulative) + np.minimum.accumulate(cumulative[::-1])[::-1]) / 2
+    upper = np.searchsorted(cumulative, QUANTILE_PROBABILITIES)
+    return upper - (cumulative[upper] - QUANTILE_PROBABILITIES) / (cumulative[upper] - cumulative[upper - 1])
+
+
+@compile_cached()
+def _count_codes(codes: NDArray[np.uint16], indices: NDArray[np.intp], counts: NDArray[np.int64]) -> None:
+    """Add the histogram of each row of `codes` to the row of `counts` that `indices` gives."""
+    for position, variable in enumerate(indices):
+        # Eight sets of counters let consecutive increments of one bin overlap.
+        partial_counts, row = np.zeros((8, _BIN_COUNT), np.int32), codes[position]
+        for group in range(len(row) // 8):
+            for part in range(8):
+                partial_counts[part, row[8 * group + part]] += 1
+        for index in range(len(row) // 8 * 8, len(row)):
+            counts[variable, row[index]] += 1
+        for part in range(8):
+            for code in range(_BIN_COUNT):
+                counts[variable, code] += partial_counts[part, code]

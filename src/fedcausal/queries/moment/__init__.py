@@ -1,0 +1,1 @@
+"""Moment queries: the noisy Gram matrix of all features."""

@@ -1,0 +1,162 @@
+"""Exact integer sums over the features of a cohort's records, whatever the row order or thread count."""
+
+import math
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.ingest.table import MISSING_CODE, CohortTable
+from fedcausal.numerics.kernels import compile_cached
+from fedcausal.protocol.dictionary import Variable
+from fedcausal.queries.encoder import GROUP_BYTES, BlockEncoder
+from fedcausal.queries.features import FEATURE_UNIT, FeatureMap
+from fedcausal.queries.moment.gram_plan import plan_gram
+from fedcausal.queries.moment.norm_bound import NORM_BIN_COUNT, NormBound, count_squared_norms
+from fedcausal.queries.moment.pair_counts import count_pairs
+from fedcausal.queries.moment.panels import (
+    PANEL_WIDTH,
+    add_products,
+    add_segments,
+    add_sparse_products,
+    allocate_panels,
+    allocate_tiles,
+    pack_triangle,
+)
+from fedcausal.queries.passes import sum_over_blocks
+
+# The records from which the Gram pass learns which variables are missing together.
+_SAMPLE_ROW_COUNT = 4096
+
+
+class FeatureReader:
+    """A record's features are the intercept, then the rows of each variable's table, in order."""
+
+    def __init__(
+        self, table: CohortTable, variables: Sequence[Variable], feature_maps: Sequence[FeatureMap]
+    ) -> None:
+        used = [index for index, feature_map in enumerate(feature_maps) if len(feature_map.table)]
+        self._table = table
+        grids = [feature_maps[index].grid for index in used]
+        self._encoder = BlockEncoder(table, [variables[index] for index in used], grids)
+        self._missing_codes = np.array(
+            [grid.cell_count if grid else MISSING_CODE for grid in grids], np.uint16
+        )
+        self._tables = tables = [feature_maps[index].table for index in used]
+        self.feature_count = 1 + sum(map(len, tables))
+        code_count = max((table.shape[1] for table in tables), default=1)
+        self._squared_norms = np.zeros((len(tables), code_count), np.int64)
+        for index, values in enumerate(tables):
+            self._squared_norms[index, : values.shape[1]] = (values.astype(np.int64) ** 2).sum(axis=0)
+        self.max_squared_norm = FEATURE_UNIT**2 + int(self._squared_norms.max(axis=1).sum(dtype=np.int64))
+
+    def count_squared_norms(self, thread_count: int) -> NDArray[np.int64]:
+        """Return the histogram of the records' squared norms."""
+
+        def count_blocks(block_indices: Iterator[int]) -> NDArray[np.int64]:
+            counts = np.zeros(NORM_BIN_COUNT, np.int64)
+            for block_index in block_indices:
+                squared_norms = np.full(1, FEATURE_UNIT**2)
+                for indices, codes in self._encoder.encode_groups(block_index):
+                    squared_norms = squared_norms + _sum_squared_norms(codes, self._squared_norms[indices])
+                counts += count_squared_norms(squared_norms)
+            return counts
+
+        return sum_over_blocks(self._table, count_blocks, thread_count, GROUP_BYTES)
+
+    def compute_sums(
+        self, bound: NormBound, thread_count: int
+    ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+        """Return two packed lower triangles.
+
+        They are the Gram matrix of the scaled records, and the number of records that have each pair of
+        the variables with features.
+        """
+        sample = self._encoder.encode_block(0)[:, :_SAMPLE_ROW_COUNT]
+        plan = plan_gram(self._tables, np.take_along_axis(self._squared_norms, sample, axis=1) > 0)
+        max_magnitude = int(np.abs(plan.lookups.view(np.int16)).max(initial=FEATURE_UNIT))
+        max_magnitude = math.ceil(max_magnitude * math.sqrt(bound.squared_norm / bound.threshold))
+        pair_count = len(self._missing_codes) * (len(self._missing_codes) + 1) // 2
+
+        def sum_blocks(block_indices: Iterator[int]) -> NDArray[np.int64]:
+            panels = allocate_panels(PANEL_WIDTH * plan.group_stops[-1], max_magnitude)
+            scratch = allocate_panels(
+                PANEL_WIDTH * (1 + np.diff(plan.group_stops).max(initial=0)), max_magnitude
+            )
+            tiles, pair_counts = allocate_tiles(len(panels)), np.zeros(pair_count, np.int64)
+            for block_index in block_indices:
+                codes = self._encoder.encode_block(block_index)
+                squared_norms = np.zeros(codes.shape[1], np.int64)
+                if bound.threshold < self.max_squared_norm:
+                    squared_norms = FEATURE_UNIT**2 + _sum_squared_norms(codes, self._squared_norms)
+                _add_block(
+                    codes,
+                    squared_norms,
+                    bound,
+                    plan.segments,
+                    plan.lookups,
+                    plan.group_stops,
+                    panels,
+                    scratch,
+                    tiles,
+                )
+                count_pairs(codes, self._missing_codes, pair_counts)
+            return np.append(pack_triangle(tiles, plan.positions), pair_counts)
+
+        thread_bytes = self._encoder.working_bytes + 12 * self.feature_count * (self.feature_count + 256)
+        sums = sum_over_blocks(self._table, sum_blocks, thread_count, thread_bytes)
+        return sums[:-pair_count], sums[-pair_count:]
+
+
+@compile_cached()
+def _sum_squared_norms(codes: NDArray[np.uint16], squared_norms: NDArray[np.int64]) -> NDArray[np.int64]:
+    sums = np.zeros(codes.shape[1], np.int64)
+    for variable in range(len(codes)):
+        variable_codes, lookup = codes[variable], squared_norms[variable]
+        for row in range(len(sums)):
+            sums[row] += lookup[variable_codes[row]]
+    return sums
+
+
+@compile_cached(error_model="numpy")
+def _add_block(
+    codes: NDArray[np.uint16],
+    squared_norms: NDArray[np.int64],
+    bound: NormBound,
+    segments: NDArray[np.intp],
+    lookups: NDArray[np.int64],
+    group_stops: NDArray[np.intp],
+    panels: NDArray[np.int16],
+    scratch: NDArray[np.int16],
+    tiles: NDArray[np.int64],
+) -> None:
+    for start in range(0, len(squared_norms), 2 * panels.shape[1]):
+        row_count = min(2 * panels.shape[1], len(squared_norms) - start)
+        for index in range(len(segments)):
+            panel, lane, lookup = panels[segments[index, 1]], segments[index, 2], lookups[index]
+            if index == 0 or segments[index, 1] != segments[index - 1, 1]:
+                for pair in range(len(panel)):
+                    for other_lane in range(PANEL_WIDTH):
+                        panel[pair, other_lane, 0] = panel[pair, other_lane, 1] = 0
+            chunk_codes = codes[segments[index, 0], start : start + row_count]
+            for pair in range(row_count // 2):
+                add_segments(
+                    panel, pair, lane, lookup[chunk_codes[2 * pair]], lookup[chunk_codes[2 * pair + 1]]
+                )
+            if row_count % 2:
+                add_segments(panel, row_count // 2, lane, lookup[chunk_codes[row_count - 1]], 0)
+        for row in range(row_count + row_count % 2):
+            panels[0, row // 2, 0, row % 2] = FEATURE_UNIT * (row < row_count)
+        for row in range(row_count):
+            if squared_norms[start + row] > bound.threshold:
+                # Rounding toward 0 keeps the scaled record within the bound.
+                factor = np.sqrt(bound.squared_norm / squared_norms[start + row])
+                for index in range(len(panels)):
+                    for lane in range(PANEL_WIDTH):
+                        value = panels[index, row // 2, lane, row % 2]
+                        panels[index, row // 2, lane, row % 2] = np.int16(value * factor)
+        add_products(panels[: group_stops[0]], (row_count + 1) // 2, tiles)
+        for index in range(1, len(group_stops)):
+            add_sparse_products(
+                panels[: group_stops[index]], group_stops[index - 1], row_count, scratch, tiles
+            )

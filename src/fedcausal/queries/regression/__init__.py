@@ -1,0 +1,1 @@
+"""Row-level queries that are answered by private regressions."""

@@ -1,0 +1,1 @@
+"""Row-level queries over complete cases: their shared passes, and contingency tables."""

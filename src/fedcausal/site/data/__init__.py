@@ -1,1 +1,0 @@
-"""Reads, validates and freezes the records that a site exports."""

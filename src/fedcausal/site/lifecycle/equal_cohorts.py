@@ -1,0 +1,192 @@
+"""Tells a repeated `snapshot` or `--add` from other patients whose values happen to be equal."""
+
+import math
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+
+from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT, map_blocks, sample_rows
+from fedcausal.ingest.digest import compute_content_digest, hash_rows
+from fedcausal.ingest.frozen.cohort import compute_projection_digest
+from fedcausal.ingest.sources.source import Source, list_data_paths
+from fedcausal.ingest.table import CohortTable, Column, ProjectedTable
+from fedcausal.ingest.validation.identifiers import (
+    Hashes,
+    count_shared_identifiers,
+    hash_earlier_spellings,
+    read_identifier_hashes,
+)
+from fedcausal.protocol.errors import FedcausalError, InputError
+from fedcausal.site.storage.directory import CohortEntry, SiteDirectory
+
+IDENTIFIERS_FILE_NAME = "identifiers.bin"
+# An equal cohort that is larger, or less probable, is a copy.
+_MAX_CHANCE_ROW_COUNT = 100
+_MIN_CHANCE_PROBABILITY = 1e-6
+# Columns with fewer distinct values, such as rare diagnoses, can have equal counts in two samples.
+_MIN_DISTINCT_VALUE_COUNT = 10
+
+
+def read_hashes(directory: SiteDirectory, cohort: CohortEntry) -> Hashes:
+    return read_identifier_hashes(directory.get_cohort_path(cohort) / IDENTIFIERS_FILE_NAME)
+
+
+def can_compare_identifiers(entry: CohortEntry, other: CohortEntry) -> bool:
+    """`entry` is newly frozen. Hashes under different secrets never match."""
+    return (
+        entry.has_identifiers
+        and other.has_identifiers
+        and other.key_fingerprint in ("", entry.key_fingerprint)
+    )
+
+
+def compute_comparable_hashes(
+    directory: SiteDirectory, table: CohortTable, entry: CohortEntry, others: Sequence[CohortEntry]
+) -> Hashes:
+    """Return every hash under which one of `others` can hold a patient of `entry`, frozen from `table`."""
+    hashes = read_hashes(directory, entry)
+    if not isinstance(table, Source):
+        return hashes
+    # Only a cohort of format 1 has identifiers and no `export_path`.
+    has_format_1 = any(other.export_path is None for other in others)
+    return np.union1d(
+        hashes, hash_earlier_spellings(table, directory.read_keys().identifier_key, has_format_1)
+    )
+
+
+def list_compared_names(
+    directory: SiteDirectory, records: CohortTable, other: CohortEntry
+) -> tuple[str, ...]:
+    """Return the columns of `records` that `other` has or, if it is lost, can have had."""
+    names = set(records.variable_names).difference(other.omitted_names)
+    with suppress(FedcausalError):
+        names.intersection_update(directory.open_cohort(other).variable_names)
+    return tuple(sorted(names))
+
+
+def find_repeated_cohort(
+    directory: SiteDirectory, table: CohortTable, entry: CohortEntry, cohorts: Sequence[CohortEntry]
+) -> CohortEntry | None:
+    """Return the one of `cohorts` that has the patients of the newly frozen `entry`, or None if they are new.
+
+    Raise InputError if the records are equal and the patients may be either.
+    """
+    records, path = directory.open_cohort(entry), directory.get_cohort_path(entry)
+    names = {other: list_compared_names(directory, records, other) for other in cohorts}
+    digests = {item: compute_projection_digest(path, records, item) for item in set(names.values())}
+    equal = [
+        other
+        for other in cohorts
+        if _compute_compared_digest(directory, other, names[other], records.row_count)
+        == digests[names[other]]
+    ]
+    lost = [other for other in equal if other.is_lost]
+    if not records.row_count:
+        # Each empty export is an addition. Otherwise an addition would show that the site had a new patient.
+        same_path = [other for other in equal if other.export_path == entry.export_path]
+        # A lost addition with more `omitted_names` can also match another export.
+        lost.sort(key=lambda other: len(other.omitted_names))
+        return next(iter(lost or [other for other in same_path if not _was_rewritten(other)]), None)
+    unidentified = [other for other in equal if not (other.is_lost or can_compare_identifiers(entry, other))]
+    for other in equal:
+        if other not in (*lost, *unidentified) and records.row_count == count_shared_identifiers(
+            compute_comparable_hashes(directory, table, entry, [other]), read_hashes(directory, other)
+        ):
+            return other
+    same_file = [other for other in (*lost, *unidentified) if other.export_path in (None, entry.export_path)]
+    if lost:
+        return (same_file or lost)[0]
+    if not equal:
+        return None
+    population = directory.open_cohort(cohorts[0])
+    compared = {names[other] for other in equal}
+    is_chance = {item: _is_equal_by_chance(records, item, population) for item in compared}
+    if copies := [other for other in equal if not is_chance[names[other]]]:
+        if repeated := next((other for other in copies if other in unidentified), None):
+            return repeated
+        raise InputError(
+            "the snapshot already holds these records, under other identifiers; export only new patients, "
+            "and keep each patient's identifier from one export to the next"
+        )
+    if same_file and _was_rewritten(same_file[-1]):
+        raise InputError(
+            f"{entry.export_path} was written again with the values of an earlier addition, and without "
+            "patient_id they may be the same patients or others. If they are others, rename the file"
+        )
+    return same_file[-1] if same_file else None
+
+
+def check_altered_repeat(records: CohortTable, earlier_records: Sequence[CohortTable]) -> None:
+    """Raise InputError if `records` equal an earlier cohort in most variables that vary.
+
+    A corrected export, another mapping file or another release can change a column in every record.
+    """
+    candidates = [other for other in earlier_records if other.row_count == records.row_count]
+    if not candidates or records.row_count < _MIN_DISTINCT_VALUE_COUNT:
+        return
+    columns = zip(records.variable_names, sample_rows(records, records.variable_names), strict=True)
+    value_counts = {name: count for name, column in columns if (count := len(np.unique(column))) > 1}
+    hashes = _hash_columns(records)
+    for other in candidates:
+        names = value_counts.keys() & other.variable_names
+        equal = tuple(sorted(names.intersection(dict(hashes.items() & _hash_columns(other).items()))))
+        if (
+            len(equal) < len(names) < 2 * len(equal)
+            and max(value_counts[name] for name in equal) >= _MIN_DISTINCT_VALUE_COUNT
+            and len({compute_content_digest(ProjectedTable(table, equal)) for table in (records, other)}) == 1
+        ):
+            raise InputError(
+                f"the snapshot already holds these {records.row_count:,} records, which differ only in "
+                f"{', '.join(sorted(names.difference(equal)))}; export only new patients, or take a new "
+                "snapshot of all patients with --replace to correct their values"
+            )
+
+
+def _hash_columns(table: CohortTable) -> dict[str, int]:
+    """Return, for each variable, a hash of its values that ignores their order."""
+    totals = np.zeros(len(table.variable_names), np.uint64)
+    for sums in map_blocks(lambda columns: [hash_rows([item])[0].sum() for item in columns], table, 1):
+        totals += np.array(sums, np.uint64)
+    return dict(zip(table.variable_names, totals.tolist(), strict=True))
+
+
+def _compute_compared_digest(
+    directory: SiteDirectory, cohort: CohortEntry, names: Sequence[str], row_count: int
+) -> str:
+    """Return the digest of `names`, or of all columns if `cohort` is lost or has another `row_count`."""
+    with suppress(FedcausalError):
+        if (table := directory.open_cohort(cohort)).row_count == row_count:
+            return compute_projection_digest(directory.get_cohort_path(cohort), table, names)
+    return cohort.content_digest
+
+
+def read_export_time(path: Path) -> float:
+    """Overwriting a part does not change the modification time of its directory."""
+    return max(item.stat().st_mtime for item in (path, *list_data_paths(path)))
+
+
+def _was_rewritten(cohort: CohortEntry) -> bool:
+    path = cohort.export_path
+    return path is not None and int(read_export_time(Path(path))) > cohort.frozen_at
+
+
+def _is_equal_by_chance(records: CohortTable, names: Sequence[str], population: CohortTable) -> bool:
+    """Return whether a sample from `population` can have exactly the values of `records` in `names`."""
+    if not 0 < records.row_count <= _MAX_CHANCE_ROW_COUNT or not set(names) <= set(population.variable_names):
+        return False
+    blocks = map_blocks(lambda columns: hash_rows(columns)[0], records, 1, names)
+    keys, counts = np.unique(np.concatenate(list(blocks)), return_counts=True)
+
+    def count_matches(columns: list[Column]) -> Column:
+        return np.count_nonzero(hash_rows(columns)[0] == keys[:, None], axis=1)
+
+    totals = sum(map_blocks(count_matches, population, DEFAULT_THREAD_COUNT, names), np.zeros(len(keys)))
+    if not totals.all():
+        return False
+    log_probability = math.lgamma(records.row_count + 1) + sum(
+        count * math.log(total / population.row_count) - math.lgamma(count + 1)
+        for count, total in zip(counts, totals, strict=True)
+    )
+    return log_probability >= math.log(_MIN_CHANCE_PROBABILITY)

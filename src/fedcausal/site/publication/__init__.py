@@ -1,0 +1,1 @@
+"""What a site offers, and how it charges and signs its answers."""

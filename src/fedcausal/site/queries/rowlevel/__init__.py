@@ -1,1 +1,0 @@
-"""Row-level queries: contingency tables and regressions over complete cases."""

@@ -1,0 +1,1 @@
+"""The running site, and its connection to the coordinator."""

@@ -1,0 +1,181 @@
+"""The requests that a site sends. Every request body passes through `_send_message`."""
+
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from fedcausal.api import site_messages as messages
+from fedcausal.protocol.errors import InputError, UnavailableError
+from fedcausal.protocol.roster import ANSWER_CODE_VERSION
+from fedcausal.site.service.leader_connection import LeaderConnection
+from fedcausal.site.service.uploader import MAX_WHOLE_BODY_BYTES, Uploader
+from fedcausal.transport.connection import read_credential
+
+# Without a report of a new leader, a request moves to another replica after this long.
+# It leaves room for a poll, which the leader holds for POLL_DURATION.
+_RESPONSE_TIMEOUT = 2.0
+_MAX_RESPONSE_TIMEOUT = 16.0
+# The slowest link on which a body that is sent whole arrives at the first attempt.
+_MIN_BYTES_PER_SECOND = 8000
+# A site does not trust the coordinator with its memory. A dictionary or a work update has up to 16 MiB.
+_MAX_RESPONSE_SIZE = 24 << 20
+# A ledger page after this number has no entries.
+_LAST_SEQUENCE_NUMBER = 1 << 53
+
+
+class _OutdatedOfferError(Exception):
+    """Ends the upload of an offer that the steward has changed."""
+
+
+class _RawUpdate(msgspec.Struct):
+    batches: Annotated[tuple[msgspec.Raw, ...], msgspec.Meta(max_length=messages.MAX_HELD_BATCH_COUNT)] = ()
+    dropped_batch_ids: Annotated[tuple[str, ...], msgspec.Meta(max_length=messages.MAX_HELD_BATCH_COUNT)] = ()
+    needs_offer: bool = False
+
+
+class _BatchHeader(msgspec.Struct):
+    batch_id: Annotated[str, msgspec.Meta(min_length=1, max_length=128)]
+    answer_code_version: int = 1
+
+
+class CoordinatorLink:
+    """Raises UnavailableError when no replica serves a request within `retry_timeout` seconds."""
+
+    def __init__(self, credential_path: Path, retry_timeout: float) -> None:
+        self._credential_path = credential_path
+        self._retry_timeout = retry_timeout
+        self._connection = LeaderConnection(
+            read_credential(credential_path), retry_timeout, _MAX_RESPONSE_SIZE
+        )
+        self._response_timeouts: dict[str, float] = {}
+        # The leader holds one upload for each path.
+        self._uploaders = {
+            path: (Uploader(method, path), threading.Lock())
+            for method, path in (
+                ("PUT", messages.OFFER_PATH),
+                ("POST", messages.LEDGER_PATH),
+                ("POST", messages.ANSWERS_PATH),
+            )
+        }
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def reload_credential(self) -> None:
+        """Requests in flight finish on the previous connection, which is then garbage collected."""
+        credential = read_credential(self._credential_path)
+        if credential != self._connection.credential:
+            self._connection.stop_watching()
+            self._connection = LeaderConnection(credential, self._retry_timeout, _MAX_RESPONSE_SIZE)
+
+    def get_study(self) -> messages.Study:
+        return messages.decode_message(self._send_message("GET", messages.STUDY_PATH)[1], messages.Study)
+
+    def get_consent(self) -> messages.Consent:
+        return messages.decode_message(self._send_message("GET", messages.CONSENT_PATH)[1], messages.Consent)
+
+    def get_offer_tag(self) -> str:
+        return self.get_ledger_page(_LAST_SEQUENCE_NUMBER).offer_tag
+
+    def put_offer(
+        self,
+        get_offer: Callable[[], messages.Offer],
+        *,
+        repeated_offer: messages.Offer | None = None,
+        ledger_head_digest: str | None = None,
+    ) -> messages.Offer:
+        """Commit and return an offer that `get_offer` returned after the stored one was committed.
+
+        `get_offer` reads the steward's current decision, and may be called several times. `repeated_offer`
+        is the last offer that was committed, if no request has failed since.
+        """
+
+        def check_consent() -> None:
+            if get_offer() != offer:
+                raise _OutdatedOfferError
+
+        while True:
+            tag = self.get_offer_tag()
+            offer = get_offer()
+            request = messages.OrderedOffer(
+                **msgspec.structs.asdict(offer),
+                expected_tag=tag,
+                is_repeat=offer == repeated_offer,
+                ledger_head_digest=ledger_head_digest,
+            )
+            with suppress(_OutdatedOfferError):
+                if self._send_message("PUT", messages.OFFER_PATH, request, check_consent)[0] != 409:
+                    return offer
+            repeated_offer = None
+
+    def get_ledger_page(self, after: int) -> messages.LedgerPage:
+        _, content = self._send_message("GET", messages.LEDGER_PATH, after=after)
+        return messages.decode_message(content, messages.LedgerPage)
+
+    def append_ledger_entry(self, signed_entry: messages.SignedLedgerEntry) -> bool:
+        """Return whether the entry is committed. If not, the chain head has moved."""
+        return self._send_message("POST", messages.LEDGER_PATH, signed_entry)[0] != 409
+
+    def poll_work(self, poll: messages.WorkPoll) -> tuple[messages.WorkUpdate, list[messages.Refusal]]:
+        """Also return a refusal for each batch that is malformed or of another answer version."""
+        update = messages.decode_message(self._send_message("POST", messages.WORK_PATH, poll)[1], _RawUpdate)
+        batches, refusals = [], []
+        for content in map(bytes, update.batches):
+            header = messages.decode_message(content, _BatchHeader)
+            if header.answer_code_version != ANSWER_CODE_VERSION:
+                detail = messages.describe_version_mismatch(ANSWER_CODE_VERSION, header.answer_code_version)
+                refusals.append(messages.Refusal(header.batch_id, "site_error", detail))
+                continue
+            if len(content) > messages.MAX_BATCH_BYTES:
+                detail = f"the batch has {len(content)} bytes; the limit is {messages.MAX_BATCH_BYTES}"
+                refusals.append(messages.Refusal(header.batch_id, "invalid_query", detail))
+                continue
+            try:
+                batches.append(messages.decode_message(content, messages.WorkBatch))
+            except InputError as error:
+                refusals.append(messages.Refusal(header.batch_id, "invalid_query", str(error)))
+        return messages.WorkUpdate(tuple(batches), update.dropped_batch_ids, update.needs_offer), refusals
+
+    def post_submission(
+        self, submission: messages.Submission, check_consent: Callable[[], object] = lambda: None
+    ) -> None:
+        """`check_consent` can end a long upload by raising."""
+        self._send_message("POST", messages.ANSWERS_PATH, submission, check_consent)
+
+    def _send_message(
+        self,
+        method: str,
+        path: str,
+        message: msgspec.Struct | None = None,
+        check_consent: Callable[[], object] = lambda: None,
+        **parameters: int,
+    ) -> tuple[int, bytes]:
+        content = None if message is None else messages.encode_message(message)
+        if content and len(content) > MAX_WHOLE_BODY_BYTES and path in self._uploaders:
+            uploader, lock = self._uploaders[path]
+            with lock:
+                response = uploader.send_body(self._connection, content, check_consent)
+            return response.status_code, response.content
+        check_consent()
+        base_timeout = self._response_timeouts.get(path, _RESPONSE_TIMEOUT)
+        # The request may wait behind the chunks of an upload.
+        queue_delay = 2 * max(uploader.chunk_duration for uploader, _ in self._uploaders.values())
+        try:
+            response = self._connection.send_request(
+                method,
+                path,
+                content=content,
+                content_type=messages.CONTENT_TYPE,
+                params=parameters or None,
+                response_timeout=base_timeout + queue_delay + len(content or b"") / _MIN_BYTES_PER_SECOND,
+            )
+        except UnavailableError:
+            # A leader that is merely slow must eventually get enough time.
+            self._response_timeouts[path] = min(2 * base_timeout, _MAX_RESPONSE_TIMEOUT)
+            raise
+        self._response_timeouts.pop(path, None)
+        return response.status_code, response.content

@@ -1,0 +1,103 @@
+"""A connection that leaves a paused or unreachable leader as soon as another replica knows its successor."""
+
+import threading
+from concurrent.futures import Future
+from contextlib import suppress
+
+import httpx
+
+from fedcausal.api import site_messages as messages
+from fedcausal.protocol.errors import InputError
+from fedcausal.transport.connection import Connection, Credential, Request, Route
+
+_WATCH_TIMEOUT = messages.LEADER_WATCH_DURATION + 5.0
+_WATCH_RETRY_DELAY = 1.0
+# Bounds the request rate to a replica whose reported leader changes continuously.
+_MIN_WATCH_INTERVAL = 0.01
+# Abandoned attempts included. Each has a thread, a socket and a part of a response.
+_MAX_ATTEMPT_COUNT = 16
+
+
+class LeaderConnection(Connection):
+    """Keeps a long poll on each replica that is not in use. It returns when that replica's leader changes.
+
+    A timeout cannot tell a paused leader from a slow one, but an election can. The long poll also keeps
+    a TLS connection open to each possible successor.
+    """
+
+    def __init__(self, credential: Credential, retry_timeout: float, max_response_size: float) -> None:
+        super().__init__(credential, retry_timeout, max_response_size)
+        self._announced_route: Route | None = None
+        self._is_watching = True
+        self._attempt_slots = threading.Semaphore(_MAX_ATTEMPT_COUNT)
+        for url in credential.urls:
+            threading.Thread(target=self._watch_replica, args=(url,), daemon=True).start()
+
+    def stop_watching(self) -> None:
+        with self._condition:
+            self._is_watching = False
+            self._condition.notify_all()
+
+    def close(self) -> None:
+        self.stop_watching()
+        super().close()
+
+    def _send_attempt(self, route: Route, request: Request) -> httpx.Response:
+        """A blocking socket call cannot be interrupted, so an abandoned attempt ends in its own thread."""
+        if not self._attempt_slots.acquire(blocking=False):
+            raise httpx.PoolTimeout(f"{_MAX_ATTEMPT_COUNT} earlier requests have not ended")
+        outcome: Future[httpx.Response] = Future()
+        send_attempt = super()._send_attempt
+
+        def run_attempt() -> None:
+            try:
+                outcome.set_result(send_attempt(route, request))
+            except BaseException as error:
+                outcome.set_exception(error)
+            self._attempt_slots.release()
+            with self._condition:
+                self._condition.notify_all()
+
+        def is_superseded() -> bool:
+            announced = self._announced_route
+            return announced is not None and announced is not earlier_route and announced.url != route.url
+
+        with self._condition:
+            earlier_route = self._announced_route if self._route is route else None
+            threading.Thread(target=run_attempt, daemon=True).start()
+            self._condition.wait_for(lambda: outcome.done() or is_superseded())
+        if not outcome.done():
+            raise httpx.ReadError("another replica was elected leader")
+        return outcome.result()
+
+    def _watch_replica(self, url: str) -> None:
+        known_url = ""
+        while self._wait_until_unused(url):
+            reported_url = self._poll_leader_url(url, known_url)
+            with self._condition:
+                if reported_url is not None and reported_url != known_url:
+                    known_url = reported_url
+                    # TLS admits only the cluster's replicas, so a report cannot lead to any other server.
+                    if known_url.startswith("https://"):
+                        self._route = self._announced_route = Route(known_url)
+                        self._condition.notify_all()
+                delay = _WATCH_RETRY_DELAY if reported_url is None else _MIN_WATCH_INTERVAL
+                self._condition.wait_for(lambda: not self._is_watching, delay)
+
+    def _wait_until_unused(self, url: str) -> bool:
+        """Return False once watching has stopped."""
+        with self._condition:
+            self._condition.wait_for(lambda: not self._is_watching or self._route.url != url)
+            return self._is_watching
+
+    def _poll_leader_url(self, url: str, known_url: str) -> str | None:
+        """Return None after a failure."""
+        request = Request("GET", messages.LEADER_PATH, _WATCH_TIMEOUT, params={"known_url": known_url})
+        # RuntimeError is raised once the connection is closed.
+        with suppress(
+            httpx.TransportError, httpx.InvalidURL, RuntimeError, InputError, UnicodeError, OverflowError
+        ):
+            response = super()._send_attempt(Route(url), request)
+            if response.status_code == 200:
+                return messages.decode_message(response.content, messages.LeaderReport).url
+        return None

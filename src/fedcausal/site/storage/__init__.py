@@ -1,0 +1,1 @@
+"""A site's files: its directory, frozen cohorts and computed answers."""

@@ -1,0 +1,1 @@
+"""Certificates, tokens, and the HTTPS connection that fails over between replicas."""

@@ -1,0 +1,303 @@
+"""An HTTPS connection to whichever coordinator replica can serve a request."""
+
+import math
+import os
+import secrets
+import threading
+import time
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from urllib.parse import quote
+
+import httpx
+import msgspec
+
+from fedcausal.protocol.encoding import check_format_version
+from fedcausal.protocol.errors import (
+    AuthorizationError,
+    InputError,
+    NotFoundError,
+    UnavailableError,
+)
+from fedcausal.protocol.files import read_input, write_atomically
+from fedcausal.protocol.roles import Role
+from fedcausal.transport.credentials import create_client_context
+
+CREDENTIAL_FORMAT_VERSION = 1
+
+# On a response from a replica without a quorum: the content may be outdated.
+STALE_HEADER = "Fedcausal-Stale"
+# On a 503 response from a follower: the leader's base URL.
+LEADER_HEADER = "Fedcausal-Leader"
+# On a 503 response to a write that had no effect: the same replica accepts it if it is sent again.
+RETRY_HEADER = "Retry-After"
+# On a request: equal in all its attempts, so that a write is applied once.
+IDEMPOTENCY_HEADER = "Idempotency-Key"
+# On a site's request: the percent-encoded base URLs that gave it no response, separated by spaces.
+# A follower forwards the request if the leader's is among them.
+UNREACHABLE_HEADER = "Fedcausal-Unreachable"
+
+_CONNECT_TIMEOUT = 3.0
+# After this many seconds, a site tries the leader directly again.
+_UNREACHABLE_DURATION = 120.0
+# Below the replicas' 30 s. A TLS handshake takes 3 ms of the leader's event loop.
+_KEEP_ALIVE_TIMEOUT = 25.0
+_MAX_BACKOFF = 0.5
+_MAX_RESEND_COUNT = 5
+_PROXY_VARIABLES = ("ALL_PROXY", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY")
+
+
+class Credential(msgspec.Struct, frozen=True):
+    """The content of an invitation or credential file: all that a client needs to connect."""
+
+    name: str
+    role: Role
+    token: str
+    cluster_id: str
+    # The replicas' base URLs.
+    urls: tuple[str, ...]
+    authority_pem: str
+    format_version: int = CREDENTIAL_FORMAT_VERSION
+    # As of the token's issue. See `create_client_context`.
+    generation: int = 0
+    removed_replicas: tuple[str, ...] = ()
+
+
+def read_credential(path: Path) -> Credential:
+    try:
+        credential = msgspec.json.decode(read_input(path), type=Credential)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InputError(f"cannot read credential file {path}: {error}") from error
+    check_format_version(str(path), credential.format_version, CREDENTIAL_FORMAT_VERSION)
+    return credential
+
+
+def write_credential(path: Path, credential: Credential) -> None:
+    write_atomically(path, msgspec.json.format(msgspec.json.encode(credential)), mode=0o600)
+
+
+@dataclass(frozen=True)
+class Request:
+    method: str
+    path: str
+    response_timeout: float
+    content: bytes | None = None
+    content_type: str = "application/json"
+    params: Mapping[str, str | int | float | bool | list[str]] | None = None
+    idempotency_key: str = field(default_factory=lambda: secrets.token_hex(16))
+
+
+@dataclass(frozen=True, eq=False)
+class Route:
+    """One choice of a replica. Routes are compared by identity: choosing a URL again is a new route."""
+
+    url: str
+
+
+class Connection:
+    """Thread-safe. Every request must be idempotent, because it is repeated after a timeout.
+
+    Outbound proxies follow HTTPS_PROXY and NO_PROXY. An error body is JSON: {"detail": message}.
+    """
+
+    def __init__(
+        self, credential: Credential, retry_timeout: float = 30.0, max_response_size: float = math.inf
+    ) -> None:
+        self.credential = credential
+        self._max_response_size = max_response_size
+        self._retry_timeout = retry_timeout
+        self._route = Route(credential.urls[0])
+        # Notified when the route changes.
+        self._condition = threading.Condition()
+        # By base URL: when an attempt got no response, unless a later one did. Guarded by `_condition`.
+        self._failure_times: dict[str, float] = {}
+        self._attempt_count = 0
+        self._is_closed = False
+        context = create_client_context(
+            credential.authority_pem, credential.generation, credential.removed_replicas
+        )
+        try:
+            self._client = httpx.Client(
+                limits=httpx.Limits(keepalive_expiry=_KEEP_ALIVE_TIMEOUT),
+                verify=context,
+                headers={"Authorization": f"Bearer {credential.token}", "Accept-Encoding": "identity"},
+            )
+        except (ValueError, ImportError, httpx.InvalidURL):
+            # httpx's message can quote the proxy's password.
+            raise InputError(
+                f"cannot use the proxy settings{_describe_proxy_variables()}. A proxy must have the form "
+                "http://[USER:PASSWORD@]HOST:PORT, with special characters percent-encoded, and NO_PROXY "
+                "must list host names or addresses, separated by commas. SOCKS is not supported"
+            ) from None
+
+    @property
+    def route(self) -> Route:
+        return self._route
+
+    @property
+    def url(self) -> str:
+        """The replica that the next request goes to. It changes only after a failed attempt."""
+        return self._route.url
+
+    def close(self) -> None:
+        """The sockets stay open until the attempts of other threads have ended.
+
+        OpenSSL keeps a socket's descriptor number, so it would read or write the next file that gets it.
+        """
+        with self._condition:
+            self._is_closed = True
+            if not self._attempt_count:
+                self._client.close()
+
+    @contextmanager
+    def _hold_client(self) -> Iterator[httpx.Client]:
+        with self._condition:
+            if self._is_closed:
+                raise RuntimeError("the connection is closed")
+            self._attempt_count += 1
+        try:
+            yield self._client
+        finally:
+            with self._condition:
+                self._attempt_count -= 1
+                if self._is_closed:
+                    self.close()
+
+    def send_request(
+        self,
+        method: str,
+        path: str,
+        *,
+        content: bytes | None = None,
+        content_type: str = "application/json",
+        params: Mapping[str, str | int | float | bool | list[str]] | None = None,
+        response_timeout: float = 10.0,
+        should_retry: bool = True,
+    ) -> httpx.Response:
+        """Return a 2xx response or a 409 (a lost compare-and-swap). Raise for any other outcome.
+
+        A response from a replica without a quorum is returned only after the others have been tried.
+        """
+        request = Request(method, path, response_timeout, content, content_type, params)
+        deadline = time.monotonic() + self._retry_timeout
+        attempt_count = resend_count = 0
+        failed_urls: set[str] = set()
+        stale_response = None
+        while True:
+            route, leader_url = self._route, ""
+            try:
+                response = self._send_attempt(route, request)
+            # A malformed host name or port of a proxy shows only when it is resolved.
+            except (httpx.TransportError, UnicodeError, OverflowError) as error:
+                with self._condition:
+                    self._failure_times[route.url] = time.monotonic()
+                cause = f"{type(error).__name__}: {error}"
+                if variables := _describe_proxy_variables():
+                    cause += f" (with the proxy settings{variables})"
+            else:
+                with self._condition:
+                    self._failure_times.pop(route.url, None)
+                if response.is_success and STALE_HEADER in response.headers:
+                    stale_response = response
+                elif response.status_code < 500:
+                    return _check_status(response)
+                if RETRY_HEADER in response.headers and resend_count < _MAX_RESEND_COUNT:
+                    resend_count += 1
+                    continue
+                cause, leader_url = _get_detail(response), response.headers.get(LEADER_HEADER, "")
+            attempt_count += 1
+            round_count, attempt_index = divmod(attempt_count, len(self.credential.urls))
+            failure = UnavailableError(f"no replica served {method} {path}; last tried {route.url}: {cause}")
+            if stale_response is not None and round_count:
+                return stale_response
+            if should_retry and round_count and time.monotonic() >= deadline:
+                raise failure
+            failed_urls.add(route.url)
+            if failed_urls.issuperset(self.credential.urls):
+                failed_urls = {route.url}
+            # TLS admits only the cluster's replicas, so a hint cannot lead to any other server.
+            is_followed = leader_url.startswith("https://") and leader_url not in failed_urls
+            next_url = leader_url if is_followed else self._get_next_url(route.url, failed_urls)
+            self._advance_route(
+                route, next_url, 0 if attempt_index else min(_MAX_BACKOFF, 0.05 * round_count)
+            )
+            if not should_retry:
+                raise failure
+
+    def switch_replica(self) -> None:
+        """Send the next request to the next replica."""
+        route = self._route
+        self._advance_route(route, self._get_next_url(route.url), 0)
+
+    def _advance_route(self, failed_route: Route, next_url: str, backoff: float) -> None:
+        """Keep a route that another thread chose after the failed attempt began, since it is newer."""
+        with self._condition:
+            if self._route is failed_route:
+                route = self._route = Route(next_url)
+                self._condition.notify_all()
+                self._condition.wait_for(lambda: self._route is not route, backoff)
+
+    def _send_attempt(self, route: Route, request: Request) -> httpx.Response:
+        headers = {"Content-Type": request.content_type}
+        if request.method != "GET" and self.credential.role != "site":
+            headers[IDEMPOTENCY_HEADER] = request.idempotency_key
+        if self.credential.role == "site" and (urls := self._list_unreachable_urls()):
+            headers[UNREACHABLE_HEADER] = " ".join(map(quote, urls))
+        with (
+            self._hold_client() as client,
+            client.stream(
+                request.method,
+                route.url + request.path,
+                content=request.content,
+                params=request.params,
+                headers=headers,
+                timeout=httpx.Timeout(request.response_timeout, connect=_CONNECT_TIMEOUT),
+            ) as stream,
+        ):
+            return self._read_response(stream)
+
+    def _list_unreachable_urls(self) -> list[str]:
+        with self._condition:
+            cutoff = time.monotonic() - _UNREACHABLE_DURATION
+            self._failure_times = {url: at for url, at in self._failure_times.items() if at > cutoff}
+            return list(self._failure_times)
+
+    def _read_response(self, stream: httpx.Response) -> httpx.Response:
+        chunks = []
+        for chunk in stream.iter_raw():
+            if stream.num_bytes_downloaded > self._max_response_size:
+                raise httpx.ReadError(f"the response is larger than {self._max_response_size} bytes")
+            chunks.append(chunk)
+        stream.headers.pop("Content-Encoding", None)
+        return httpx.Response(stream.status_code, headers=stream.headers, content=b"".join(chunks))
+
+    def _get_next_url(self, url: str, failed_urls: Collection[str] = ()) -> str:
+        urls = self.credential.urls
+        start = urls.index(url) + 1 if url in urls else 0
+        candidates = (*urls[start:], *urls[:start])
+        return next((candidate for candidate in candidates if candidate not in failed_urls), candidates[0])
+
+
+def _describe_proxy_variables() -> str:
+    """Name the variables without their values, which can hold a password."""
+    names = sorted(name for name, value in os.environ.items() if value and name.upper() in _PROXY_VARIABLES)
+    return f" in {', '.join(names)}" if names else ""
+
+
+def _get_detail(response: httpx.Response) -> str:
+    try:
+        return str(response.json()["detail"])
+    except (ValueError, KeyError, TypeError):
+        return f"HTTP status {response.status_code}"
+
+
+def _check_status(response: httpx.Response) -> httpx.Response:
+    if response.is_success or response.status_code == 409:
+        return response
+    if response.status_code in (401, 403):
+        raise AuthorizationError(_get_detail(response))
+    if response.status_code == 404:
+        raise NotFoundError(_get_detail(response))
+    raise InputError(_get_detail(response))

@@ -1,0 +1,75 @@
+"""The flags of a separated pair."""
+
+import numpy as np
+import pytest
+
+from testbed.moment_studies import Study
+
+
+def sample_chain(rng, slope, artefact_size=0.0):
+    """x causes m, which causes y. x and y share a measurement error of `artefact_size`."""
+    x, m_noise, y_noise, error = rng.normal(size=(4, 40_000))
+    m = slope * x + m_noise
+    return {"m": m, "x": x + artefact_size * error, "y": slope * m + y_noise + artefact_size * error}
+
+
+def find_separation(study):
+    return next((item for item in study.search_graph().separated if (item.x, item.y) == ("x", "y")), None)
+
+
+def test_path_that_is_strong_at_one_site_is_not_site_specific():
+    rng = np.random.default_rng(1)
+    study = Study([sample_chain(rng, slope) for slope in (0.5, 0.02, 0.02, 0.02)])
+
+    assert "site_specific" in study.summarize_test("x", "y").flags
+    assert not find_separation(study).site_specific
+
+
+def test_artefact_that_no_set_removes_is_site_specific():
+    rng = np.random.default_rng(2)
+    assert find_separation(Study([sample_chain(rng, 0.5, size) for size in (0.6, 0, 0, 0)])).site_specific
+
+
+def test_set_that_the_site_lacks_does_not_clear_its_artefact():
+    rng = np.random.default_rng(3)
+    sites = [sample_chain(rng, 0.0, size) for size in (0.6, 0, 0, 0)]
+    del sites[0]["m"]
+
+    assert find_separation(Study(sites)).site_specific
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a chain through c fits the same data with fewer edges"
+)
+def test_separation_by_a_cancelling_set_is_borderline_or_withheld():
+    """x and y are uncorrelated given their common child c."""
+    x, y_noise, c_noise = np.random.default_rng(4).normal(size=(3, 100_000))
+    y = 0.75 * x + y_noise
+    separation = find_separation(Study([{"c": 0.75 * x + y + c_noise, "x": x, "y": y}]))
+
+    assert separation is None or separation.borderline
+
+
+@pytest.mark.parametrize("noise_seed", [0, None])
+def test_only_a_weak_edge_is_borderline_and_only_under_noise(noise_seed):
+    x, c_noise, w_noise = np.random.default_rng(4).normal(size=(3, 100_000))
+    study = Study([{"c": 0.75 * x + c_noise, "w": 0.025 * x + w_noise, "x": x}], noise_seed=noise_seed)
+
+    flags = {(edge.source, edge.target): edge.flags for edge in study.search_graph().edges}
+
+    assert ("borderline" in flags["w", "x"]) == (noise_seed is not None)
+    assert flags["c", "x"] == ()
+
+
+def test_separation_has_the_bound_of_its_test():
+    study = Study([sample_chain(np.random.default_rng(6), 0.5)])
+    expected = study.summarize_test("x", "y", "m").effect_upper
+    assert find_separation(study).effect_upper == pytest.approx(expected, rel=1e-5)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="replicates add noise to a test that is 2 errors from 0"
+)
+def test_separation_by_a_parent_is_not_borderline():
+    separation = find_separation(Study([sample_chain(np.random.default_rng(5), 0.5)]))
+    assert separation and not separation.borderline

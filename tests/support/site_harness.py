@@ -1,0 +1,123 @@
+"""Real sites, run in threads, against a fake coordinator."""
+
+import itertools
+import shutil
+import threading
+
+import numpy as np
+
+from fedcausal.ingest.table import MemoryTable
+from fedcausal.privacy.accounting import Budget
+from fedcausal.privacy.ledger import read_chain
+from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
+from fedcausal.protocol.roster import NoisePlan
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_permuted_table
+from fedcausal.site.lifecycle.enrolment import approve_study, enrol_site
+from fedcausal.site.lifecycle.snapshots import take_snapshot
+from fedcausal.site.service.startup import serve_site
+from fedcausal.site.storage.directory import Approval, SiteDirectory
+from tests.support.fake_coordinator import WAIT_TIMEOUT, FakeCoordinator
+
+SECRET = bytes(range(32))
+DICTIONARY = build_dictionary(
+    [
+        *(Variable(name, "continuous") for name in ("age", "bmi", "crp")),
+        *(Variable(name, "binary", ("0", "1")) for name in ("diabetes", "event", "female")),
+        Variable("grade", "ordinal", ("low", "middle", "high")),
+    ]
+)
+SCREENING_QUERIES = (CountQuery(), MarginalQuery(), MomentQuery())
+ROW_LEVEL_QUERIES = tuple(
+    query
+    for size in (0, 1, 2)
+    for x, y in itertools.combinations(DICTIONARY.names, 2)
+    for given in itertools.combinations([name for name in DICTIONARY.names if name not in (x, y)], size)
+    if not is_permuted_table(DICTIONARY, query := RowLevelQuery(x, y, given))
+)
+
+
+def generate_columns(seed=0, row_count=20_000):
+    generator = np.random.default_rng(seed)
+    factor = generator.normal(size=row_count)
+    columns = {}
+    for variable in DICTIONARY.variables:
+        values = factor + generator.normal(size=row_count)
+        if variable.is_discrete:
+            columns[variable.name] = np.digitize(values, [0, 1][: len(variable.levels) - 1]).astype(np.uint8)
+        else:
+            columns[variable.name] = (50 + 10 * values).astype(np.float32)
+    columns["crp"][generator.random(row_count) < 0.2] = np.nan
+    return columns
+
+
+def generate_table(seed=0, row_count=20_000):
+    return MemoryTable(generate_columns(seed, row_count))
+
+
+class Site:
+    def __init__(self, path):
+        self.path = path
+        self.directory = SiteDirectory(path)
+        self.error = None
+        self._thread = None
+
+    def approve(self, lifetime_rho=1.0, variable_names=DICTIONARY.names, **plan):
+        approve_study(self.path, Approval(variable_names, Budget(lifetime_rho), NoisePlan(**plan)))
+
+    def start(self):
+        self.error, self._stop_event = None, threading.Event()
+        self._thread = threading.Thread(target=self._serve, daemon=True)
+        self._thread.start()
+        return self
+
+    def stop(self):
+        if self._thread:
+            self._stop_event.set()
+            self.wait_for_exit()
+
+    def wait_for_exit(self):
+        self._thread.join(WAIT_TIMEOUT)
+        assert not self._thread.is_alive()
+        self._thread = None
+        return self.error
+
+    def get_spending(self):
+        signing_key = self.directory.read_keys().signing_key
+        return read_chain(self.directory.ledger_path, "north", signing_key).accountant.get_spending()
+
+    def _serve(self):
+        try:
+            serve_site(self.path, self._stop_event)
+        except BaseException as error:
+            self.error = error
+
+
+class Network:
+    """One site identity, which may have several directories, and its coordinator."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.coordinator = FakeCoordinator(directory, DICTIONARY)
+        self._sites = []
+
+    def create_site(self, table=None, secret=SECRET, checkpoint_path=None, **approval):
+        site = self._add_site()
+        enrol_site(site.path, self.coordinator.invitation, secret, checkpoint_path)
+        take_snapshot(site.path, table or generate_table(), DICTIONARY)
+        site.approve(**approval)
+        return site
+
+    def copy_site(self, site):
+        copy = self._add_site()
+        shutil.copytree(site.path, copy.path)
+        return copy
+
+    def close(self):
+        for site in self._sites:
+            site.stop()
+        self.coordinator.close()
+
+    def _add_site(self):
+        self._sites.append(Site(self.directory / f"site-{len(self._sites)}"))
+        return self._sites[-1]

@@ -1,0 +1,120 @@
+import contextlib
+import gzip
+import http.server
+import os
+import ssl
+import threading
+
+import pytest
+
+from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
+from fedcausal.transport.connection import LEADER_HEADER, STALE_HEADER, Connection, Credential
+from fedcausal.transport.credentials import create_authority, issue_replica_certificate
+
+AUTHORITY = create_authority("test")
+
+
+@pytest.fixture
+def start_server(tmp_path):
+    """Return a function that starts a server with one fixed response, and returns its URL and requests."""
+
+    def start_with_response(status, body=b"", headers=(), authority=AUTHORITY):
+        paths = []
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                paths.append(self.path)
+                self.send_response(status)
+                for name, value in (*headers, ("Content-Length", len(body))):
+                    self.send_header(name, value)
+                self.end_headers()
+                with contextlib.suppress(OSError):
+                    self.wfile.write(body)
+
+        server = stack.enter_context(http.server.HTTPServer(("127.0.0.1", 0), Handler))
+        if authority:
+            pair = issue_replica_certificate(authority, "replica-1")
+            (tmp_path / "pair.pem").write_text(pair.certificate_pem + pair.private_key_pem)
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            context.load_cert_chain(tmp_path / "pair.pem")
+            server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        stack.callback(server.shutdown)
+        return f"{'https' if authority else 'http'}://127.0.0.1:{server.server_port}", paths
+
+    with contextlib.ExitStack() as stack:
+        yield start_with_response
+
+
+def fetch_content(urls, retry_timeout=0.0, **options):
+    credential = Credential("analyst", "analyst", "token", "test", tuple(urls), AUTHORITY.certificate_pem)
+    with contextlib.closing(Connection(credential, retry_timeout, **options)) as connection:
+        return connection.send_request("GET", "/path").content
+
+
+def test_request_moves_to_the_next_replica_and_follows_its_hint(start_server):
+    leader_url, _ = start_server(200, b"result")
+    urls = [start_server(500)[0], start_server(503, headers=[(LEADER_HEADER, leader_url)])[0]]
+    assert fetch_content(urls, retry_timeout=60) == b"result"
+
+
+@pytest.mark.parametrize("authority", [None, create_authority("test")])
+def test_hint_never_leads_outside_the_cluster(start_server, authority):
+    other_url, other_paths = start_server(200, authority=authority)
+    url, _ = start_server(503, headers=[(LEADER_HEADER, other_url)])
+    with pytest.raises(UnavailableError):
+        fetch_content([url, url])
+    assert not other_paths
+
+
+@pytest.mark.parametrize(
+    ("status", "error_type"), [(400, InputError), (401, AuthorizationError), (404, NotFoundError)]
+)
+def test_refusal_is_raised_with_its_detail_and_not_repeated(start_server, status, error_type):
+    url, paths = start_server(status, b'{"detail": "the cause"}')
+    with pytest.raises(error_type, match="the cause"):
+        fetch_content([url], retry_timeout=60)
+    assert len(paths) == 1
+
+
+def test_response_size_is_limited_and_nothing_is_decompressed(start_server):
+    with pytest.raises(UnavailableError, match="larger than 10000 bytes"):
+        fetch_content([start_server(200, bytes(10**6))[0]], max_response_size=10_000)
+    compressed = gzip.compress(bytes(10**6))
+    url, _ = start_server(200, compressed, [("Content-Encoding", "gzip")])
+    assert fetch_content([url], max_response_size=10_000) == compressed
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("https_proxy", "ftp://user:secret@127.0.0.1:1"),
+        ("https_proxy", "http://user:secret@127.0.0.1:port"),
+        ("https_proxy", "http://user:secret@[::1"),
+        ("https_proxy", "http://user:secret@a..b:1"),
+        ("all_proxy", "socks://user:secret@127.0.0.1:1"),
+        ("all_proxy", "socks5://user:secret@127.0.0.1:1"),
+        ("no_proxy", "[::1],fd00::/8"),
+    ],
+)
+def test_unusable_proxy_variable_is_named_without_its_password(start_server, monkeypatch, name, value):
+    url, _ = start_server(200)
+    for variable in [variable for variable in os.environ if variable.lower().endswith("_proxy")]:
+        monkeypatch.delenv(variable)
+    monkeypatch.setenv(name, value)
+    with pytest.raises((InputError, UnavailableError), match=f"proxy settings in {name}") as raised:
+        fetch_content([url])
+    assert "secret" not in str(raised.value)
+
+
+def test_hint_to_a_failed_replica_does_not_keep_the_others_from_being_tried(start_server):
+    leader_url, _ = start_server(500)
+    urls = [start_server(503, headers=[(LEADER_HEADER, leader_url)])[0], start_server(200, b"result")[0]]
+    assert fetch_content([leader_url, *urls]) == b"result"
+
+
+def test_stale_response_is_used_only_if_no_replica_has_a_current_one(start_server):
+    stale_url, _ = start_server(200, b"stale", headers=[(STALE_HEADER, "true")])
+    failing_url, _ = start_server(503)
+    assert fetch_content([stale_url, failing_url, start_server(200, b"current")[0]]) == b"current"
+    assert fetch_content([stale_url, failing_url], retry_timeout=600) == b"stale"
