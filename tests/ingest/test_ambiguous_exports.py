@@ -50,13 +50,50 @@ def test_real_zeros_are_accepted(tmp_path, kind):
     assert 0 in read_export(path, earlier if kind == "as_in_the_snapshot" else None)["age"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="such a 0 can be a real amount")
-def test_zero_beside_small_values_in_one_variable_is_refused(tmp_path):
-    with pytest.raises(InputError, match="'age' has 0"):
-        read_export(write_frame(tmp_path, "csv", {"age": draw_zeroed_columns()["age"]}))
+def test_zero_beside_small_values_is_read_as_declared(tmp_path):
+    """The values equal those of a real amount (journal/ambiguous-exports.md), so a declaration decides."""
+    ages = draw_zeroed_columns()["age"]
+    assert np.array_equal(ages, draw_zeroed_columns(is_shared=False)["age"])
+    with pytest.raises(InputError, match="'0' is below the lower bound"):
+        check_bounded_column(tmp_path, ages, 0.001, None)
+    path = write_frame(tmp_path, "csv", {"age": ages, "flag": 1}, "variables.age.missing = [0]")
+    assert read_export(path)["age"] == [age or None for age in ages]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="such a 9 can be a real amount")
+@pytest.mark.parametrize("bounds", [(None, None), (0, 365)])
+@pytest.mark.parametrize(("mean", "shape"), [(2, 1.5), (1.9, 1.2), (0.7, 0.12), (0.3, 0.05)])
+@pytest.mark.parametrize("step", [1, 0.5])
+def test_zero_is_an_ordinary_count(tmp_path, mean, shape, bounds, step):
+    counts = np.random.default_rng(0).negative_binomial(shape, shape / (shape + mean), 60_000)
+    check_bounded_column(tmp_path, step * counts, *bounds)
+
+
+def test_counts_with_a_lower_bound_of_zero_may_share_their_zeros(tmp_path):
+    generator = np.random.default_rng(0)
+    is_admitted = generator.random(3000) < 0.8
+    columns = {name: is_admitted * (1 + generator.poisson(2, 3000)) for name in ("stays", "tests")}
+    check_clipped_columns(tmp_path, columns, dict.fromkeys(columns, (0, 365)))
+    with pytest.raises(InputError, match="same rows"):
+        check_clipped_columns(tmp_path, columns, {})
+
+
+@pytest.mark.parametrize(
+    ("scale", "codes"), [([0, 1], [9]), ([0, 1, 2, 3], [7, 8, 9]), ([1, 2, 3, 4, 5, 6, 7], [9])]
+)
+def test_codes_above_a_short_scale_need_a_declaration(tmp_path, scale, codes):
+    columns = {"dose": np.r_[np.resize(scale, 2000), np.repeat(codes, 40)]}
+    with pytest.raises(InputError, match=f"'dose' has {', '.join(map(str, codes))} in"):
+        read_export(write_frame(tmp_path, "csv", columns))
+    for key, expected in (("missing", scale[-1]), ("valid", 9)):
+        path = write_frame(tmp_path, "csv", columns, f"variables.dose.{key} = {codes}")
+        assert max(read_export(path)["dose"]) == expected
+
+
+@pytest.mark.parametrize("values", [range(10), [0, 3, 6, 9], [1, 2, 3, 6, 9], [1, 2, *[7, 8, 9] * 5]])
+def test_nine_is_accepted_as_a_dose_or_a_score(tmp_path, values):
+    check_bounded_column(tmp_path, np.resize(values, 2000), None, None)
+
+
 def test_small_code_beside_a_short_scale_is_refused(tmp_path):
     doses = np.random.default_rng(0).choice([1, 2, 3, 4, 5, 9], 3000)
     with pytest.raises(InputError, match="'dose' has 9"):

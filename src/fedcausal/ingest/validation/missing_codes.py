@@ -92,7 +92,9 @@ def check_missing_codes(
     zero_mappings = {
         name: mapping
         for name, mapping in mappings.items()
-        if name not in exempt_names and not _spans_scale(source.dictionary.get_variable(name), columns[name])
+        if name not in exempt_names
+        and not _spans_scale(source.dictionary.get_variable(name), columns[name])
+        and not _is_declared_count(source.dictionary.get_variable(name), columns[name])
     }
     pairs = _find_shared_zeros(zero_mappings, columns)
     pairs |= _find_shared_zeros(
@@ -347,6 +349,11 @@ def _spans_scale(variable: Variable, column: Column) -> bool:
     )
 
 
+def _is_declared_count(variable: Variable, column: Column) -> bool:
+    """Return whether the values are the integers 0, 1, 2, ... and the declared lower bound is 0."""
+    return bool(variable.lower == 0 and np.isin([1, 2], column).all() and not (column % 1 > 0).any())
+
+
 def _convert_to_site_unit(mapping: VariableMapping, column: Column) -> NDArray[np.float64]:
     """Return the values as the mapping file lists them. Integers are exact despite rounding to float32."""
     values = (column.astype(np.float64) - mapping.offset) / mapping.scale
@@ -366,7 +373,9 @@ def _find_isolated_zero(values: NDArray[np.float64], counts: NDArray[np.intp]) -
         return []
     cumulative = counts[1:].cumsum()
     median = values[1 + cumulative.searchsorted(cumulative[-1] / 2)]
-    low_count = counts[1 : values.searchsorted(median / 2)].sum()
+    # On a grid such as 0, 1, 2 no value can be nearer to 0 than the first, whatever the median.
+    is_on_grid = values[1] <= values[2] - values[1]
+    low_count = counts[1 : max(values.searchsorted(median / 2), 2 if is_on_grid else 1)].sum()
     is_frequent = counts[0] >= max(_MIN_ROW_COUNT, _MIN_ROW_SHARE * counts.sum())
     is_isolated = low_count <= min(_MAX_LOW_VALUE_SHARE * cumulative[-1], _MAX_STRAY_SHARE * counts[0])
     return [0] if is_frequent and is_isolated else []
@@ -423,12 +432,26 @@ def _find_codes_below_counts(values: NDArray[np.float64], counts: NDArray[np.int
     return list(range(zero_index)) if has_gap or ends_abruptly else []
 
 
+def _find_codes_above_short_scale(values: NDArray[np.float64], counts: NDArray[np.intp]) -> list[int]:
+    """Return a frequent 9, with an adjacent 8 and 7, that a gap separates from a scale such as 1 to 5."""
+    if values[-1] != 9 or values[0] not in (0, 1) or (values % 1).any():
+        return []
+    gap_indices = np.flatnonzero(np.diff(values) > 1)
+    if len(gap_indices) != 1:
+        return []
+    start = int(gap_indices[0]) + 1
+    is_frequent = counts[-1] >= max(_MIN_ROW_COUNT, _MIN_ROW_SHARE * counts.sum())
+    # Several values that hold most rows are the top of a score, such as Apgar's.
+    is_code = values[start] == 9 or (values[start] >= 7 and 2 * counts[start:].sum() < counts.sum())
+    return list(range(start, len(values))) if start > 1 and is_frequent and is_code else []
+
+
 def find_spikes(values: NDArray[np.float64], counts: NDArray[np.intp]) -> list[int]:
     """Return the indices of the codes among the ascending, distinct `values`."""
     heaps = _find_heaped_codes(values, counts)
     if len(values) < 3:
         return heaps
-    upper = _find_upper_spikes(values, counts, 1)
+    upper = _find_upper_spikes(values, counts, 1) + _find_codes_above_short_scale(values, counts)
     lower = _find_upper_spikes(-values[::-1], counts[::-1], -1)
     return sorted({*heaps, *upper, *(len(values) - 1 - index for index in lower)})
 
