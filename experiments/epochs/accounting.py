@@ -1,0 +1,82 @@
+"""Reservations, charges, and their composition."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from typing import Literal
+
+import msgspec
+
+from experiments.epochs.prices import Account, Price, Round
+
+MAIN_STUDY = "default"
+# An export that answered no query has paid only for its schedule round, which is at most this share of its
+# rho, of its floor, and of its precision on a total.
+_UNRELEASED_SHARE = 0.05
+
+
+class Reservation(msgspec.Struct, frozen=True):
+    """The price that an export was put into service at. Each of its disjoint cohorts may use all of it."""
+
+    snapshot_index: int
+    study: str
+    # Every release of the export counts against this epoch's floor, whenever it is requested.
+    epoch: int
+    price: Price
+
+    @property
+    def account(self) -> Account:
+        return "graph" if self.study == MAIN_STUDY else "studies"
+
+
+class Charge(msgspec.Struct, frozen=True):
+    # Cohorts that are charged under one index are mutually disjoint.
+    snapshot_index: int
+    cohort_id: str
+    query_id: str
+    # "size" is the noisy count that selects the default calendar, and "legacy" any charge before epochs.
+    purpose: Round | Literal["fit", "size", "legacy"]
+    price: Price
+    # None for "size" and "legacy".
+    reservation: Reservation | None = None
+
+
+def compose_charges(charges: Iterable[Charge]) -> Price:
+    """Return the most that one patient has paid, who can be in one cohort of each snapshot index."""
+    prices = defaultdict[int, dict[str, list[Price]]](lambda: defaultdict(list))
+    for charge in charges:
+        prices[charge.snapshot_index][charge.cohort_id].append(charge.price)
+    totals = [[sum_prices(items) for items in cohorts.values()] for cohorts in prices.values()]
+    return sum_prices(
+        [Price(max(item.rho for item in items), max(item.floor_share for item in items)) for items in totals]
+    )
+
+
+def sum_prices(prices: Sequence[Price]) -> Price:
+    return Price(math.fsum(item.rho for item in prices), math.fsum(item.floor_share for item in prices))
+
+
+def list_released_reservations(charges: Iterable[Charge]) -> set[Reservation]:
+    return {charge.reservation for charge in charges if charge.reservation and charge.purpose != "schedule"}
+
+
+def list_commitments(charges: Sequence[Charge], active: Iterable[Reservation]) -> dict[Reservation, Price]:
+    """Return the cost of each export. It does not depend on which of its rounds the coordinator requests."""
+    complete = list_released_reservations(charges).union(active)
+    return {
+        reservation: reservation.price.scale_by(1 if reservation in complete else _UNRELEASED_SHARE)
+        for reservation in complete.union(filter(None, (charge.reservation for charge in charges)))
+    }
+
+
+def sum_committed_rhos(charges: Sequence[Charge], active: Iterable[Reservation]) -> dict[Account, float]:
+    commitments = list_commitments(charges, active).items()
+
+    def sum_exports(account: Account) -> float:
+        return math.fsum(price.rho for reservation, price in commitments if reservation.account == account)
+
+    return {
+        "graph": sum_exports("graph") + compose_charges(item for item in charges if not item.reservation).rho,
+        "fits": compose_charges(item for item in charges if item.purpose == "fit").rho,
+        "studies": sum_exports("studies"),
+    }

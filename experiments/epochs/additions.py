@@ -1,0 +1,105 @@
+"""Decides, from noisy counts alone, when added patients become a cohort.
+
+A patient is in at most two counts: that of the addition, and that of the next count date. Each has half of
+the schedule round's rho. A count date draws its noise also if nothing was added.
+"""
+
+import math
+
+import numpy as np
+from msgspec.structs import replace
+
+from experiments.epochs.dates import get_epoch, get_last_count_date
+from experiments.epochs.prices import get_round_price
+from experiments.epochs.state import Context, Export, SealedCohort, WaitingAdditions
+from fedcausal.privacy.keys import SiteKeys
+from fedcausal.privacy.mechanism import DiscreteGaussianMechanism, compute_noise_scale
+from fedcausal.protocol.encoding import encode_canonical
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.roster import ANSWER_CODE_VERSION
+from fedcausal.site.storage.directory import CohortEntry, Snapshot
+
+# Five years of nightly additions. It bounds the manifest, which is padded to a fixed size for upload.
+MAX_ADDITION_COUNT = 2000
+# Shares of the records in service. One large addition is sealed at once, and waiting ones on a count date.
+_LARGE_ADDITION_SHARE = 1 / 8
+_WAITING_GROUP_SHARE = 1 / 16
+# In deviations of one draw. It is above the count gate, and noise reaches it with a probability below 3e-18.
+_MIN_COHORT_MARGIN = 9
+# In deviations of the waiting sum. Accumulated noise then rarely seals a group that fails the count gate.
+_WAITING_SUM_MARGIN = 2
+
+
+def derive_cohort_id(keys: SiteKeys, *content: object) -> str:
+    return keys.derive_salt("cohort id", encode_canonical([ANSWER_CODE_VERSION, *content]).decode())[
+        :16
+    ].hex()
+
+
+def draw_noisy_count(noise_key: bytes, row_count: int, rho: float) -> int:
+    mechanism = DiscreteGaussianMechanism(noise_key, rho, min_record_count=0)
+    counts, _ = mechanism.add_noise(
+        "records", np.array([row_count], np.int64), l2_sensitivity=1, rho_share=1.0
+    )
+    return int(counts[0])
+
+
+def count_entries(export: Export, indices: tuple[int, ...], label: str, context: Context) -> int:
+    """Return the noisy record count of the entries at `indices`. No `label` may repeat within `export`."""
+    row_count = sum(context.project_entry(export.snapshot.cohorts[index], ()).row_count for index in indices)
+    label = f"schedule {export.reservation.snapshot_index} {label}"
+    noise_key = context.keys.derive_noise_key(export.cohorts[0].cohort_id, label)
+    return draw_noisy_count(noise_key, row_count, _get_draw_rho(export))
+
+
+def append_entry(snapshot: Snapshot, entry: CohortEntry) -> Snapshot:
+    if len(snapshot.cohorts) > MAX_ADDITION_COUNT:
+        raise InputError(f"an export takes at most {MAX_ADDITION_COUNT} additions; freeze a full export")
+    return replace(snapshot, cohorts=(*snapshot.cohorts, entry))
+
+
+def add_entry(export: Export, entry: CohortEntry, context: Context) -> Export:
+    index, waiting = len(export.snapshot.cohorts), export.waiting
+    export = replace(export, snapshot=append_entry(export.snapshot, entry))
+    noisy_count = count_entries(export, (index,), f"entry {index}", context)
+    if noisy_count >= max(_get_min_cohort_size(export, 0), _LARGE_ADDITION_SHARE * export.noisy_record_count):
+        return _seal_cohort(export, (index,), noisy_count, context)
+    return replace(export, waiting=replace(waiting, uncounted_indices=(*waiting.uncounted_indices, index)))
+
+
+def process_count_date(export: Export, context: Context) -> Export:
+    """Count the new additions if a count date has passed. A new epoch seals any group above the gate."""
+    count_date, waiting = get_last_count_date(context.today), export.waiting
+    if count_date == export.last_count_date:
+        return export
+    noisy_count = count_entries(export, waiting.uncounted_indices, f"date {export.count_date_count}", context)
+    indices = (*waiting.counted_indices, *waiting.uncounted_indices)
+    waiting = WaitingAdditions((), indices, waiting.noisy_record_count + noisy_count, waiting.draw_count + 1)
+    threshold = _get_min_cohort_size(export, waiting.draw_count)
+    if get_epoch(count_date) == get_epoch(export.last_count_date):
+        threshold = max(threshold, _WAITING_GROUP_SHARE * export.noisy_record_count)
+    export = replace(export, last_count_date=count_date, count_date_count=export.count_date_count + 1)
+    if waiting.noisy_record_count < threshold:
+        return replace(export, waiting=waiting)
+    indices = tuple(index for index in indices if index not in export.retracted_indices)
+    return _seal_cohort(
+        replace(export, waiting=WaitingAdditions()), indices, waiting.noisy_record_count, context
+    )
+
+
+def _seal_cohort(export: Export, indices: tuple[int, ...], noisy_count: int, context: Context) -> Export:
+    digests = [export.snapshot.cohorts[index].content_digest for index in indices]
+    # With the position in it, the id does not show whether two additions have equal values.
+    position = (export.cohorts[0].cohort_id, export.reservation, len(export.cohorts))
+    cohort_id = derive_cohort_id(context.keys, position, digests)
+    cohorts = (*export.cohorts, SealedCohort(cohort_id, indices, context.today, export.reservation))
+    return replace(export, cohorts=cohorts, noisy_record_count=export.noisy_record_count + noisy_count)
+
+
+def _get_draw_rho(export: Export) -> float:
+    return get_round_price(export.reservation.price, "schedule", export.min_record_count).rho / 2
+
+
+def _get_min_cohort_size(export: Export, summed_draw_count: int) -> float:
+    margin = _MIN_COHORT_MARGIN + _WAITING_SUM_MARGIN * math.sqrt(summed_draw_count)
+    return export.min_record_count + margin * compute_noise_scale(1.0, _get_draw_rho(export))

@@ -1,0 +1,1 @@
+"""Drives the cores with simulated patients, stewards, failures and dates."""

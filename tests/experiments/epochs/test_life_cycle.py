@@ -1,0 +1,208 @@
+"""Refreshes, corrections, approvals and recovery."""
+
+from datetime import date
+
+import msgspec
+import pytest
+
+from experiments.epochs import commands
+from experiments.epochs.dates import get_epoch, get_epoch_start
+from experiments.epochs.prices import BudgetOptions, Price
+from experiments.epochs.quotes import quote_export
+from experiments.epochs.simulation.nodes import EXTENDED_DICTIONARY, SimulatedSite
+from experiments.epochs.state import SiteState
+from fedcausal.protocol.errors import InputError
+from tests.experiments.epochs.sites import (
+    advance_date,
+    get_refusal_reason,
+    get_spent_rho,
+    list_cohort_ids,
+    release_offer,
+    retract_export,
+    start_site,
+)
+
+
+def test_second_refresh_waits_for_the_next_epoch_with_its_additions(site):
+    first_ids = list_cohort_ids(site)
+    site.refresh_export(1)
+    site.add_patients(5000)
+    advance_date(site, date(2027, 3, 31))
+    assert list_cohort_ids(site) == first_ids and site.send_offer().has_waiting_refresh
+    advance_date(site, date(2027, 4, 1))
+    patients = [site.cohort_patients[cohort_id] for cohort_id in list_cohort_ids(site)]
+    assert patients == [[range(1_000_000)], [range(1_000_000, 1_005_000)]]
+    assert first_ids[0] not in list_cohort_ids(site) and not site.send_offer().has_waiting_refresh
+
+
+def test_export_that_answered_nothing_is_replaced_without_a_correction():
+    (first_id,) = list_cohort_ids(site := start_site())
+    site.refresh_export(1)
+    assert get_refusal_reason(site, first_id, "count", "count") == "unknown_cohort"
+    release_offer(site)
+    assert get_spent_rho(site) == pytest.approx(0.03125, rel=0.005)
+
+
+def test_new_price_applies_to_an_export_only_until_it_has_answered():
+    (first_id,) = list_cohort_ids(site := start_site())
+    for rho in (0.1, 0.01):
+        site.options = BudgetOptions(export_rho=rho)
+        site.approve_study()
+        release_offer(site)
+        ((cohort_id, price),) = site.send_offer().exports[0].cohort_prices.items()
+        assert cohort_id != first_id and price.rho == 0.1
+
+
+def test_unchanged_export_keeps_its_noise_and_additions_in_every_epoch(site):
+    site.add_patients(200_000)
+    release_offer(site)
+    offer, charges = site.send_offer(), list(site.charges)
+    for _ in range(19):
+        advance_date(site, get_epoch_start(get_epoch(site.today) + 1))
+        site.refresh_export(0, patient_count=1_000_000)
+        site.approve_study()
+        release_offer(site)
+        assert get_refusal_reason(site, list_cohort_ids(site)[0], "families", "new plan") == "invalid_query"
+    assert (site.send_offer(), site.charges) == (offer, charges)
+
+
+def test_earlier_export_that_returns_keeps_its_answers_and_price(site):
+    prices = site.send_offer().exports[0].cohort_prices
+    site.options = BudgetOptions(lifetime_rho=3)
+    site.approve_study()
+    for revision, month in ((1, 4), (0, 7)):
+        advance_date(site, date(2027, month, 1))
+        site.refresh_export(revision)
+        release_offer(site)
+    assert site.send_offer().exports[0].cohort_prices == prices
+    assert sum(charge.purpose == "moments" for charge in site.charges) == 2
+
+
+def test_retraction_applies_at_once_and_revives_no_earlier_export(site):
+    advance_date(site, date(2027, 4, 1))
+    site.refresh_export(1)
+    release_offer(site)
+    retract_export(site)
+    assert site.send_offer().status == "no_export"
+    reasons = [
+        get_refusal_reason(site, cohort_id, "moments", "moments") for cohort_id in site.cohort_patients
+    ]
+    assert reasons == ["unknown_cohort"] * 2
+
+
+@pytest.mark.parametrize(
+    ("patient_count", "expected"), [(1_000_000, (0.03125, 0.15625)), (100_000, (0.125, 0.275))]
+)
+def test_replacement_within_an_epoch_costs_the_quoted_price(patient_count, expected):
+    release_offer(site := start_site(patient_count))
+    spent_rho = get_spent_rho(site)
+    retract_export(site)
+    site.refresh_export(1)
+    assert site.send_offer().status == "no_export"
+    price = site.replace_export()
+    release_offer(site)
+    assert (price.rho, price.floor_share) == pytest.approx(expected, rel=1e-4)
+    assert get_spent_rho(site) == pytest.approx(spent_rho + price.rho)
+
+
+def test_outdated_quote_is_refused(site):
+    site.refresh_export(1)
+    with pytest.raises(InputError, match="current quote"):
+        site.apply_command(commands.Replace(Price(0.5, 0.625)))
+
+
+def test_corrections_take_no_budget_of_a_later_epoch(site):
+    for revision in range(1, 10):
+        site.refresh_export(revision)
+        assert bool(site.replace_export()) == (revision <= 4)
+        release_offer(site)
+    for revision in range(10, 29):
+        advance_date(site, get_epoch_start(get_epoch(site.today) + 1))
+        site.refresh_export(revision)
+        release_offer(site)
+        assert site.charges[-1].reservation.epoch == get_epoch(site.today)
+        assert site.charges[-1].reservation.price.rho == pytest.approx(0.03125)
+    advance_date(site, date(2032, 1, 1))
+    assert quote_export(site.state, "default", site.context) is None and list_cohort_ids(site)
+
+
+def test_population_leaves_the_floor_of_an_included_refresh():
+    release_offer(site := start_site(100_000))
+    advance_date(site, date(2028, 1, 1))
+    site.refresh_export(1, "population", patient_count=20_000)
+    site.approve_study("population")
+    assert site.replace_export("population").floor_share == pytest.approx(0.275)
+    site.refresh_export(1)
+    assert site.state.studies["default"].export.reservation.price == Price(0.125, 0.625)
+
+
+def test_new_variable_waits_for_the_approval_of_its_dictionary(site):
+    first_ids = list_cohort_ids(site)
+    advance_date(site, date(2027, 4, 1))
+    site.dictionary, site.column_names = EXTENDED_DICTIONARY, EXTENDED_DICTIONARY.names
+    site.refresh_export(1)
+    assert list_cohort_ids(site) == first_ids
+    site.approve_study()
+    assert [len(export.variables) for export in site.send_offer().exports] == [4, 3]
+
+
+def test_site_without_the_new_variable_approves_it_at_no_cost(site):
+    first_ids, charges = list_cohort_ids(site), list(site.charges)
+    site.dictionary = EXTENDED_DICTIONARY
+    site.approve_study()
+    assert (list_cohort_ids(site), site.charges) == (first_ids, charges)
+    assert len(site.send_offer().dictionary_digests) == 2
+
+
+@pytest.mark.parametrize(("names", "min_record_count"), [(("a", "b"), 10), ((), 20)])
+def test_stricter_approval_stops_the_export_at_once(site, names, min_record_count):
+    (first_id,) = list_cohort_ids(site)
+    site.options = BudgetOptions(min_record_count=min_record_count)
+    site.approve_study(variable_names=names)
+    assert get_refusal_reason(site, first_id, "moments", "moments") == "unknown_cohort"
+    assert site.replace_export()
+    (export,) = site.send_offer().exports
+    assert (len(export.variables), export.min_record_count) == (len(names) or 3, min_record_count)
+
+
+def test_withdrawal_withholds_paid_answers_until_the_next_approval(site):
+    offer, (cohort_id,) = site.send_offer(), list_cohort_ids(site)
+    site.apply_command(commands.Withdraw())
+    assert get_refusal_reason(site, cohort_id, "moments", "moments") == "withdrawn"
+    site.approve_study()
+    assert site.send_offer() == offer
+
+
+def test_recovery_from_the_manifest_changes_neither_offer_nor_ledger(site):
+    """It has empty additions, additions from before a new variable, and a refresh that waits."""
+    for count in (0, 200_000, 0, 3):
+        site.add_patients(count)
+    release_offer(site)
+    site.dictionary, site.column_names = EXTENDED_DICTIONARY, EXTENDED_DICTIONARY.names
+    site.refresh_export(1)
+    site.approve_study()
+    offer, charges = site.send_offer(), list(site.charges)
+    site.state = msgspec.json.decode(msgspec.json.encode(site.state), type=SiteState)
+    lost_records = dict(site.records)
+    for name, (patients, site.column_names, revision) in reversed(lost_records.items()):
+        site.apply_command(commands.Recover(name, site.freeze_records(patients, revision)))
+        release_offer(site)
+        assert (site.send_offer(), site.charges) == (offer, charges)
+    study = site.state.studies["default"]
+    entries = study.export.snapshot.cohorts + study.waiting_snapshot.cohorts
+    assert lost_records.keys().isdisjoint(entry.directory_name for entry in entries)
+
+
+def test_invalid_commands_name_their_cause(site):
+    entry = site.freeze_records(range(5), 0)
+    for command, message in (
+        (commands.Recover("0", entry), "content digest"),
+        (commands.Retract("ff"), "no cohort 'ff'"),
+        (commands.Replace(Price(0.03125, 0.15625)), "no waiting export"),
+    ):
+        with pytest.raises(InputError, match=message):
+            site.apply_command(command)
+    with pytest.raises(InputError, match="no export to add to"):
+        SimulatedSite("south", 0).add_patients(5)
+    with pytest.raises(InputError, match="no snapshot to approve"):
+        SimulatedSite("south", 0).approve_study()
