@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.api import endpoints as api
-from fedcausal.protocol.dictionary import Derivation, build_dictionary
+from fedcausal.api.site_messages import STUDY_PATH
+from fedcausal.protocol.dictionary import Derivation, Tier, build_dictionary
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.settings import Knowledge, SearchSettings, Thresholds
 from testbed.scripted_site import DICTIONARY
@@ -115,6 +116,30 @@ def test_declaration_needs_no_new_approval_or_charge(cluster, create_site):
     try:
         assert cluster.wait_for_graph(search_id := cluster.submit_search()).sites == (site.name,)
         assert api.GET_GRAPH_ROSTER.call(cluster.analyst, search_id=search_id).dictionary == declared
+    finally:
+        api.SET_DICTIONARY.call(cluster.admin, DICTIONARY)
+
+
+def test_tiers_reach_the_next_search_without_approval_or_charge(cluster, create_site):
+    site = create_site().start()
+    first_id = cluster.submit_search()
+    edge = cluster.wait_for_graph(first_id).edges[0]
+    charge_counts = dict(site.charge_counts)
+    api.SET_DICTIONARY.call(
+        cluster.admin, replace(DICTIONARY, tiers=(Tier(edge.source, 0), Tier(edge.target, 1)))
+    )
+    try:
+        second_id = cluster.submit_search()
+        assert cluster.wait_for_graph(second_id).edges[0].target_reason.rule == "knowledge_tier"
+        first, second = (
+            api.GET_GRAPH_ROSTER.call(cluster.analyst, search_id=key) for key in (first_id, second_id)
+        )
+        assert first.sites == second.sites and first.version != second.version
+        assert site.charge_counts == charge_counts
+        # A site of release 0.6.0 refuses a dictionary with an unknown field.
+        assert b"tiers" not in site.connection.send_request("GET", STUDY_PATH).content
+        with pytest.raises(InputError, match="the dictionary gives them the tiers 1 and 0"):
+            cluster.submit_search(kind="exploratory", knowledge=Knowledge(((edge.target,), (edge.source,))))
     finally:
         api.SET_DICTIONARY.call(cluster.admin, DICTIONARY)
 

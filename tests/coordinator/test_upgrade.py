@@ -20,6 +20,7 @@ from fedcausal.coordinator.state.records import (
     PreviousGraph,
     State,
 )
+from fedcausal.protocol.dictionary import Tier
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
 from fedcausal.protocol.settings import Quorum, SearchSettings
@@ -81,10 +82,12 @@ def test_leader_writes_the_earlier_format_until_no_replica_needs_it(tmp_path, mo
         connection = cluster.connect_to(cluster.find_leader_id())
         with pytest.raises(UnavailableError, match="being upgraded"):
             api.SUBMIT_SEARCH.call(connection, SearchSettings(), search_id="new")
-        if earlier_version < 4:
-            admin = cluster.connect(
-                msgspec.structs.replace(cluster.admin.credential, urls=(connection.url,)), 0
+        admin = cluster.connect(msgspec.structs.replace(cluster.admin.credential, urls=(connection.url,)), 0)
+        with pytest.raises(UnavailableError, match="being upgraded"):
+            api.SET_DICTIONARY.call(
+                admin, msgspec.structs.replace(DICTIONARY, tiers=(Tier(DICTIONARY.names[0], 0),))
             )
+        if earlier_version < 4:
             with pytest.raises(UnavailableError, match="being upgraded"):
                 api.ROTATE_TOKEN.call(admin, api.TokenRequest("0" * 64), name="analyst")
         assert set(entry_versions) == {earlier_version}

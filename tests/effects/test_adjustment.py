@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.effects.adjustment import AdjustmentFinder
-from fedcausal.protocol.dictionary import Derivation, Subgroup, Variable, build_dictionary
+from fedcausal.protocol.dictionary import Derivation, Subgroup, Tier, Variable, build_dictionary
 from fedcausal.protocol.graph_document import MarkReason, Separation, TestKey, TestSummary
 from fedcausal.protocol.roster import NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.settings import Knowledge, SearchSettings
@@ -17,13 +17,14 @@ from testbed.graph_documents import build_document, build_edge
 CONFOUNDED = ["i o-> x", "x --> y", "a --> x", "b --> a", "b --> y"]
 
 
-def find_adjustment(edges, site_variables=(), pair="xy", **fields):
+def find_adjustment(edges, site_variables=(), pair="xy", tiers=(), **fields):
     document = build_document([build_edge(*edge.split()) for edge in edges], **fields)
     sites = tuple(
         RosterSite(names, (RosterCohort(names, tuple(names), NoisePlan(), record_count),))
         for names, record_count in sorted(dict(site_variables).items())
     )
-    roster = Roster(build_dictionary(Variable(name, "continuous") for name in document.variables), sites)
+    variables = [Variable(name, "continuous") for name in document.variables]
+    roster = Roster(build_dictionary(variables, tiers=tiers), sites)
     return AdjustmentFinder(document, roster).find_adjustment(*pair)
 
 
@@ -149,6 +150,7 @@ def test_no_path_ends_in_an_earlier_tier():
     edges, settings = ["x o-o a", "a o-o y"], SearchSettings(knowledge=Knowledge(tiers=(("y",), ("x",))))
     assert find_adjustment(edges).status == "not_identified"
     assert find_adjustment(edges, settings=settings).status == "no_effect"
+    assert find_adjustment(edges, tiers=[Tier("y", 1), Tier("x", 2)]).status == "no_effect"
 
 
 @pytest.mark.parametrize(

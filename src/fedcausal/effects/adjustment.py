@@ -36,7 +36,8 @@ class Adjustment(msgspec.Struct, frozen=True, kw_only=True):
 class AdjustmentFinder:
     def __init__(self, graph: GraphDocument, roster: Roster | None = None) -> None:
         subgroups = roster.dictionary.subgroups if roster else ()
-        self._graph = PossibleGraph(graph, roster.dictionary.names if roster else (), subgroups)
+        tiers = list(roster.dictionary.group_tiers().values()) if roster else []
+        self._graph = PossibleGraph(graph, roster.dictionary.names if roster else (), subgroups, tiers)
         self._selectors = {item.name: item.selector for item in subgroups}
         self._inputs = {item.name: item.inputs for item in roster.dictionary.derivations} if roster else {}
         self._assumptions = _ASSUMPTIONS + ("" if self._graph.allows_confounding else _PC_ASSUMPTION)

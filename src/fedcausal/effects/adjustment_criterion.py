@@ -39,7 +39,11 @@ class PossibleGraph:
     """The pairs that may have an edge. It assumes no selection bias, so a tail means an ancestor."""
 
     def __init__(
-        self, graph: GraphDocument, dictionary_names: Sequence[str] = (), subgroups: Sequence[Subgroup] = ()
+        self,
+        graph: GraphDocument,
+        dictionary_names: Sequence[str] = (),
+        subgroups: Sequence[Subgroup] = (),
+        dictionary_tiers: Sequence[Sequence[str]] = (),
     ) -> None:
         self.names = graph.variables
         self.indices = indices = {name: index for index, name in enumerate(graph.variables)}
@@ -62,7 +66,10 @@ class PossibleGraph:
                 self.certain_neighbors[node] |= (pair.status == "adjacent") << other
                 self.arrows[node] |= (mark == "arrow") << other
                 self.tails[node] |= (mark == "tail") << other
-        self._apply_knowledge(graph.settings.knowledge, dictionary_names or self.names)
+        # For each variable: those of earlier tiers.
+        self._earlier = [0] * len(indices)
+        for knowledge in (graph.settings.knowledge, Knowledge(tuple(map(tuple, dictionary_tiers)))):
+            self._apply_knowledge(knowledge, dictionary_names or self.names)
         for item in subgroups:
             # A variable is no cause of its selector.
             if item.name in indices and item.selector in indices:
@@ -95,13 +102,11 @@ class PossibleGraph:
             names = (dictionary_names[index] for index in match_knowledge_name(name, dictionary_names))
             return sum(1 << self.indices[item] for item in names if item in self.indices)
 
-        # For each variable: those of earlier tiers.
-        self._earlier, earlier = [0] * len(self.names), 0
-        noneffects = [0] * len(self.names)
+        earlier, noneffects = 0, [0] * len(self.names)
         for index, tier in enumerate(knowledge.tiers):
             members = reduce(or_, map(find_nodes, tier), 0)
             for node in iterate_members(members):
-                self._earlier[node] = earlier
+                self._earlier[node] |= earlier
                 noneffects[node] = earlier | members * (index in knowledge.forbidden_within_tiers)
             earlier |= members
         for cause, effect in set(knowledge.forbidden):

@@ -49,7 +49,8 @@ _PC_UNDIRECTED_MEANING = "One causes the other, but the direction is not determi
 
 # {0}, {1} and {2} are the triple in `MarkReason.variables`.
 _RULE_REASONS = {
-    "knowledge_tier": "The background knowledge puts the two variables in different time tiers.",
+    "knowledge_tier": "The background knowledge, or the dictionary, puts the two variables in different "
+    "time tiers.",
     "knowledge_forbidden": "The background knowledge forbids this direction of cause.",
     "knowledge_required": "The background knowledge, or the dictionary, requires this directed edge.",
     "ancestry": "It follows from other causal relations that are already established.",

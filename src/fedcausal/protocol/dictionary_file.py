@@ -13,10 +13,12 @@ from typing import get_args
 
 from fedcausal.protocol.dictionary import (
     MAX_LEVEL_COUNT,
+    MAX_TIER_NUMBER,
     MAX_VARIABLE_COUNT,
     Derivation,
     Dictionary,
     Subgroup,
+    Tier,
     Variable,
     VariableType,
     build_dictionary,
@@ -39,7 +41,7 @@ BINARY_LEVELS = ("0", "1")
 MAX_NAME_LENGTH = 128
 _MAX_FILE_SIZE = 16 << 20
 _HEADER = ("name", "type", "levels", "lower", "upper")
-_DECLARATION_COLUMNS = ("derived_from", "applies_if")
+_DECLARATION_COLUMNS = ("derived_from", "applies_if", "tier")
 _BINARY_SPELLINGS = {"false": "0", "no": "0", "true": "1", "yes": "1"}
 _LEVEL_SEPARATOR = "|"
 _MIN_COLUMN_SIMILARITY = 0.62
@@ -61,17 +63,21 @@ def read_dictionary(path: Path) -> Dictionary:
             variable = _parse_variable(row, number_format)
             if variables.setdefault(fold_text(variable.name), variable) is not variable:
                 raise InputError(f"variable {variable.name!r} is declared twice (letter case is ignored)")
-    derivations, subgroups, names = [], [], {variable.name for variable in variables.values()}
+    derivations, subgroups, tiers, names = [], [], [], {variable.name for variable in variables.values()}
     for (line, row), variable in zip(rows.items(), variables.values(), strict=True):
-        inputs, condition = (_unescape_cell(row.get(column, "").strip()) for column in _DECLARATION_COLUMNS)
+        inputs, condition, tier = (
+            _unescape_cell(row.get(column, "").strip()) for column in _DECLARATION_COLUMNS
+        )
         with _locate_error(path, line):
             # R writes NA in an empty cell, which is not the variable Na.
             if inputs in names or fold_text(inputs) not in MISSING_SPELLINGS:
                 derivations.append(_parse_derivation(variable.name, inputs, variables))
             if fold_text(condition) not in MISSING_SPELLINGS:
                 subgroups.append(_parse_subgroup(variable.name, condition, variables))
+            if fold_text(tier) not in MISSING_SPELLINGS:
+                tiers.append(_parse_tier(variable.name, tier))
     try:
-        return build_dictionary(variables.values(), derivations, subgroups)
+        return build_dictionary(variables.values(), derivations, subgroups, tiers)
     except ValueError as error:
         raise InputError(f"{path}: {error}") from error
 
@@ -250,6 +256,17 @@ def _parse_subgroup(name: str, text: str, variables: Mapping[str, Variable]) -> 
     return Subgroup(name, selector.name, tuple(level for level in selector.levels if level in selected))
 
 
+def _parse_tier(name: str, text: str) -> Tier:
+    # pandas writes an integer column with empty cells as floats.
+    match = re.fullmatch(r"([0-9]{1,7})([.,]00?)?", text)
+    if not match or int(match[1]) > MAX_TIER_NUMBER:
+        raise InputError(
+            f"{name!r} has tier {text[:200]!r}; expected an integer from 0 to {MAX_TIER_NUMBER}, "
+            "or an empty cell"
+        )
+    return Tier(name, int(match[1]))
+
+
 def _escape_cell(text: str) -> str:
     return f"'{text}" if _FORMULA_START.match(text) else text
 
@@ -266,7 +283,8 @@ def format_dictionary(dictionary: Dictionary) -> str:
         entry.name: f"{entry.selector}={_LEVEL_SEPARATOR.join(entry.levels)}"
         for entry in dictionary.subgroups
     }
-    declarations = (inputs, conditions) if inputs or conditions else ()
+    tiers = {entry.name: str(entry.number) for entry in dictionary.tiers}
+    declarations = [inputs, conditions] * bool(inputs or conditions or tiers) + [tiers] * bool(tiers)
     writer.writerow(_HEADER + _DECLARATION_COLUMNS[: len(declarations)])
     for variable in dictionary.variables:
         levels = "" if variable.type == "binary" else _LEVEL_SEPARATOR.join(variable.levels)

@@ -54,6 +54,8 @@ class Provenance(msgspec.Struct, frozen=True):
     sites: list[SiteView]
     excluded_sites: tuple[ExcludedSite, ...]
     is_noise_free: bool
+    # The variable names of each tier number.
+    dictionary_tiers: dict[int, list[str]] = {}
 
 
 def build_provenance(graph: GraphDocument, roster: Roster, publication: Publication | None) -> Provenance:
@@ -69,7 +71,13 @@ def build_provenance(graph: GraphDocument, roster: Roster, publication: Publicat
         for site in roster.sites
     ]
     return Provenance(
-        publication, graph.roster_version, graph.settings, sites, graph.excluded_sites, is_noise_free(graph)
+        publication,
+        graph.roster_version,
+        graph.settings,
+        sites,
+        graph.excluded_sites,
+        is_noise_free(graph),
+        roster.dictionary.group_tiers(),
     )
 
 
@@ -112,12 +120,15 @@ def create_roster(provenance: Provenance) -> Html:
 
 def create_provenance_sections(provenance: Provenance) -> Html:
     roster = create_section("Roster", create_roster(provenance))
-    return join_content([roster, _create_search_section(provenance.settings)])
+    return join_content([roster, _create_search_section(provenance)])
 
 
-def _create_search_section(settings: SearchSettings) -> Html | None:
-    knowledge = settings.knowledge
-    assumptions: list[Content] = []
+def _create_search_section(provenance: Provenance) -> Html | None:
+    settings, knowledge = provenance.settings, provenance.settings.knowledge
+    assumptions: list[Content] = [
+        (f"Tier {number} of the dictionary: ", create_name_list(names))
+        for number, names in provenance.dictionary_tiers.items()
+    ]
     for index, names in enumerate(knowledge.tiers):
         restriction = ", no causes within" if index in knowledge.forbidden_within_tiers else ""
         assumptions.append((f"Tier {index + 1}{restriction}: ", create_name_list(names)))

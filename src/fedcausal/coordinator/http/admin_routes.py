@@ -170,6 +170,8 @@ async def confirm_consent(context: Context) -> None:
 async def set_dictionary(context: Context, dictionary: Dictionary) -> None:
     _check_dictionary(dictionary)
     _require_write_order(context.state)
+    if dictionary.tiers and not context.state.is_upgraded:
+        raise UnavailableError("the replicas are being upgraded; set the tiers when all run one release")
     if not context.is_applied:
         current = await context.node.store.read_dictionary(context.state.dictionary_digest)
         settings = {name: entry.schedule.settings for name, entry in context.state.schedules.items()}

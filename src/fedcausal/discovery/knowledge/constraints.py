@@ -38,18 +38,28 @@ class _NameResolver:
         return self._matches[name]
 
 
+def _find_later_pairs(tiers: NDArray[np.int64]) -> NDArray[np.bool_]:
+    """Return [a, b]: both variables have a tier, which -1 denies, and that of a is later."""
+    return np.asarray((tiers[:, np.newaxis] > tiers) & (tiers >= 0))
+
+
 class IndexedKnowledge:
     """Matrices are indexed [cause, effect]. Raises InputError if the knowledge contradicts itself.
 
     The dictionary's declarations are required edges: from each input to its derived variable, and from a
-    selector to the variable that exists only for some of its levels.
+    selector to the variable that exists only for some of its levels. The tiers of the dictionary and those
+    of `knowledge` are two separate orderings, and both apply.
     """
 
     def __init__(self, knowledge: Knowledge, dictionary: Dictionary) -> None:
         self._names = dictionary.names
         self._resolver = _NameResolver(self._names)
         tiers = self._assign_tiers(knowledge)
-        self.may_precede = ~((tiers[:, np.newaxis] > tiers) & (tiers >= 0))
+        self._dictionary_tiers = np.full(len(self._names), -1)
+        for tier in dictionary.tiers:
+            self._dictionary_tiers[dictionary.get_index(tier.name)] = tier.number
+        self.may_precede = ~(_find_later_pairs(tiers) | _find_later_pairs(self._dictionary_tiers))
+        self._check_tier_agreement(tiers)
         is_closed = np.isin(tiers, knowledge.forbidden_within_tiers)
         self.is_forbidden = self._create_matrix(knowledge.forbidden, "knowledge.forbidden")
         self.is_forbidden |= (tiers[:, np.newaxis] == tiers) & is_closed & ~np.eye(len(tiers), dtype=np.bool_)
@@ -99,6 +109,15 @@ class IndexedKnowledge:
                 )
         return tiers
 
+    def _check_tier_agreement(self, tiers: NDArray[np.int64]) -> None:
+        """Two orderings by tier form a cycle only if they order some pair oppositely."""
+        numbers = self._dictionary_tiers
+        for first, second in np.argwhere(_find_later_pairs(tiers).T & _find_later_pairs(numbers))[:1]:
+            raise InputError(
+                f"knowledge.tiers puts {self._names[first]!r} before {self._names[second]!r}, but the "
+                f"dictionary gives them the tiers {numbers[first]} and {numbers[second]}"
+            )
+
     def _create_matrix(self, pairs: Iterable[tuple[str, str]], parameter: str) -> np.ndarray:
         matrix = np.zeros((len(self._names), len(self._names)), np.bool_)
         pair_count = 0
@@ -124,9 +143,9 @@ class IndexedKnowledge:
             raise InputError(f"{parameter} has a cycle: {cycle}") from None
         for cause, forbidden in enumerate(pack_rows(self.is_forbidden | ~self.may_precede)):
             for effect in list_members(find_reachable(children, children[cause]) & forbidden):
-                source = (
-                    "knowledge.tiers" if not self.may_precede[cause, effect] else "a forbidden edge or tier"
-                )
+                source = "a forbidden edge or tier" if self.may_precede[cause, effect] else "knowledge.tiers"
+                if self._dictionary_tiers[cause] > self._dictionary_tiers[effect] >= 0:
+                    source = "the dictionary's tier column"
                 raise InputError(
                     f"{parameter} makes {self._names[cause]!r} a cause of {self._names[effect]!r}, "
                     f"which {source} rules out"

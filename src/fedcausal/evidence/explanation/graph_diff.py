@@ -7,7 +7,7 @@ import msgspec
 
 from fedcausal.graph.pairs import format_leaning, format_marks
 from fedcausal.graph.phrases import join_names
-from fedcausal.protocol.dictionary import Derivation, Dictionary, Subgroup, Variable
+from fedcausal.protocol.dictionary import Derivation, Dictionary, Subgroup, Tier, Variable
 from fedcausal.protocol.graph_document import Grade, GraphDocument
 from fedcausal.protocol.roster import Roster, RosterSite
 
@@ -149,8 +149,8 @@ def _compare_rosters(old: Roster, new: Roster) -> list[InputChange]:
     return changes
 
 
-def _list_entries(dictionary: Dictionary) -> set[Variable | Derivation | Subgroup]:
-    return {*dictionary.variables, *dictionary.derivations, *dictionary.subgroups}
+def _list_entries(dictionary: Dictionary) -> set[Variable | Derivation | Subgroup | Tier]:
+    return {*dictionary.variables, *dictionary.derivations, *dictionary.subgroups, *dictionary.tiers}
 
 
 def _describe_snapshot_change(old: RosterSite, new: RosterSite) -> str:
