@@ -30,7 +30,7 @@ from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.queries import CountQuery, MomentQuery
 from fedcausal.protocol.roster import Roster, RosterCohort, RosterSite
 from fedcausal.protocol.settings import SearchSettings
-from fedcausal.queries.executor import get_query_rho
+from fedcausal.queries.registry import get_query_rho
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.simulation.accuracy import score_edges
 from fedcausal.simulation.local_study import derive_site_secret

@@ -23,7 +23,8 @@ from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import Cohort, NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.tester import TestBatch
-from fedcausal.queries.executor import compute_answers, get_query_rho
+from fedcausal.queries.executor import compute_answers
+from fedcausal.queries.registry import get_query_rho
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 

@@ -17,8 +17,8 @@ from fedcausal.protocol.roster import Cohort, NoisePlan, Roster, RosterCohort, R
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.protocol.test_keys import build_batch
-from fedcausal.queries.answer_checks import check_answer
-from fedcausal.queries.executor import compute_answers, get_query_rho
+from fedcausal.queries.executor import compute_answers
+from fedcausal.queries.registry import check_answer, get_query_rho
 from fedcausal.queries.row_level.answer import create_empty_answer
 from fedcausal.simulation.exact_mechanism import ExactMechanism
 

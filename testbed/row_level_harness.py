@@ -12,7 +12,8 @@ from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import CountQuery, MarginalQuery
 from fedcausal.protocol.roster import Cohort, NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from fedcausal.queries.executor import compute_answers, get_query_rho
+from fedcausal.queries.executor import compute_answers
+from fedcausal.queries.registry import get_query_rho
 from fedcausal.simulation.exact_mechanism import ExactMechanism
 
 LEVEL_COUNTS = {"continuous": 0, "binary": 2, "ordinal": 4, "categorical": 3}

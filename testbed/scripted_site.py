@@ -13,7 +13,7 @@ from fedcausal.protocol.answers import AnswerKey, SignedAnswer, encode_signed_co
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery, compute_query_id
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION, NoisePlan
-from fedcausal.queries.executor import TooFewRecordsError
+from fedcausal.queries.count import TooFewRecordsError
 from fedcausal.simulation.local_study import derive_site_secret
 from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.simulation.synthetic.model import generate_model

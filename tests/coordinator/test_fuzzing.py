@@ -14,7 +14,7 @@ from fedcausal.protocol.encoding import decode_arrays, encode_arrays
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import TestKey, decode_graph, encode_graph
 from fedcausal.protocol.settings import Knowledge, SearchSettings
-from fedcausal.queries.answer_checks import check_answer
+from fedcausal.queries.registry import check_answer
 from fedcausal.simulation.reference import PooledSites
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario

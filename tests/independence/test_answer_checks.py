@@ -4,7 +4,7 @@ import pytest
 from fedcausal.independence.engine import TestEngine
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
-from fedcausal.queries.answer_checks import check_answer
+from fedcausal.queries.registry import check_answer
 from testbed.moment_studies import Study, declare_discrete, sample_fork
 
 

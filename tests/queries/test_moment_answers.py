@@ -9,7 +9,7 @@ from fedcausal.ingest.table import MISSING_CODE, MemoryTable
 from fedcausal.protocol.encoding import encode_arrays
 from fedcausal.protocol.queries import MarginalQuery, MomentQuery
 from fedcausal.queries import features
-from fedcausal.queries.executor import TooFewRecordsError
+from fedcausal.queries.count import TooFewRecordsError
 from fedcausal.queries.features import FEATURE_UNIT, NO_MASK, OBSERVED_MASK, FeatureMap, build_feature_maps
 from fedcausal.queries.marginal.answer import decode_marginals
 from fedcausal.queries.moment.gram import FeatureReader

@@ -14,9 +14,9 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import CountQuery, MarginalQuery
 from fedcausal.protocol.roster import Cohort, NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from fedcausal.queries.answer_checks import check_answer
-from fedcausal.queries.executor import compute_answers, validate_query
+from fedcausal.queries.executor import compute_answers
 from fedcausal.queries.marginal.answer import decode_marginals
+from fedcausal.queries.registry import check_answer, validate_query
 from fedcausal.queries.regression.design import compute_signal_ratio, get_design_key
 from fedcausal.queries.regression.stages import plan_regression
 from fedcausal.queries.row_level.executor import compute_row_level_answers

@@ -13,7 +13,7 @@ from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.rowlevel_queries import ROW_LEVEL_RHO_SHARE, RowLevelQuery
 from fedcausal.protocol.settings import Knowledge, SearchSettings
 from fedcausal.protocol.tester import Method, Verdict
-from fedcausal.queries.executor import get_query_rho
+from fedcausal.queries.registry import get_query_rho
 from fedcausal.simulation.accuracy import score_graph
 from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.simulation.synthetic.model import generate_model

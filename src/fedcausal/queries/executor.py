@@ -1,46 +1,23 @@
-"""Computes the answers to a batch of queries on one cohort."""
+"""Computes the answers to a batch of queries on one cohort, and holds every kind to the count gate."""
 
 from collections.abc import Callable, Sequence
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.ingest.table import CohortTable
+from fedcausal.ingest.table import CohortTable, Column
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
-from fedcausal.protocol.errors import FedcausalError
-from fedcausal.protocol.queries import RHO_SHARES, CountQuery, MarginalQuery, MomentQuery, Query
+from fedcausal.protocol.queries import Query
 from fedcausal.protocol.roster import Cohort
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery, get_row_level_rho, validate_row_level_query
-from fedcausal.queries.marginal.histograms import compute_marginal_answer
-from fedcausal.queries.moment.noisy_gram import compute_moment_answer
-from fedcausal.queries.row_level.executor import compute_row_level_answers
+from fedcausal.queries.kind import Computation, QueryKind
+from fedcausal.queries.registry import QUERY_KINDS, get_query_kind
 
 
-class TooFewRecordsError(FedcausalError):
-    """The cohort fails the count gate, so it releases nothing."""
-
-
-def get_query_rho(cohort: Cohort, dictionary: Dictionary, query: Query) -> float:
-    if isinstance(query, RowLevelQuery):
-        return get_row_level_rho(cohort, dictionary, query)
-    return cohort.noise_plan.search_rho * RHO_SHARES[type(query)]
-
-
-def get_prerequisites(query: Query) -> tuple[Query, ...]:
-    """Return the queries on the same cohort whose answers must be released before this one, in order."""
-    if isinstance(query, CountQuery):
-        return ()
-    return (CountQuery(),) if isinstance(query, MarginalQuery) else (CountQuery(), MarginalQuery())
-
-
-def validate_query(cohort: Cohort, dictionary: Dictionary, query: Query) -> None:
-    """Raise InputError if the query, or the cohort, names a variable that is not available."""
-    for name in cohort.variable_names:
-        dictionary.get_index(name)
-    if isinstance(query, RowLevelQuery):
-        validate_row_level_query(cohort, dictionary, query)
+class QueryKindError(RuntimeError):
+    """A kind's code broke a rule of `QueryKind`. Its answers are discarded."""
 
 
 def compute_answers(
@@ -54,46 +31,90 @@ def compute_answers(
     thread_count: int = 1,
 ) -> list[Arrays]:
     """Return one answer for each query. A prerequisite that is not in `queries` comes from `get_released`."""
-    variables = [dictionary.get_variable(name) for name in cohort.variable_names]
     answers: dict[Query, Arrays] = {}
 
     def get_answer(query: Query) -> Arrays:
         return answers[query] if query in answers else get_released(query)
 
-    if (count_query := CountQuery()) in queries:
-        answers[count_query] = _compute_count_answer(table, create_mechanism(count_query))
-    if (marginal_query := MarginalQuery()) in queries:
-        answers[marginal_query] = compute_marginal_answer(
-            table, variables, get_answer(count_query), create_mechanism(marginal_query), thread_count
-        )
-    if (moment_query := MomentQuery()) in queries:
-        answers[moment_query] = compute_moment_answer(
-            table,
-            variables,
-            get_answer(count_query),
-            get_answer(marginal_query),
-            create_mechanism(moment_query),
-            thread_count,
-        )
-    if row_level_queries := [query for query in queries if isinstance(query, RowLevelQuery)]:
-        row_level_answers = compute_row_level_answers(
-            table, variables, get_answer(marginal_query), row_level_queries, create_mechanism, thread_count
-        )
-        answers.update(zip(row_level_queries, row_level_answers, strict=True))
+    for kind in QUERY_KINDS.values():
+        if own_queries := [query for query in dict.fromkeys(queries) if get_query_kind(query) is kind]:
+            monitor = _Monitor(kind, table, get_answer, create_mechanism)
+            computation = Computation(
+                monitor.table, dictionary, cohort, monitor.get_answer, monitor.get_mechanism, thread_count
+            )
+            answers.update(zip(own_queries, kind.compute_answers(computation, own_queries), strict=True))
+            monitor.check_count_gate()
     return [answers[query] for query in queries]
 
 
-def add_count_noise(table: CohortTable, mechanism: Mechanism) -> tuple[NDArray[np.int64], float]:
-    """Return the draw behind the answer to CountQuery, before its gate, and its standard deviation."""
-    return mechanism.add_noise(
-        "records", np.array([table.row_count], np.int64), l2_sensitivity=1, rho_share=1.0
-    )
+class _Monitor:
+    """Passes a kind its inputs, and detects the omissions that would release something uncharged or ungated.
+
+    It guards against mistakes. Whether a kind gates the right groups is for that kind's tests to show.
+    """
+
+    def __init__(
+        self,
+        kind: QueryKind[Any],
+        table: CohortTable,
+        get_answer: Callable[[Query], Arrays],
+        create_mechanism: Callable[[Query], Mechanism],
+    ) -> None:
+        self.table = _MonitoredTable(table)
+        self._kind, self._get_answer, self._create_mechanism = kind, get_answer, create_mechanism
+        self._mechanisms: dict[Query, _MonitoredMechanism] = {}
+
+    def get_answer(self, query: Query) -> Arrays:
+        if query not in self._kind.prerequisites:
+            raise QueryKindError(
+                f"{type(self._kind).__name__} reads {query}, which is not in its prerequisites"
+            )
+        return self._get_answer(query)
+
+    def get_mechanism(self, query: Query) -> Mechanism:
+        if query not in self._mechanisms:
+            self._mechanisms[query] = _MonitoredMechanism(self._create_mechanism(query))
+        return self._mechanisms[query]
+
+    def check_count_gate(self) -> None:
+        """An answer that draws no noise is a function of released ones, as for a suppressed variable."""
+        gates = [item.has_applied_gate for item in self._mechanisms.values() if item.has_added_noise]
+        if not all(gates) or (self.table.is_read and not gates):
+            raise QueryKindError(
+                f"{type(self._kind).__name__} answers from records without noise and a count gate"
+            )
 
 
-def _compute_count_answer(table: CohortTable, mechanism: Mechanism) -> Arrays:
-    noisy_count, deviation = add_count_noise(table, mechanism)
-    if not mechanism.apply_count_gate(np.array([table.row_count], np.int64), noisy_count, deviation)[0]:
-        raise TooFewRecordsError(
-            f"the cohort has too few records to be clear of min_record_count={mechanism.min_record_count}"
-        )
-    return {"record_count": noisy_count, "noise_deviation": np.array([deviation])}
+class _MonitoredTable:
+    def __init__(self, table: CohortTable) -> None:
+        self.variable_names, self.block_count = table.variable_names, table.block_count
+        self.is_read = False
+        self._table = table
+
+    @property
+    def row_count(self) -> int:
+        self.is_read = True
+        return self._table.row_count
+
+    def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
+        self.is_read = True
+        return self._table.read_block(block_index, variable_names)
+
+
+class _MonitoredMechanism:
+    def __init__(self, mechanism: Mechanism) -> None:
+        self.rho, self.min_record_count = mechanism.rho, mechanism.min_record_count
+        self.has_added_noise = self.has_applied_gate = False
+        self._mechanism = mechanism
+
+    def add_noise(
+        self, label: str, exact_sums: NDArray[np.int64], **options: float
+    ) -> tuple[NDArray[np.int64], float]:
+        self.has_added_noise = True
+        return self._mechanism.add_noise(label, exact_sums, **options)
+
+    def apply_count_gate(
+        self, exact_counts: NDArray[np.int64], noisy_counts: NDArray[np.int64], noise_deviation: float
+    ) -> NDArray[np.bool_]:
+        self.has_applied_gate = True
+        return self._mechanism.apply_count_gate(exact_counts, noisy_counts, noise_deviation)

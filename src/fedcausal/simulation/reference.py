@@ -26,7 +26,7 @@ from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.queries import CountQuery, Query
 from fedcausal.protocol.roster import Cohort, ExcludedSite, NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.settings import SearchSettings
-from fedcausal.queries.executor import TooFewRecordsError
+from fedcausal.queries.count import TooFewRecordsError
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.simulation.exact_mechanism import ExactMechanism
 from fedcausal.simulation.local_study import LocalStudy, derive_site_secret

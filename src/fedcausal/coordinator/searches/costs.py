@@ -11,10 +11,10 @@ from fedcausal.coordinator.state.store import Store
 from fedcausal.coordinator.storage.answer_index import AnswerIndex
 from fedcausal.coordinator.workers.messages import CohortCosts, SelectSkippedQueries
 from fedcausal.privacy.accounting import get_charged_rho
-from fedcausal.protocol.queries import SUMMARY_RHO_SHARE
 from fedcausal.protocol.roster import Cohort
 from fedcausal.protocol.rowlevel_queries import ROW_LEVEL_RHO_SHARE
 from fedcausal.protocol.settings import SettingsKind
+from fedcausal.queries.quota import compute_quotas, compute_summary_rho
 
 _KINDS = ("official", "exploratory")
 
@@ -95,7 +95,7 @@ def _estimate_site_cost(
         quotas.append(_measure_quotas(cohort, state, limit) if limit else dict.fromkeys(_KINDS, lifetime))
         if kind != "stored_only" and not state.has_too_few_records:
             paid_rho = state.spent_rho - state.row_level_rho
-            summary_rho = round(max(get_charged_rho(SUMMARY_RHO_SHARE * search_rho) - paid_rho, 0.0), 15)
+            summary_rho = round(max(compute_summary_rho(cohort.noise_plan) - paid_rho, 0.0), 15)
             remaining_rho = quotas[-1][kind].remaining_rho
             planned_rhos.append(summary_rho + min(ROW_LEVEL_RHO_SHARE * search_rho, remaining_rho))
             max_rhos.append(summary_rho + remaining_rho)
@@ -119,11 +119,4 @@ async def _find_remaining_rho(store: Store, site_name: str, cohort_id: str, kind
 
 
 def _measure_quotas(cohort: Cohort, state: CohortState, limit: CohortQuota) -> dict[str, Quota]:
-    """Return the cohort's quotas for row-level queries."""
-    summary_rho = get_charged_rho(SUMMARY_RHO_SHARE * cohort.noise_plan.search_rho)
-    remaining_rho = max(limit.rho - summary_rho - state.row_level_rho, 0.0)
-    exploratory_rho = max(min(limit.exploratory_rho - state.exploratory_rho, remaining_rho), 0.0)
-    return {
-        "official": Quota(remaining_rho, max(limit.rho - summary_rho, 0.0)),
-        "exploratory": Quota(exploratory_rho, limit.exploratory_rho),
-    }
+    return compute_quotas(limit, cohort.noise_plan, state.row_level_rho, state.exploratory_rho)

@@ -22,7 +22,7 @@ from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import Query, compute_query_id
 from fedcausal.protocol.roster import TEST_CODE_VERSION, Roster
 from fedcausal.protocol.rowlevel_queries import get_row_level_rho
-from fedcausal.queries.answer_checks import check_answer
+from fedcausal.queries.registry import check_answer
 
 _DECODER: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(Task | Reply)
 _PROGRESS_INTERVAL = 0.1

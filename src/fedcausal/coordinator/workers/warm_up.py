@@ -15,8 +15,8 @@ from fedcausal.protocol.queries import MarginalQuery, Query
 from fedcausal.protocol.roster import NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.settings import SearchSettings
-from fedcausal.queries.answer_checks import check_answer
 from fedcausal.queries.marginal.answer import QUANTILE_PROBABILITIES
+from fedcausal.queries.registry import check_answer
 from fedcausal.queries.row_level.answer import create_empty_answer
 
 _RECORD_COUNT = 1_000_000

@@ -13,7 +13,7 @@ from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import Arrays, decode_arrays, encode_canonical
 from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.roster import Roster
-from fedcausal.queries.answer_checks import check_answer
+from fedcausal.queries.registry import check_answer
 
 
 def describe_answer_key(key: AnswerKey) -> str:

@@ -14,6 +14,7 @@ from fedcausal.protocol.queries import CountQuery, Query, compute_query_id
 from fedcausal.protocol.roster import Cohort, NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery, get_cell_query_rho_share, is_cell_query
 from fedcausal.queries import executor
+from fedcausal.queries.registry import get_query_kind, get_query_rho
 
 # Called with the cohort, the query and the query's rho.
 MechanismFactory = Callable[[Cohort, Query, float], Mechanism]
@@ -35,7 +36,7 @@ def add_prerequisites(queries: Iterable[Query]) -> list[Query]:
 
     def add_query(query: Query) -> None:
         if query not in ordered:
-            for prerequisite in executor.get_prerequisites(query):
+            for prerequisite in get_query_kind(query).prerequisites:
                 add_query(prerequisite)
             ordered[query] = None
 
@@ -68,7 +69,7 @@ class CohortAnswerer:
     def compute_bodies(self, queries: Iterable[Query], known: Mapping[Query, bytes]) -> dict[Query, bytes]:
         """Return the encoded answer to each query and prerequisite that is not in `known`.
 
-        Raise `executor.TooFewRecordsError` if the cohort fails the count gate.
+        Raise `TooFewRecordsError` if the cohort fails the count gate.
         """
         missing = [query for query in add_prerequisites(queries) if query not in known]
         if not missing:
@@ -90,5 +91,5 @@ class CohortAnswerer:
         return {query: encode_arrays(arrays) for query, arrays in zip(missing, answers, strict=True)}
 
     def _create_query_mechanism(self, query: Query) -> Mechanism:
-        rho = executor.get_query_rho(self.cohort, self.dictionary, query)
+        rho = get_query_rho(self.cohort, self.dictionary, query)
         return self.create_mechanism(self.cohort, query, rho * self.get_rho_share(query))

@@ -17,7 +17,7 @@ from fedcausal.queries.row_level.contingency import CELL_RHO_SHARE
 from fedcausal.site.publication.answering import CohortAnswerer
 
 # Of the permitted precision. The rest stays available to official searches.
-_EXPLORATORY_SHARE = 0.4
+EXPLORATORY_SHARE = 0.4
 # Averaging fewer tables than this does not reach the floor.
 _MIN_AVERAGED_COUNT = 4
 # Each cell of a dense set exceeds `min_record_count` by this many standard deviations of its noise.
@@ -156,7 +156,7 @@ def select_excess_queries(
     for charges in history.group_charges(frozen_ids, empty_keys):
         if kind == "exploratory":
             exploratory_charges = [charge for charge in charges if charge.kind == kind]
-            accepted = remove_excess(exploratory_charges, _EXPLORATORY_SHARE * max_precision)
+            accepted = remove_excess(exploratory_charges, EXPLORATORY_SHARE * max_precision)
         accepted = remove_excess(charges, max_precision)
     accepted_queries = set(accepted)
     return [query for query in rhos if query not in accepted_queries]

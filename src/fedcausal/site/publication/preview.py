@@ -15,8 +15,9 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.queries import CountQuery, MarginalQuery
 from fedcausal.protocol.rowlevel_queries import ROW_LEVEL_RHO_SHARE, get_allowance
-from fedcausal.queries import executor
+from fedcausal.queries.count import TooFewRecordsError
 from fedcausal.queries.marginal.answer import MEDIAN_INDEX, QUANTILE_PROBABILITIES, Marginal, decode_marginals
+from fedcausal.queries.registry import get_query_rho
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.site.lifecycle.snapshots import check_frozen_records, check_one_row_per_patient
 from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
@@ -73,8 +74,7 @@ def preview_cohort(table: CohortTable, dictionary: Dictionary, approval: Approva
     cohort, names = answerer.cohort, answerer.cohort.variable_names
     noisy_record_count, marginals = _draw_marginals(answerer)
     costs = [
-        AnswerCost(name, 1, executor.get_query_rho(cohort, dictionary, query))
-        for query, name in QUERY_NAMES.items()
+        AnswerCost(name, 1, get_query_rho(cohort, dictionary, query)) for query, name in QUERY_NAMES.items()
     ]
     row_level_rho = ROW_LEVEL_RHO_SHARE * cohort.noise_plan.search_rho
     costs.append(AnswerCost("row_level", get_allowance(len(names)), row_level_rho))
@@ -99,7 +99,7 @@ def passes_count_gate(table: CohortTable, dictionary: Dictionary, approval: Appr
     """Return one draw of the gate. Near the threshold, the real draw may differ."""
     try:
         _create_answerer(table, dictionary, approval).compute_bodies([CountQuery()], {})
-    except executor.TooFewRecordsError:
+    except TooFewRecordsError:
         return False
     return True
 
@@ -118,7 +118,7 @@ def _create_answerer(table: CohortTable, dictionary: Dictionary, approval: Appro
 def _draw_marginals(answerer: CohortAnswerer) -> tuple[int | None, dict[str, Marginal]]:
     try:
         bodies = answerer.compute_bodies([MarginalQuery()], {})
-    except executor.TooFewRecordsError:
+    except TooFewRecordsError:
         return None, {}
     names = answerer.cohort.variable_names
     variables = [answerer.dictionary.get_variable(name) for name in names]

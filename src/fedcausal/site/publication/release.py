@@ -2,7 +2,7 @@
 
 import math
 import threading
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, replace
 from itertools import islice
 
@@ -18,7 +18,6 @@ from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.answers import AnswerKey, SignedAnswer, encode_signed_content
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import (
-    RHO_SHARES,
     SUMMARY_QUERIES,
     CountQuery,
     MarginalQuery,
@@ -27,12 +26,14 @@ from fedcausal.protocol.queries import (
 )
 from fedcausal.protocol.rowlevel_queries import (
     RowLevelQuery,
-    is_permuted_table,
     is_table_query,
 )
-from fedcausal.queries import executor
+from fedcausal.queries.count import TooFewRecordsError
+from fedcausal.queries.quota import compute_quotas
+from fedcausal.queries.registry import get_query_kind, get_query_rho, is_metered, validate_query
 from fedcausal.site.publication.answering import CohortAnswerer, add_prerequisites
 from fedcausal.site.publication.noise_floor import (
+    EXPLORATORY_SHARE,
     find_dense_sets,
     select_counted_queries,
     select_excess_queries,
@@ -87,7 +88,7 @@ class Releaser:
         for answerer in snapshot.counted_answerers:
             cohort_id = answerer.cohort.cohort_id
             while not self._ledger.chain.get_commitment(cohort_id, query_id):
-                rho = executor.get_query_rho(answerer.cohort, answerer.dictionary, query)
+                rho = get_query_rho(answerer.cohort, answerer.dictionary, query)
                 charge = self._build_charge(cohort_id, query_id, rho, _compute_count_body(answerer, {}))
                 with self._ledger_lock:
                     self._ledger.confirm_checkpoint()
@@ -161,7 +162,7 @@ class Releaser:
         dense_sets: tuple[tuple[str, ...], ...] = ()
         if rhos and MarginalQuery() in unpaid:
             # The noise floor depends on the marginal answer, so that is charged first.
-            queries = [query for query in queries if not isinstance(query, RowLevelQuery)]
+            queries = [query for query in queries if not is_metered(query)]
         elif rhos and (cell_rhos := select_counted_queries(answerer, computed.bodies[MarginalQuery()], rhos)):
             frozen_ids = member_ids or (batch.cohort_id,)
             excess, dense_sets = self._check_noise_floor(computed, answerer, frozen_ids, cell_rhos)
@@ -254,18 +255,21 @@ class Releaser:
         """Return the current snapshot, and the index to charge it under."""
         snapshot = self._get_snapshot()
         answerer = snapshot.get_answerer(batch.cohort_id)
-        summary_rhos = [rho for query, rho in rhos.items() if not isinstance(query, RowLevelQuery)]
+        summary_rhos = [rho for query, rho in rhos.items() if not is_metered(query)]
         if rhos and batch.cohort_id in snapshot.replaced_ids:
             detail = "a merge has replaced the cohort, and has the rest of its quota"
             raise RefusalError("unknown_cohort" if summary_rhos else "quota_exhausted", detail)
         index = self._check_lifetime_limits(snapshot, batch.cohort_id, "official", summary_rhos)
-        if row_level_rhos := [rho for query, rho in rhos.items() if isinstance(query, RowLevelQuery)]:
+        if metered_rhos := {query: rho for query, rho in rhos.items() if is_metered(query)}:
             try:
                 self._check_lifetime_limits(snapshot, batch.cohort_id, "official", list(rhos.values()))
-                self._check_lifetime_limits(snapshot, batch.cohort_id, batch.kind, row_level_rhos)
+                self._check_lifetime_limits(
+                    snapshot, batch.cohort_id, batch.kind, list(metered_rhos.values())
+                )
             except RefusalError as refusal:
                 raise RefusalError("quota_exhausted", refusal.detail) from None
-            self._check_quota(snapshot, answerer, batch.kind, math.fsum(row_level_rhos))
+            self._check_quota(snapshot, answerer, batch.kind, math.fsum(metered_rhos.values()))
+            self._check_total_precision(snapshot, answerer, batch.kind, metered_rhos)
         return snapshot, index
 
     def _check_lifetime_limits(
@@ -279,28 +283,57 @@ class Releaser:
         return index
 
     def _check_quota(
-        self, snapshot: OfferedSnapshot, answerer: CohortAnswerer, kind: SearchKind, row_level_rho: float
+        self, snapshot: OfferedSnapshot, answerer: CohortAnswerer, kind: SearchKind, rho: float
     ) -> None:
-        """Row-level queries leave room for the cohort's summaries, whichever are asked first."""
+        """`rho` is the cost of the unpaid metered queries."""
         cohort, chain = answerer.cohort, self._ledger.chain
-        unpaid_rho = sum(
-            get_charged_rho(RHO_SHARES[type(query)] * cohort.noise_plan.search_rho)
+        paid_summary_rho = sum(
+            get_charged_rho(get_query_rho(cohort, answerer.dictionary, query))
             for query_id, query in SUMMARY_QUERIES.items()
-            if not chain.get_commitment(cohort.cohort_id, query_id)
+            if chain.get_commitment(cohort.cohort_id, query_id)
         )
-        quota = snapshot.get_quota(cohort.cohort_id)
-        limits: dict[SearchKind, float] = {
-            "exploratory": quota.exploratory_rho,
-            "official": quota.rho - unpaid_rho,
-        }
-        for name in (kind, "official"):
-            remaining_rho = limits[name] - chain.accountant.get_cohort_rho(cohort.cohort_id, name)
-            if row_level_rho > remaining_rho:
-                raise RefusalError(
-                    "quota_exhausted",
-                    f"the queries cost rho {row_level_rho:.6g}, and {max(remaining_rho, 0):.6g} remains of "
-                    f"the cohort's {name} quota until the next refresh",
-                )
+        quotas = compute_quotas(
+            snapshot.get_quota(cohort.cohort_id),
+            cohort.noise_plan,
+            metered_rho=chain.accountant.get_cohort_rho(cohort.cohort_id) - paid_summary_rho,
+            exploratory_rho=chain.accountant.get_cohort_rho(cohort.cohort_id, "exploratory"),
+        )
+        if rho > quotas[kind].remaining_rho:
+            raise RefusalError(
+                "quota_exhausted",
+                f"the queries cost rho {rho:.6g}, and {quotas[kind].remaining_rho:.6g} remains of "
+                f"the cohort's {kind} quota until the next refresh",
+            )
+
+    def _check_total_precision(
+        self,
+        snapshot: OfferedSnapshot,
+        answerer: CohortAnswerer,
+        kind: SearchKind,
+        queries: Collection[Query],
+    ) -> None:
+        """Apply the noise floor to unpaid metered `queries`, as if all metered answers gave the same count.
+
+        Only tables and regressions are exempt: the ledger lists them, so `_check_noise_floor` can tell their
+        cells apart. The ledger has just the rho of any other paid query, which bounds its precision.
+        """
+        if all(isinstance(query, RowLevelQuery) for query in queries):
+            return
+        cohort = answerer.cohort
+        frozen_ids = snapshot.member_ids.get(cohort.cohort_id) or [cohort.cohort_id]
+        groups = self._ledger.chain.query_history.group_charges(frozen_ids)
+        precision = 2 * max((math.fsum(item.rho for item in charges) for charges in groups), default=0.0)
+        precision += math.fsum(
+            get_query_kind(query).compute_count_precision(cohort, answerer.dictionary, query)
+            for query in queries
+        )
+        min_record_count = cohort.noise_plan.min_record_count
+        if precision * min_record_count**2 > (EXPLORATORY_SHARE if kind == "exploratory" else 1):
+            raise RefusalError(
+                "quota_exhausted",
+                f"combined with paid answers, the queries would give a count with a noise deviation of "
+                f"{precision**-0.5:.3g}, which is too little for min_record_count={min_record_count}",
+            )
 
     def _sign_answer(self, computed: ComputedBatch, query: Query) -> ChargedAnswer:
         charge, body = computed.charges[query], computed.bodies[query]
@@ -312,13 +345,13 @@ class Releaser:
 
 def _get_charged_kind(batch: WorkBatch, query: Query) -> SearchKind:
     """Every search needs the same summaries, so they never count against the exploratory quota."""
-    return batch.kind if isinstance(query, RowLevelQuery) else "official"
+    return batch.kind if is_metered(query) else "official"
 
 
 def _compute_count_body(answerer: CohortAnswerer, known: Mapping[Query, bytes]) -> bytes:
     try:
         return {**known, **answerer.compute_bodies([CountQuery()], known)}[CountQuery()]
-    except executor.TooFewRecordsError:
+    except TooFewRecordsError:
         return _GATED_BODY
 
 
@@ -327,12 +360,7 @@ def _price_queries(answerer: CohortAnswerer, batch: WorkBatch) -> dict[Query, fl
     cohort, dictionary = answerer.cohort, answerer.dictionary
     try:
         for query in batch.queries:
-            executor.validate_query(cohort, dictionary, query)
-            # Each form would be another draw of the noise on the same cells.
-            if isinstance(query, RowLevelQuery) and is_permuted_table(dictionary, query):
-                raise InputError("a table's x, y and `given` must together be in ascending order")
+            validate_query(cohort, dictionary, query)
     except InputError as error:
         raise RefusalError("invalid_query", str(error)) from error
-    return {
-        query: executor.get_query_rho(cohort, dictionary, query) for query in add_prerequisites(batch.queries)
-    }
+    return {query: get_query_rho(cohort, dictionary, query) for query in add_prerequisites(batch.queries)}

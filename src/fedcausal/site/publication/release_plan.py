@@ -17,7 +17,8 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.queries import SUMMARY_RHO_SHARE, CountQuery
 from fedcausal.protocol.roster import NoisePlan, WaitingRecords
-from fedcausal.queries.executor import add_count_noise, get_query_rho
+from fedcausal.queries.count import add_count_noise
+from fedcausal.queries.registry import get_query_rho
 from fedcausal.site.lifecycle.frozen_cohorts import PlannedCohort, find_absent_ids
 from fedcausal.site.publication.answering import create_keyed_factory
 from fedcausal.site.publication.release_schedule import (

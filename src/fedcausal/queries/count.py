@@ -1,0 +1,50 @@
+"""The count query: the cohort's noisy number of records. Its gate precedes every other answer."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.ingest.table import CohortTable
+from fedcausal.privacy.interface import Mechanism
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.errors import FedcausalError
+from fedcausal.protocol.queries import CountQuery
+from fedcausal.protocol.roster import Cohort
+from fedcausal.queries.answer_checks import MAX_MAGNITUDE, check_layout, check_range
+from fedcausal.queries.kind import Computation, SummaryKind
+
+
+class TooFewRecordsError(FedcausalError):
+    """The cohort fails the count gate, so it releases nothing."""
+
+
+class CountKind(SummaryKind[CountQuery]):
+    query_type = CountQuery
+    prerequisites = ()
+    sensitivity_argument = "A record adds 1 to the count."
+
+    def compute_answers(
+        self, computation: Computation[CountQuery], queries: Sequence[CountQuery]
+    ) -> list[Arrays]:
+        [query] = queries
+        table, mechanism = computation.table, computation.get_mechanism(query)
+        noisy_count, deviation = add_count_noise(table, mechanism)
+        if not mechanism.apply_count_gate(np.array([table.row_count], np.int64), noisy_count, deviation)[0]:
+            raise TooFewRecordsError(
+                f"the cohort has too few records to be clear of min_record_count={mechanism.min_record_count}"
+            )
+        return [{"record_count": noisy_count, "noise_deviation": np.array([deviation])}]
+
+    def check_answer(self, cohort: Cohort, dictionary: Dictionary, query: CountQuery, arrays: Arrays) -> None:
+        check_layout(arrays, {"record_count": (np.int64, (1,)), "noise_deviation": (np.float64, (1,))})
+        check_range(arrays, "record_count", 1, MAX_MAGNITUDE)
+        check_range(arrays, "noise_deviation", 0, MAX_MAGNITUDE)
+
+
+def add_count_noise(table: CohortTable, mechanism: Mechanism) -> tuple[NDArray[np.int64], float]:
+    """Return the draw behind the answer to CountQuery, before its gate, and its standard deviation."""
+    return mechanism.add_noise(
+        "records", np.array([table.row_count], np.int64), l2_sensitivity=1, rho_share=1.0
+    )

@@ -1,0 +1,100 @@
+"""`QueryKind`: one object for a type of release, its price and the argument that the price is right.
+
+A kind describes and computes; it enforces nothing. The site's `Releaser` charges every kind against the
+budget, the quota and the noise floor, and `executor` holds every kind to the count gate. Each default here is
+the most restrictive one, so a kind that overrides nothing gets no exemption.
+"""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import ClassVar, Generic, Literal, TypeVar, final
+
+from fedcausal.ingest.table import CohortTable
+from fedcausal.privacy.interface import Mechanism
+from fedcausal.protocol.dictionary import Dictionary, Variable
+from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.queries import RHO_SHARES, CountQuery, Query
+from fedcausal.protocol.roster import Cohort
+
+QueryType = TypeVar("QueryType")
+
+# Every search needs the same summaries, so their rho is set aside. All other queries are metered: they draw
+# on the cohort's quota, and share one noise floor.
+QuotaClass = Literal["summary", "metered"]
+
+
+@dataclass(frozen=True)
+class Computation(Generic[QueryType]):
+    """What a kind may use to answer queries on one cohort."""
+
+    table: CohortTable
+    dictionary: Dictionary
+    cohort: Cohort
+    # Returns the answer to one of the kind's `prerequisites`.
+    get_answer: Callable[[Query], Arrays]
+    # Returns the query's only mechanism, which refuses to spend more than the query's rho.
+    get_mechanism: Callable[[QueryType], Mechanism]
+    thread_count: int
+
+    @property
+    def variables(self) -> list[Variable]:
+        return list_variables(self.cohort, self.dictionary)
+
+
+class QueryKind(ABC, Generic[QueryType]):
+    """Only `compute_answers` sees records, so no refusal or price can depend on them."""
+
+    query_type: type[QueryType]
+    # The queries whose answers shape this kind's. They are charged with it, and no other answer is readable.
+    prerequisites: ClassVar[tuple[Query, ...]] = (CountQuery(),)
+
+    @property
+    @abstractmethod
+    def sensitivity_argument(self) -> str:
+        """Why one record changes the sums by no more than the kind tells its mechanism, and where in full."""
+
+    @final
+    @property
+    def quota_class(self) -> QuotaClass:
+        """Derived, not declared: a ledger holds only query ids, and classifies them by the same table."""
+        return "summary" if self.query_type in RHO_SHARES else "metered"
+
+    @abstractmethod
+    def validate_query(self, cohort: Cohort, dictionary: Dictionary, query: QueryType) -> None:
+        """Raise InputError unless a site may answer `query` on `cohort`."""
+
+    @abstractmethod
+    def compute_rho(self, cohort: Cohort, dictionary: Dictionary, query: QueryType) -> float:
+        """Return the price of the answer."""
+
+    def compute_count_precision(self, cohort: Cohort, dictionary: Dictionary, query: QueryType) -> float:
+        """Return the answer's contribution to the noise floor: its most precise count's inverse variance.
+
+        The default holds for any count in any rho-zCDP Gaussian release. A lower value needs an argument.
+        """
+        return 2 * self.compute_rho(cohort, dictionary, query)
+
+    @abstractmethod
+    def compute_answers(
+        self, computation: Computation[QueryType], queries: Sequence[QueryType]
+    ) -> list[Arrays]:
+        """Return one answer for each query. An answer must not depend on the other `queries`."""
+
+    @abstractmethod
+    def check_answer(self, cohort: Cohort, dictionary: Dictionary, query: QueryType, arrays: Arrays) -> None:
+        """Raise InputError unless `arrays` has the form of an answer. Kernels do not check its bounds."""
+
+
+class SummaryKind(QueryKind[QueryType]):
+    """A query without parameters, at a fixed share of `NoisePlan.search_rho`."""
+
+    def validate_query(self, cohort: Cohort, dictionary: Dictionary, query: QueryType) -> None:
+        """There is no parameter to validate."""
+
+    def compute_rho(self, cohort: Cohort, dictionary: Dictionary, query: QueryType) -> float:
+        return cohort.noise_plan.search_rho * RHO_SHARES[self.query_type]
+
+
+def list_variables(cohort: Cohort, dictionary: Dictionary) -> list[Variable]:
+    return [dictionary.get_variable(name) for name in cohort.variable_names]
