@@ -9,7 +9,8 @@ from datetime import date, timedelta
 import pytest
 
 from experiments.epochs import commands
-from experiments.epochs.prices import BudgetOptions
+from experiments.epochs.authorization import Request
+from experiments.epochs.prices import BudgetOptions, Price
 from experiments.epochs.simulation.five_years import send_hostile_requests
 from experiments.epochs.simulation.invariants import check_site_guarantees
 from fedcausal.protocol.errors import InputError
@@ -39,6 +40,22 @@ def test_fits_stop_at_their_allowance_which_an_unchanged_export_does_not_renew(s
 @pytest.mark.parametrize("share", [0, -1, math.nan])
 def test_invalid_fit_share_is_refused(site, share):
     assert get_refusal_reason(site, list_cohort_ids(site)[0], "fit", "a", share) == "invalid_query"
+
+
+def test_fits_keep_their_part_of_the_floor_under_a_large_budget():
+    (cohort_id,) = list_cohort_ids(site := start_site(lifetime_rho=100))
+    site.answer_request(Request("default", cohort_id, "fit", "a", Price(0.02, 0.1)))
+    with pytest.raises(RefusalError, match="floor share of the period's fits"):
+        site.answer_request(Request("default", cohort_id, "fit", "b", Price(0.001, 0.005)))
+
+
+def test_export_after_the_end_of_the_calendar_brings_no_allowance_for_fits():
+    site, reasons = start_site(year_count=1, refresh_interval=2), []
+    for revision, today in enumerate([date(2027, 1, 1), date(2027, 7, 1), date(2028, 1, 1)]):
+        advance_date(site, today)
+        site.refresh_export(revision)
+        reasons.append(get_refusal_reason(site, list_cohort_ids(site)[0], "fit", "a"))
+    assert reasons == [None, None, "over_budget"]
 
 
 def test_lowered_lifetime_budget_overrides_a_reservation():

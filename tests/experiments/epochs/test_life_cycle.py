@@ -88,6 +88,8 @@ def test_retraction_applies_at_once_and_revives_no_earlier_export(site):
         get_refusal_reason(site, cohort_id, "moments", "moments") for cohort_id in site.cohort_patients
     ]
     assert reasons == ["unknown_cohort"] * 2
+    site.refresh_export(2)
+    assert site.replace_export() and len(site.send_offer().exports) == 1
 
 
 @pytest.mark.parametrize(
