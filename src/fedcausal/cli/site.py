@@ -13,7 +13,7 @@ from fedcausal.cli.analyst_output import print_json, print_line, print_warning
 from fedcausal.protocol.errors import FedcausalError, InputError
 
 if TYPE_CHECKING:
-    from fedcausal.ingest.sources.source import Source
+    from fedcausal.ingest.sources.source import MappedSource
     from fedcausal.protocol.dictionary import Dictionary
     from fedcausal.site.storage.directory import Approval, SiteConfig, SiteDirectory, Snapshot
 
@@ -479,7 +479,7 @@ def _load_dictionary(site_directory: Path, path: Path | None) -> "Dictionary":
 
 def _open_source(
     directory: "SiteDirectory", data: Path, dictionary: "Dictionary", mapping_path: Path | None
-) -> tuple["Source", Path | None]:
+) -> tuple["MappedSource", Path | None]:
     """Also return the mapping file, unless there is none or it is empty."""
     from fedcausal.ingest.mapping.mapping_file import SiteMapping, read_mapping
     from fedcausal.ingest.mapping.similar_columns import describe_similar_columns

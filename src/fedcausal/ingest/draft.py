@@ -18,8 +18,8 @@ from fedcausal.ingest.mapping.conversion import (
     list_values,
 )
 from fedcausal.ingest.mapping.mapping_file import SiteMapping, get_mapping_path, read_mapping
+from fedcausal.ingest.sources.file_source import list_data_paths, open_part
 from fedcausal.ingest.sources.files import parse_partition_values
-from fedcausal.ingest.sources.source import list_data_paths, open_part
 from fedcausal.ingest.sources.text_part import TextPart
 from fedcausal.ingest.validation.identifiers import PATIENT_IDENTIFIER_NAME
 from fedcausal.protocol.dictionary import (

@@ -13,7 +13,7 @@ from fedcausal.discovery.validation import check_settings
 from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.inspection import Inspector
 from fedcausal.ingest.digest import compute_content_digest
-from fedcausal.ingest.sources.source import Source, open_source
+from fedcausal.ingest.sources.source import MappedSource, open_source
 from fedcausal.ingest.table import CachedTable, CohortTable, MemoryTable
 from fedcausal.ingest.validation.missing_codes import check_missing_codes
 from fedcausal.ingest.validation.totals import check_totals
@@ -101,7 +101,7 @@ class PooledSites:
         source = table
         if fits_in_memory and not isinstance(table, MemoryTable):
             table = CachedTable(table, thread_count)
-        if isinstance(source, Source):
+        if isinstance(source, MappedSource):
             check_missing_codes(source, table)
             check_totals(source, table)
         keys = SiteKeys(derive_site_secret(seed or 0, name))

@@ -1,7 +1,6 @@
-"""Matches the columns of a file to dictionary variables."""
+"""Matches the columns of a part to dictionary variables."""
 
 from collections.abc import Callable, Sequence
-from pathlib import Path
 
 from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.mapping.mapping_file import SiteMapping
@@ -21,8 +20,8 @@ class ColumnMatcher:
         self._expected.update(self._mapped)
         self.expected_names = [*self._expected.values(), *filter(None, [mapping.patient_id])]
 
-    def match_variables(self, column_names: Sequence[str], path: Path) -> dict[str, int]:
-        """Return the column index of each variable that the file has, by ascending variable name."""
+    def match_variables(self, column_names: Sequence[str], part_name: str) -> dict[str, int]:
+        """Return the column index of each variable that the part has, by ascending variable name."""
         matches: dict[str, list[int]] = {}
         for compute_key in (fold_text, fold_column_name):
             claimed = {index for indices in matches.values() for index in indices}
@@ -33,8 +32,8 @@ class ColumnMatcher:
                     matches[name] = indices
         for name in sorted(self._required - set(matches)):
             raise DataError(
-                f"{path} has no column {self._expected.get(name, name)!r}, which the mapping file expects "
-                f"for variable {name!r}",
+                f"{part_name} has no column {self._expected.get(name, name)!r}, which the mapping file "
+                f"expects for variable {name!r}",
                 f"the column of variable {name!r} is absent",
             )
         variables_by_column: dict[int, str] = {}
@@ -42,24 +41,26 @@ class ColumnMatcher:
             index, *other_indices = matches[name]
             if other_indices:
                 raise DataError(
-                    f"{path}: columns {index + 1} ({column_names[index]!r}) and {other_indices[0] + 1} "
+                    f"{part_name}: columns {index + 1} ({column_names[index]!r}) and {other_indices[0] + 1} "
                     f"({column_names[other_indices[0]]!r}) both hold variable {name!r}; remove or rename one",
                     f"variable {name!r} has two columns",
                 )
             if variables_by_column.setdefault(index, name) != name:
                 raise DataError(
-                    f"{path}: column {column_names[index]!r} matches both {variables_by_column[index]!r} and "
-                    f"{name!r}; give each variable its own column in the mapping file"
+                    f"{part_name}: column {column_names[index]!r} matches both "
+                    f"{variables_by_column[index]!r} and {name!r}; "
+                    "give each variable its own column in the mapping file"
                 )
         return {name: index for index, name in variables_by_column.items()}
 
-    def match_patient_id(self, column_names: Sequence[str], path: Path) -> int | None:
+    def match_patient_id(self, column_names: Sequence[str], part_name: str) -> int | None:
         if self._patient_id is None:
             return None
         indices = _index_columns(column_names, fold_text).get(fold_text(self._patient_id), [])
         if len(indices) != 1:
             raise DataError(
-                f"{path} has {len(indices)} columns named {self._patient_id!r}, the mapping file's patient_id"
+                f"{part_name} has {len(indices)} columns named {self._patient_id!r}, "
+                "the mapping file's patient_id"
             )
         return indices[0]
 

@@ -2,7 +2,7 @@
 
 import difflib
 
-from fedcausal.ingest.sources.source import Source
+from fedcausal.ingest.sources.source import MappedSource
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.text_values import fold_column_name
 
@@ -11,7 +11,7 @@ _MIN_SIMILARITY = 0.8
 _MAX_COMPARISON_COUNT = 100_000
 
 
-def describe_similar_columns(source: Source, dictionary: Dictionary) -> list[str]:
+def describe_similar_columns(source: MappedSource, dictionary: Dictionary) -> list[str]:
     """Return a warning for each variable without a column whose name resembles an ignored column's."""
     columns = {fold_column_name(name): name for name in source.ignored_columns}
     absent_names = sorted(set(dictionary.names) - set(source.variable_names))

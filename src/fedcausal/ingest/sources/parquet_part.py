@@ -11,10 +11,9 @@ import pyarrow.parquet as pq
 from fedcausal.ingest.blocks import group_into_blocks
 from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.mapping.conversion import is_text_type, list_texts
-from fedcausal.ingest.sources.part import RowRange, translate_read_errors
+from fedcausal.ingest.sources.part import SAMPLE_ROW_COUNT, RowRange, translate_read_errors
 from fedcausal.ingest.table import BLOCK_ROW_COUNT
 
-_SAMPLE_ROW_COUNT = 1000
 _STREAM_BUFFER_SIZE = 1 << 16
 # Arrow decodes these straight into a dictionary array, which spares hashing each row's text.
 _DICTIONARY_READABLE_ENCODINGS = frozenset(
@@ -30,7 +29,7 @@ class ParquetPart:
     delimiter: str | None = None
 
     def __init__(self, path: Path) -> None:
-        self.path = path
+        self.path, self.name = path, str(path)
         with translate_read_errors(path), pq.ParquetFile(path) as file:
             self._metadata = file.metadata
             schema = file.schema_arrow
@@ -63,7 +62,7 @@ class ParquetPart:
 
     def sample_texts(self, column_indices: Sequence[int]) -> set[str]:
         indices = [index for index in column_indices if self.column_names[index] in self._text_names]
-        table = next(self._stream_tables(indices, _SAMPLE_ROW_COUNT), None) if indices else None
+        table = next(self._stream_tables(indices, SAMPLE_ROW_COUNT), None) if indices else None
         return list_texts(table)
 
     def describe_row(self, row_index: int) -> str:

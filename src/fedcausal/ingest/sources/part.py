@@ -1,4 +1,4 @@
-"""The interface to one file of an export."""
+"""One table of a `RecordSource`, such as a file or the result of a query."""
 
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -15,6 +15,8 @@ from numpy.typing import NDArray
 
 from fedcausal.ingest.errors import DataError
 
+# The number of first rows from which the decimal mark is inferred.
+SAMPLE_ROW_COUNT = 1000
 # A crash or an interrupted download leaves whole blocks of the file system filled with zeros.
 ZERO_BLOCK = bytes(4096)
 
@@ -29,9 +31,9 @@ class ZeroFilledError(EOFError):
 
 @dataclass(frozen=True)
 class RowRange:
-    """Consecutive rows of one file, at most a block."""
+    """Consecutive rows of one part, at most a block."""
 
-    # The number of rows of the file before this range.
+    # The number of rows of the part before this range.
     start: int
     row_count: int
     # Takes column indices; may be called from any thread.
@@ -42,9 +44,10 @@ class RowRange:
 
 
 class Part(Protocol):
-    path: Path
+    # Identifies the part in error messages.
+    name: str
     column_names: list[str]
-    # None unless the file is delimited text.
+    # None unless the part is delimited text.
     delimiter: str | None
     # Whether `iterate_row_ranges` reads no data itself, so that all ranges can be kept.
     is_random_access: bool

@@ -15,6 +15,7 @@ from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.mapping.conversion import list_texts
 from fedcausal.ingest.sources.files import find_content_suffix, open_zip_member
 from fedcausal.ingest.sources.part import (
+    SAMPLE_ROW_COUNT,
     ZERO_BLOCK,
     RowRange,
     ZeroFilledError,
@@ -26,7 +27,6 @@ from fedcausal.ingest.table import BLOCK_ROW_COUNT
 if TYPE_CHECKING:
     import pandas as pd
 
-_SAMPLE_ROW_COUNT = 1000
 # The readers report a damaged file through whichever error their parsing meets.
 _PARSE_ERRORS = (ValueError, LookupError, OverflowError, struct.error)
 # Decodes any bytes, and encodes back to them.
@@ -44,7 +44,7 @@ class SasStataPart:
         """`encoding` applies to a SAS data set that states none that the reader knows."""
         import pandas as pd
 
-        self.path, self._encoding = path, encoding
+        self.path, self.name, self._encoding = path, str(path), encoding
         self._is_stata = find_content_suffix(path) == ".dta"
         with translate_read_errors(path, *_PARSE_ERRORS), self._open_file() as file:
             if self._is_stata:
@@ -71,7 +71,7 @@ class SasStataPart:
             start += table.num_rows
 
     def sample_texts(self, column_indices: Sequence[int]) -> set[str]:
-        with closing(self._read_tables(column_indices, _SAMPLE_ROW_COUNT)) as tables:
+        with closing(self._read_tables(column_indices, SAMPLE_ROW_COUNT)) as tables:
             return list_texts(next(tables, None) if column_indices else None)
 
     def describe_row(self, row_index: int) -> str:

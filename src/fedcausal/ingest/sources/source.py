@@ -1,4 +1,4 @@
-"""A site's export, read as validated columns of the dictionary's variables."""
+"""A `RecordSource`, read as validated columns of the dictionary's variables."""
 
 import tempfile
 import threading
@@ -18,70 +18,34 @@ from fedcausal.ingest.frozen.cohort import FrozenTable, write_records
 from fedcausal.ingest.mapping.columns import ColumnMatcher
 from fedcausal.ingest.mapping.conversion import Converter, InvalidValueError, create_converter, needs_parsing
 from fedcausal.ingest.mapping.mapping_file import SiteMapping, get_mapping_path, read_mapping
-from fedcausal.ingest.sources.files import (
-    FORMAT_ADVICE,
-    PARQUET_SUFFIXES,
-    SAS_STATA_SUFFIXES,
-    TEXT_PART_SUFFIXES,
-    find_content_suffix,
-    list_part_paths,
-    parse_partition_values,
-)
-from fedcausal.ingest.sources.parquet_part import ParquetPart
-from fedcausal.ingest.sources.part import Part, RowRange, translate_read_errors
-from fedcausal.ingest.sources.sas_stata_part import SasStataPart
-from fedcausal.ingest.sources.text_part import TextPart, is_empty_part
+from fedcausal.ingest.sources.arrow_source import create_table_source
+from fedcausal.ingest.sources.file_source import FileSource
+from fedcausal.ingest.sources.part import Part, RowRange
+from fedcausal.ingest.sources.record_source import RecordSource
 from fedcausal.ingest.table import MISSING_CODE, CohortTable, Column, find_missing
 from fedcausal.protocol.dictionary import Dictionary, Variable, build_dictionary
 from fedcausal.protocol.text_values import NumberFormat, infer_number_format
 from fedcausal.runtime.cores import SHORT_CALL_LOCK
 
 
-def list_data_paths(path: Path) -> list[Path]:
-    """Leave out the empty parts of a directory, unless it has no others."""
-    paths = list_part_paths(path)
-    return [part_path for part_path in paths if not is_empty_part(part_path)] or paths
-
-
-def open_part(path: Path, mapping: SiteMapping, expected_names: Collection[str] | None) -> Part:
-    with translate_read_errors(path), path.open("rb") as file:
-        is_parquet = file.read(4) == b"PAR1"
-        suffix = find_content_suffix(path)
-    if is_parquet or suffix in PARQUET_SUFFIXES:
-        return ParquetPart(path)
-    if suffix in SAS_STATA_SUFFIXES:
-        return SasStataPart(path, mapping.encoding)
-    if suffix in TEXT_PART_SUFFIXES:
-        return TextPart(path, mapping, expected_names)
-    raise DataError(f"{path} has an unknown format; {FORMAT_ADVICE}")
-
-
 @dataclass(frozen=True)
 class MatchedPart:
-    """A file with its columns matched. Partition columns are numbered after the file's own."""
+    """A part, with the index of the column of each variable and of the patient identifier."""
 
     part: Part
-    column_names: list[str]
-    partition_values: list[str | None]
     variable_columns: dict[str, int]
     identifier_column: int | None
     number_format: NumberFormat
 
+    @property
+    def column_names(self) -> list[str]:
+        return self.part.column_names
+
     def iterate_row_ranges(self, column_indices: Collection[int]) -> Iterator[RowRange]:
-        stored_indices = [index for index in column_indices if index < len(self.part.column_names)]
-        return (rows for rows in self.part.iterate_row_ranges(stored_indices or [0]) if rows.row_count)
+        return (rows for rows in self.part.iterate_row_ranges(list(column_indices)) if rows.row_count)
 
     def read_arrays(self, rows: RowRange, column_indices: Sequence[int]) -> list[pa.Array]:
-        stored_count = len(self.part.column_names)
-        stored = iter(rows.read_columns([index for index in column_indices if index < stored_count]))
-        return [
-            _combine_chunks(next(stored))
-            if index < stored_count
-            else pa.repeat(
-                pa.scalar(self.partition_values[index - stored_count], pa.string()), rows.row_count
-            )
-            for index in column_indices
-        ]
+        return list(map(_combine_chunks, rows.read_columns(column_indices)))
 
     def describe_error(self, error: InvalidValueError, rows: RowRange, name: str) -> DataError:
         column_index = self.variable_columns[name]
@@ -92,7 +56,7 @@ class MatchedPart:
 
     def describe_cell(self, row_index: int | None, column_index: int) -> str:
         row = "" if row_index is None else f", {self.part.describe_row(row_index)}"
-        return f"{self.part.path}{row}, column {self.column_names[column_index].strip()!r}"
+        return f"{self.part.name}{row}, column {self.column_names[column_index].strip()!r}"
 
 
 def _combine_chunks(chunks: pa.ChunkedArray) -> pa.Array:
@@ -107,8 +71,8 @@ def _combine_chunks(chunks: pa.ChunkedArray) -> pa.Array:
 Block = list[tuple[MatchedPart, RowRange]]
 
 
-class Source:
-    """A `CohortTable` over an export. Values are validated when they are read.
+class MappedSource:
+    """A `CohortTable` over a `RecordSource`. Values are validated when they are read.
 
     A row that has no value for any variable is not a record and is dropped, so that the blank rows of
     a spreadsheet count for nothing. `iterate_block_readers` streams any export. Access by block index
@@ -116,9 +80,10 @@ class Source:
     """
 
     def __init__(
-        self, path: Path, parts: list[MatchedPart], dictionary: Dictionary, mapping: SiteMapping
+        self, origin: RecordSource, parts: list[MatchedPart], dictionary: Dictionary, mapping: SiteMapping
     ) -> None:
-        self.path, self.parts, self.dictionary, self.mapping = path, parts, dictionary, mapping
+        self._origin, self.name, self.provenance = origin, origin.name, origin.provenance
+        self.parts, self.dictionary, self.mapping = parts, dictionary, mapping
         self.variable_names = tuple(parts[0].variable_columns)
         self.has_identifiers = mapping.patient_id is not None
         used_columns = {*parts[0].variable_columns.values(), parts[0].identifier_column}
@@ -146,7 +111,13 @@ class Source:
     def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
         return self._get_indexed_table().read_block(block_index, variable_names)
 
-    def remove_bounds(self, variable_names: Sequence[str], bounded_names: Sequence[str] = ()) -> "Source":
+    def remap(self, dictionary: Dictionary) -> "MappedSource":
+        """Return the same records under another `dictionary`."""
+        return map_source(self._origin, dictionary, self.mapping)
+
+    def remove_bounds(
+        self, variable_names: Sequence[str], bounded_names: Sequence[str] = ()
+    ) -> "MappedSource":
         """Return `variable_names` before `out_of_bounds` applies, and `bounded_names` unchanged."""
         variables = [Variable(name, "continuous") for name in variable_names]
         variables += map(self.dictionary.get_variable, bounded_names)
@@ -154,7 +125,7 @@ class Source:
             replace(matched, variable_columns={v.name: matched.variable_columns[v.name] for v in variables})
             for matched in self.parts
         ]
-        return Source(self.path, parts, build_dictionary(variables), self.mapping)
+        return MappedSource(self._origin, parts, build_dictionary(variables), self.mapping)
 
     def iterate_block_readers(self) -> Iterator[BlockReader]:
         return (partial(self._read_records, block) for block in self._iterate_blocks())
@@ -229,7 +200,7 @@ class Source:
 
 
 class _InPlaceTable:
-    def __init__(self, source: Source, blocks: list[Block]) -> None:
+    def __init__(self, source: MappedSource, blocks: list[Block]) -> None:
         self._source = source
         self._blocks = blocks
         self.variable_names = source.variable_names
@@ -245,7 +216,7 @@ def open_source(
     dictionary: Dictionary,
     mapping: SiteMapping | None = None,
     variable_names: Sequence[str] | None = None,
-) -> Source:
+) -> MappedSource:
     """Open a file or a directory of parts, and match its columns to `variable_names` (by default all).
 
     Without `mapping`, the file NAME.mapping.toml beside the export applies if it exists.
@@ -253,58 +224,66 @@ def open_source(
     if mapping is None:
         mapping_path = get_mapping_path(path)
         mapping = read_mapping(mapping_path, dictionary) if mapping_path.exists() else SiteMapping()
-    matcher = ColumnMatcher(
-        dictionary, mapping, dictionary.names if variable_names is None else variable_names
-    )
-    parts = [
-        _match_part(part_path, path, dictionary, mapping, matcher) for part_path in list_data_paths(path)
-    ]
     for inner_path in sorted(path.rglob("*mapping.toml")):
         if not inner_path.name.startswith(".") and read_mapping(inner_path, dictionary) != mapping:
             raise DataError(
                 f"{inner_path} would be ignored: one mapping file applies to all parts of a directory. "
                 f"Move it to {get_mapping_path(path)}"
             )
+    return map_source(FileSource(path), dictionary, mapping, variable_names)
+
+
+def adapt_table(table: CohortTable, dictionary: Dictionary) -> MappedSource:
+    """Return any table as a source, so that it is validated like an export. It has no identifiers."""
+    if isinstance(table, MappedSource):
+        return table
+    return map_source(create_table_source(table, dictionary), dictionary, SiteMapping())
+
+
+def map_source(
+    origin: RecordSource,
+    dictionary: Dictionary,
+    mapping: SiteMapping,
+    variable_names: Sequence[str] | None = None,
+) -> MappedSource:
+    """Match the columns of `origin` to `variable_names` (by default all) and to `mapping.patient_id`."""
+    matcher = ColumnMatcher(
+        dictionary, mapping, dictionary.names if variable_names is None else variable_names
+    )
+    parts = [
+        _match_part(part, dictionary, mapping, matcher)
+        for part in origin.open_parts(mapping, matcher.expected_names)
+    ]
     for matched in parts[1:]:
         for name in sorted(matched.variable_columns.keys() ^ parts[0].variable_columns.keys()):
             holder, other = (matched, parts[0]) if name in matched.variable_columns else (parts[0], matched)
             raise DataError(
-                f"{other.part.path} has no column for variable {name!r}, but {holder.part.path} has; "
+                f"{other.part.name} has no column for variable {name!r}, but {holder.part.name} has; "
                 "give every part the column, empty where it was not recorded",
                 f"some of the site's files have no column for variable {name!r}",
             )
     if not parts[0].variable_columns:
         raise DataError(
-            f"no column of {parts[0].part.path} is one of the study's variables; name the columns in the "
+            f"no column of {parts[0].part.name} is one of the study's variables; name the columns in the "
             f"mapping file. They are: {', '.join(map(repr, parts[0].column_names[:20]))}",
             "the site's files hold none of the study's variables",
         )
-    return Source(path, parts, dictionary, mapping)
+    return MappedSource(origin, parts, dictionary, mapping)
 
 
 def _match_part(
-    path: Path, root: Path, dictionary: Dictionary, mapping: SiteMapping, matcher: ColumnMatcher
+    part: Part, dictionary: Dictionary, mapping: SiteMapping, matcher: ColumnMatcher
 ) -> MatchedPart:
-    part = open_part(path, mapping, matcher.expected_names)
-    partitions = {
-        name: value
-        for name, value in parse_partition_values(path, root).items()
-        if name not in part.column_names
-    }
-    column_names = [*part.column_names, *partitions]
-    variable_columns = matcher.match_variables(column_names, path)
+    variable_columns = matcher.match_variables(part.column_names, part.name)
     if mapping.decimal_mark is not None:
         number_format = NumberFormat(mapping.decimal_mark, is_declared=True)
     else:
         continuous_indices = [
             index
             for name, index in variable_columns.items()
-            if index < len(part.column_names)
-            and not dictionary.get_variable(name).is_discrete
+            if not dictionary.get_variable(name).is_discrete
             and not (name in mapping.variables and mapping.variables[name].decimal_mark)
         ]
         number_format = infer_number_format(part.sample_texts(continuous_indices), part.delimiter)
-    identifier_column = matcher.match_patient_id(column_names, path)
-    return MatchedPart(
-        part, column_names, list(partitions.values()), variable_columns, identifier_column, number_format
-    )
+    identifier_column = matcher.match_patient_id(part.column_names, part.name)
+    return MatchedPart(part, variable_columns, identifier_column, number_format)

@@ -24,13 +24,18 @@ from fedcausal.ingest.sources.csv_batches import iterate_batches
 from fedcausal.ingest.sources.decompression import open_decompressed
 from fedcausal.ingest.sources.files import COMPRESSION_SUFFIXES, TEXT_PART_SUFFIXES
 from fedcausal.ingest.sources.invalid_bytes import restore_invalid_bytes
-from fedcausal.ingest.sources.part import ZERO_BLOCK, RowRange, select_columns, translate_read_errors
+from fedcausal.ingest.sources.part import (
+    SAMPLE_ROW_COUNT,
+    ZERO_BLOCK,
+    RowRange,
+    select_columns,
+    translate_read_errors,
+)
 from fedcausal.ingest.sources.text_layout import TranslatedStream, find_layout
 from fedcausal.ingest.table import BLOCK_ROW_COUNT
 from fedcausal.protocol.text_values import DELIMITERS, holds_rows
 
 _HEAD_SIZE = 1 << 20
-_SAMPLE_ROW_COUNT = 1000
 _SAMPLE_TEXT_COUNT = 2000
 # "(3000 rows affected)" in the language of the server, and the line that Management Studio adds.
 _SQL_SERVER_FOOTER = re.compile(r"\((?P<count>[0-9]+) [^\W\d][^0-9]*\)|Completion time: [0-9T:.+-]+")
@@ -93,7 +98,7 @@ class TextPart:
     is_random_access = False
 
     def __init__(self, path: Path, mapping: SiteMapping, expected_names: Collection[str] | None) -> None:
-        self.path = path
+        self.path, self.name = path, str(path)
         self._encoding = mapping.encoding
         lines = self._read_first_lines()
         if not "".join(lines).strip():
@@ -166,7 +171,7 @@ class TextPart:
                 f"{self._encoding!r}; remove that key"
             )
         text = content.decode(self._encoding, errors="replace").removeprefix("\ufeff")
-        lines = list(islice(io.StringIO(text, newline=None), _SAMPLE_ROW_COUNT))
+        lines = list(islice(io.StringIO(text, newline=None), SAMPLE_ROW_COUNT))
         # The last line of a full head may be cut off.
         return lines if len(content) < _HEAD_SIZE or len(lines) < 3 else lines[:-1]
 

@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 
 from fedcausal.ingest.errors import CorruptCohortError, DataError
 from fedcausal.ingest.mapping.conversion import format_value, is_text_type, list_values
-from fedcausal.ingest.sources.source import MatchedPart, Source
+from fedcausal.ingest.sources.source import MappedSource, MatchedPart
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.files import write_atomically
 from fedcausal.protocol.text_values import MISSING_SPELLINGS, fold_column_name
@@ -46,13 +46,13 @@ _DECIMAL_COMMA = r"^([0-9]+),(00?|0{4,}|[0-9]+e\+[0-9]+)$"
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0e-\x1f]")
 
 
-def hash_identifiers(source: Source, key: bytes) -> Hashes:
+def hash_identifiers(source: MappedSource, key: bytes) -> Hashes:
     """Return the sorted hashes of the mapping's patient_id column; raise if one is empty or repeated."""
     columns = [(part, part.identifier_column) for part in source.parts if part.identifier_column is not None]
     return _hash_distinct_values(source, columns, key, is_declared=True)
 
 
-def hash_earlier_spellings(source: Source, key: bytes, includes_format_1: bool) -> Hashes:
+def hash_earlier_spellings(source: MappedSource, key: bytes, includes_format_1: bool) -> Hashes:
     """Return the sorted hashes that earlier releases gave these identifiers. Their cohorts hold those.
 
     Releases up to 0.4.0 kept a decimal comma, those up to 0.3.0 an exponent, and 0.1.0 read bytes as text.
@@ -75,7 +75,7 @@ def hash_earlier_spellings(source: Source, key: bytes, includes_format_1: bool) 
     return np.unique(np.concatenate([np.empty(0, np.uint64), *batches]))
 
 
-def check_undeclared_identifiers(source: Source) -> None:
+def check_undeclared_identifiers(source: MappedSource) -> None:
     """Raise DataError if a column is named like a patient identifier and repeats a value."""
     columns: dict[str, list[tuple[MatchedPart, int]]] = {}
     for matched in source.parts:
@@ -88,7 +88,7 @@ def check_undeclared_identifiers(source: Source) -> None:
 
 
 def _hash_distinct_values(
-    source: Source, columns: Sequence[tuple[MatchedPart, int]], key: bytes, is_declared: bool
+    source: MappedSource, columns: Sequence[tuple[MatchedPart, int]], key: bytes, is_declared: bool
 ) -> Hashes:
     def iterate_batches() -> Iterator[tuple[MatchedPart, int, NDArray[np.intp], Hashes]]:
         for matched, column in columns:
@@ -117,7 +117,7 @@ def _hash_distinct_values(
 
 
 def _iterate_hashes(
-    source: Source,
+    source: MappedSource,
     matched: MatchedPart,
     column: int,
     key: bytes,

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from fedcausal.ingest.blocks import sample_rows
 from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.mapping.mapping_file import VariableMapping
-from fedcausal.ingest.sources.source import Source
+from fedcausal.ingest.sources.source import MappedSource
 from fedcausal.ingest.table import CohortTable, Column
 from fedcausal.protocol.dictionary import Variable
 
@@ -59,7 +59,7 @@ _MAX_REPORTED_VARIABLE_COUNT = 20
 
 
 def check_missing_codes(
-    source: Source, records: CohortTable, earlier_records: CohortTable | None = None
+    source: MappedSource, records: CohortTable, earlier_records: CohortTable | None = None
 ) -> None:
     """Raise DataError for each spike that the mapping does not declare. `records` is a copy of `source`.
 
@@ -111,7 +111,7 @@ def check_missing_codes(
     if findings:
         lines = [f"  {name!r} has {finding}" for name, finding in findings.items()]
         raise DataError(
-            f"{source.path} has frequent values far outside the range of {len(findings)} of its variables:\n"
+            f"{source.name} has frequent values far outside the range of {len(findings)} of its variables:\n"
             + "\n".join(lines[:_MAX_REPORTED_VARIABLE_COUNT])
             + "\nIn the mapping file, list codes for a missing value under `missing`, as in "
             "missing = [-999], and real values under the variable's `valid`",
@@ -120,7 +120,7 @@ def check_missing_codes(
 
 
 def _sample_clipped_zeros(
-    source: Source,
+    source: MappedSource,
     mappings: Mapping[str, VariableMapping],
     columns: Mapping[str, Column],
     unclipped: Mapping[str, Column],

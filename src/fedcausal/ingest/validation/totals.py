@@ -5,7 +5,7 @@ import numpy as np
 from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT, map_blocks
 from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.mapping.mapping_file import VariableMapping
-from fedcausal.ingest.sources.source import Source
+from fedcausal.ingest.sources.source import MappedSource
 from fedcausal.ingest.table import CohortTable, Column
 
 # A total is at least this many times each value that it sums. By chance, hardly a value is, and matches too.
@@ -13,7 +13,7 @@ _MIN_TOTAL_RATIO = 20
 _RELATIVE_TOLERANCE = 1e-4
 
 
-def check_totals(source: Source, records: CohortTable) -> None:
+def check_totals(source: MappedSource, records: CohortTable) -> None:
     """Raise DataError if a value is the sum of all earlier ones, or of all others.
 
     `records` is a copy of `source`. The first subtotal of a table is the sum of all earlier values too.
@@ -28,7 +28,7 @@ def check_totals(source: Source, records: CohortTable) -> None:
     for name, finder in finders.items():
         if (total := finder.find_total()) is not None:
             raise DataError(
-                f"{source.path}: the value {total:.7g} of variable {name!r} is the sum of other rows, so "
+                f"{source.name}: the value {total:.7g} of variable {name!r} is the sum of other rows, so "
                 "its row holds totals, not a patient; remove the row, or list the value under `valid`",
                 f"the column of variable {name!r} seems to hold a total",
             )

@@ -3,14 +3,13 @@
 import math
 from collections.abc import Sequence
 from contextlib import suppress
-from pathlib import Path
 
 import numpy as np
 
 from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT, map_blocks, sample_rows
 from fedcausal.ingest.digest import compute_content_digest, hash_rows
 from fedcausal.ingest.frozen.cohort import compute_projection_digest
-from fedcausal.ingest.sources.source import Source, list_data_paths
+from fedcausal.ingest.sources.source import MappedSource
 from fedcausal.ingest.table import CohortTable, Column, ProjectedTable
 from fedcausal.ingest.validation.identifiers import (
     Hashes,
@@ -43,12 +42,10 @@ def can_compare_identifiers(entry: CohortEntry, other: CohortEntry) -> bool:
 
 
 def compute_comparable_hashes(
-    directory: SiteDirectory, table: CohortTable, entry: CohortEntry, others: Sequence[CohortEntry]
+    directory: SiteDirectory, table: MappedSource, entry: CohortEntry, others: Sequence[CohortEntry]
 ) -> Hashes:
     """Return every hash under which one of `others` can hold a patient of `entry`, frozen from `table`."""
     hashes = read_hashes(directory, entry)
-    if not isinstance(table, Source):
-        return hashes
     # Only a cohort of format 1 has identifiers and no `export_path`.
     has_format_1 = any(other.export_path is None for other in others)
     return np.union1d(
@@ -67,7 +64,7 @@ def list_compared_names(
 
 
 def find_repeated_cohort(
-    directory: SiteDirectory, table: CohortTable, entry: CohortEntry, cohorts: Sequence[CohortEntry]
+    directory: SiteDirectory, table: MappedSource, entry: CohortEntry, cohorts: Sequence[CohortEntry]
 ) -> CohortEntry | None:
     """Return the one of `cohorts` that has the patients of the newly frozen `entry`, or None if they are new.
 
@@ -88,7 +85,7 @@ def find_repeated_cohort(
         same_path = [other for other in equal if other.export_path == entry.export_path]
         # A lost addition with more `omitted_names` can also match another export.
         lost.sort(key=lambda other: len(other.omitted_names))
-        return next(iter(lost or [other for other in same_path if not _was_rewritten(other)]), None)
+        return next(iter(lost or [other for other in same_path if not _was_rewritten(table, other)]), None)
     unidentified = [other for other in equal if not (other.is_lost or can_compare_identifiers(entry, other))]
     for other in equal:
         if other not in (*lost, *unidentified) and records.row_count == count_shared_identifiers(
@@ -110,7 +107,7 @@ def find_repeated_cohort(
             "the snapshot already holds these records, under other identifiers; export only new patients, "
             "and keep each patient's identifier from one export to the next"
         )
-    if same_file and _was_rewritten(same_file[-1]):
+    if same_file and _was_rewritten(table, same_file[-1]):
         raise InputError(
             f"{entry.export_path} was written again with the values of an earlier addition, and without "
             "patient_id they may be the same patients or others. If they are others, rename the file"
@@ -162,14 +159,9 @@ def _compute_compared_digest(
     return cohort.content_digest
 
 
-def read_export_time(path: Path) -> float:
-    """Overwriting a part does not change the modification time of its directory."""
-    return max(item.stat().st_mtime for item in (path, *list_data_paths(path)))
-
-
-def _was_rewritten(cohort: CohortEntry) -> bool:
-    path = cohort.export_path
-    return path is not None and int(read_export_time(Path(path))) > cohort.frozen_at
+def _was_rewritten(table: MappedSource, cohort: CohortEntry) -> bool:
+    """`table` has the location from which `cohort` was frozen."""
+    return int(table.provenance.modified_at or 0) > cohort.frozen_at
 
 
 def _is_equal_by_chance(records: CohortTable, names: Sequence[str], population: CohortTable) -> bool:

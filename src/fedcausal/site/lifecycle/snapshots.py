@@ -15,7 +15,7 @@ from fedcausal.api.site_messages import MAX_COHORT_COUNT
 from fedcausal.ingest.digest import compute_content_digest
 from fedcausal.ingest.errors import CorruptCohortError
 from fedcausal.ingest.frozen.cohort import FrozenTable, compute_projection_digest, freeze_cohort, open_cohort
-from fedcausal.ingest.sources.source import Source, open_source
+from fedcausal.ingest.sources.source import MappedSource, adapt_table
 from fedcausal.ingest.table import CohortTable, MemoryTable, ProjectedTable
 from fedcausal.ingest.validation.identifiers import (
     PATIENT_IDENTIFIER_NAME,
@@ -39,7 +39,6 @@ from fedcausal.site.lifecycle.equal_cohorts import (
     compute_comparable_hashes,
     find_repeated_cohort,
     list_compared_names,
-    read_export_time,
     read_hashes,
 )
 from fedcausal.site.lifecycle.frozen_cohorts import open_frozen_cohorts
@@ -77,7 +76,7 @@ def take_snapshot(
     If the budget does not cover `table`, it becomes the waiting snapshot and the paid one stays in service.
     A trial may resample its patients and exceed its budget. The steward's commands are not trials.
     """
-    directory = SiteDirectory(site_directory)
+    directory, table = SiteDirectory(site_directory), adapt_table(table, dictionary)
     with _change_cohorts(directory):
         config = directory.read_config()
         # The replaced cohorts are deleted, and their exports may no longer exist.
@@ -148,13 +147,14 @@ def add_cohort(
     directory = SiteDirectory(site_directory)
     with _change_cohorts(directory):
         first = directory.read_snapshot().cohorts[0]
+        table = adapt_table(table, directory.read_newest_snapshot().dictionary)
         # An export from before the recovery can be one of the restored additions.
-        if not (isinstance(table, Source) and read_export_time(table.path) < first.frozen_at):
+        if table.provenance.modified_at is None or table.provenance.modified_at >= first.frozen_at:
             _record_restored_additions(directory)
         snapshot = directory.read_newest_snapshot()
         # Patients who are new since a waiting refresh wait with it.
         field = "waiting_snapshot" if directory.read_config().waiting_snapshot else "snapshot"
-        if isinstance(table, Source) and table.dictionary.variables != snapshot.dictionary.variables:
+        if table.dictionary.variables != snapshot.dictionary.variables:
             raise InputError(
                 "a refresh changed the dictionary while the export was opened; repeat the command"
             )
@@ -192,7 +192,7 @@ def add_cohort(
 
 def _renew_cohort(
     directory: SiteDirectory,
-    table: CohortTable,
+    table: MappedSource,
     entry: CohortEntry,
     cohorts: Sequence[CohortEntry],
     repeated: CohortEntry,
@@ -216,7 +216,9 @@ def _renew_cohort(
     return tuple(renewed if item is repeated else item for item in cohorts)
 
 
-def _recover_served_addition(directory: SiteDirectory, table: CohortTable, mapping_path: Path | None) -> bool:
+def _recover_served_addition(
+    directory: SiteDirectory, table: MappedSource, mapping_path: Path | None
+) -> bool:
     """While a refresh waits: renew the lost addition in service that `table` repeats, if there is one."""
     snapshot = directory.read_snapshot()
     cohorts = _mark_lost_additions(directory, snapshot.cohorts)
@@ -224,8 +226,8 @@ def _recover_served_addition(directory: SiteDirectory, table: CohortTable, mappi
         return False
     earlier_records = next(iter(_open_intact_cohorts(directory, cohorts[:1])), None)
     try:
-        if isinstance(table, Source) and table.dictionary.variables != snapshot.dictionary.variables:
-            table = open_source(table.path, snapshot.dictionary, table.mapping)
+        if table.dictionary.variables != snapshot.dictionary.variables:
+            table = table.remap(snapshot.dictionary)
         entry = _freeze_entry(directory, table, mapping_path, earlier_records)
     except InputError:
         # An addition to the refresh need not be valid for the snapshot in service.
@@ -282,7 +284,7 @@ def _record_restored_additions(directory: SiteDirectory) -> None:
     for names, frozen_at in _list_restored_additions(directory, config):
         variables = map(snapshot.dictionary.get_variable, names)
         columns = {v.name: np.empty(0, np.uint8 if v.is_discrete else np.float32) for v in variables}
-        entry = _freeze_entry(directory, MemoryTable(columns), None)
+        entry = _freeze_entry(directory, adapt_table(MemoryTable(columns), snapshot.dictionary), None)
         if has_identifiers := snapshot.cohorts[-1].has_identifiers:
             hashes = read_hashes(directory, snapshot.cohorts[-1])[:0]
             write_identifier_hashes(directory.get_cohort_path(entry) / IDENTIFIERS_FILE_NAME, hashes)
@@ -310,28 +312,26 @@ def commit_approval(
 
 def check_frozen_records(
     directory: SiteDirectory,
-    table: CohortTable,
+    table: MappedSource,
     records: CohortTable,
     earlier_records: CohortTable | None = None,
 ) -> Hashes | None:
     """Validate `records`, the frozen copy of `table`, and return its identifier hashes if it has any."""
     hashes = None
-    if isinstance(table, Source):
-        if table.has_identifiers:
-            hashes = hash_identifiers(table, directory.read_keys().identifier_key)
-            if len(hashes) != records.row_count:
-                raise InputError("the export changed while it was being read; repeat the command")
-        check_missing_codes(table, records, earlier_records)
-        check_totals(table, records)
+    if table.has_identifiers:
+        hashes = hash_identifiers(table, directory.read_keys().identifier_key)
+        if len(hashes) != records.row_count:
+            raise InputError("the export changed while it was being read; repeat the command")
+    check_missing_codes(table, records, earlier_records)
+    check_totals(table, records)
     return hashes
 
 
 def check_one_row_per_patient(
-    table: CohortTable, records: CohortTable, earlier_records: Sequence[CohortTable] = ()
+    table: MappedSource, records: CohortTable, earlier_records: Sequence[CohortTable] = ()
 ) -> None:
     """Refuse evident repeats that no declared identifier shows. `records` is the frozen copy of `table`."""
-    if isinstance(table, Source):
-        check_undeclared_identifiers(table)
+    check_undeclared_identifiers(table)
     # Each comparison uses the columns that all its cohorts have, so one narrow cohort must not be in all.
     names = frozenset(records.variable_names)
     for shared_names in dict.fromkeys(
@@ -339,7 +339,7 @@ def check_one_row_per_patient(
     ):
         holders = [item for item in earlier_records if shared_names.issubset(item.variable_names)]
         check_repeated_records(records, holders)
-    if isinstance(table, Source) and not table.has_identifiers:
+    if not table.has_identifiers:
         check_patient_count(records)
         # A derived variable agrees wherever its inputs do, also between distinct patients.
         measured_names = names.difference(derivation.name for derivation in table.dictionary.derivations)
@@ -347,7 +347,7 @@ def check_one_row_per_patient(
             check_repeated_visits(ProjectedTable(records, tuple(sorted(measured_names))))
 
 
-def check_renamed_columns(directory: SiteDirectory, source: Source) -> None:
+def check_renamed_columns(directory: SiteDirectory, source: MappedSource) -> None:
     """Raise InputError if `source` ignores a column and lacks an approved variable of the earlier exports."""
     config = directory.read_config()
     snapshot = config.waiting_snapshot or config.snapshot
@@ -365,7 +365,7 @@ def check_renamed_columns(directory: SiteDirectory, source: Source) -> None:
     ]
     if tables and absent_names and ignored_columns:
         raise InputError(
-            f"{source.path} has no column for {', '.join(sorted(absent_names))}, which the snapshot has, and "
+            f"{source.name} has no column for {', '.join(sorted(absent_names))}, which the snapshot has, and "
             f"these columns would be ignored: {', '.join(map(repr, ignored_columns))}. If one was renamed, "
             "set its `column` in the mapping file; otherwise pass --allow-absent-variables"
         )
@@ -390,7 +390,7 @@ def _require_ledger(directory: SiteDirectory) -> None:
 
 def _freeze_entry(
     directory: SiteDirectory,
-    table: CohortTable,
+    table: MappedSource,
     mapping_path: Path | None,
     earlier_records: CohortTable | None = None,
 ) -> CohortEntry:
@@ -405,7 +405,7 @@ def _freeze_entry(
         frozen_at=int(time.time()),
         has_identifiers=hashes is not None,
         mapping_path=str(mapping_path.absolute()) if mapping_path else None,
-        export_path=str(table.path.resolve()) if isinstance(table, Source) else None,
+        export_path=table.provenance.location,
         key_fingerprint=directory.read_key_fingerprint(),
         is_salted=True,
     )
@@ -451,7 +451,7 @@ def _mark_lost_additions(directory: SiteDirectory, cohorts: Sequence[CohortEntry
 
 def _keep_additions(
     directory: SiteDirectory,
-    table: CohortTable,
+    table: MappedSource,
     config: SiteConfig,
     snapshot: Snapshot,
     repeated: Sequence[Snapshot],
@@ -581,7 +581,7 @@ def _check_record_count(records: CohortTable, replaced: Sequence[CohortTable]) -
 
 
 def _check_shared_identifiers(
-    directory: SiteDirectory, table: CohortTable, entry: CohortEntry, others: Sequence[CohortEntry]
+    directory: SiteDirectory, table: MappedSource, entry: CohortEntry, others: Sequence[CohortEntry]
 ) -> None:
     comparable = [other for other in others if can_compare_identifiers(entry, other) and not other.is_lost]
     if comparable:
@@ -596,7 +596,7 @@ def _check_shared_identifiers(
 
 def _check_disjoint(
     directory: SiteDirectory,
-    table: CohortTable,
+    table: MappedSource,
     entry: CohortEntry,
     others: Sequence[CohortEntry],
     is_known_disjoint: bool,

@@ -7,6 +7,7 @@ import msgspec
 
 from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT
 from fedcausal.ingest.frozen.cohort import FrozenTable, write_records
+from fedcausal.ingest.sources.source import MappedSource
 from fedcausal.ingest.summary import ColumnSummary, summarize_table
 from fedcausal.ingest.table import CohortTable
 from fedcausal.privacy.accounting import CONVERSION_DELTA, convert_rho_to_epsilon
@@ -57,7 +58,7 @@ class CohortPreview(msgspec.Struct, frozen=True):
 
 
 def preview_source(
-    directory: SiteDirectory, source: CohortTable, dictionary: Dictionary, approval: Approval
+    directory: SiteDirectory, source: MappedSource, dictionary: Dictionary, approval: Approval
 ) -> CohortPreview:
     """Read the files once, as a snapshot would, into a file without a name, which ends with the process."""
     directory.delete_check_directories()
