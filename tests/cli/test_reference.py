@@ -29,7 +29,9 @@ def reference_after_addition(tmp_path_factory):
     study = open_study(create_study(directory / "study", "demo", 0, 2, 8, 40_000))
     shutil.copytree(directory / "study", directory / "whole")
     name, path = next(iter(study.site_paths.items()))
-    records = pd.read_parquet(path)
+    records = pd.read_parquet(path).reset_index(names="mrn")
+    mapping_path = path.with_suffix(".mapping.toml")
+    mapping_path.write_text('patient_id = "mrn"')
     addition_directory = directory / "additions" / name
     addition_directory.mkdir(parents=True)
     # One large addition among 15 small ones, which are released as a pool at once.
@@ -50,7 +52,9 @@ def reference_after_addition(tmp_path_factory):
         wait_until(count_cohorts, timeout=300)
         for addition in sorted(addition_directory.iterdir()):
             arguments = cluster.sites[name].directory, addition
-            assert run_command("site", "snapshot", *arguments, "--add", "--assume-disjoint").exit_code == 0
+            assert (
+                run_command("site", "snapshot", *arguments, "--add", "--mapping", mapping_path).exit_code == 0
+            )
         wait_until(lambda: count_cohorts() == 17, timeout=300)
         search_id = client.wait_for_search(client.submit_search().search_id, timeout=600).search_id
         client.download_results(search_id, directory / "published")

@@ -1,6 +1,5 @@
 """A cohort's id and charges depend neither on its equals, nor on the order of commands and searches."""
 
-import os
 import shutil
 import time
 
@@ -10,7 +9,6 @@ from msgspec.structs import replace
 
 from fedcausal.api.site_messages import encode_message
 from fedcausal.ingest.digest import compute_content_digest
-from fedcausal.ingest.sources.source import open_source
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.privacy.accounting import Accountant
 from fedcausal.protocol.dictionary import Variable, build_dictionary
@@ -108,33 +106,27 @@ def test_offer_names_no_column_of_a_small_addition(network, coordinator):
     assert len(coordinator.request_answers(SCREENING_QUERIES, large.cohort_id)) == 3
 
 
-def write_binary_export(path, rows, first_id=None):
-    lines = [f"{(first_id or 0) + index},{','.join(map(str, row))}\n" for index, row in enumerate(rows)]
+def write_binary_export(path, rows, first_id):
+    lines = [f"{first_id + index},{','.join(map(str, row))}\n" for index, row in enumerate(rows)]
     path.write_text(f"mrn,{','.join(BINARY_NAMES)}\n{''.join(lines)}")
-    path.with_suffix(".mapping.toml").write_text('patient_id = "mrn"' if first_id else "")
+    path.with_suffix(".mapping.toml").write_text('patient_id = "mrn"')
     return path
 
 
-@pytest.mark.parametrize("has_identifiers", [True, False])
-def test_new_patient_with_the_values_of_an_earlier_addition_is_added(site, tmp_path, has_identifiers):
+def test_new_patient_with_the_values_of_an_earlier_addition_is_added(site, tmp_path):
     def add_export(name, rows, first_id):
-        export = write_binary_export(tmp_path / name, rows, first_id * has_identifiers)
-        run_command("snapshot", site.path, export, "--add", "--assume-disjoint")
+        export = write_binary_export(tmp_path / name, rows, first_id)
+        run_command("snapshot", site.path, export, "--add")
         return len(site.directory.read_snapshot().cohorts)
 
     rows = np.random.default_rng(0).integers(2, size=(3000, 3))
-    export = write_binary_export(tmp_path / "export.csv", rows, int(has_identifiers))
-    run_command("snapshot", site.path, export, "--one-row-per-patient")
+    export = write_binary_export(tmp_path / "export.csv", rows, 1)
+    run_command("snapshot", site.path, export)
     assert add_export("first.csv", rows[:1], 10_000) == 2
     assert add_export("second.csv", rows[:1], 10_001) == 3
     for name in ("first.csv", "second.csv"):
-        output = run_command("snapshot", site.path, tmp_path / name, "--add", "--assume-disjoint").output
+        output = run_command("snapshot", site.path, tmp_path / name, "--add").output
         assert "not added twice" in output and "Cohorts in the snapshot: 3" in output
-    if not has_identifiers:
-        assert add_export("large.csv", rows[:500], 0) == add_export("copy.csv", rows[:500], 0) == 4
-        os.utime(tmp_path / "first.csv", (time.time() + DAY,) * 2)
-        with pytest.raises(InputError, match="rename the file"):
-            add_cohort(site.path, open_source(tmp_path / "first.csv", DICTIONARY), is_known_disjoint=True)
 
 
 @pytest.mark.parametrize("has_new_column", [False, True])

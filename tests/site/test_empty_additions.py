@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedcausal.api.site_messages import verify_ledger_entry
+from fedcausal.ingest.sources.source import open_source
 from fedcausal.ingest.table import MemoryTable, load_table
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from tests.site import test_steward_commands
@@ -91,7 +92,7 @@ def test_ledger_shows_only_that_the_job_ran_after_a_recovery(network, coordinato
     del columns["grade"]
     pq.write_table(pa.table(columns | {"grade": ["low"] * row_count}), tmp_path / "night.parquet")
     charge_count = len(coordinator.charges)
-    run_command("snapshot", site.path, tmp_path / "night.parquet", "--add", "--assume-disjoint")
+    add_tables(site, open_source(tmp_path / "night.parquet", DICTIONARY))
     assert len(restart_site(site, coordinator).frozen_cohorts) == 4
     assert len(coordinator.charges) == charge_count + 1
 
@@ -108,13 +109,13 @@ def test_restored_empty_addition_is_recovered_after_a_loss_of_the_cohorts(networ
     # It lacks the unapproved column, and so matches the restored addition too.
     narrow_export = tmp_path / "narrow.csv"
     narrow_export.write_text(",".join(first_table.variable_names) + "\n")
-    run_command("snapshot", site.path, narrow_export, "--add", "--assume-disjoint")
+    add_tables(site, open_source(narrow_export, DICTIONARY))
     expected, charges = pay_for_offer(site, coordinator), coordinator.charges
     site.stop()
     shutil.rmtree(site.directory.cohorts_directory)
     take_snapshot(site.path, first_table, DICTIONARY, may_shrink=False)
     add_tables(site, generate_table(1, 5000))
-    run_command("snapshot", site.path, narrow_export, "--add", "--assume-disjoint")
+    add_tables(site, open_source(narrow_export, DICTIONARY))
     add_tables(site, generate_table(2, 0))
     assert pay_for_offer(site, coordinator) == expected and coordinator.charges == charges
     add_tables(site, generate_table(4, 5000))

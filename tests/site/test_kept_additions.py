@@ -55,13 +55,15 @@ def test_repeated_addition_with_a_new_column_changes_no_offer(network, coordinat
 def test_new_patient_who_is_equal_in_the_earlier_columns_is_added(site, tmp_path):
     def run_snapshot(name, header, rows, *options):
         export = tmp_path / name
-        export.write_text("\n".join([",".join(header), *(",".join(map(str, row)) for row in rows)]) + "\n")
+        lines = (",".join([f"{name}-{index}", *map(str, row)]) for index, row in enumerate(rows))
+        export.write_text("\n".join([",".join(["mrn", *header]), *lines]) + "\n")
+        export.with_suffix(".mapping.toml").write_text('patient_id = "mrn"')
         test_steward_commands.run_command("snapshot", site.path, export, *options)
 
     rows = np.random.default_rng(0).integers(2, size=(3000, 3))
-    run_snapshot("export.csv", BINARY_NAMES, rows, "--one-row-per-patient")
-    run_snapshot("first.csv", BINARY_NAMES, rows[:1], "--add", "--assume-disjoint")
-    run_snapshot("second.csv", (*BINARY_NAMES, "age"), [[*rows[0], 51.5]], "--add", "--assume-disjoint")
+    run_snapshot("export.csv", BINARY_NAMES, rows)
+    run_snapshot("first.csv", BINARY_NAMES, rows[:1], "--add")
+    run_snapshot("second.csv", (*BINARY_NAMES, "age"), [[*rows[0], 51.5]], "--add")
     assert len(site.directory.read_snapshot().cohorts) == 3
 
 

@@ -17,16 +17,24 @@ from tests.support.fake_coordinator import WAIT_TIMEOUT
 from tests.support.site_harness import generate_columns
 
 
-def freeze_export(site, directory, *options):
-    path = directory / "export.parquet"
-    columns = generate_columns(7)
-    pyarrow.parquet.write_table(pyarrow.table({name: columns[name] for name in ("age", "bmi")}), path)
-    return run_command("snapshot", site.path, path, "--one-row-per-patient", *options).output
+def freeze_export(site, directory, *options, seed=7):
+    path, columns = directory / "export.parquet", generate_columns(seed)
+    identifiers = [f"{seed}-{index}" for index in range(len(columns["age"]))]
+    table = pyarrow.table({"mrn": identifiers, "age": columns["age"], "bmi": columns["bmi"]})
+    pyarrow.parquet.write_table(table, path)
+    path.with_suffix(".mapping.toml").write_text('patient_id = "mrn"')
+    return run_command("snapshot", site.path, path, *options).output
 
 
-@pytest.mark.parametrize("options", [("--add", "--assume-disjoint"), ()], ids=["addition", "refresh"])
+def start_identified_site(network, directory):
+    site = network.create_site()
+    freeze_export(site, directory, seed=6)
+    return site.start()
+
+
+@pytest.mark.parametrize("options", [("--add",), ()], ids=["addition", "refresh"])
 def test_snapshot_returns_once_the_running_service_has_offered_it(network, coordinator, tmp_path, options):
-    site = network.create_site().start()
+    site = start_identified_site(network, tmp_path)
     earlier_cohorts = coordinator.wait_for_offer().cohorts
     output = freeze_export(site, tmp_path, *options)
     assert coordinator.offer.cohorts != earlier_cohorts
@@ -84,9 +92,9 @@ def test_coordinator_of_an_earlier_release_is_not_reported_as_a_timeout(network,
 def test_empty_offer_after_a_rejected_count_does_not_confirm_an_addition(
     network, coordinator, tmp_path, monkeypatch
 ):
-    site = network.create_site().start()
+    site = start_identified_site(network, tmp_path)
     coordinator.wait_for_offer()
     monkeypatch.setattr(coordinator, "_append_entry", lambda entry: (400, b'{"detail": "over quota"}'))
-    output = freeze_export(site, tmp_path, "--add", "--assume-disjoint")
+    output = freeze_export(site, tmp_path, "--add")
     assert coordinator.offer.status == "not_approved"
     assert "has not confirmed" in output

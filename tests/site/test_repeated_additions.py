@@ -1,11 +1,13 @@
 """The steward's commands neither add a patient twice, nor drop a column or a paid cohort silently."""
 
+import os
 import shutil
 import time
 
 import pandas as pd
 import pytest
 
+from fedcausal.ingest.sources.source import open_source
 from fedcausal.ingest.validation import identifiers
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle.enrolment import enrol_site
@@ -14,9 +16,8 @@ from fedcausal.site.service.replicated_ledger import ReplicatedLedger
 from tests.site import test_steward_commands
 from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
 from tests.site.test_kept_additions import EXTENDED_DICTIONARY, generate_extended_table
-from tests.site.test_open_privacy_limits import mark_open_limit
 from tests.site.test_steward_commands import run_command, write_export
-from tests.support.site_harness import generate_table
+from tests.support.site_harness import DICTIONARY, generate_table
 
 site = test_steward_commands.site
 approved_site = test_steward_commands.approved_site
@@ -31,7 +32,7 @@ def unidentified_site(site, tmp_path):
 
 
 def add_export(site, path, *options):
-    return run_command("snapshot", site.path, path, "--add", "--assume-disjoint", *options).output
+    return run_command("snapshot", site.path, path, "--add", *options).output
 
 
 def edit_export(path, edit_frame):
@@ -43,49 +44,87 @@ def edit_export(path, edit_frame):
     ("row_count", "dropped_names"), [(15, ["crp"]), (1000, ["age", "crp"])], ids=["small", "discrete"]
 )
 def test_repeated_addition_with_fewer_columns_changes_nothing(
-    unidentified_site, tmp_path, row_count, dropped_names
+    approved_site, tmp_path, row_count, dropped_names
 ):
-    export = write_export(tmp_path / "night.csv", 10_000, row_count, has_identifiers=False)
-    add_export(unidentified_site, export)
-    expected = unidentified_site.directory.read_snapshot()
+    export = write_export(tmp_path / "night.csv", 10_000, row_count)
+    add_export(approved_site, export)
+    expected = approved_site.directory.read_snapshot()
     edit_export(export, lambda frame: frame.drop(columns=dropped_names))
-    assert "not added twice" in add_export(unidentified_site, export)
-    assert unidentified_site.directory.read_snapshot() == expected
+    assert "not added twice" in add_export(approved_site, export)
+    assert approved_site.directory.read_snapshot() == expected
 
 
-def test_repeated_addition_with_another_reading_of_one_column_is_refused(unidentified_site, tmp_path):
-    export = write_export(tmp_path / "night.csv", 10_000, 1000, has_identifiers=False)
-    add_export(unidentified_site, export)
-    edit_export(export, lambda frame: frame.assign(age=frame.age.astype(float) * 1.01))
-    with pytest.raises(InputError, match="differ only in age"):
-        add_export(unidentified_site, export)
-    add_export(unidentified_site, write_export(export, 20_000, 1000, has_identifiers=False))
-    assert len(unidentified_site.directory.read_snapshot().cohorts) == 3
-
-
-@mark_open_limit("only cohorts of equal row count are compared by column", pytest.fail.Exception)
+@pytest.mark.parametrize("row_count", [1000, 999, 1])
+@pytest.mark.parametrize("has_identifiers", [True, False])
 def test_repeated_addition_with_another_row_count_and_a_changed_column_is_refused(
-    unidentified_site, tmp_path
+    approved_site, tmp_path, row_count, has_identifiers
 ):
-    export = write_export(tmp_path / "night.csv", 10_000, 1000, has_identifiers=False)
-    add_export(unidentified_site, export)
-    edit_export(export, lambda frame: frame.assign(age=frame.age.astype(float) * 1.01)[:999])
-    with pytest.raises(InputError):
-        add_export(unidentified_site, export)
+    add_export(approved_site, write_export(tmp_path / "night.csv", 10_000, 1000))
+    expected = approved_site.directory.read_snapshot()
+    export = write_export(tmp_path / "night.csv", 10_000, 1000, has_identifiers)
+    edit_export(export, lambda frame: frame.assign(age=frame.age.astype(float) * 1.01)[:row_count])
+    with pytest.raises(
+        InputError, match="already in the snapshot" if has_identifiers else "needs identifiers"
+    ):
+        add_export(approved_site, export, "--assume-disjoint", "--one-row-per-patient")
+    assert approved_site.directory.read_snapshot() == expected
 
 
-def test_batches_with_the_same_design_columns_are_added(unidentified_site, tmp_path):
+@pytest.mark.parametrize("row_count", [0, 1000])
+@pytest.mark.parametrize("has_identifiers", [True, False])
+def test_snapshot_without_identifiers_takes_no_addition(
+    unidentified_site, tmp_path, row_count, has_identifiers
+):
+    export = write_export(tmp_path / "night.csv", 10_000, row_count, has_identifiers)
+    with pytest.raises(InputError, match=r"no patient_id was declared for .*export\.csv"):
+        add_export(unidentified_site, export, "--assume-disjoint")
+    assert len(unidentified_site.directory.read_snapshot().cohorts) == 1
+
+
+@pytest.mark.parametrize("loses_cohorts", [False, True])
+def test_cohorts_without_identifiers_gain_them_at_no_charge(
+    unidentified_site, coordinator, tmp_path, loses_cohorts
+):
+    def write_additions(has_identifiers):
+        return [
+            write_export(tmp_path / f"night-{night}.csv", 10_000 * night, row_count, has_identifiers)
+            for night, row_count in enumerate([3000, 0, 1], 1)
+        ]
+
+    def repeat_exports(has_identifiers):
+        export = write_export(tmp_path / "export.csv", has_identifiers=has_identifiers)
+        run_command("snapshot", site.path, export, "--one-row-per-patient")
+        for path in write_additions(has_identifiers):
+            os.utime(path, (0, 0))
+            assert "not added twice" in add_export(site, path)
+
+    site = unidentified_site
+    # As `--assume-disjoint` added them.
+    add_tables(site, *(open_source(path, DICTIONARY) for path in write_additions(False)))
+    expected, charges = pay_for_offer(site, coordinator), coordinator.charges
+    if loses_cohorts:
+        shutil.rmtree(site.directory.cohorts_directory)
+        repeat_exports(has_identifiers=False)
+    repeat_exports(has_identifiers=True)
+    assert pay_for_offer(site, coordinator).cohorts == expected.cohorts and coordinator.charges == charges
+    with pytest.raises(InputError, match="1 of the cohort's patients"):
+        add_export(site, write_export(tmp_path / "new.csv", 12_999, 500))
+    assert "Cohorts in the snapshot: 5" in add_export(site, write_export(tmp_path / "new.csv", 13_000, 500))
+
+
+def test_batches_with_the_same_design_columns_are_added(approved_site, tmp_path):
     design = {"age": [30 + index // 2 for index in range(80)], "female": [0, 1] * 40}
     for first_id in range(10_000, 11_000, 100):
-        add_export(unidentified_site, write_export(tmp_path / "night.csv", first_id, 80, False, **design))
-    assert len(unidentified_site.directory.read_snapshot().cohorts) == 11
+        add_export(approved_site, write_export(tmp_path / "night.csv", first_id, 80, **design))
+    assert len(approved_site.directory.read_snapshot().cohorts) == 11
 
 
-def test_addition_with_one_column_does_not_disable_the_check_for_copies(unidentified_site, tmp_path):
-    export = write_export(tmp_path / "night.csv", 10_000, 100, has_identifiers=False)
-    add_export(unidentified_site, edit_export(export, lambda frame: frame[["female"]]))
+def test_addition_with_one_column_does_not_disable_the_check_for_copies(approved_site, tmp_path):
+    export = write_export(tmp_path / "night.csv", 10_000, 100)
+    add_export(approved_site, edit_export(export, lambda frame: frame[["mrn", "female"]]))
+    export = edit_export(tmp_path / "export.csv", lambda frame: frame.assign(mrn="x" + frame.mrn)[:500])
     with pytest.raises(InputError, match="equal one of the snapshot"):
-        add_export(unidentified_site, edit_export(tmp_path / "export.csv", lambda frame: frame[:500]))
+        add_export(approved_site, export)
 
 
 @pytest.mark.parametrize("spelling", ["1234,0", "01234,00", "1,234E+03", "1.234E3"])

@@ -155,19 +155,12 @@ def test_added_cohort_needs_a_basis_for_being_disjoint(approved_site, tmp_path):
     for options in ((), ("--assume-disjoint",)):
         with pytest.raises(InputError, match="1 of the cohort's patients"):
             add_export(*options, first_id=5999)
-    with pytest.raises(InputError, match="cannot check"):
-        add_export("--one-row-per-patient", first_id=7000, has_identifiers=False)
-    with pytest.raises(InputError, match="pass --one-row-per-patient"):
-        add_export("--assume-disjoint", first_id=7000, has_identifiers=False)
-    for _ in range(2):
-        assert "Cohorts in the snapshot: 2" in add_export(first_id=6000)
-    assert "Refreshes remaining: 7" in add_export(
-        "--assume-disjoint", "--one-row-per-patient", first_id=7000, has_identifiers=False
-    )
-    with pytest.raises(InputError, match="cannot check"):
-        add_export(first_id=8000)
-    add_export("--assume-disjoint", first_id=9000, has_identifiers=False)
-    assert len(list(approved_site.directory.cohorts_directory.iterdir())) == 4
+        with pytest.raises(InputError, match="--add needs identifiers"):
+            add_export(*options, "--one-row-per-patient", first_id=7000, has_identifiers=False)
+    for options in ((), ("--assume-disjoint",)):
+        assert "Cohorts in the snapshot: 2" in add_export(*options, first_id=6000)
+    assert "Refreshes remaining: 7" in add_export(first_id=7000)
+    assert len(list(approved_site.directory.cohorts_directory.iterdir())) == 3
 
 
 def select_rows(seed, row_indices):
@@ -210,7 +203,7 @@ def test_renumbered_patients_are_not_added(approved_site, tmp_path, row_count, e
     columns = select_rows(0, np.arange(row_count)[::-1])
     export = write_export(tmp_path / "night.csv", first_id=10_000, row_count=row_count, **columns)
     with pytest.raises(InputError, match=expected_message):
-        run_command("snapshot", approved_site.path, export, "--add", "--assume-disjoint")
+        run_command("snapshot", approved_site.path, export, "--add")
     assert len(list(approved_site.directory.cohorts_directory.iterdir())) == 1
 
 

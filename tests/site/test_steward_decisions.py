@@ -218,13 +218,12 @@ def test_check_gives_its_copy_of_the_records_no_name(site, tmp_path, monkeypatch
 
 
 def test_export_with_an_empty_mapping_does_not_end_the_need_for_one(approved_site, tmp_path):
-    options = ("--add", "--assume-disjoint", "--one-row-per-patient")
     export = write_export(tmp_path / "first.csv", 10_000, has_identifiers=False)
-    run_command("snapshot", approved_site.path, export, *options)
+    snapshots.add_cohort(approved_site.path, open_source(export, DICTIONARY), is_known_disjoint=True)
     export = write_export(tmp_path / "second.csv", 20_000, has_identifiers=False)
     export.with_suffix(".mapping.toml").unlink()
     with pytest.raises(InputError, match="read with the mapping file"):
-        run_command("snapshot", approved_site.path, export, *options)
+        run_command("snapshot", approved_site.path, export, "--add")
 
 
 def test_copy_of_the_ledger_file_of_a_running_site_has_every_entry(network, coordinator, tmp_path):

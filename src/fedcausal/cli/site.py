@@ -120,17 +120,17 @@ def freeze_data(
     data: Annotated[Path, typer.Argument(help=_DATA_HELP)],
     mapping: MappingOption = None,
     dictionary_path: DictionaryOption = None,
-    add: Annotated[bool, typer.Option("--add", help="Add new patients to the snapshot as a cohort.")] = False,
+    add: Annotated[
+        bool, typer.Option("--add", help="Add new patients to the snapshot. Needs patient_id.")
+    ] = False,
     has_one_row_per_patient: Annotated[
         bool,
         typer.Option(
             "--one-row-per-patient", help="Without patient_id: you vouch that no patient has two rows."
         ),
     ] = False,
-    assume_disjoint: Annotated[
-        bool,
-        typer.Option("--assume-disjoint", help="With --add: you vouch that each row is another new patient."),
-    ] = False,
+    # It has no effect. A nightly job that passes it gets the upgrade step if it lacks identifiers.
+    assume_disjoint: Annotated[bool, typer.Option("--assume-disjoint", hidden=True)] = False,
     may_shrink: Annotated[
         bool,
         typer.Option(
@@ -158,19 +158,13 @@ def freeze_data(
         raise InputError(
             "--add keeps the snapshot and its dictionary, so it takes no --dictionary or --replace"
         )
-    if assume_disjoint and not add:
-        raise InputError("--assume-disjoint applies only with --add")
     dictionary = (
         directory.read_newest_snapshot().dictionary
         if add
         else _load_dictionary(site_directory, dictionary_path)
     )
     source, mapping = _open_source(directory, data, dictionary, mapping)
-    # An addition continues the statement under which the newest cohort was frozen.
-    is_stated = has_one_row_per_patient or (
-        add and not directory.read_newest_snapshot().cohorts[-1].has_identifiers
-    )
-    if not source.has_identifiers and not is_stated:
+    if not (source.has_identifiers or has_one_row_per_patient or add):
         raise InputError(
             "the privacy guarantee needs one row for each patient. Name the column that identifies patients "
             'in the mapping file, as in patient_id = "mrn", or pass --one-row-per-patient if there is none'
@@ -178,9 +172,7 @@ def freeze_data(
     if not allows_absent_variables:
         snapshots.check_renamed_columns(directory, source)
     if add:
-        if not snapshots.add_cohort(
-            site_directory, source, mapping_path=mapping, is_known_disjoint=assume_disjoint, is_trial=False
-        ):
+        if not snapshots.add_cohort(site_directory, source, mapping_path=mapping, is_trial=False):
             print_line("The snapshot already lists these records, so they are not added twice.")
     else:
         snapshots.take_snapshot(

@@ -6,11 +6,11 @@ from contextlib import suppress
 
 import numpy as np
 
-from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT, map_blocks, sample_rows
-from fedcausal.ingest.digest import compute_content_digest, hash_rows
+from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT, map_blocks
+from fedcausal.ingest.digest import hash_rows
 from fedcausal.ingest.frozen.cohort import compute_projection_digest
 from fedcausal.ingest.sources.source import MappedSource
-from fedcausal.ingest.table import CohortTable, Column, ProjectedTable
+from fedcausal.ingest.table import CohortTable, Column
 from fedcausal.ingest.validation.identifiers import (
     Hashes,
     count_shared_identifiers,
@@ -24,8 +24,6 @@ IDENTIFIERS_FILE_NAME = "identifiers.bin"
 # An equal cohort that is larger, or less probable, is a copy.
 _MAX_CHANCE_ROW_COUNT = 100
 _MIN_CHANCE_PROBABILITY = 1e-6
-# Columns with fewer distinct values, such as rare diagnoses, can have equal counts in two samples.
-_MIN_DISTINCT_VALUE_COUNT = 10
 
 
 def read_hashes(directory: SiteDirectory, cohort: CohortEntry) -> Hashes:
@@ -68,7 +66,7 @@ def find_repeated_cohort(
 ) -> CohortEntry | None:
     """Return the one of `cohorts` that has the patients of the newly frozen `entry`, or None if they are new.
 
-    Raise InputError if the records are equal and the patients may be either.
+    Raise InputError if the snapshot has the same records under other identifiers.
     """
     records, path = directory.open_cohort(entry), directory.get_cohort_path(entry)
     names = {other: list_compared_names(directory, records, other) for other in cohorts}
@@ -107,46 +105,8 @@ def find_repeated_cohort(
             "the snapshot already holds these records, under other identifiers; export only new patients, "
             "and keep each patient's identifier from one export to the next"
         )
-    if same_file and _was_rewritten(table, same_file[-1]):
-        raise InputError(
-            f"{entry.export_path} was written again with the values of an earlier addition, and without "
-            "patient_id they may be the same patients or others. If they are others, rename the file"
-        )
+    # The steward repeats an export in order to give its cohort identifiers.
     return same_file[-1] if same_file else None
-
-
-def check_altered_repeat(records: CohortTable, earlier_records: Sequence[CohortTable]) -> None:
-    """Raise InputError if `records` equal an earlier cohort in most variables that vary.
-
-    A corrected export, another mapping file or another release can change a column in every record.
-    """
-    candidates = [other for other in earlier_records if other.row_count == records.row_count]
-    if not candidates or records.row_count < _MIN_DISTINCT_VALUE_COUNT:
-        return
-    columns = zip(records.variable_names, sample_rows(records, records.variable_names), strict=True)
-    value_counts = {name: count for name, column in columns if (count := len(np.unique(column))) > 1}
-    hashes = _hash_columns(records)
-    for other in candidates:
-        names = value_counts.keys() & other.variable_names
-        equal = tuple(sorted(names.intersection(dict(hashes.items() & _hash_columns(other).items()))))
-        if (
-            len(equal) < len(names) < 2 * len(equal)
-            and max(value_counts[name] for name in equal) >= _MIN_DISTINCT_VALUE_COUNT
-            and len({compute_content_digest(ProjectedTable(table, equal)) for table in (records, other)}) == 1
-        ):
-            raise InputError(
-                f"the snapshot already holds these {records.row_count:,} records, which differ only in "
-                f"{', '.join(sorted(names.difference(equal)))}; export only new patients, or take a new "
-                "snapshot of all patients with --replace to correct their values"
-            )
-
-
-def _hash_columns(table: CohortTable) -> dict[str, int]:
-    """Return, for each variable, a hash of its values that ignores their order."""
-    totals = np.zeros(len(table.variable_names), np.uint64)
-    for sums in map_blocks(lambda columns: [hash_rows([item])[0].sum() for item in columns], table, 1):
-        totals += np.array(sums, np.uint64)
-    return dict(zip(table.variable_names, totals.tolist(), strict=True))
 
 
 def _compute_compared_digest(

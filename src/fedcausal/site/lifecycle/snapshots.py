@@ -35,7 +35,6 @@ from fedcausal.protocol.text_values import fold_column_name
 from fedcausal.site.lifecycle.equal_cohorts import (
     IDENTIFIERS_FILE_NAME,
     can_compare_identifiers,
-    check_altered_repeat,
     compute_comparable_hashes,
     find_repeated_cohort,
     list_compared_names,
@@ -140,8 +139,8 @@ def add_cohort(
 ) -> bool:
     """Add patients who are in no cohort of the snapshot. They are charged in parallel with the others.
 
-    Identifiers are compared wherever both cohorts have them. Anywhere else, the steward must state
-    `is_known_disjoint`, because a patient in two cohorts would be charged for only one.
+    A patient in two cohorts would be charged for only one, so every cohort needs identifiers. Only a caller
+    that generates the records itself may pass `is_known_disjoint` instead.
     Return False if the snapshot has these patients. Their frozen copy is then renewed.
     """
     directory = SiteDirectory(site_directory)
@@ -181,7 +180,6 @@ def add_cohort(
             _check_disjoint(directory, table, entry, cohorts, is_known_disjoint)
             if not is_trial:
                 check_one_row_per_patient(table, directory.open_cohort(entry), earlier_records)
-                check_altered_repeat(directory.open_cohort(entry), earlier_records)
             cohorts = (*cohorts, entry)
         with directory.hold_lock("config"):
             snapshots = {field: replace(snapshot, cohorts=cohorts)}
@@ -610,10 +608,14 @@ def _check_disjoint(
     _check_shared_identifiers(directory, table, entry, others)
     if is_known_disjoint:
         return
-    if not all(cohort.has_identifiers for cohort in (entry, *others)):
+    others = [other for other in others if other.has_identifiers or directory.open_cohort(other).row_count]
+    if unidentified := [cohort for cohort in (entry, *others) if not cohort.has_identifiers]:
+        locations = dict.fromkeys(cohort.export_path or "an earlier export" for cohort in unidentified[:3])
         raise InputError(
-            "cannot check that the cohort's patients are new, because it or an earlier cohort was frozen "
-            "without patient_id in its mapping file; name that column, or pass --assume-disjoint"
+            "cannot check that the cohort's patients are new: --add needs identifiers, but no patient_id was "
+            f"declared for {', '.join(locations)}. Declare it in each mapping file, and repeat `snapshot` "
+            "and each --add on the same records, which costs nothing. Without an identifier column, take a "
+            "new snapshot of all patients instead"
         )
     if not all(can_compare_identifiers(entry, other) for other in others):
         raise InputError(
