@@ -1,0 +1,3 @@
+from tests.site.conftest import coordinator, network
+
+__all__ = ["coordinator", "network"]
