@@ -1,0 +1,191 @@
+"""Finds each family's complete cases, and applies the count gate to every group of records that a sum covers.
+
+A sum covers the family's complete cases that also have its *partial* variables: the optional ones with
+missing values, and those with a subgroup. A record adds 0 or 1 to the count of each such group.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from experiments.family_queries.answer import get_triangle_indices
+from experiments.family_queries.features import OUTSIDE_CODE, FeatureTables
+from experiments.family_queries.models import Model
+from fedcausal.numerics.compilation import compile_kernel, compile_subroutine
+from fedcausal.privacy.interface import Mechanism
+from fedcausal.queries.regression.products import TILE_ROW_COUNT
+
+Integers = NDArray[np.int64]
+Bitmaps = NDArray[np.uint64]
+
+# The operations on a bitmap of rows. Each instruction has four operands.
+_INTERSECT, _STORE, _COUNT, _RESET = range(4)
+# Stands for variables of disjoint subgroups. Their sums are 0 for any records, so they need no gate.
+_EMPTY_GROUP = -1
+
+GATE_RHO_SHARE = 0.08
+_STAGE_RHO_SHARE = GATE_RHO_SHARE / 4
+# A set holds the groups whose noisy count exceeds the gate's threshold by this many of its deviations.
+_SET_MARGINS = (-math.inf, 0.0, 1.5, 3.0, 6.0)
+# About the margin of `Mechanism.apply_count_gate`, in deviations. It affects only which sets are tested.
+_GATE_MARGIN = 7.5
+
+
+class CompleteCases:
+    def __init__(self, models: Sequence[Model], tables: FeatureTables) -> None:
+        self.variable_names = sorted({name for model in models for name in model.variable_names})
+        self._missing_codes = np.array(
+            [tables.get_missing_code(name) for name in self.variable_names], np.uint16
+        )
+        # Bitmap 2 i marks the records that have variable i, and 2 i + 1 also those outside its subgroup.
+        bitmaps = {name: 2 * index for index, name in enumerate(self.variable_names)}
+        instructions, name_counts = [], list[int]()
+        # For each model and packed information entry: the index of its group.
+        self._entry_groups = []
+        for position, model in enumerate(models):
+            required = [bitmaps[name] for name in model.outcome_names]
+            required += [bitmaps[name] + 1 for name in model.required_names]
+            instructions += [(_INTERSECT, bitmap, 0, 0, 0) for bitmap in required]
+            instructions.append((_STORE, position, 0, 0, 0))
+            # Requiring the nearly complete optional variables in every count gives a lower bound on each.
+            instructions += [
+                (_INTERSECT, bitmaps[name], 0, 0, 0)
+                for name in model.optional_names
+                if name not in model.partial_names
+            ]
+            name_sets, entry_sets = _list_partial_sets(model)
+            groups = np.full(len(name_sets), _EMPTY_GROUP)
+            for index, names in enumerate(name_sets):
+                if not tables.are_exclusive([*names, *model.outcome_names]):
+                    groups[index] = len(name_counts)
+                    name_counts.append(len(names))
+                    operands = [bitmaps[name] for name in names] + required[:1] * (4 - len(names))
+                    instructions.append((_COUNT, operands[0], operands[1], operands[2], operands[3]))
+            self._entry_groups.append(groups[entry_sets])
+            instructions.append((_RESET, 0, 0, 0, 0))
+        self._instructions, self._name_counts = np.array(instructions, np.int64), np.array(name_counts)
+        self.group_count = len(name_counts)
+
+    def find_complete_rows(self, codes: NDArray[np.uint16], counts: Integers) -> Bitmaps:
+        """Return each model's bitmap, and add to `counts`. `codes` starts with `variable_names`."""
+        return _intersect_bitmaps(
+            codes, self._missing_codes, len(self._entry_groups), self._instructions, counts
+        )
+
+    def apply_gate(self, counts: Integers, mechanism: Mechanism) -> list[NDArray[np.bool_]]:
+        """Return for each model which packed information entries pass. A score has its diagonal's group.
+
+        Groups with several partial variables are the most often empty, so they are tested apart.
+        """
+        has_passed = np.ones(len(counts) + 1, np.bool_)
+        for label, is_member in (("single", self._name_counts <= 1), ("joint", self._name_counts > 1)):
+            if is_member.any():
+                has_passed[:-1][is_member] = _test_groups(label, counts[is_member], mechanism)
+        return [has_passed[groups] for groups in self._entry_groups]
+
+
+def _list_partial_sets(model: Model) -> tuple[list[tuple[str, ...]], NDArray[np.intp]]:
+    """Return the distinct sets of partial variables, and the index of each packed information entry's set."""
+    term_sets: dict[frozenset[str], int] = {}
+    partial_names = frozenset(model.partial_names)
+    term_indices = np.array(
+        [
+            term_sets.setdefault(
+                partial_names.intersection(item.variable for item in term.factors), len(term_sets)
+            )
+            for term in model.terms
+        ]
+    )
+    unions: dict[tuple[str, ...], int] = {}
+    matrix = np.array(
+        [[unions.setdefault(tuple(sorted(a | b)), len(unions)) for b in term_sets] for a in term_sets]
+    )
+    rows, columns = get_triangle_indices(len(model.terms))
+    return list(unions), matrix[term_indices[rows], term_indices[columns]]
+
+
+def _test_groups(label: str, exact_counts: Integers, mechanism: Mechanism) -> NDArray[np.bool_]:
+    """Return which groups pass the count gate.
+
+    A noisy count for each group has a sensitivity that grows with their number, and would need thousands of
+    records to pass. The least count of a set of groups has sensitivity 1. So the noisy counts only select a
+    few nested sets, and each set whose least count passes is released. No count leaves the site.
+    """
+    estimates, estimate_deviation = mechanism.add_noise(
+        f"{label} group counts",
+        exact_counts,
+        l2_sensitivity=math.sqrt(len(exact_counts)) * (1 + 1e-9),
+        rho_share=_STAGE_RHO_SHARE,
+    )
+    if not estimate_deviation:
+        # The reference's mechanism adds no noise.
+        return mechanism.apply_count_gate(exact_counts, exact_counts, 0.0)
+    sensitivity = math.sqrt(len(_SET_MARGINS)) * (1 + 1e-9)
+    gate_deviation = max(
+        sensitivity / math.sqrt(2 * _STAGE_RHO_SHARE * mechanism.rho), mechanism.min_record_count
+    )
+    threshold = mechanism.min_record_count + _GATE_MARGIN * gate_deviation
+    sets = (estimates - threshold) / (estimate_deviation + gate_deviation) >= np.array(_SET_MARGINS)[:, None]
+    least_counts = np.array([exact_counts[groups].min() if groups.any() else 0 for groups in sets], np.int64)
+    noisy_counts, deviation = mechanism.add_noise(
+        f"least {label} group counts", least_counts, l2_sensitivity=sensitivity, rho_share=_STAGE_RHO_SHARE
+    )
+    return np.asarray(sets[mechanism.apply_count_gate(least_counts, noisy_counts, deviation)].any(axis=0))
+
+
+@compile_subroutine
+def _count_bits(word: np.uint64) -> np.uint64:
+    """LLVM recognizes this sequence, and emits the processor's population count."""
+    word -= (word >> np.uint64(1)) & np.uint64(0x5555555555555555)
+    word = (word & np.uint64(0x3333333333333333)) + ((word >> np.uint64(2)) & np.uint64(0x3333333333333333))
+    word = (word + (word >> np.uint64(4))) & np.uint64(0x0F0F0F0F0F0F0F0F)
+    return (word * np.uint64(0x0101010101010101)) >> np.uint64(56)
+
+
+@compile_subroutine
+def _build_bitmaps(codes: NDArray[np.uint16], missing_codes: NDArray[np.uint16], word_count: int) -> Bitmaps:
+    bitmaps = np.empty((2 * len(missing_codes), 8 * word_count), np.uint8)
+    flags = np.zeros(64 * word_count, np.uint8)
+    flag_words = flags.view(np.uint64)
+    for index in range(len(bitmaps)):
+        column, missing_code, target = codes[index // 2], missing_codes[index // 2], bitmaps[index]
+        excluded_code = missing_code if index % 2 else np.uint16(OUTSIDE_CODE)
+        for row in range(len(column)):
+            flags[row] = (column[row] != missing_code) & (column[row] != excluded_code)
+        for byte in range(len(target)):
+            # The product gathers the lowest bits of eight bytes in its highest byte.
+            target[byte] = (flag_words[byte] * np.uint64(0x0102040810204080)) >> np.uint64(56)
+    return bitmaps.view(np.uint64)
+
+
+@compile_kernel
+def _intersect_bitmaps(
+    codes: NDArray[np.uint16],
+    missing_codes: NDArray[np.uint16],
+    model_count: int,
+    instructions: Integers,
+    counts: Integers,
+) -> Bitmaps:
+    word_count = -(-codes.shape[1] // TILE_ROW_COUNT) * (TILE_ROW_COUNT // 64)
+    bitmaps = _build_bitmaps(codes, missing_codes, word_count)
+    complete, rows = np.empty((model_count, word_count), np.uint64), np.full(word_count, ~np.uint64(0))
+    group = 0
+    for operation, first, second, third, fourth in instructions:
+        if operation == _INTERSECT:
+            for word in range(word_count):
+                rows[word] &= bitmaps[first, word]
+        elif operation == _STORE:
+            for word in range(word_count):
+                complete[first, word] = rows[word]
+        elif operation == _COUNT:
+            count = np.uint64(0)
+            for word in range(word_count):
+                members = bitmaps[first, word] & bitmaps[second, word] & bitmaps[third, word]
+                count += _count_bits(rows[word] & members & bitmaps[fourth, word])
+            counts[group] += np.int64(count)
+            group += 1
+        else:
+            rows[:] = ~np.uint64(0)
+    return complete

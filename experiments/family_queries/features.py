@@ -1,0 +1,250 @@
+"""Turns the features of a family query into integer lookup tables, from a cohort's released marginals alone.
+
+A value maps to a *code*: its level, its cell of the variable's grid, or its cell of a period. A table maps
+the code to an integer of magnitude at most `MAX_INTEGER`.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import pairwise
+
+import numpy as np
+from numpy.typing import NDArray
+
+from experiments.family_queries.records import CURVE_BASIS_SIZE, Curve, Feature, Levels, Missing, Spline
+from experiments.family_queries.subgroups import Selectors
+from fedcausal.ingest.table import MISSING_CODE
+from fedcausal.queries.features import (
+    _build_continuous_map,
+    _compute_scores,
+    _estimate_cell_weights,
+    _estimate_skew_ratio,
+)
+from fedcausal.queries.marginal.answer import (
+    MAX_UNMASKED_SHARE,
+    Grid,
+    Marginal,
+    fit_feature_grid,
+    has_tied_median,
+)
+from fedcausal.queries.regression.products import MAX_MAGNITUDE as MAX_INTEGER
+
+Floats = NDArray[np.float64]
+
+CELL_COUNT = 1024
+# The codes that follow a continuous variable's cells. The last marks a record outside the subgroup.
+MISSING_CELL, ZERO_CELL, OUTSIDE_CODE = CELL_COUNT, CELL_COUNT + 1, CELL_COUNT + 2
+CODE_COUNT = CELL_COUNT + 3
+# A feature with a smaller range is constant.
+_MIN_RANGE = 1e-9
+# The intervals between released quantiles under the 5% quantile.
+_TAIL_INTERVAL_COUNT = 2
+
+
+@dataclass(frozen=True, eq=False)
+class FeatureTable:
+    """The centered feature is `unit * integers[code]`. The other numbers are in the feature's own units."""
+
+    variable: str
+    period: float
+    integers: NDArray[np.int16]
+    unit: float
+    # What centering subtracted: the mean, rounded to `unit`.
+    center: float
+    mean: float
+    deviation: float
+    # The most that the feature changes if a record moves to a neighboring value; at least `deviation`.
+    jump: float
+
+    @cached_property
+    def magnitude(self) -> float:
+        return self.unit * int(np.abs(self.integers).max())
+
+
+@dataclass(frozen=True)
+class _ContinuousBasis:
+    """Each array has one entry for each code up to `ZERO_CELL`."""
+
+    values: Floats
+    probabilities: Floats
+    curves: list[Floats]
+    # The codes between adjacent released quantiles, both included. Each quantile is a value of some record.
+    intervals: list[NDArray[np.intp]]
+    # Without those in the tails of a variable with many values, which 8 smooth curves cannot single out.
+    curve_intervals: list[NDArray[np.intp]]
+
+
+class FeatureTables:
+    """Builds and caches one cohort's tables. `selectors` is that of its `SubgroupTable`."""
+
+    def __init__(
+        self,
+        marginals: Sequence[Marginal],
+        noise_factor: float,
+        selectors: Selectors,
+    ) -> None:
+        # A variable that fails the marginals' count gate is treated as absent.
+        self.marginals = {item.variable.name: item for item in marginals if item.observed_count}
+        self._count_noise = noise_factor * math.sqrt(len(marginals))
+        self.selectors = selectors
+        self._tables: dict[Feature, FeatureTable | None] = {}
+        self._bases: dict[str, _ContinuousBasis] = {}
+
+    def get_table(self, feature: Feature) -> FeatureTable | None:
+        """Return None if the cohort lacks the variable, or if the feature is constant there."""
+        if feature not in self._tables:
+            self._tables[feature] = self._build_table(feature) if feature.variable in self.marginals else None
+        return self._tables[feature]
+
+    def get_grid(self, name: str) -> Grid | None:
+        marginal = self.marginals[name]
+        if marginal.variable.is_discrete:
+            return None
+        return fit_feature_grid(marginal.quantiles, CELL_COUNT, marginal.zero_count > 0)
+
+    def get_missing_code(self, name: str) -> int:
+        return MISSING_CODE if self.marginals[name].variable.is_discrete else MISSING_CELL
+
+    def get_observed_share(self, name: str) -> float:
+        marginal = self.marginals[name]
+        return marginal.observed_count / (marginal.observed_count + marginal.missing_count)
+
+    def get_missing_share(self, name: str) -> float:
+        """Return the share of the records that lack the variable although it applies to them."""
+        return max(1 - self.get_observed_share(name) - self._get_outside_share(name), 0.0)
+
+    def list_selectors(self, name: str) -> list[str]:
+        """Return the variable's selector, that selector's own, and so on."""
+        if name not in self.selectors:
+            return []
+        selector, _ = self.selectors[name]
+        return [selector, *self.list_selectors(selector)]
+
+    def are_exclusive(self, names: Sequence[str]) -> bool:
+        """Return whether the dictionary lets no record have all of these variables."""
+        is_outside: dict[str, NDArray[np.bool_]] = {}
+        for name in names:
+            if name in self.selectors:
+                selector, flags = self.selectors[name]
+                is_outside[selector] = flags | is_outside.get(selector, False)
+        return any(flags.all() for flags in is_outside.values())
+
+    def _get_outside_share(self, name: str) -> float:
+        if name not in self.selectors or self.selectors[name][0] not in self.marginals:
+            return 0.0
+        selector, is_outside = self.selectors[name]
+        counts = self.marginals[selector].level_counts
+        share = int(counts[is_outside[: len(counts)]].sum()) / int(counts.sum())
+        return share * self.get_observed_share(selector) + self._get_outside_share(selector)
+
+    def _build_table(self, feature: Feature) -> FeatureTable | None:
+        name = feature.variable
+        match feature:
+            case Levels():
+                return _build_level_table(feature, self.marginals[name])
+            case Missing():
+                return self._build_missing_table(name)
+            case Spline(period=period) if period:
+                values = _evaluate_spline(feature, (np.arange(CELL_COUNT) + 0.5) * (period / CELL_COUNT))
+                probabilities = np.full(CELL_COUNT, 1 / CELL_COUNT)
+                # The marginal does not show which phases occur, so any two of them may be neighbors.
+                return _quantize_values(name, values, probabilities, float(np.ptp(values)), period)
+        basis = self._get_basis(name)
+        if isinstance(feature, Curve):
+            values = np.zeros(len(basis.values))
+            for loading, curve in zip(feature.loadings, basis.curves, strict=False):
+                values += loading * curve
+        else:
+            values = _evaluate_spline(feature, basis.values)
+        values[MISSING_CELL] = values[CELL_COUNT // 2]
+        if not self.marginals[name].zero_count:
+            values[ZERO_CELL] = values[CELL_COUNT // 2]
+        intervals = basis.curve_intervals if isinstance(feature, Curve) else basis.intervals
+        jump = max(float(np.ptp(values[codes])) for codes in intervals)
+        return _quantize_values(name, values, basis.probabilities, jump)
+
+    def _build_missing_table(self, name: str) -> FeatureTable | None:
+        share, code = self.get_missing_share(name), self.get_missing_code(name)
+        if share <= MAX_UNMASKED_SHARE:
+            return None
+        offset, deviation = round(share * MAX_INTEGER), math.sqrt(share * (1 - share))
+        integers = ((np.arange(CODE_COUNT) == code) * MAX_INTEGER - offset).astype(np.int16)
+        return FeatureTable(name, 0.0, integers, 1 / MAX_INTEGER, offset / MAX_INTEGER, share, deviation, 1.0)
+
+    def _get_basis(self, name: str) -> _ContinuousBasis:
+        if name not in self._bases:
+            self._bases[name] = _build_basis(self.marginals[name], self._count_noise)
+        return self._bases[name]
+
+
+def _build_basis(marginal: Marginal, count_noise: float) -> _ContinuousBasis:
+    """The curves are the features of the moment answer, with unit variance and always in full number."""
+    skew_ratio = _estimate_skew_ratio(marginal, count_noise)
+    feature_map = _build_continuous_map(marginal, CURVE_BASIS_SIZE, skew_ratio, 1.0)
+    grid = feature_map.grid
+    assert grid is not None
+    values = grid.decode_positions(np.arange(CELL_COUNT) + 0.5)
+    scores, quantile_scores = (
+        _compute_scores((items - grid.center) / (grid.scale / 2), skew_ratio)
+        for items in (values, marginal.quantiles)
+    )
+    zero_share = marginal.zero_count / marginal.observed_count
+    cell_probabilities = _estimate_cell_weights(scores, quantile_scores, 0.05)
+    probabilities = np.append(cell_probabilities * (1 - zero_share), [0.0, zero_share])
+    curves = [row / math.sqrt(sum_in_order(probabilities * row * row)) for row in feature_map.table]
+    quantile_codes = np.sort(np.searchsorted(values, marginal.quantiles).clip(0, CELL_COUNT - 1))
+    intervals = [np.arange(max(low - 1, 0), high + 1) for low, high in pairwise(quantile_codes)]
+    central_intervals = intervals[_TAIL_INTERVAL_COUNT:-_TAIL_INTERVAL_COUNT]
+    intervals += [np.arange(quantile_codes[0] + 1), np.arange(quantile_codes[-1], CELL_COUNT)]
+    if zero_share:
+        intervals.append(np.array([ZERO_CELL, quantile_codes[np.abs(marginal.quantiles).argmin()]]))
+    curve_intervals = intervals if zero_share or has_tied_median(marginal.quantiles) else central_intervals
+    return _ContinuousBasis(np.append(values, [0.0, 0.0]), probabilities, curves, intervals, curve_intervals)
+
+
+def _build_level_table(feature: Levels, marginal: Marginal) -> FeatureTable | None:
+    """A level that fails the count gate gets the value of a released one, so no sum covers it alone."""
+    counts = marginal.level_counts
+    levels, released_levels, mode = np.arange(len(counts)), np.flatnonzero(counts), int(counts.argmax())
+    if marginal.variable.type == "categorical":
+        sources = np.where(counts > 0, levels, mode)
+    else:
+        sources = released_levels[np.abs(levels[:, None] - released_levels).argmin(axis=1)]
+    values = np.array(feature.values, np.float64)[sources]
+    jump = float(np.abs(values - values[mode]).max())
+    return _quantize_values(feature.variable, values, counts / counts.sum(), jump)
+
+
+def _evaluate_spline(spline: Spline, arguments: Floats) -> Floats:
+    """`np.interp` may fuse a multiplication and an addition, and so round differently on another CPU."""
+    knots, values = np.array(spline.knots, np.float64), np.array(spline.values, np.float64)
+    upper = np.searchsorted(knots, arguments).clip(1, len(knots) - 1)
+    fractions = ((arguments - knots[upper - 1]) / (knots[upper] - knots[upper - 1])).clip(0, 1)
+    return values[upper - 1] + fractions * (values[upper] - values[upper - 1])
+
+
+def _quantize_values(
+    name: str, values: Floats, probabilities: Floats, jump: float, period: float = 0.0
+) -> FeatureTable | None:
+    """The least and the greatest value are represented exactly, and so is every indicator."""
+    least, value_range = float(values.min()), float(np.ptp(values))
+    if value_range < _MIN_RANGE:
+        return None
+    unit = value_range / MAX_INTEGER
+    steps = np.rint((values - least) / unit)
+    mean = sum_in_order(probabilities * steps)
+    deviation = unit * max(math.sqrt(sum_in_order(probabilities * (steps - mean) * (steps - mean))), 1.0)
+    integers = np.zeros(CODE_COUNT, np.int16)
+    integers[: len(steps)] = steps - round(mean)
+    integers[MISSING_CELL] = 0
+    center = least + unit * round(mean)
+    return FeatureTable(
+        name, period, integers, unit, center, least + unit * mean, deviation, max(jump, deviation)
+    )
+
+
+def sum_in_order(values: Floats) -> float:
+    """Add from left to right. The order of `np.sum`, and so its rounding, may depend on the CPU."""
+    return float(np.cumsum(values)[-1]) if len(values) else 0.0

@@ -1,0 +1,211 @@
+"""The families of a query as one cohort can compute them. Nothing here reads a record."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from experiments.family_queries.features import MAX_INTEGER, FeatureTable, FeatureTables
+from experiments.family_queries.records import Family, FamilyQuery, Feature, Missing
+from fedcausal.numerics.arithmetic import compute_logarithm
+
+# The product of two integer features is divided by this, so that it has their range.
+PRODUCT_DIVISOR = MAX_INTEGER + 1
+# The standardized linear predictor z is clipped here before its powers are taken.
+MAX_PREDICTOR_SCORE = 4.0
+# The largest magnitudes of z**2 - 1 and of z**3 - 3 z, and their deviations for a typical skewed predictor.
+PREDICTOR_POWER_RANGES = (15.0, 52.0)
+_PREDICTOR_POWER_DEVIATIONS = (2.5, 7.0)
+# A predictor outside this range gets no powers.
+_MIN_PREDICTOR_DEVIATION, _MAX_PREDICTOR_DEVIATION = 1e-6, 1e6
+# Coefficients that can predict this many times the largest response leave no integer precision for it.
+_MAX_RESIDUAL_RATIO = 1000.0
+# Under the log link, the fitted value over the longest exposure is at most this many largest responses.
+_MAX_FITTED_RATIO = 4.0
+
+
+@dataclass(frozen=True)
+class ModelTerm:
+    """A term that varies in the cohort. Its value is `unit` times an integer."""
+
+    # In the family's score vector.
+    index: int
+    # Empty for the intercept and for a power of the predictor.
+    factors: tuple[FeatureTable, ...]
+    unit: float
+    # Where the factors have values, and if they are independent.
+    deviation: float
+    jump: float
+    coefficient: float = 0.0
+    weight: float = 1.0
+    # The expected share of the family's complete cases in which the factors have values.
+    observed_share: float = 1.0
+
+
+@dataclass(frozen=True)
+class Model:
+    # In `FamilyQuery.families`.
+    index: int
+    family: Family
+    response: FeatureTable
+    exposure: FeatureTable | None
+    # The intercept is first, and the powers of the predictor are last.
+    terms: tuple[ModelTerm, ...]
+    required_names: tuple[str, ...]
+    optional_names: tuple[str, ...]
+    # The regressors that many complete cases may lack: incomplete optional ones, and those with a subgroup.
+    partial_names: tuple[str, ...]
+    # The variables that decide whether one of the family's variables applies to a record.
+    selector_names: frozenset[str]
+    predictor_deviation: float
+    # The residual's expected standard deviation, and its largest magnitude: at average terms, and at any.
+    residual_deviation: float
+    typical_max_residual: float
+    max_residual: float
+    # The expected and the largest value of the variance function: 1, p (1 - p), or the fitted count.
+    mean_variance: float
+    max_variance: float
+    complete_share: float
+
+    @property
+    def outcome_names(self) -> list[str]:
+        return [feature.variable for feature in self.family.outcome_features]
+
+    @property
+    def variable_names(self) -> list[str]:
+        return [*self.outcome_names, *self.required_names, *self.optional_names]
+
+
+def build_models(query: FamilyQuery, tables: FeatureTables) -> list[Model]:
+    """Omit each family with a constant outcome, an absent required variable, or coefficients out of range."""
+    models = (_build_model(index, family, tables) for index, family in enumerate(query.families))
+    return [model for model in models if model]
+
+
+def assign_chains(models: Sequence[Model]) -> list[int]:
+    """Return each model's chain: the first one in which no earlier model has read its outcome.
+
+    The models of a chain share one norm bound, so a record's weight depends on what the earlier ones read.
+    """
+    read_names: list[set[str]] = []
+    chains = []
+    for model in models:
+        candidates = (
+            index for index, names in enumerate(read_names) if names.isdisjoint(model.outcome_names)
+        )
+        chain = next(candidates, len(read_names))
+        if chain == len(read_names):
+            read_names.append(set())
+        read_names[chain].update(model.variable_names, model.selector_names)
+        chains.append(chain)
+    return chains
+
+
+def get_largest_value(table: FeatureTable) -> float:
+    """Return the largest value of the feature before centering."""
+    return table.center + table.unit * int(table.integers.max())
+
+
+def _build_model(index: int, family: Family, tables: FeatureTables) -> Model | None:
+    response = tables.get_table(family.response)
+    exposure = tables.get_table(family.exposure) if family.exposure else None
+    required_names = sorted({item.variable for term in family.terms for item in term} - set(family.optional))
+    if not response or (family.exposure and not exposure) or set(required_names) - tables.marginals.keys():
+        return None
+    unexplained_share = family.residual_deviation * family.residual_deviation
+    if family.link == "identity":
+        offset, mean_variance, max_variance = 0.0, 1.0, 1.0
+        max_residual = response.magnitude
+    elif family.link == "logit":
+        offset = compute_logarithm(response.mean / (1 - response.mean))
+        mean_variance = unexplained_share * response.deviation * response.deviation
+        max_variance, max_residual = 0.25, 1.0
+    else:
+        mean_variance = max(response.mean, response.unit / MAX_INTEGER)
+        offset = compute_logarithm(mean_variance)
+        if exposure:
+            offset += compute_logarithm(get_largest_value(exposure) / max(exposure.mean, exposure.unit))
+        max_variance = max_residual = _MAX_FITTED_RATIO * get_largest_value(response)
+    terms = _build_terms(family, tables, offset)
+    typical_max_residual = max_residual
+    if family.link == "identity":
+        max_residual += math.fsum(
+            abs(term.coefficient) * math.prod(item.magnitude for item in term.factors) for term in terms
+        )
+        if max_residual > _MAX_RESIDUAL_RATIO * response.magnitude:
+            return None
+    elif family.link == "log":
+        typical_max_residual = get_largest_value(response)
+    effects = [(term.coefficient * term.deviation, term.observed_share) for term in terms[1:]]
+    predictor_deviation = math.sqrt(math.fsum(effect * effect * share for effect, share in effects))
+    if _MIN_PREDICTOR_DEVIATION < predictor_deviation < _MAX_PREDICTOR_DEVIATION:
+        terms += _build_predictor_powers(family, predictor_deviation)
+    shares = [family.complete_share, tables.get_observed_share(response.variable)]
+    shares += [1 - tables.get_missing_share(name) for name in required_names]
+    used_names = {factor.variable for term in terms for factor in term.factors}
+    return Model(
+        index=index,
+        family=family,
+        response=response,
+        exposure=exposure,
+        terms=tuple(terms),
+        required_names=tuple(required_names),
+        partial_names=tuple(
+            name
+            for name in sorted(used_names)
+            if tables.list_selectors(name) or (name in family.optional and tables.marginals[name].needs_mask)
+        ),
+        optional_names=tuple(sorted(used_names.intersection(family.optional))),
+        selector_names=frozenset(
+            name for feature in family.features for name in tables.list_selectors(feature.variable)
+        ),
+        predictor_deviation=max(predictor_deviation, _MIN_PREDICTOR_DEVIATION),
+        residual_deviation=family.residual_deviation * response.deviation,
+        typical_max_residual=typical_max_residual,
+        max_residual=max_residual,
+        mean_variance=mean_variance,
+        max_variance=max_variance,
+        complete_share=min(shares),
+    )
+
+
+def _build_terms(family: Family, tables: FeatureTables, offset: float) -> list[ModelTerm]:
+    coefficients = family.coefficients or (0.0,) * (1 + len(family.terms))
+    weights = family.term_weights or (1.0,) * len(family.terms)
+    terms = [ModelTerm(0, (), 1 / MAX_INTEGER, 1.0, 1.0, coefficients[0] + offset)]
+    for index, features in enumerate(family.terms, 1):
+        factors = tuple(table for feature in features if (table := tables.get_table(feature)))
+        if len(factors) == len(features):
+            unit = math.prod(item.unit for item in factors) * (PRODUCT_DIVISOR if len(factors) == 2 else 1)
+            deviation, jump = (
+                math.prod(item.deviation for item in factors),
+                math.prod(item.jump for item in factors),
+            )
+            share = min(_estimate_observed_share(family, feature, tables) for feature in features)
+            terms.append(
+                ModelTerm(
+                    index, factors, unit, deviation, jump, coefficients[index], weights[index - 1], share
+                )
+            )
+    return terms
+
+
+def _estimate_observed_share(family: Family, feature: Feature, tables: FeatureTables) -> float:
+    if isinstance(feature, Missing):
+        return 1.0
+    name = feature.variable
+    return tables.get_observed_share(name) / (
+        1 if name in family.optional else 1 - tables.get_missing_share(name)
+    )
+
+
+def _build_predictor_powers(family: Family, predictor_deviation: float) -> list[ModelTerm]:
+    """Return Hermite polynomials of the centered predictor, scaled to a leading coefficient of 1."""
+    terms, scale = [], predictor_deviation
+    for power in range(family.predictor_degree - 1):
+        scale *= predictor_deviation
+        unit, deviation = (
+            scale * PREDICTOR_POWER_RANGES[power] / MAX_INTEGER,
+            scale * _PREDICTOR_POWER_DEVIATIONS[power],
+        )
+        terms.append(ModelTerm(len(family.terms) + 1 + power, (), unit, deviation, deviation, weight=0.5))
+    return terms

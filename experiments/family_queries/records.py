@@ -1,0 +1,202 @@
+"""The family query: a list of small regressions, each evaluated at given coefficients.
+
+A *family* is a response with a few candidate causes. For each one a site releases the score vector and the
+information matrix over its complete cases, from which the coordinator takes one Newton step. With the
+identity link and no coefficients, these sums are the Gram matrix of the terms and the response.
+"""
+
+from itertools import pairwise
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.errors import InputError
+
+MAX_FAMILY_COUNT = 4096
+MAX_TERM_COUNT = 64
+# These bound an answer at 16 MB, and the lookup tables of one pass at 34 MB.
+MAX_SUM_COUNT = 4_000_000
+MAX_FEATURE_COUNT = 16_384
+CURVE_BASIS_SIZE = 8
+# The limit on every number in a query. It keeps the kernel's float32 arithmetic finite.
+MAX_MAGNITUDE = 1e6
+_MIN_HINT, _MAX_WEIGHT = 1e-3, 100.0
+
+_Name = Annotated[str, Meta(max_length=256)]
+_Numbers = Annotated[tuple[float, ...], Meta(max_length=1024)]
+
+
+class _Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, cache_hash=True):
+    pass
+
+
+class Levels(_Record, frozen=True, tag="levels"):
+    """A function of a discrete variable, with one of `values` for each level of the dictionary."""
+
+    variable: _Name
+    values: _Numbers = (0.0, 1.0)
+
+
+class Curve(_Record, frozen=True, tag="curve"):
+    """A combination of a continuous variable's standardized score and its polynomials of degree 2 to 8.
+
+    The basis is orthonormal under the site's own marginal, so the feature ignores units and calibration.
+    """
+
+    variable: _Name
+    loadings: _Numbers = (1.0,)
+
+
+class Spline(_Record, frozen=True, tag="spline"):
+    """A piecewise linear function of a continuous variable in recorded units, the same at every site.
+
+    It is constant beyond its outer knots. With a `period`, its argument is the value modulo the period.
+    """
+
+    variable: _Name
+    knots: _Numbers
+    values: _Numbers
+    period: float = 0.0
+
+
+class Missing(_Record, frozen=True, tag="missing"):
+    """The indicator that an optional variable is missing."""
+
+    variable: _Name
+
+
+# A site centers each feature by its released marginal. A feature is 0 where its variable has no value.
+Feature = Levels | Curve | Spline | Missing
+# One feature, or the product of the features of two variables.
+Term = Annotated[tuple[Feature, ...], Meta(max_length=2)]
+
+
+class Family(_Record, frozen=True):
+    response: Feature
+    # The intercept is implicit, and has index 0 in `coefficients` and in the answer.
+    terms: Annotated[tuple[Term, ...], Meta(max_length=MAX_TERM_COUNT)]
+    link: Literal["identity", "logit", "log"] = "identity"
+    # Empty for zeros. The site adds the link of its released mean response to the intercept.
+    coefficients: _Numbers = ()
+    # Variables of `terms` that a record or a site may lack. All others define the complete cases.
+    optional: Annotated[tuple[_Name, ...], Meta(max_length=2 * MAX_TERM_COUNT)] = ()
+    # 2 or 3 appends the square, or the square and the cube, of the linear predictor to the terms.
+    predictor_degree: Literal[1, 2, 3] = 1
+    # For the log link: the person-time that multiplies the fitted rate. It is not centered.
+    exposure: Spline | None = None
+
+    # The remaining fields only divide the noise among the sums. Wrong values cost precision, not privacy.
+    # The expected standard deviation of the residual, relative to that of the response.
+    residual_deviation: float = 1.0
+    # The expected share of the records that are complete.
+    complete_share: float = 1.0
+    # The relative inverse deviation of the noise: of the family, and of each of `terms` (empty for ones).
+    weight: float = 1.0
+    term_weights: _Numbers = ()
+
+    @property
+    def size(self) -> int:
+        """The length of the score vector."""
+        return len(self.terms) + self.predictor_degree
+
+    @property
+    def outcome_features(self) -> tuple[Feature, ...]:
+        """Follow-up ends at an event, so the exposure is part of the outcome."""
+        return (self.response, self.exposure) if self.exposure else (self.response,)
+
+    @property
+    def features(self) -> tuple[Feature, ...]:
+        return (*self.outcome_features, *(feature for term in self.terms for feature in term))
+
+
+class FamilyQuery(_Record, frozen=True, tag="family"):
+    """All families of one round, in causal order. Its price does not depend on them."""
+
+    families: Annotated[tuple[Family, ...], Meta(max_length=MAX_FAMILY_COUNT)]
+    round: Literal[1, 2] = 1
+
+
+def validate_family_query(dictionary: Dictionary, query: FamilyQuery) -> None:
+    """Raise InputError unless `query` is well formed. It may name variables that a cohort lacks."""
+    sizes = {
+        "families": (len(query.families), MAX_FAMILY_COUNT),
+        "sums": (sum(family.size * (family.size + 3) // 2 + 2 for family in query.families), MAX_SUM_COUNT),
+        "features": (len({item for family in query.families for item in family.features}), MAX_FEATURE_COUNT),
+    }
+    for name, (count, limit) in sizes.items():
+        if not 0 < count <= limit:
+            raise InputError(f"the family query has {count} {name}; expected 1 to {limit}")
+    for index, family in enumerate(query.families):
+        try:
+            _validate_family(dictionary, family)
+        except InputError as error:
+            raise InputError(f"family {index} (response {family.response.variable!r}): {error}") from None
+
+
+def _validate_family(dictionary: Dictionary, family: Family) -> None:
+    for feature in family.features:
+        _validate_feature(dictionary, feature)
+        if isinstance(feature, Missing) and feature.variable not in family.optional:
+            raise InputError(f"variable {feature.variable!r} has a Missing feature, but is not in `optional`")
+    if len(family.terms) > MAX_TERM_COUNT:
+        raise InputError(f"it has {len(family.terms)} terms; the limit is {MAX_TERM_COUNT}")
+    outcome_names = {feature.variable for feature in family.outcome_features}
+    for index, term in enumerate(family.terms):
+        names = [feature.variable for feature in term]
+        if not 1 <= len(names) == len(set(names) - outcome_names) <= 2:
+            raise InputError(f"term {index} has variables {names}; expected 1 or 2 distinct regressors")
+    if unused := set(family.optional) - {feature.variable for term in family.terms for feature in term}:
+        raise InputError(f"`optional` names {sorted(unused)}, which no term has")
+    term_count = len(family.terms)
+    _check_numbers("coefficients", family.coefficients, (0, 1 + term_count))
+    _check_numbers("term_weights", family.term_weights, (0, term_count), _MIN_HINT, _MAX_WEIGHT)
+    _check_numbers("weight", (family.weight,), (1,), _MIN_HINT, _MAX_WEIGHT)
+    _check_numbers("residual_deviation", (family.residual_deviation,), (1,), _MIN_HINT, 1)
+    _check_numbers("complete_share", (family.complete_share,), (1,), _MIN_HINT, 1)
+    _validate_link(family)
+
+
+def _validate_link(family: Family) -> None:
+    response = family.response
+    if family.link == "logit" and not (isinstance(response, Levels) and set(response.values) == {0, 1}):
+        raise InputError("link 'logit' needs a Levels response whose values are 0 and 1")
+    if family.exposure and (family.link != "log" or family.exposure.variable == response.variable):
+        raise InputError("`exposure` needs link 'log', and a variable other than the response")
+    if family.link == "log" and not all(
+        isinstance(item, Levels | Spline) and min(item.values) >= 0 for item in family.outcome_features
+    ):
+        raise InputError("link 'log' needs a Levels or Spline response, and no negative value in the outcome")
+
+
+def _validate_feature(dictionary: Dictionary, feature: Feature) -> None:
+    variable = dictionary.get_variable(feature.variable)
+    label = f"{type(feature).__name__}({variable.name!r})"
+    if not isinstance(feature, Missing) and isinstance(feature, Levels) != variable.is_discrete:
+        raise InputError(f"{label} does not apply to a variable of type {variable.type}")
+    match feature:
+        case Levels():
+            _check_numbers(f"{label}.values", feature.values, (len(variable.levels),))
+        case Curve():
+            _check_numbers(f"{label}.loadings", feature.loadings, tuple(range(1, CURVE_BASIS_SIZE + 1)))
+        case Spline():
+            _check_numbers(f"{label}.values", feature.values, (len(feature.knots),))
+            _check_numbers(f"{label}.knots", feature.knots, (len(feature.knots),), -1e38, 1e38)
+            _check_numbers(f"{label}.period", (feature.period or 1.0,), (1,), 1e-12, 1e12)
+            if len(feature.knots) < 2 or any(high - low < 1e-30 for low, high in pairwise(feature.knots)):
+                raise InputError(f"{label}.knots must be 2 or more strictly ascending numbers")
+
+
+def _check_numbers(
+    name: str,
+    values: tuple[float, ...],
+    lengths: tuple[int, ...],
+    lower: float = -MAX_MAGNITUDE,
+    upper: float = MAX_MAGNITUDE,
+) -> None:
+    if len(values) not in lengths:
+        raise InputError(f"{name} has {len(values)} values; expected {' or '.join(map(str, lengths))}")
+    for value in values:
+        if not lower <= value <= upper:
+            raise InputError(f"{name} has the value {value}; expected {lower:g} to {upper:g}")

@@ -1,0 +1,69 @@
+"""Applies the dictionary's `applies_if` to each record, whatever the export holds outside the subgroup."""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.ingest.table import MISSING_CODE, CohortTable, Column
+from fedcausal.protocol.dictionary import Dictionary
+
+# By variable: its selector, and for each level of the selector whether it is outside the subgroup.
+Selectors = Mapping[str, tuple[str, NDArray[np.bool_]]]
+# The states of a record with respect to a subgroup. It is unknown if the selector is missing.
+INSIDE, OUTSIDE, UNKNOWN = range(3)
+
+
+def find_selectors(dictionary: Dictionary, variable_names: Sequence[str]) -> Selectors:
+    """Only a cohort's approved `variable_names` are read, also as selectors."""
+    selectors = {}
+    for subgroup in dictionary.subgroups:
+        if subgroup.name in variable_names and subgroup.selector in variable_names:
+            levels = dictionary.get_variable(subgroup.selector).levels
+            is_outside = np.array([level not in subgroup.levels for level in levels])
+            selectors[subgroup.name] = (subgroup.selector, is_outside)
+    return selectors
+
+
+class SubgroupTable:
+    """A `CohortTable` in which a variable has a value only in the records known to be in its subgroup.
+
+    Exports that hold 0, "no" or nothing elsewhere then give the same sums. A cohort without the selector
+    keeps its values. Each output record depends on one input record, so no sensitivity changes.
+    """
+
+    def __init__(self, source: CohortTable, selectors: Selectors) -> None:
+        self.source, self.selectors = source, selectors
+        self.variable_names = source.variable_names
+        self.row_count, self.block_count = source.row_count, source.block_count
+
+    def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
+        columns = self.source.read_block(block_index, variable_names)
+        states = self.read_states(block_index, variable_names)
+        return [
+            _remove_values(column, states[name] != INSIDE) if name in states else column
+            for name, column in zip(variable_names, columns, strict=True)
+        ]
+
+    def read_states(self, block_index: int, names: Sequence[str]) -> Mapping[str, NDArray[np.uint8]]:
+        """Return each record's state for those of `names` with a selector, whose own subgroup applies too."""
+        selectors = {name: self.selectors[name] for name in names if name in self.selectors}
+        if not selectors:
+            return {}
+        selector_names = sorted({selector for selector, _ in selectors.values()})
+        codes = dict(zip(selector_names, self.source.read_block(block_index, selector_names), strict=True))
+        inherited, states = self.read_states(block_index, selector_names), {}
+        for name, (selector, is_outside) in selectors.items():
+            by_code = np.full(MISSING_CODE + 1, UNKNOWN, np.uint8)
+            by_code[: len(is_outside)] = np.where(is_outside, OUTSIDE, INSIDE)
+            states[name] = by_code.take(codes[selector])
+            if selector in inherited:
+                states[name] = np.where(inherited[selector] == INSIDE, states[name], inherited[selector])
+        return states
+
+
+def _remove_values(column: Column, is_removed: NDArray[np.bool_]) -> Column:
+    missing_value = np.uint8(MISSING_CODE) if column.dtype == np.uint8 else np.float32(np.nan)
+    result = np.where(is_removed, missing_value, column)
+    result.flags.writeable = False
+    return result

@@ -1,0 +1,3 @@
+from tests.site.conftest import network
+
+__all__ = ["network"]

@@ -1,0 +1,41 @@
+import numpy as np
+import pytest
+
+from experiments.family_queries.records import Family, Levels
+from fedcausal.ingest.table import MISSING_CODE
+from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
+from tests.experiments.family_queries.cohorts import RHO, Site, compute_sums, create_binary_dictionary
+
+ROW_COUNT = 30_000
+
+
+def create_family(*names, optional=()):
+    return Family(Levels("y"), tuple((Levels(name),) for name in names), "logit", optional=optional)
+
+
+@pytest.mark.parametrize("seed", [None, 1, 2, 3])
+def test_only_the_sums_over_too_few_records_are_withheld(seed):
+    generator, rows = np.random.default_rng(0), np.arange(ROW_COUNT)
+    is_observed = {"y": rows >= 0, "early": rows < 15_009, "late": rows >= 15_000, "odd": rows % 2 == 1}
+    columns = {
+        name: np.where(flags, generator.integers(2, size=ROW_COUNT), MISSING_CODE)
+        for name, flags in is_observed.items()
+    }
+    columns["rare"] = rows < 9
+    site = Site(columns, create_binary_dictionary(columns), seed)
+    design = site.build_design(
+        [
+            create_family("early", "late"),
+            create_family("early", "late", "odd", optional=("late", "odd")),
+            create_family("early", "late", "odd", optional=("early", "late", "odd")),
+            create_family("rare", "odd"),
+        ]
+    )
+    mechanism = seed and DiscreteGaussianMechanism(bytes([seed]) * 32, RHO, 10)
+    both_required, one_optional, both_optional, with_rare_level = compute_sums(site.table, design, mechanism)
+    assert both_required is None
+    assert one_optional.is_released.tolist() == [True, True, False, True]
+    assert one_optional.scores[2] == 0 and not one_optional.information[2].any()
+    assert np.argwhere(~both_optional.is_pair_released).tolist() == [[1, 2], [2, 1]]
+    assert both_optional.information[1, 2] == 0
+    assert with_rare_level.is_released.tolist() == [True, False, True]
