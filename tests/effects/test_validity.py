@@ -971,3 +971,9 @@ def test_missing_values_beside_a_suppressed_selector_level_do_not_restrict_the_e
 
     estimator = create_estimator(draw_columns, [Subgroup("death", "icu", ("1",))])
     assert "where" not in estimator.estimate_effects("smoker", "death")[-1].title
+
+
+def test_odds_ratio_per_unit_of_a_zero_filled_exposure_is_refused():
+    estimator = create_icu_estimator(["days", "delirium"])
+    with pytest.raises(InputError, match="days exists only where icu is 1, but the sites'"):
+        estimator.estimate_effects("days", "delirium")

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedcausal.effects import wording
-from fedcausal.effects.meta_analysis import Array, Estimates, combine_sites, pool_cohorts
+from fedcausal.effects.meta_analysis import Array, Estimates, compute_wald_intervals
 from fedcausal.effects.missingness import bound_variance_errors, discount_explained_shifts
 from fedcausal.effects.moments import (
     MIN_SIGNAL_TO_NOISE,
@@ -21,7 +21,8 @@ from fedcausal.effects.moments import (
     create_subgroups,
 )
 from fedcausal.effects.odds_ratios import LogisticModel, estimate_log_odds_ratios
-from fedcausal.effects.regression import EXPOSURE, OUTCOME, Regression, is_exposure_fixed
+from fedcausal.effects.outside_variation import OutsideVariation, measure_outside_variation
+from fedcausal.effects.regression import EXPOSURE, OUTCOME, Regression, Term, is_exposure_fixed
 from fedcausal.effects.restriction import calibrate_distribution, restrict_to_pair
 from fedcausal.effects.results import (
     AbsentSite,
@@ -42,6 +43,7 @@ from fedcausal.effects.scales import (
     is_numeric,
     select_cohorts,
 )
+from fedcausal.effects.score_intervals import EffectCurve, compute_score_intervals
 from fedcausal.effects.shapes import (
     COVARIATE_DEGREE,
     OmittedCovariances,
@@ -60,7 +62,6 @@ from fedcausal.queries.marginal.answer import Marginal, decode_marginals
 
 MAX_CONTRAST_COUNT = 100
 _MAX_FEATURE_COUNT = 2000
-_MAX_LOG_ODDS_RATIO = 30.0
 # Where this share of a covariance comes from clipped values, their unknown size decides the effect.
 _MAX_CLIPPED_SHARE = 2 / 3
 _MAX_EXTRAPOLATED_SHARE = 0.4
@@ -81,8 +82,9 @@ _MAX_UNCORRECTED_SHIFT = 0.2
 class _Contrast(NamedTuple):
     measure: Measure
     title: str
-    # For each cohort. An odds ratio is its logarithm.
-    estimates: Estimates
+    # For each cohort. An odds ratio has the curve of its logarithm.
+    estimates: Estimates | EffectCurve
+    is_usable: NDArray[np.bool_]
     # The variable whose extreme values leave the contrast without an estimate.
     clipped_name: str = ""
 
@@ -257,12 +259,12 @@ class EffectEstimator:
         )
 
     def _list_restrictions(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> list[Subgroup]:
-        """Return the subgroups that the effect is estimated in, unless no cohort has their selector."""
+        """Return the subgroups that the effect is estimated in, unless no selector shows other records."""
         return [
             subgroup
             for index, name in enumerate(names[:2])
             if (subgroup := self._subgroups.get(name))
-            and self._measure_observed_shares(subgroup.selector).any()
+            and any(0 < s < 1 for s in self._measure_observed_shares(subgroup.selector, subgroup.levels))
             and (index != OUTCOME or not self._is_outcome_unrestricted(names, cohorts))
         ]
 
@@ -274,10 +276,19 @@ class EffectEstimator:
         self, name: str, subgroup: Subgroup, cohorts: NDArray[np.intp]
     ) -> NDArray[np.bool_]:
         """Return which cohorts have values of `name` outside `subgroup`, such as exported zeros."""
+        remaining, total, margins = self._measure_outside_shares(name, subgroup, cohorts)
+        return np.asarray(remaining > _MAX_OUTSIDE_SHARE * total + margins)
+
+    def _measure_outside_shares(self, name: str, subgroup: Subgroup, cohorts: NDArray[np.intp]) -> Array:
+        """Return the share outside `subgroup` of the records with `name`, that of all records, and a margin.
+
+        The margin of error is that of the first share. It is infinite without moments of the two variables.
+        """
         dictionary, names = self._roster.dictionary, [subgroup.selector, name]
-        has_values = np.asarray(self._get_feature_counts(names)[cohorts].all(axis=1))
-        if not len(cohorts := cohorts[has_values]):
-            return has_values
+        results = np.outer([0, 0, np.inf], np.ones(len(cohorts)))
+        has_moments = np.asarray(self._get_feature_counts(names)[cohorts].all(axis=1))
+        if not len(cohorts := cohorts[has_moments]):
+            return results
         self.load_scales([subgroup.selector])
         scale = select_cohorts(self._scales[subgroup.selector], cohorts)
         is_outside = ~np.isin(dictionary.get_variable(subgroup.selector).levels, subgroup.levels)
@@ -294,9 +305,28 @@ class EffectEstimator:
             for means in (moments.pair_means, moments.own_means)
         )
         noise = MIN_SIGNAL_TO_NOISE * np.linalg.norm(coefficients * moments.pair_mean_noise[:, block], axis=1)
-        limits = _MAX_OUTSIDE_SHARE * total + noise + misfits
-        has_values[has_values.copy()] = (remaining > limits) & (moments.record_counts > 0)
-        return has_values
+        results[:, has_moments] = (
+            remaining,
+            total,
+            np.where(moments.record_counts > 0, noise + misfits, np.inf),
+        )
+        return results
+
+    def _find_unresolved_outside_values(
+        self, subgroup: Subgroup, cohorts: NDArray[np.intp]
+    ) -> NDArray[np.bool_]:
+        """Return the cohorts that are likely to have values outside `subgroup`, unseen by their moments.
+
+        Either their counts of values and of records outside overlap, or most other cohorts have such values.
+        """
+        remaining, total, margins = self._measure_outside_shares(subgroup.name, subgroup, cohorts)
+        is_filled = self._find_outside_values(subgroup.name, subgroup, cohorts)
+        is_empty = ~is_filled & (remaining < total - margins)
+        shares, selector_shares = map(self._measure_observed_shares, (subgroup.name, subgroup.selector))
+        outside_shares = selector_shares - self._measure_observed_shares(subgroup.selector, subgroup.levels)
+        overlaps = (shares + outside_shares - 1 > np.minimum(shares, outside_shares) / 2)[cohorts]
+        follows_others = (selector_shares[cohorts] > 0) & (is_filled.sum() > is_empty.sum())
+        return np.asarray(~is_filled & ~is_empty & (overlaps | follows_others))
 
     def _find_excess_values(self, subgroup: Subgroup, cohorts: NDArray[np.intp]) -> NDArray[np.bool_]:
         """Return which cohorts have more values in records without the selector than the subgroup explains.
@@ -404,7 +434,8 @@ class EffectEstimator:
 
         As a covariate, the selector removes their mean. But the slope on any other covariate is 0 outside
         the subgroup, so an additive fit removes only part of its confounding. A numeric outcome's slope on
-        the exposure shrinks in the same way, if the exposure varies there.
+        the exposure shrinks in the same way, if the exposure varies there. Nothing removes values that vary
+        outside the subgroup themselves.
         """
         subgroup, own = self._subgroups.get(names[side]), self._subgroups.get(names[EXPOSURE])
         if not subgroup:
@@ -413,18 +444,45 @@ class EffectEstimator:
         is_biased = subgroup.selector in names[:2] or (
             not is_shared and is_numeric(self._roster.dictionary.get_variable(subgroup.name))
         )
+        # An odds ratio per unit also depends on the exposure's distribution, which the zeros distort.
+        exposure, outcome = map(self._roster.dictionary.get_variable, names[:2])
+        is_biased |= side == EXPOSURE and is_numeric(exposure) and not is_numeric(outcome)
+        has_outside_values = self._find_outside_values(subgroup.name, subgroup, cohorts)
+        is_varying, may_vary = np.zeros((2, len(cohorts)), bool)
+        if has_outside_values.any():
+            variation = self._measure_outside_variation(subgroup, cohorts[has_outside_values])
+            is_varying[has_outside_values] = variation.find_varying_cohorts()
+            may_vary[has_outside_values] = ~variation.find_constant_cohorts()
         if side == OUTCOME and not is_biased and self._is_outcome_unrestricted(names, cohorts):
-            return np.zeros(len(cohorts), bool)
+            return is_varying
         is_filled = self._find_excess_values(subgroup, cohorts)
         if is_filled.mean() > 0.5 and (self._measure_checkbox_fill_rates(subgroup)[cohorts] < 0).any():
             # Missing values can hide the zeros that most cohorts have.
             return np.ones(len(cohorts), bool)
-        has_outside_values = self._find_outside_values(subgroup.name, subgroup, cohorts)
         if has_outside_values.any() and not is_biased and {*names[2:]} <= {subgroup.selector}:
             # A selector that is missing mostly inside or outside the subgroup removes only part of the mean.
             shifts, errors = self._measure_selector_shifts(subgroup)
             has_outside_values &= (shifts > MIN_SIGNAL_TO_NOISE * errors)[cohorts]
-        return is_filled | has_outside_values
+        return (
+            is_filled
+            | has_outside_values
+            | may_vary
+            | self._find_unresolved_outside_values(subgroup, cohorts)
+        )
+
+    def _measure_outside_variation(self, subgroup: Subgroup, cohorts: NDArray[np.intp]) -> OutsideVariation:
+        """Each of `cohorts` must have features of the variable and of its selector."""
+        dictionary, names = self._roster.dictionary, [subgroup.selector, subgroup.name]
+        self.load_scales(names)
+        selector, variable = (select_cohorts(self._scales[name], cohorts) for name in names)
+        moments = self._table.read_moments(
+            cohorts,
+            list(map(dictionary.get_index, names)),
+            self._get_feature_counts(names).max(axis=0).tolist(),
+            create_subgroups(len(cohorts), 2),
+        )
+        is_outside = ~np.isin(dictionary.get_variable(subgroup.selector).levels, subgroup.levels)
+        return measure_outside_variation(moments, selector, variable, is_outside)
 
     def _find_subgroups(self, names: Sequence[str], cohorts: NDArray[np.intp]) -> Subgroups:
         subgroups = create_subgroups(len(cohorts), len(names))
@@ -523,35 +581,30 @@ class EffectEstimator:
             x_contrast, y_contrast = _get_level_pair(x_scale, x_level), _get_level_pair(y_scale, y_level)
             if len(x_levels) == len(y_levels) == 1:
                 title = wording.describe_correlation(x, y)
-                yield _Contrast("correlation", title, regression.estimate_correlations(*terms))
-            measure: Measure = "odds_ratio" if isinstance(y_scale, LevelScale) else "slope"
+                correlations = regression.estimate_correlations(*terms)
+                yield _Contrast("correlation", title, correlations, np.isfinite(correlations.variances))
+            title = wording.describe_contrast(x, x_contrast, step, y, y_contrast)
             if isinstance(y_scale, LevelScale):
-                estimates = estimate_log_odds_ratios(
-                    regression, terms, (x_scale, y_scale), (x_level, y_level)
+                ratios = estimate_log_odds_ratios(regression, terms, (x_scale, y_scale), (x_level, y_level))
+                if len(scales) > 2 and ratios.is_usable.any():
+                    model = model or LogisticModel(regression, scales, ratios)
+                    ratios = model.correct_estimates(ratios, (x_level, y_level))
+                bias_shares, clipped_name = _assess_clipping(
+                    regression, terms, scales, (exposure, outcome), ratios.is_usable
                 )
-                if len(scales) > 2 and np.isfinite(estimates.variances).any():
-                    model = model or LogisticModel(regression, scales, estimates.variances)
-                    estimates = model.correct_estimates(estimates, (x_level, y_level))
+                curve = ratios._replace(bias_shares=ratios.bias_shares + bias_shares).build_curve(step)
+                yield _Contrast("odds_ratio", title, curve, ratios.is_usable, clipped_name)
             else:
                 # The outcome's variance enters only the sampling error of a slope.
                 terms = terms[EXPOSURE], regression.build_term(OUTCOME, y_scale, y_level, allows_bound=True)
-                estimates = regression.estimate_slopes(*terms)
-            values, variances, biases = estimates
-            clipped_name = ""
-            for side, name in enumerate((exposure, outcome)):
-                shares = regression.measure_clipped_shares(side, scales[side], *terms)
-                # A cohort whose noisy quantiles miss the tail seems both precise and unclipped.
-                weights = regression.moments.record_counts * np.isfinite(variances)
-                mean_share = np.minimum(shares, 1) @ weights / max(weights.sum(), 1)
-                bias_shares = _CLIPPED_BIAS_RATIO * np.maximum(shares, mean_share) ** 2
-                biases = biases + np.minimum(bias_shares, _MAX_CLIPPED_BIAS_SHARE) * np.abs(values)
-                if mean_share > _MAX_CLIPPED_SHARE or (
-                    side == OUTCOME and _is_tail_unknown(y_scale, weights)
-                ):
-                    clipped_name = name
-            title = wording.describe_contrast(x, x_contrast, step, y, y_contrast)
-            estimates = Estimates(step * values, step**2 * variances, step * biases)
-            yield _Contrast(measure, title, estimates, clipped_name)
+                values, variances, biases = regression.estimate_slopes(*terms)
+                is_usable = np.isfinite(variances)
+                bias_shares, clipped_name = _assess_clipping(
+                    regression, terms, scales, (exposure, outcome), is_usable
+                )
+                biases = biases + bias_shares * np.abs(values)
+                slopes = Estimates(step * values, step**2 * variances, step * biases)
+                yield _Contrast("slope", title, slopes, is_usable, clipped_name)
 
     def _combine_cohorts(
         self,
@@ -561,26 +614,25 @@ class EffectEstimator:
         names: Sequence[str],
         filled_sites: Mapping[str, str],
     ) -> Effect | None:
-        measure, title, estimates, _ = contrast
-        site_indices, sites = pool_cohorts(estimates, self._site_indices[cohorts])
-        if not len(site_indices):
+        measure, title, estimates, is_usable, _ = contrast
+        if not is_usable.any():
             return None
-        site_counts = np.bincount(
-            self._site_indices[cohorts], record_counts * np.isfinite(estimates.variances)
+        site_indices = self._site_indices[cohorts]
+        intervals = (
+            compute_score_intervals(estimates, site_indices)
+            if isinstance(estimates, EffectCurve)
+            else compute_wald_intervals(estimates, site_indices)
         )
-        bounds = _compute_bounds(measure, sites.values, sites.compute_margins())
+        site_counts = np.bincount(site_indices, record_counts * is_usable)
         rows = tuple(
-            SiteInterval(estimate, lower, upper, self._roster.sites[index].name, round(site_counts[index]))
-            for index, (estimate, lower, upper) in zip(site_indices.tolist(), bounds, strict=True)
+            SiteInterval(
+                *_convert_bounds(measure, bounds), self._roster.sites[index].name, round(site_counts[index])
+            )
+            for index, bounds in zip(intervals.site_indices.tolist(), intervals.sites, strict=True)
         )
-        mean, *margins = combine_sites(sites)
-        combined, prediction = (
-            None
-            if margin is None
-            else Interval(*_compute_bounds(measure, np.array([mean]), np.array([margin]))[0])
-            for margin in margins
-        )
-        assert combined is not None
+        combined, prediction = Interval(*_convert_bounds(measure, intervals.combined)), None
+        if intervals.prediction is not None:
+            prediction = Interval(*_convert_bounds(measure, intervals.prediction))
         return Effect(
             measure=measure,
             exposure=names[EXPOSURE],
@@ -591,7 +643,7 @@ class EffectEstimator:
             absent_sites=tuple(self._list_absent_sites({row.site for row in rows}, names, filled_sites)),
             combined=combined,
             prediction=prediction,
-            sentence=wording.describe_combination(combined, prediction, len(rows)),
+            sentence=wording.describe_combination(measure, combined, prediction, len(rows)),
         )
 
     def _list_absent_sites(
@@ -614,6 +666,27 @@ def _check_selective_covariates(moments: Moments, names: Sequence[str]) -> None:
         raise EffectRefusedError(wording.describe_selective_covariates(list(compress(names, is_selective))))
 
 
+def _assess_clipping(
+    regression: Regression,
+    terms: tuple[Term, Term],
+    scales: Sequence[Scale],
+    pair_names: tuple[str, str],
+    is_usable: NDArray[np.bool_],
+) -> tuple[Array, str]:
+    """Return each cohort's allowance for clipping, as a share of the effect, and `_Contrast.clipped_name`."""
+    weights = regression.moments.record_counts * is_usable
+    bias_shares, clipped_name = np.zeros(len(weights)), ""
+    for side, name in enumerate(pair_names):
+        shares = regression.measure_clipped_shares(side, scales[side], *terms)
+        # A cohort whose noisy quantiles miss the tail seems both precise and unclipped.
+        mean_share = np.minimum(shares, 1) @ weights / max(weights.sum(), 1)
+        squares = np.maximum(shares, mean_share) ** 2
+        bias_shares += np.minimum(_CLIPPED_BIAS_RATIO * squares, _MAX_CLIPPED_BIAS_SHARE)
+        if mean_share > _MAX_CLIPPED_SHARE or (side == OUTCOME and _is_tail_unknown(scales[side], weights)):
+            clipped_name = name
+    return bias_shares, clipped_name
+
+
 def _is_tail_unknown(scale: Scale, weights: Array) -> bool:
     """No answer shows how an exposure moves an ordinal outcome among its suppressed levels."""
     return isinstance(scale, NumericScale) and bool(
@@ -632,6 +705,8 @@ def _note_omissions(effects: list[Effect], contrast_count: int, clipped_name: st
         note = f"There is no estimate in units: {wording.describe_clipping(clipped_name)}."
     elif 0 < len(effects) < contrast_count:
         note = f"Only {len(effects)} of the {contrast_count} contrasts, those of common levels, are shown."
+    elif [effect.measure for effect in effects] == ["correlation"]:
+        note = "There is no odds ratio: a combination of the variables' values has too few records, or none."
     else:
         return effects
     return [*effects[:-1], replace(effects[-1], sentence=f"{effects[-1].sentence} {note}")]
@@ -641,11 +716,12 @@ def _get_level_pair(scale: Scale, level: int) -> tuple[int, int] | None:
     return (scale.levels[level], scale.levels[0]) if isinstance(scale, LevelScale) else None
 
 
-def _compute_bounds(measure: Measure, values: Array, margins: Array) -> list[list[float]]:
-    """Return each estimate with its lower and upper bound, on the scale of the measure."""
-    bounds = np.column_stack([values, values - margins, values + margins])
+def _convert_bounds(measure: Measure, bounds: Array) -> tuple[float, float, float]:
+    """Return an estimate with its lower and upper bound, on the scale of `measure`."""
     if measure == "odds_ratio":
-        bounds = np.exp(bounds.clip(-_MAX_LOG_ODDS_RATIO, _MAX_LOG_ODDS_RATIO))
+        with np.errstate(over="ignore"):
+            bounds = np.exp(bounds)
     elif measure == "correlation":
         bounds = bounds.clip(-1, 1)
-    return [[float(f"{value:.5g}") for value in row] for row in bounds.tolist()]
+    estimate, lower, upper = (float(f"{value:.5g}") for value in bounds.tolist())
+    return estimate, lower, upper

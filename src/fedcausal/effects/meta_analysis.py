@@ -23,8 +23,8 @@ class Estimates(NamedTuple):
     # The allowance for the estimator's approximations. Sites share that error, so it does not average out.
     biases: Array
 
-    def compute_margins(self) -> Array:
-        return np.hypot(NORMAL_QUANTILE * np.sqrt(self.variances), self.biases)
+    def compute_margins(self, quantile: float = NORMAL_QUANTILE) -> Array:
+        return np.hypot(quantile * np.sqrt(self.variances), self.biases)
 
 
 class Combination(NamedTuple):
@@ -34,26 +34,53 @@ class Combination(NamedTuple):
     prediction_margin: float | None
 
 
+class Intervals(NamedTuple):
+    """An interval is an estimate, a lower bound and an upper bound."""
+
+    # The sites that have an estimate, and one row for each.
+    site_indices: NDArray[np.intp]
+    sites: Array
+    combined: Array
+    prediction: Array | None
+
+
+def compute_wald_intervals(cohorts: Estimates, site_indices: NDArray[np.intp]) -> Intervals:
+    """Combine estimates that are nearly normal. At least one cohort must have a finite variance."""
+    sites, estimates = pool_cohorts(cohorts, site_indices)
+    mean, margin, prediction_margin = combine_sites(estimates)
+    signs = np.array([0.0, -1.0, 1.0])
+    return Intervals(
+        sites,
+        estimates.values[:, None] + np.outer(estimates.compute_margins(), signs),
+        mean + margin * signs,
+        None if prediction_margin is None else mean + prediction_margin * signs,
+    )
+
+
 def pool_cohorts(cohorts: Estimates, site_indices: NDArray[np.intp]) -> tuple[NDArray[np.intp], Estimates]:
-    """Return the sites that have an estimate, and the inverse-variance mean of each one's cohorts."""
-    is_usable = np.isfinite(cohorts.variances)
-    sites, groups = np.unique(site_indices[is_usable], return_inverse=True)
-    values, variances, biases = (column[is_usable] for column in cohorts)
-    totals = np.bincount(groups, 1 / variances)
-    means, mean_biases = (np.bincount(groups, column / variances) / totals for column in (values, biases))
+    """Return the sites that have an estimate, and the inverse-variance mean of each one's cohorts.
+
+    The cohort is the last axis of `cohorts`.
+    """
+    is_usable = np.isfinite(cohorts.variances).reshape(-1, len(site_indices)).all(axis=0)
+    sites = np.unique(site_indices[is_usable])
+    membership = 1.0 * (site_indices[is_usable, None] == sites)
+    values, variances, biases = (column[..., is_usable] for column in cohorts)
+    totals = (1 / variances) @ membership
+    means, mean_biases = ((column / variances) @ membership / totals for column in (values, biases))
     return sites, Estimates(means, 1 / totals, mean_biases)
 
 
-def combine_sites(sites: Estimates) -> Combination:
+def combine_sites(sites: Estimates, max_between_variance: float = math.inf) -> Combination:
     """Paule-Mandel weights with the Hartung-Knapp interval, never narrower than the normal one."""
     values, variances, biases = sites
-    count, between_variance = len(values), estimate_between_variance(values, variances)
+    count, between_variance = len(values), estimate_between_variance(values, variances, max_between_variance)
     weights = 1 / (variances + between_variance)
-    mean, bias = (float(np.average(column, weights=weights)) for column in (values, biases))
+    mean, bias = (float(weights @ column / weights.sum()) for column in (values, biases))
     variance = 1 / weights.sum()
     margin = NORMAL_QUANTILE * math.sqrt(variance)
     if count > 1:
-        dispersion = weights @ (values - mean) ** 2 / (count - 1)
+        dispersion = min(weights @ (values - mean) ** 2 / (count - 1), 1.0)
         margin = max(margin, compute_t_quantile(count - 1) * math.sqrt(variance * dispersion))
     if count < _MIN_PREDICTION_SITE_COUNT:
         return Combination(mean, math.hypot(margin, bias), None)
@@ -61,18 +88,18 @@ def combine_sites(sites: Estimates) -> Combination:
     return Combination(mean, math.hypot(margin, bias), math.hypot(prediction_margin, bias))
 
 
-def estimate_between_variance(values: Array, variances: Array) -> float:
-    """Return the variance between sites at which Cochran's Q equals its degrees of freedom."""
+def estimate_between_variance(values: Array, variances: Array, limit: float = math.inf) -> float:
+    """Return the variance between sites at which Cochran's Q equals its degrees of freedom, or `limit`."""
     between_variance = 0.0
     for _ in range(_MAX_ITERATION_COUNT if len(values) > 1 else 0):
         weights = 1 / (variances + between_variance)
         squares = (values - weights @ values / weights.sum()) ** 2
         excess = weights @ squares / (len(values) - 1)
-        if excess < 1 + 1e-6:
+        if excess < 1 + 1e-6 or between_variance >= limit:
             break
         # Newton's step on 1 / Q, which is nearly linear in the variance.
         between_variance += (excess - 1) * (weights @ squares) / (weights**2 @ squares)
-    return float(between_variance)
+    return min(float(between_variance), limit)
 
 
 @cache

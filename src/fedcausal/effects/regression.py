@@ -1,6 +1,6 @@
 """Each cohort's least-squares regression of an outcome on an exposure and covariates."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -166,15 +166,22 @@ class Regression:
 
     def estimate_slopes(self, x: Term, y: Term) -> Estimates:
         partial, explained = self.compute_covariances(x, y)
-        slopes = partial / x.variances
-        errors = y.residual - slopes[:, None] * x.residual
-        error_variances = np.maximum(y.variances - slopes * partial, 1e-4 * y.variances)
-        variances = error_variances * x.variances / np.maximum(self.moments.record_counts, 1)
-        variances = (variances + self.compute_noise_variances(x.residual, errors)) / x.variances**2
+        # A weight holds the square of the noisy denominator, whose excess would shrink the mean over sites.
+        excess = x.is_usable * self.compute_noise_variances(x.residual, x.residual) / x.variances
+        denominators = x.variances - excess
+        slopes = partial / denominators
+
+        def compute_variances(assumed: Array) -> Array:
+            errors = y.residual - assumed[:, None] * x.residual
+            error_variances = np.maximum(y.variances - partial**2 / x.variances, 1e-4 * y.variances)
+            variances = error_variances * x.variances / np.maximum(self.moments.record_counts, 1)
+            variances += self.compute_noise_variances(x.residual, errors)
+            return np.where(x.is_usable & y.is_usable, variances / denominators**2, np.inf)
+
         biases = self.compute_biases(slopes, explained / x.variances, x, y)
         biases += self.bound_omitted_covariances(x, y) / x.variances
         biases += _TAIL_BIAS_RATIO * x.tail_share * np.abs(slopes)
-        return Estimates(slopes, np.where(x.is_usable & y.is_usable, variances, np.inf), biases)
+        return Estimates(slopes, _evaluate_at_common_effect(compute_variances, slopes), biases)
 
     def estimate_correlations(self, x: Term, y: Term) -> Estimates:
         partial, explained = self.compute_covariances(x, y)
@@ -182,13 +189,17 @@ class Regression:
         values = (partial / scale).clip(-1, 1)
         # With standardized residuals a and b, the correlation moves by (a - r b / 2)' noise (b - r a / 2).
         a, b = (term.residual / np.sqrt(term.variances)[:, None] for term in (x, y))
-        half = values[:, None] / 2
-        variances = np.maximum(1 - values**2, 1e-2) ** 2 / np.maximum(self.moments.record_counts, 1)
-        variances += self.compute_noise_variances(a - half * b, b - half * a)
+
+        def compute_variances(assumed: Array) -> Array:
+            half = assumed[:, None] / 2
+            variances = np.maximum(1 - assumed**2, 1e-2) ** 2 / np.maximum(self.moments.record_counts, 1)
+            variances += self.compute_noise_variances(a - half * b, b - half * a)
+            return np.where(x.is_usable & y.is_usable, variances, np.inf)
+
         biases = self.compute_biases(values, explained / scale, x, y)
         biases += (self.bound_omitted_covariances(x, y) + self.bound_omitted_covariances(y, x)) / (2 * scale)
         biases += _TAIL_BIAS_RATIO * (x.tail_share + y.tail_share) / 2 * np.abs(values)
-        return Estimates(values, np.where(x.is_usable & y.is_usable, variances, np.inf), biases)
+        return Estimates(values, _evaluate_at_common_effect(compute_variances, values), biases)
 
     def rank_covariates(self, cohorts: NDArray[np.intp]) -> list[int]:
         """Return the covariates' indices. First come those that explain most of the outcome and exposure."""
@@ -282,6 +293,17 @@ def is_exposure_fixed(moments: Moments, scale: Scale) -> bool:
     return bool(
         moments.record_counts @ (np.where(variances > 0, shares.clip(0), 1) - _MAX_FIXED_VARIANCE_SHARE) < 0
     )
+
+
+def _evaluate_at_common_effect(compute_variances: Callable[[Array], Array], values: Array) -> Array:
+    """Return each cohort's variance at the mean of `values`, so that its own noise does not set its weight.
+
+    A cohort that rules out the mean gets the nearest effect that it allows.
+    """
+    weights = 1 / compute_variances(np.zeros(len(values)))
+    mean = weights @ values / max(weights.sum(), 1e-300)
+    margins = MIN_SIGNAL_TO_NOISE * np.sqrt(compute_variances(values))
+    return compute_variances(np.clip(mean, values - margins, values + margins))
 
 
 def _limit_extrapolation(omitted: Array, partial: Array, blocks: Sequence[slice]) -> Array:

@@ -1,6 +1,7 @@
 """An effect, by site and combined, as the command line, the client and the web app receive it."""
 
-from typing import Literal
+import math
+from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
@@ -9,17 +10,27 @@ from fedcausal.protocol.errors import InputError
 Measure = Literal["odds_ratio", "slope", "correlation"]
 AbsenceReason = Literal["lacks_pair", "lacks_covariate", "too_noisy", "withheld"]
 
+if TYPE_CHECKING:
+    UpperBound = float
+else:
+    # JSON has null for infinity, which `Interval` converts back.
+    UpperBound = float | None
+
 
 class EffectRefusedError(InputError):
     """The answers do not determine the effect. The message names the cause."""
 
 
 class Interval(msgspec.Struct, frozen=True):
-    """An estimate with its 95% interval."""
+    """An estimate with its 95% interval. That of an odds ratio can reach 0 or infinity."""
 
     estimate: float
     lower: float
-    upper: float
+    upper: UpperBound
+
+    def __post_init__(self) -> None:
+        if self.upper is None:
+            msgspec.structs.force_setattr(self, "upper", math.inf)
 
 
 class SiteInterval(Interval, frozen=True):

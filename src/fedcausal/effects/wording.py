@@ -3,7 +3,7 @@
 import math
 from collections.abc import Collection, Sequence
 
-from fedcausal.effects.results import AbsentSite, Interval
+from fedcausal.effects.results import AbsentSite, Interval, Measure
 from fedcausal.graph.pairs import isolate_name
 from fedcausal.graph.phrases import format_count, join_some_names
 from fedcausal.protocol.dictionary import Subgroup, Variable
@@ -38,13 +38,18 @@ def format_interval(interval: Interval) -> str:
     return f"{estimate} ({lower} to {upper})"
 
 
-def describe_combination(combined: Interval, prediction: Interval | None, site_count: int) -> str:
+def describe_combination(
+    measure: Measure, combined: Interval, prediction: Interval | None, site_count: int
+) -> str:
     estimate, lower, upper = _format_numbers(combined)
     sentence = f"{estimate} (95% interval {lower} to {upper})"
     if site_count == 1:
-        return f"{sentence}, at 1 site. The interval does not allow for differences between sites."
-    sentence += f", as the mean over {format_count(site_count, 'site')}."
-    if prediction:
+        sentence += ", at 1 site. The interval does not allow for differences between sites."
+    else:
+        sentence += f", as the mean over {format_count(site_count, 'site')}."
+    if measure == "odds_ratio" and (combined.lower == 0 or combined.upper == math.inf):
+        sentence += " The interval is unbounded: a combination of the pair's values may have no records."
+    elif prediction:
         _, lower, upper = _format_numbers(prediction)
         sentence += f" A further site would be expected between {lower} and {upper}."
     return sentence
@@ -69,8 +74,9 @@ def describe_outside_values(subgroup: Subgroup) -> str:
     name, selector = isolate_name(subgroup.name), isolate_name(subgroup.selector)
     return (
         f"{name} exists only where {selector} is {' or '.join(map(isolate_name, subgroup.levels))}, but the "
-        "sites' exports seem to have values of it in other records too, such as 0; leave those values empty, "
-        f"and export {selector} for every record that it applies to"
+        "sites' exports seem to have values of it in other records too, such as 0; applies_if does not "
+        f"filter records, so leave those values empty, and export {selector} for every record that it "
+        "applies to"
     )
 
 
@@ -131,7 +137,8 @@ def _format_numbers(interval: Interval) -> tuple[str, ...]:
     digit_count = min(5, max(3, 2 + math.floor(math.log10(max(ratio, 1)))))
     values = interval.estimate, interval.lower, interval.upper
     return tuple(
-        f"{value:,.0f}" if 1000 <= abs(value) < 1e9 else f"{value:.{digit_count}g}" for value in values
+        f"{value:,.0f}" if 1000 <= abs(value) < 1e9 else f"{value:.{digit_count}g}".replace("inf", "infinity")
+        for value in values
     )
 
 

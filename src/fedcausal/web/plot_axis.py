@@ -26,7 +26,8 @@ class Axis:
         max_width = _MAX_RELATIVE_WIDTH * statistics.median_low(widths)
         values = [self.null_value, threshold or self.null_value]
         for row, width in zip(rows, widths, strict=True):
-            values += (row.lower, row.upper) if width <= max_width else (row.estimate,)
+            bounds = (row.lower, row.upper) if width <= max_width else ()
+            values += [row.estimate, *(bound for bound in bounds if not is_ratio or 0 < bound < math.inf)]
         low, high = self._transform(min(values)), self._transform(max(values))
         margin = _MARGIN * (high - low) or 0.01
         self._start, self._span = low - margin, high - low + 2 * margin
