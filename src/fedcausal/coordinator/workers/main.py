@@ -25,6 +25,7 @@ def serve_tasks(descriptor: int, thread_count: int) -> None:
 
     from fedcausal.coordinator.workers.channel import Channel, TaskAbortedError
     from fedcausal.coordinator.workers.messages import (
+        ERROR_TYPES,
         OTHER_RELEASE_DESCRIPTION,
         Failure,
         InvalidAnswerError,
@@ -55,7 +56,9 @@ def serve_tasks(descriptor: int, thread_count: int) -> None:
         except InvalidAnswerError as error:
             channel.send_message(Failure(type(error).__name__, str(error), error.site, error.cohort_id))
         except (FedcausalError, TaskAbortedError) as error:
-            channel.send_message(Failure(type(error).__name__, str(error)))
+            # The nearest base class that the replica knows determines the HTTP status.
+            names = (base.__name__ for base in type(error).__mro__ if base.__name__ in ERROR_TYPES)
+            channel.send_message(Failure(next(names, type(error).__name__), str(error)))
         except (EOFError, ConnectionError):
             raise
         except MemoryError:
