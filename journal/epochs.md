@@ -137,6 +137,7 @@ proportion, and `site approve` says so. The charges of earlier releases count ag
 | **Families with coefficients.** A dishonest plan can aim steep logistic families at a cell of many variables, which the family query's `count_unit` omits | Measured on the first version of that query, with 230 families at one cell of five variables: 5.8 at the yearly price, where its share permits 17.9, and 11.5 at the quarterly price, for 35.8. **This must be closed before landing.** A fit at coefficients that the coordinator chooses has the same gap |
 | Copies of a variable under other names, to someone who knows that they are copies | With k copies, a cell's deviation falls by sqrt(k). From the yearly moments' 20, five copies reach 9 |
 | Stages whose sums are not released: the norm histogram, the gates' least counts and a continuous variable's bins | Not bounded. Only a norm bound, a decision or quantiles leave the site, as today |
+| A continuous variable with many values, or with a tie that its noisy quantiles do not show | Its `count_unit` is 0, as if a record could cross any boundary by an arbitrarily small change |
 | Clipping, which makes a sum slightly nonlinear in a record's features | Not bounded |
 | Two exports from different epochs | Claim 4. For the totals of two yearly exports the bound is 8.9 |
 
@@ -146,8 +147,8 @@ In every case, the deviation is at least 1 / sqrt(2 rho).
 
 - `test_prices.py` spends every account over six years. OpenDP composes the mechanism's noise scales to between 0.96 and 1.0, and agrees with `compose_charges`
   and with the stated epsilon to 1e-4.
-- `test_noise_floor.py` measures the Fisher information of the real count, marginal and moment answers about a cell, a level and the total, with binary variables.
-  It also averages a lifetime of the mechanism's least noise, and gets 4.47 within 1.5%. Continuous variables and missing values are not measured yet.
+- `test_noise_floor.py` measures the Fisher information of the real count, marginal and moment answers about a cell, a level and the total with binary variables, and about a cell
+  with continuous variables that have few values. It also averages a lifetime of the mechanism's least noise, and gets 4.47 within 1.5%.
 - `test_authorization.py` runs random commands, clock jumps and hostile requests over three studies. A check that knows each patient's id recomputes all three limits.
 - Of 18 single changes that each disable a limit or a rule, the tests first missed three. They now detect all.
 
@@ -187,10 +188,13 @@ Cells are the means of two seeds for clear edges that are `adjacent` (of about 3
 | 0.03125 | Separate | 138.5; 36.5; 8.5 | 160; 114; 3 |
 | 0.03125 | Cumulative | 125.5; 33.5; 14.5 | 149.5; 120.5; 5 |
 | 0.03125 | Cumulative, with a lower `max_jump` | 131; 38.5; 13 | 159.5; 114; 4.5 |
+| 0.125 | The same, with `limit_tied_features` | 152.5; 69; 6 | 170.5; 142; 3.5 |
+| 0.03125 | The same, with `limit_tied_features` | 130.5; 33; 13.5 | 166.5; 121.5; 3.5 |
 
 - The quarterly price alone costs a site of a million rows 5% of the edges and 30% of the marks. An earlier study had found no loss at 0.05. We keep it as the default there,
   because the first user corrects quarterly; `refresh_interval` buys the marks back. At 250,000 rows it costs 43% of the marks, so such sites refresh yearly.
 - The cumulative floor alone costs 7% to 9% of the edges. Multiplying `max_jump` by 0.74 recovers all of that at a million rows, and under half at 250,000.
+- Limiting the features of continuous variables with tied values costs nothing that two seeds can show.
 - **More noise gave more false separations.** The new method's error limits have to be checked at these prices.
 
 ### Alternatives
@@ -216,11 +220,14 @@ These were compared by arithmetic, and not built.
   computed ahead at the old one would have been released at the new one. The id now has the price, and a refresh tries each price in the ledger.
 - **A returning export can reuse its ledger index.** The identifiers of its earlier additions are gone, so it could take no new ones. It now gets a new reservation for its additions,
   and only the full export keeps the old one.
+- **The moments already keep their own floor.** They take a continuous variable's `count_unit` as 0. With two or three values, or mostly zeros, a cell had up to 9 times their share at m = 10,
+  and 26 times at 50. The jump between neighbouring quantiles was no remedy: it gave normal variables a unit of 14 to 39, and still allowed 3 times the share for a value of 3% of the records. The largest
+  jump from a tied value holds, but at 40 to 82 it would raise the noise of every sum. `count_units.py` therefore scales such a variable down to `max_jump`, like a discrete one.
 - **400 additions are enough.** The simulation stopped at a yearly site with a late refresh. The limit is now 2,000.
 - **A waiting export is current when it starts.** Its additions waited for a second epoch, 182 nights in all. An export now counts its additions when it starts.
 - **One floor share can cover totals too.** The marginals would have had an eighth of today's rho, and their gate would have nearly tripled. Step 5 of claim 3 leaves them two thirds.
-- **The new code would be a fraction of the old.** Dates, prices, quotes, accounting, additions, the floor and authorization take about 580 lines, against 1,635. With the
-  life cycle, the coordinator, the report and the migration, which also replace parts of other files, the cores have about 1,400.
+- **The new code would be a fraction of the old.** Dates, prices, quotes, accounting, additions, the floor and authorization take about 620 lines, against 1,635. With the
+  life cycle, the coordinator, the report and the migration, which also replace parts of other files, the cores have about 1,440.
 
 ## The open bugs
 
@@ -236,7 +243,7 @@ These were compared by arithmetic, and not built.
 | `test_searches_before_the_first_addition_prevent_no_merge` | Gone: there are no merges | `test_corrections_take_no_budget_of_a_later_epoch` |
 | `test_service_that_runs_during_a_recovery_does_not_show_the_empty_additions`, `test_empty_export_that_is_written_again_during_a_recovery_counts_once`, `test_addition_from_before_a_new_variable_is_recovered_on_a_new_disk`, `test_refresh_waits_on_a_new_disk_before_the_approval` | Gone | `test_recovery_from_the_manifest_changes_neither_offer_nor_ledger` |
 | `test_new_addition_after_a_dropped_one_costs_no_refresh` | Gone | `test_addition_after_a_retracted_one_costs_no_refresh` |
-| `test_moments_and_tables_together_keep_the_noise_floor`, `test_regressions_of_a_variable_with_three_values_keep_the_noise_floor`, `test_regressions_of_a_mostly_zero_variable_keep_a_higher_noise_floor` | The shares add up. **Gone only once each kind's `count_unit` is right,** for continuous variables and coefficients too | `test_summaries_stay_within_their_share_of_the_floor`, extended to those data and to families |
+| `test_moments_and_tables_together_keep_the_noise_floor`, `test_regressions_of_a_variable_with_three_values_keep_the_noise_floor`, `test_regressions_of_a_mostly_zero_variable_keep_a_higher_noise_floor` | Gone for the summaries: the shares add up. **For families it depends on their `count_unit`** | `test_summaries_stay_within_their_share_of_the_floor`, `test_continuous_variables_with_few_values_stay_within_the_floor` |
 | `test_near_copies_of_a_variable_do_not_evade_the_floor` | The nested tables are gone. **Copies within one answer are not** | Keep it as an expected failure, on the moments |
 | `test_cell_of_three_records_is_not_released` | Gone with the tables. A cell that follows from sums has the floor, and no gate | The floor's tests |
 | `test_change_of_equipment_within_a_cohort_gives_no_false_edge` | No cohort is merged. **A change within a full export or one sealed group remains,** which is what this test has | Keep it |
@@ -266,7 +273,7 @@ family query, as it lists row-level queries today, so that a restored coordinato
 ### A. Queries and the mechanism
 
 - Each query kind names its round, and takes its rho and floor share from `get_round_price`. `RHO_SHARES` goes. The count passes a `count_unit` of 0.
-- In `queries/features.py`, derive `max_jump` from the price and m. Give continuous features and masks a `count_unit`.
+- In `queries/features.py`, derive `max_jump` from the price and m. Move `limit_tied_features` there, and apply it to every continuous map.
 - Close the gap of families with coefficients. Extend `measure_information` to every kind.
 - With under 30 variables the floor, not rho, sets the marginals' noise: at least 35 for `run`, and 84 quarterly. Tests on small studies will see higher gates.
 - Delete `privacy/{count_precision,query_history,quotas}.py`, `site/publication/noise_floor.py`, `queries/row_level/`, and `Budget` and `Accountant` once the migration has its own copy of the old records.

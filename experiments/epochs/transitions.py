@@ -200,7 +200,7 @@ def _recover_entry(study: StudyState, lost: CohortEntry, recovered: CohortEntry)
             f"cohort {lost.directory_name} has content digest {lost.content_digest}, "
             f"not {recovered.content_digest}"
         )
-    entry = replace(lost, directory_name=recovered.directory_name)
+    entry = replace(recovered, frozen_at=lost.frozen_at)
 
     def renew_snapshot(snapshot: Snapshot) -> Snapshot:
         return replace(snapshot, cohorts=tuple(entry if item == lost else item for item in snapshot.cohorts))

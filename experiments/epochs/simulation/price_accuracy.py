@@ -11,6 +11,7 @@ from unittest.mock import patch
 
 from benchmarks.clinical.development_generator import Registry
 from benchmarks.clinical.scorer import format_table, score_pairs
+from experiments.epochs.count_units import limit_tied_features
 from experiments.epochs.noise_floor import FlooredMechanism
 from experiments.epochs.prices import FLOOR_SHARE_PER_RHO, Price, Round, get_round_price
 from fedcausal.ingest.table import load_table
@@ -35,6 +36,8 @@ VARIANTS = [
     (0.03125, "separate"),
     (0.03125, "cumulative"),
     (0.03125, "cumulative, lower max_jump"),
+    (0.125, "cumulative, lower max_jump, tied values"),
+    (0.03125, "cumulative, lower max_jump, tied values"),
 ]
 
 
@@ -50,12 +53,19 @@ def create_floored_factory(keys: SiteKeys) -> MechanismFactory:
     return create_mechanism
 
 
-def patch_floor(variant: str) -> ExitStack:
+def patch_floor(variant: str, variable_count: int) -> ExitStack:
     stack, build_map = ExitStack(), features._build_discrete_map
 
     def build_scaled_map(marginal, basis_size, max_jump, weight):
         return build_map(marginal, basis_size, MAX_JUMP_FACTOR * max_jump, weight)
 
+    def build_tied_map(marginal, *arguments):
+        max_jump = MAX_JUMP_FACTOR * max(3.0, 0.22 * (1 + 1.7 * variable_count)) ** 0.5
+        return limit_tied_features(build_continuous_map(marginal, *arguments), marginal, max_jump)
+
+    build_continuous_map = features._build_continuous_map
+    if "tied" in variant:
+        stack.enter_context(patch.object(features, "_build_continuous_map", build_tied_map))
     if "cumulative" in variant:
         stack.enter_context(patch.object(reference, "create_keyed_factory", create_floored_factory))
     if "max_jump" in variant:
@@ -78,7 +88,7 @@ def main() -> None:
             {name: load_table(item) for name, item in registry.tables.items()},
         )
         for rho, variant in VARIANTS:
-            with patch_floor(variant):
+            with patch_floor(variant, options.variables):
                 sites = reference.PooledSites(registry.dictionary, tables, seed, NoisePlan(rho))
                 scores[f"rho {rho}, {variant}"].append(
                     score_pairs(truth, reference.run_reference(sites).graph.edges)

@@ -3,17 +3,19 @@
 import numpy as np
 import pytest
 
+from experiments.epochs.count_units import limit_tied_features
 from experiments.epochs.noise_floor import FlooredMechanism
 from experiments.epochs.prices import BudgetOptions, Price, build_price_table, get_round_price
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import Cohort, NoisePlan
+from fedcausal.queries import features
 from fedcausal.queries.executor import compute_answers
 
 ROUND_NAMES = {CountQuery(): "count", MarginalQuery(): "marginals", MomentQuery(): "moments"}
-# The answer holds only a norm bound or a gate's decision that depends on these stages, and not their sums.
-UNRELEASED_STAGES = ("squared norms", "least pair counts")
+# Of the other stages, an answer holds only a norm bound, a gate's decision or quantiles, and not the sums.
+RELEASED_STAGES = ("records", "levels", "gram")
 
 
 def generate_records(variable_count, row_count=300_000):
@@ -24,7 +26,8 @@ def generate_records(variable_count, row_count=300_000):
 def measure_information(records, changed_records, price, min_record_count):
     """Return the Fisher information about the change, in floors. Both runs see the same noisy outputs."""
     names = [f"x{index:02d}" for index in range(records.shape[1])]
-    dictionary = build_dictionary(Variable(name, "binary", ("0", "1")) for name in names)
+    definition = ("binary", ("0", "1")) if records.dtype == np.uint8 else ("continuous",)
+    dictionary = build_dictionary(Variable(name, *definition) for name in names)
     stages, informations = {}, []
 
     class ReplayingMechanism(FlooredMechanism):
@@ -33,7 +36,7 @@ def measure_information(records, changed_records, price, min_record_count):
             first_sums, output = stages.setdefault(
                 label, (exact_sums, super().add_noise(label, exact_sums, **options))
             )
-            if label not in UNRELEASED_STAGES:
+            if any(stage in label for stage in RELEASED_STAGES):
                 informations.append(np.sum(((exact_sums - first_sums) / output[1]) ** 2))
             return output
 
@@ -80,6 +83,30 @@ def test_summaries_stay_within_their_share_of_the_floor(variable_count, price, m
     assert 0 < measure_share(with_cell, 1) <= 0.495
     assert 0 < measure_share(with_level, 2000) <= 0.495
     assert 0 < measure_share(np.vstack([records, records]), len(records)) <= 3.495
+
+
+@pytest.mark.parametrize("min_record_count", [10, 50])
+@pytest.mark.parametrize(
+    "shares", [{2: 0.34, 3: 0.33, 1: 0.33}, {1: 0.7, 2: 0.3}, {1: 0.97, 2: 0.03}, {0: 0.95, 5: 0.05}], ids=str
+)
+def test_continuous_variables_with_few_values_stay_within_the_floor(shares, min_record_count, monkeypatch):
+    generator, price = np.random.default_rng(2), Price(0.125, 0.625)
+    records = generator.choice(np.float32(list(shares)), (300_000, 8), p=list(shares.values()))
+    common, other, *_ = shares
+    records[:2] = common
+    records[0, 0] = records[1, 1] = other
+    with_cell = records.copy()
+    with_cell[:2, 1] = other, common
+    limit = get_round_price(price, "moments", min_record_count).floor_share
+    # The unchanged features exceed the limit. At a `min_record_count` of 10, rho's noise can hide that.
+    assert measure_information(records, with_cell, price, 50) > limit
+    build_map = features._build_continuous_map
+
+    def build_limited_map(marginal, *arguments):
+        return limit_tied_features(build_map(marginal, *arguments), marginal, max_jump=3.0)
+
+    monkeypatch.setattr(features, "_build_continuous_map", build_limited_map)
+    assert 0 < measure_information(records, with_cell, price, min_record_count) <= limit
 
 
 @pytest.mark.parametrize("record_count", [100_000, 1_000_000])
