@@ -39,10 +39,10 @@ from fedcausal.simulation.synthetic.new_edge import add_new_edge
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.simulation.synthetic.truth import build_truth
 from fedcausal.site.lifecycle.frozen_cohorts import PlannedCohort
+from fedcausal.site.lifecycle.state import Approval, CohortEntry, Snapshot
 from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
 from fedcausal.site.publication.release_plan import plan_releases
 from fedcausal.site.publication.release_schedule import DAY
-from fedcausal.site.storage.directory import Approval, CohortEntry, Snapshot
 
 
 def draw_addition_sizes(model, night_count, growth):

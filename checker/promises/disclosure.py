@@ -21,6 +21,8 @@ _REQUEST_TYPES: dict[tuple[str, str], Any] = {
     ("GET", messages.STUDY_PATH): None,
     ("GET", messages.LEDGER_PATH): None,
     ("GET", messages.LEADER_PATH): None,
+    ("GET", messages.HISTORY_PATH): None,
+    ("PUT", messages.HISTORY_PATH): messages.HistoryUpdate,
     ("PUT", messages.OFFER_PATH): messages.OrderedOffer,
     ("POST", messages.LEDGER_PATH): messages.EndorsedLedgerEntry,
     ("POST", messages.WORK_PATH): messages.WorkPoll,

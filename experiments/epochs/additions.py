@@ -17,7 +17,7 @@ from fedcausal.privacy.mechanism import DiscreteGaussianMechanism, compute_noise
 from fedcausal.protocol.encoding import encode_canonical
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
-from fedcausal.site.storage.directory import CohortEntry, Snapshot
+from fedcausal.site.lifecycle.state import CohortEntry, Snapshot
 
 # Five years of nightly additions. It bounds the manifest, which is padded to a fixed size for upload.
 MAX_ADDITION_COUNT = 2000

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from experiments.epochs.prices import BudgetOptions, Price
-from fedcausal.site.storage.directory import CohortEntry, Snapshot
+from fedcausal.site.lifecycle.state import CohortEntry, Snapshot
 
 
 @dataclass(frozen=True)

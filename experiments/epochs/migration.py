@@ -11,7 +11,7 @@ from experiments.epochs.transitions import apply_command
 from fedcausal.api.site_messages import LedgerEntry, compute_dictionary_digest
 from fedcausal.privacy.accounting import ROUNDING_FACTOR, Budget
 from fedcausal.protocol.roster import NoisePlan
-from fedcausal.site.storage.directory import Approval, SiteConfig
+from fedcausal.site.lifecycle.state import Approval, SiteConfig
 
 
 def convert_ledger(entries: Iterable[LedgerEntry]) -> list[Charge]:

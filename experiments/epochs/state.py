@@ -10,7 +10,7 @@ from experiments.epochs.accounting import Charge, Reservation
 from experiments.epochs.prices import PriceTable
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.dictionary import Variable
-from fedcausal.site.storage.directory import CohortEntry, Snapshot
+from fedcausal.site.lifecycle.state import CohortEntry, Snapshot
 
 
 class SealedCohort(msgspec.Struct, frozen=True):

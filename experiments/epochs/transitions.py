@@ -16,7 +16,7 @@ from experiments.epochs.quotes import is_refresh_included, quote_export
 from experiments.epochs.state import Context, Export, SealedCohort, SiteState, StudyState
 from fedcausal.api.site_messages import compute_dictionary_digest
 from fedcausal.protocol.errors import InputError
-from fedcausal.site.storage.directory import CohortEntry, Snapshot
+from fedcausal.site.lifecycle.state import CohortEntry, Snapshot
 
 # The count that selects the default calendar has this share of a floor: a deviation of 1,000 by default.
 _SIZE_FLOOR_SHARE = 1e-4

@@ -15,7 +15,7 @@ from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.site.lifecycle.enrolment import approve_study, enrol_site, withdraw_site
 from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
-from fedcausal.site.storage.directory import Approval
+from fedcausal.site.lifecycle.state import Approval
 from testbed.coordinator_cluster import Cluster, wait_until
 from tests.accuracy.test_known_errors import mark_open
 from tests.support.site_harness import Site

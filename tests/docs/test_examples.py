@@ -137,7 +137,13 @@ def start_site(machines, root, name):
     shutil.copy(root / "cluster" / "credentials" / f"{name}.json", directory / "north.json")
     write_export(directory / "export.csv", seed=list(name.encode()))
     steward = machines.enter_context(Terminal(directory, {"/mnt/backup/": ""}))
-    steward.run_page("docs/stewards.md")
+
+    def lose_disk():
+        steward.close()
+        shutil.copy(directory / "site" / "secret", directory)
+        shutil.rmtree(directory / "site")
+
+    steward.run_page("docs/stewards.md", {"fedcausal site recover site /archive": lose_disk})
     return steward.run_command("fedcausal site ledger site --fingerprint")
 
 

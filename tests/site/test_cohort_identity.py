@@ -13,13 +13,14 @@ from fedcausal.ingest.table import MemoryTable
 from fedcausal.privacy.accounting import Accountant
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.errors import InputError
+from fedcausal.site.lifecycle.commands import ReplaceSnapshot
 from fedcausal.site.lifecycle.enrolment import enrol_site
 from fedcausal.site.lifecycle.frozen_cohorts import open_frozen_cohorts
 from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
 from fedcausal.site.publication.release_schedule import DAY
 from tests.site import test_steward_commands
 from tests.site.test_steward_commands import run_command
-from tests.site.test_steward_decisions import convert_to_format_1
+from tests.support.earlier_sites import convert_to_format_1
 from tests.support.site_harness import (
     DICTIONARY,
     ROW_LEVEL_QUERIES,
@@ -45,7 +46,8 @@ def set_addition_ages(site, ages):
         replace(entry, frozen_at=int(time.time() - age * DAY))
         for entry, age in zip(entries, ages, strict=True)
     ]
-    site.directory.write_config(replace(config, snapshot=replace(config.snapshot, cohorts=(first, *entries))))
+    snapshot = replace(config.snapshot, cohorts=(first, *entries))
+    site.directory.commit_command(ReplaceSnapshot(snapshot, keeps_waiting_snapshot=True))
 
 
 def restart_site(site, coordinator):
@@ -53,6 +55,19 @@ def restart_site(site, coordinator):
     coordinator.offer = None
     site.start()
     return coordinator.wait_for_offer()
+
+
+def check_site_waits_for_records(site, coordinator, cohort_id):
+    """Restart the site, and return its offer, which must have no cohort. A request charges nothing."""
+    site.stop()
+    coordinator.offer, charges = None, coordinator.charges
+    batch_id = coordinator.issue_batch(SCREENING_QUERIES, cohort_id)
+    site.start()
+    offer = coordinator.wait_for_offer(lambda offer: True)
+    site.stop()
+    assert (offer.recovery_reason, offer.cohorts, offer.frozen_cohorts) == ("missing_records", (), ())
+    assert coordinator.batches.pop(batch_id) and coordinator.charges == charges
+    return offer
 
 
 def pay_for_offer(site, coordinator):
@@ -144,7 +159,7 @@ def test_unrelated_variable_keeps_the_additions_at_no_charge(network, coordinato
     assert len(site.directory.read_snapshot().cohorts) == 1
 
 
-@pytest.mark.parametrize("loss", ["cohorts", "site.json", "site.json of format 1"])
+@pytest.mark.parametrize("loss", ["cohorts", "history", "history of format 1"])
 @pytest.mark.parametrize("ages", [[15] * 4, [130, 100, 70, 30]], ids=["pool", "merge"])
 def test_recovery_in_any_order_and_between_searches_restores_the_offer(network, coordinator, loss, ages):
     site, tables = network.create_site(), [generate_table(seed, 2300) for seed in range(1, 5)]
@@ -157,23 +172,23 @@ def test_recovery_in_any_order_and_between_searches_restores_the_offer(network, 
     if loss == "cohorts":
         shutil.rmtree(site.directory.cohorts_directory)
     else:
-        # Without their copies, which release 0.4.0 did not write, the additions return one at a time.
-        for path in (
-            site.directory.config_path,
-            *site.directory.cohorts_directory.glob("*/configuration.json"),
-        ):
-            path.unlink()
+        # Release 0.4.0 kept no copy of site.json, so the additions return one at a time.
+        convert_to_format_1(site)
+        site.directory.config_path.unlink()
+        coordinator.history = None
         enrol_site(site.path, coordinator.invitation)
     take_snapshot(site.path, generate_table(), DICTIONARY, may_shrink=False)
     site.approve()
     if loss == "cohorts":
-        with pytest.raises(InputError, match="4 earlier additions are lost"):
+        with pytest.raises(InputError, match="4 earlier cohorts are lost"):
             add_tables(site, generate_table(9, 10))
     for index in (2, 0, 3, 1):
-        offer = restart_site(site, coordinator)
-        assert offer.waiting.addition_count == 4 or loss != "cohorts"
-        if ages[0] == 15:
-            assert len(coordinator.request_answers(ROW_LEVEL_QUERIES[index : index + 1])) == 1
+        if loss == "cohorts":
+            check_site_waits_for_records(site, coordinator, expected.cohorts[0].cohort_id)
+        else:
+            restart_site(site, coordinator)
+            if ages[0] == 15:
+                assert len(coordinator.request_answers(ROW_LEVEL_QUERIES[index : index + 1])) == 1
         add_tables(site, tables[index])
     offer = restart_site(site, coordinator)
     assert (offer.cohorts, offer.quotas, offer.waiting) == (
@@ -199,7 +214,7 @@ def test_snapshot_takes_400_additions_with_one_descriptor_for_each(network):
     config, keys = site.directory.read_config(), site.directory.read_keys()
     first, entry = config.snapshot.cohorts
     snapshot = replace(config.snapshot, cohorts=(first, *[entry] * 399))
-    site.directory.write_config(replace(config, snapshot=snapshot))
+    site.directory.commit_command(ReplaceSnapshot(snapshot))
     add_tables(site, create_patient(1))
     with pytest.raises(InputError, match="at most 400 additions"):
         add_tables(site, create_patient(2))

@@ -1,20 +1,25 @@
 """A lost or outdated site.json loses no records, causes no charge and undoes no decision."""
 
-import json
 import shutil
 
-import msgspec
 import pytest
-from msgspec.structs import replace
 
 from fedcausal.api.site_messages import verify_ledger_entry
 from fedcausal.ingest.table import MemoryTable
+from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle.enrolment import enrol_site
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from tests.site import test_steward_commands
-from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
+from tests.site.test_cohort_identity import (
+    add_tables,
+    check_site_waits_for_records,
+    pay_for_offer,
+    restart_site,
+    set_addition_ages,
+)
 from tests.site.test_steward_commands import run_command, write_export
-from tests.support.site_harness import DICTIONARY, SCREENING_QUERIES, generate_columns, generate_table
+from tests.support.earlier_sites import create_site_without_history
+from tests.support.site_harness import DICTIONARY, generate_columns, generate_table
 
 site = test_steward_commands.site
 approved_site = test_steward_commands.approved_site
@@ -100,8 +105,7 @@ def test_search_during_the_recovery_of_a_merge_on_a_new_disk_is_not_charged(netw
     expected, charges = pay_for_offer(site, coordinator), coordinator.charges
     site = network.create_site()
     for table in tables:
-        restart_site(site, coordinator)
-        coordinator.request_answers(SCREENING_QUERIES)
+        check_site_waits_for_records(site, coordinator, expected.frozen_cohorts[0].cohort_id)
         assert coordinator.charges == charges
         add_tables(site, table)
     offer = restart_site(site, coordinator)
@@ -114,7 +118,7 @@ def test_new_addition_during_a_recovery_costs_no_refresh(network, coordinator, r
     add_tables(site, *tables)
     set_addition_ages(site, [15] * 3)
     expected = pay_for_offer(site, coordinator)
-    site = network.create_site()
+    site = create_site_without_history(network)
     for table in (tables[0], generate_table(9, row_count), *tables[1:]):
         add_tables(site, table)
         offer = pay_for_offer(site, coordinator)
@@ -127,7 +131,7 @@ def test_nightly_additions_do_not_prolong_the_wait_for_absent_ones(network, coor
     site, tables = network.create_site(), [generate_table(seed, 5000) for seed in range(1, 4)]
     add_tables(site, *tables[:2])
     pay_for_offer(site, coordinator)
-    site = network.create_site()
+    site = create_site_without_history(network)
     add_tables(site, tables[0], tables[2])
     assert restart_site(site, coordinator).waiting.addition_count == 1
     add_tables(site, generate_table(4, 5000))
@@ -141,10 +145,11 @@ def test_nightly_additions_do_not_prolong_the_wait_for_absent_ones(network, coor
 def test_withdrawal_after_a_loss_of_the_approval_states_what_happens_to_the_evidence(
     approved_site, coordinator, tmp_path
 ):
-    approved_site.directory.config_path.unlink()
+    shutil.rmtree(approved_site.path)
     run_command("enrol", approved_site.path, tmp_path / "invitation.json")
     assert "evidence is withheld" in run_command("withdraw", approved_site.path).output
     assert not coordinator.offer.allows_evidence_bundles
+    run_command("snapshot", approved_site.path, tmp_path / "export.csv")
     run_command("approve", approved_site.path, "--yes")
     assert "their evidence remain" in run_command("withdraw", approved_site.path).output
     assert coordinator.offer.allows_evidence_bundles
@@ -193,49 +198,6 @@ def test_change_of_a_variable_that_only_additions_have_keeps_them_offered(networ
     assert len(restart_site(site, coordinator).cohorts) == 3
 
 
-def remove_history(content):
-    """Return site.json as release 0.4.0 writes it."""
-    return json.dumps({key: value for key, value in json.loads(content).items() if key != "history"}).encode()
-
-
-@pytest.mark.parametrize("is_rollback", [True, False], ids=["rollback", "old_file"])
-@pytest.mark.parametrize(
-    "command", ["withdraw", "approve --yes --exclude crp", "approve --yes --no-evidence", "snapshot"]
-)
-def test_no_command_is_undone_between_a_file_of_an_earlier_release_and_a_copy(
-    approved_site, tmp_path, command, is_rollback
-):
-    directory, (name, *options) = approved_site.directory, command.split()
-    (copy_path,) = directory.cohorts_directory.glob("*/configuration.json")
-    old_content = directory.read_config_content()
-    if name == "snapshot":
-        options = [write_export(tmp_path / "addition.csv", 10_000), "--add"]
-    run_command(name, approved_site.path, *options)
-    expected = directory.read_config()
-    if is_rollback:
-        # Release 0.4.0 ran the command, and so left the copy unchanged.
-        copy_path.unlink()
-        copy_path.write_bytes(old_content)
-    content = directory.read_config_content() if is_rollback else old_content
-    directory.config_path.write_bytes(remove_history(content))
-    config = directory.read_config()
-    assert (config.snapshot, config.approval) == (expected.snapshot, expected.approval)
-    assert config.is_withdrawn == (name != "snapshot")
-    run_command("approve", approved_site.path, "--yes")
-    assert directory.read_config() == replace(expected, is_withdrawn=False)
-
-
-def test_refresh_that_an_earlier_release_put_into_service_stays_in_service(network, coordinator):
-    site = network.create_site(lifetime_rho=0.13)
-    pay_for_offer(site, coordinator)
-    freeze_table(site, generate_table(1))
-    directory, config = site.directory, site.directory.read_config()
-    shutil.rmtree(directory.get_cohort_path(config.snapshot.cohorts[0]))
-    expected = replace(config, snapshot=config.waiting_snapshot, waiting_snapshot=None)
-    directory.config_path.write_bytes(remove_history(msgspec.json.encode(expected)))
-    assert directory.read_config() == expected
-
-
 @pytest.mark.parametrize("is_approved", [False, True])
 def test_new_addition_with_a_later_column_costs_no_refresh_during_a_recovery(
     network, coordinator, is_approved
@@ -247,27 +209,12 @@ def test_new_addition_with_a_later_column_costs_no_refresh_during_a_recovery(
     add_tables(site, *tables)
     set_addition_ages(site, [15] * 2)
     expected = pay_for_offer(site, coordinator)
-    site = network.create_site(MemoryTable(columns), variable_names=names)
+    site = create_site_without_history(network, table=MemoryTable(columns), variable_names=names)
     for table in (generate_table(9, 2300), *tables):
         add_tables(site, table)
         offer = pay_for_offer(site, coordinator)
     assert {verify_ledger_entry(entry).snapshot_index for entry in coordinator.entries} == {0}
     assert set(expected.cohorts) <= set(offer.cohorts) and len(offer.frozen_cohorts) == 4
-
-
-def test_old_configuration_undoes_no_withdrawal_from_before_an_upgrade(approved_site, coordinator):
-    directory, old_content = approved_site.directory, approved_site.directory.read_config_content()
-    run_command("withdraw", approved_site.path)
-    expected, content = directory.read_config(), remove_history(directory.read_config_content())
-    directory.config_path.write_bytes(content)
-    next(directory.cohorts_directory.glob("*/configuration.json")).unlink()
-    coordinator.offer = None
-    approved_site.start()
-    coordinator.wait_for_offer(lambda offer: offer.status == "withdrawn")
-    approved_site.stop()
-    assert directory.read_config_content() == content
-    directory.config_path.write_bytes(remove_history(old_content))
-    assert directory.read_config() == expected
 
 
 def test_lost_configuration_undoes_no_withdrawal(approved_site, tmp_path):
@@ -281,10 +228,14 @@ def test_new_addition_after_the_restore_of_an_old_directory_costs_no_refresh(net
     site, tables = network.create_site(), [generate_table(seed, 5000) for seed in range(1, 4)]
     add_tables(site, tables[0])
     set_addition_ages(site, [20])
+    pay_for_offer(site, coordinator)
     backup = network.copy_site(site)
     add_tables(site, tables[1])
     expected = pay_for_offer(site, coordinator)
-    for table in (tables[2], tables[1]):
+    check_site_waits_for_records(backup, coordinator, expected.cohorts[0].cohort_id)
+    with pytest.raises(InputError, match="site recover"):
+        add_tables(backup, tables[2])
+    for table in tables[1:]:
         add_tables(backup, table)
         offer = pay_for_offer(backup, coordinator)
     assert {verify_ledger_entry(entry).snapshot_index for entry in coordinator.entries} == {0}
@@ -302,21 +253,6 @@ def test_approval_states_the_cost_of_a_variable_that_only_additions_have(network
     )
 
 
-@pytest.mark.parametrize("is_rollback", [True, False], ids=["rollback", "old_file"])
-def test_stricter_limits_and_the_current_checkpoint_outlast_a_rollback(approved_site, tmp_path, is_rollback):
-    directory, old_content = approved_site.directory, approved_site.directory.read_config_content()
-    run_command("approve", approved_site.path, "--yes", "--lifetime-rho", 0.3, "--min-record-count", 50)
-    run_command("enrol", approved_site.path, tmp_path / "invitation.json", "--checkpoint", tmp_path / "head")
-    expected, content = directory.read_config(), directory.read_config_content()
-    if is_rollback:
-        (copy_path,) = directory.cohorts_directory.glob("*/configuration.json")
-        copy_path.unlink()
-        copy_path.write_bytes(old_content)
-    directory.config_path.write_bytes(remove_history(content if is_rollback else old_content))
-    run_command("approve", approved_site.path, "--yes")
-    assert directory.read_config() == expected
-
-
 def test_addition_gains_a_column_after_a_declined_first_approval(site, tmp_path):
     run_command("snapshot", site.path, write_export(tmp_path / "export.csv"))
     run_command("snapshot", site.path, write_export(tmp_path / "night.csv", 10_000), "--add")
@@ -324,26 +260,3 @@ def test_addition_gains_a_column_after_a_declined_first_approval(site, tmp_path)
     export = write_export(tmp_path / "night.csv", 10_000, bmi=generate_columns(7, 6000)["bmi"])
     run_command("snapshot", site.path, export, "--add")
     assert "bmi" in site.directory.open_cohort(site.directory.read_snapshot().cohorts[1]).variable_names
-
-
-@pytest.mark.parametrize("is_rollback", [True, False], ids=["rollback", "old_file"])
-def test_evidence_stays_withheld_if_only_the_outdated_file_has_an_approval(
-    approved_site, coordinator, tmp_path, is_rollback
-):
-    directory = approved_site.directory
-    run_command("approve", approved_site.path, "--yes", "--exclude", "crp")
-    old_content = directory.read_config_content()
-    run_command("approve", approved_site.path, "--yes", "--no-evidence")
-    expected = directory.read_config().approval
-    directory.config_path.unlink()
-    run_command("enrol", approved_site.path, tmp_path / "invitation.json")
-    content = directory.read_config_content()
-    if is_rollback:
-        (copy_path,) = directory.cohorts_directory.glob("*/configuration.json")
-        copy_path.unlink()
-        copy_path.write_bytes(old_content)
-    directory.config_path.write_bytes(remove_history(content if is_rollback else old_content))
-    approved_site.start()
-    assert not coordinator.wait_for_offer(lambda offer: offer.status == "withdrawn").allows_evidence_bundles
-    run_command("approve", approved_site.path, "--yes")
-    assert directory.read_config().approval == expected

@@ -66,7 +66,7 @@ def test_delayed_offer_does_not_undo_a_withdrawal(deployment, delay_offer, was_w
     request = delay_offer()
     withdraw_site(site.path)
     assert deliver_offer(site, request) == 409
-    with pytest.raises(InputError, match="no expected_tag"):
+    with pytest.raises(InputError, match="upgrade the site"):
         deliver_offer(site, request.get_offer())
     assert deployment.get_site_status().state == "withdrawn"
     site.approve()

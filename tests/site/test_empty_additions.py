@@ -11,11 +11,20 @@ import pytest
 from fedcausal.api.site_messages import verify_ledger_entry
 from fedcausal.ingest.sources.source import open_source
 from fedcausal.ingest.table import MemoryTable, load_table
+from fedcausal.site.lifecycle.cohort_recovery import recover_cohorts
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from tests.site import test_steward_commands
-from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
-from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
+from tests.site.test_cohort_identity import (
+    add_tables,
+    check_site_waits_for_records,
+    pay_for_offer,
+    restart_site,
+    set_addition_ages,
+)
+from tests.site.test_lost_cohorts import replace_disk
+from tests.site.test_open_privacy_limits import PrivacyLimitError
 from tests.site.test_steward_commands import run_command, write_export
+from tests.support.earlier_sites import convert_to_earlier_format, create_site_without_history
 from tests.support.site_harness import DICTIONARY, generate_columns, generate_table
 
 site, approved_site = test_steward_commands.site, test_steward_commands.approved_site
@@ -37,8 +46,8 @@ def test_offer_and_ledger_show_only_that_the_job_ran(approved_site, coordinator,
     assert len(offer.frozen_cohorts) == len(coordinator.charges) == 4
 
 
-@pytest.mark.parametrize("repeated_nights", [(1, 3), (3, 2, 1)], ids=["none_repeated", "one_repeated"])
-def test_recovery_needs_no_empty_export(approved_site, coordinator, tmp_path, repeated_nights):
+@pytest.mark.parametrize("kept_nights", [(), (2,)], ids=["none_kept", "one_kept"])
+def test_recovery_needs_no_empty_export(approved_site, coordinator, tmp_path, kept_nights):
     # The secret is random. Noise must neither make one night large (750) nor two too few for a pool (953).
     site, row_counts = approved_site, {1: 620, 2: 0, 3: 620, 4: 0, 5: 0, 6: 620}
 
@@ -47,15 +56,15 @@ def test_recovery_needs_no_empty_export(approved_site, coordinator, tmp_path, re
             export = write_export(tmp_path / f"night-{night}.csv", 10_000 * night, row_counts[night])
             run_command("snapshot", site.path, export, "--add")
 
+    checkpoint_options = "--checkpoint", tmp_path / "checkpoint"
+    run_command("enrol", site.path, tmp_path / "invitation.json", *checkpoint_options)
     add_exports(range(1, 6))
     set_addition_ages(site, [15] * 5)
     expected, charges = pay_for_offer(site, coordinator), coordinator.charges
-    shutil.copy(site.directory.secret_path, tmp_path / "secret")
-    shutil.rmtree(site.path)
-    run_command("enrol", site.path, tmp_path / "invitation.json", "--secret", tmp_path / "secret")
-    run_command("snapshot", site.path, tmp_path / "export.csv")
-    run_command("approve", site.path, "--yes")
-    add_exports(repeated_nights)
+    for night in {2, 4, 5}.difference(kept_nights):
+        (tmp_path / f"night-{night}.csv").unlink()
+    replace_disk(site, tmp_path, *checkpoint_options)
+    run_command("recover", site.path)
     assert pay_for_offer(site, coordinator) == expected and coordinator.charges == charges
     add_exports([6])
     assert len(pay_for_offer(site, coordinator).frozen_cohorts) == 7
@@ -68,20 +77,21 @@ def test_offer_does_not_show_which_awaited_additions_were_empty(network, coordin
     pay_for_offer(site, coordinator)
     site = network.create_site()
     add_tables(site, generate_table(1, 5000))
-    offer = restart_site(site, coordinator)
-    assert len(offer.frozen_cohorts or offer.cohorts) == 2
+    check_site_waits_for_records(site, coordinator, coordinator.offer.cohorts[0].cohort_id)
 
 
 def recover_without_empty_export(network, coordinator):
-    """Only the additions have `crp`, and it is not approved."""
+    """Return an upgraded site that release 0.6.0 recovered. Only its additions have the unapproved `crp`."""
     columns = generate_columns()
     del columns["crp"]
     options = {"table": MemoryTable(columns), "variable_names": tuple(sorted(columns))}
     site = network.create_site(**options)
     add_tables(site, generate_table(1, 5000), generate_table(2, 0))
     pay_for_offer(site, coordinator)
-    site = network.create_site(**options)
+    site = create_site_without_history(network, **options)
     add_tables(site, generate_table(1, 5000))
+    convert_to_earlier_format(site, write_count=3)
+    coordinator.history = None
     assert len(pay_for_offer(site, coordinator).frozen_cohorts) == 3
     return site
 
@@ -122,7 +132,6 @@ def test_restored_empty_addition_is_recovered_after_a_loss_of_the_cohorts(networ
     assert len(pay_for_offer(site, coordinator).frozen_cohorts) == 5
 
 
-@mark_open_limit("after a loss of the disk, an empty export that was written again equals a new one")
 def test_empty_export_that_is_written_again_during_a_recovery_counts_once(
     approved_site, coordinator, tmp_path
 ):
@@ -133,11 +142,9 @@ def test_empty_export_that_is_written_again_during_a_recovery_counts_once(
     shutil.copy(site.directory.secret_path, tmp_path / "secret")
     shutil.rmtree(site.path)
     run_command("enrol", site.path, tmp_path / "invitation.json", "--secret", tmp_path / "secret")
-    run_command("snapshot", site.path, tmp_path / "export.csv")
-    run_command("approve", site.path, "--yes")
-    written_at = site.directory.read_snapshot().cohorts[0].frozen_at
-    os.utime(export, (written_at, written_at))
-    run_command("snapshot", site.path, export, "--add")
+    os.utime(export, (time.time() + 100,) * 2)
+    run_command("confirm-spending", site.path, "--yes")
+    run_command("recover", site.path, export)
     restart_site(site, coordinator)
     if coordinator.charges != charges:
         raise PrivacyLimitError("the ledger shows that the repeated export was empty")
@@ -158,14 +165,13 @@ def test_directory_whose_part_is_overwritten_is_a_new_export(approved_site, tmp_
     assert len(approved_site.directory.read_snapshot().cohorts) == 4
 
 
-@mark_open_limit("each repeated addition changes the offer, and the empty ones return with the last")
 def test_service_that_runs_during_a_recovery_does_not_show_the_empty_additions(network, coordinator):
     site, tables = network.create_site(), [generate_table(seed, seed % 2) for seed in (1, 2, 3)]
     add_tables(site, *tables)
     pay_for_offer(site, coordinator)
-    site, cohort_counts = network.create_site(), []
+    site, cohort_id, offers = network.create_site(), coordinator.offer.cohorts[0].cohort_id, []
     for table in tables[::2]:
+        offers.append(check_site_waits_for_records(site, coordinator, cohort_id))
+        recover_cohorts(site.directory, creates_empty_cohorts=True)
         add_tables(site, table)
-        cohort_counts.append(len(restart_site(site, coordinator).frozen_cohorts))
-    if cohort_counts == [2, 4]:
-        raise PrivacyLimitError("two additions returned with one command, so one of them is empty")
+    assert offers[0] == offers[1] and len(restart_site(site, coordinator).frozen_cohorts) == 4

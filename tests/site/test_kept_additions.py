@@ -108,7 +108,8 @@ def test_lost_addition_is_recovered_after_the_export_has_gained_a_declared_colum
     shutil.rmtree(site.directory.cohorts_directory)
     take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY, may_shrink=False)
     assert not add_cohort(site.path, generate_extended_table(1, 3000), is_known_disjoint=True)
-    assert [cohort.is_lost for cohort in site.directory.read_snapshot().cohorts] == [False, False]
+    snapshot = site.directory.read_snapshot()
+    assert len(snapshot.cohorts) == 2 and not site.directory.list_missing_cohorts(snapshot)
 
 
 @mark_open_limit("the dropped addition's count is charged, and the new one may have its patients")
@@ -171,9 +172,6 @@ def test_second_approval_of_a_variable_keeps_it_in_the_repeated_addition(network
     assert "urea" in site.directory.open_cohort(site.directory.read_snapshot().cohorts[1]).variable_names
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the earlier values of the first export are deleted"
-)
 def test_correction_after_an_export_without_an_approved_variable_leaves_one_coding(network):
     site = network.create_site()
     take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY)

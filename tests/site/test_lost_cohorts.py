@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from contextlib import nullcontext
 
 import msgspec
 import pytest
@@ -36,15 +37,13 @@ def paid_offer(site, coordinator, tmp_path):
     return offer
 
 
-@pytest.mark.parametrize(
-    "order",
-    ["first added shared", "refresh first shared added", "first shared added refresh shared"],
-)
+@pytest.mark.parametrize("order", ["first added shared", "refresh first shared added"])
 def test_waiting_refresh_does_not_prevent_a_recovery(site, coordinator, tmp_path, paid_offer, order):
     charges = coordinator.charges
-    for name in order.split():
-        options = () if name in ("first", "refresh") else ("--add",)
-        run_command("snapshot", site.path, tmp_path / f"{name}.csv", *options)
+    for path in tmp_path.glob("*.csv"):
+        path.rename(path.with_suffix(".txt"))
+    with nullcontext() if "refresh" in order else pytest.raises(InputError, match=r"refresh\.csv"):
+        run_command("recover", site.path, *(tmp_path / f"{name}.txt" for name in order.split()))
     assert pay_for_offer(site, coordinator) == paid_offer and coordinator.charges == charges
     run_command("approve", site.path, "--yes", "--lifetime-rho", 1)
     row_counts = [
@@ -54,6 +53,7 @@ def test_waiting_refresh_does_not_prevent_a_recovery(site, coordinator, tmp_path
 
 
 def test_waiting_refresh_can_replace_a_lost_snapshot(site, tmp_path, paid_offer):
+    (tmp_path / "first.csv").unlink()
     run_command("snapshot", site.path, tmp_path / "refresh.csv")
     assert "goes into service" in run_command("approve", site.path, "--yes", "--lifetime-rho", 1).output
     assert site.directory.read_config().waiting_snapshot is None
@@ -61,17 +61,7 @@ def test_waiting_refresh_can_replace_a_lost_snapshot(site, tmp_path, paid_offer)
 
 @pytest.mark.parametrize(
     ("new_variable_count", "is_approved_last"),
-    [
-        (1, False),
-        (2, True),
-        pytest.param(
-            8,
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="too many sets of columns can have been omitted"
-            ),
-        ),
-    ],
+    [(1, False), (2, True), (8, True)],
 )
 def test_addition_from_before_a_new_variable_is_recovered_on_a_new_disk(
     site, coordinator, tmp_path, new_variable_count, is_approved_last
@@ -92,7 +82,9 @@ def test_addition_from_before_a_new_variable_is_recovered_on_a_new_disk(
     shutil.copy(site.directory.secret_path, tmp_path / "secret")
     shutil.rmtree(site.path)
     run_command("enrol", site.path, tmp_path / "invitation.json", "--secret", tmp_path / "secret")
-    take_snapshot(site.path, generate_wide_table(), dictionary)
+    with pytest.raises(InputError, match="exports are needed"):
+        run_command("recover", site.path)
+    take_snapshot(site.path, generate_wide_table(), dictionary, may_shrink=False)
     if not is_approved_last:
         run_command("approve", site.path, "--yes")
     add_tables(site, generate_wide_table(1, 5000), generate_wide_table(3, 5000))
@@ -101,9 +93,9 @@ def test_addition_from_before_a_new_variable_is_recovered_on_a_new_disk(
     assert pay_for_offer(site, coordinator) == expected and coordinator.charges == charges
 
 
-def test_recovery_on_a_new_disk_does_not_postpone_a_merge(network, coordinator, monkeypatch):
+def test_recovery_on_a_new_disk_does_not_postpone_a_merge(network, coordinator, monkeypatch, tmp_path):
     def add_patients():
-        site = network.create_site()
+        site = network.create_site(checkpoint_path=tmp_path / "checkpoint")
         add_tables(site, generate_table(1, 6000), generate_table(2, 6000))
         return site
 
@@ -111,18 +103,6 @@ def test_recovery_on_a_new_disk_does_not_postpone_a_merge(network, coordinator, 
     read_time = time.time
     monkeypatch.setattr(time, "time", lambda: read_time() + 100 * DAY)
     assert len(pay_for_offer(add_patients(), coordinator).cohorts) == 1
-
-
-def test_old_configuration_without_a_shared_variable_approves_none_by_default(network):
-    site = network.create_site(variable_names=("age", "crp"))
-    earlier = msgspec.json.encode(site.directory.read_config())
-    site.approve(variable_names=("event", "female"))
-    site.directory.config_path.write_bytes(earlier)
-    with pytest.raises(InputError, match="--variables"):
-        run_command("approve", site.path, "--yes")
-    run_command("approve", site.path, "--yes", "--variables", "event")
-    run_command("approve", site.path, "--yes")
-    assert site.directory.read_config().approval.variable_names == ("event",)
 
 
 def test_ledger_shows_the_charges_after_a_loss_of_the_state(network, coordinator):
@@ -139,9 +119,6 @@ def replace_disk(site, tmp_path, *options):
     run_command("enrol", site.path, tmp_path / "invitation.json", "--secret", tmp_path / "secret", *options)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="before the approval, no id shows which export is paid for"
-)
 @pytest.mark.parametrize("has_checkpoint", [False, True])
 def test_refresh_waits_on_a_new_disk_before_the_approval(
     site, coordinator, tmp_path, paid_offer, has_checkpoint
@@ -149,9 +126,8 @@ def test_refresh_waits_on_a_new_disk_before_the_approval(
     options = ("--checkpoint", tmp_path / "checkpoint") if has_checkpoint else ()
     run_command("enrol", site.path, tmp_path / "invitation.json", *options)
     replace_disk(site, tmp_path, *options)
-    for name in ("first", "added", "shared", "refresh", "shared"):
-        options = () if name in ("first", "refresh") else ("--add",)
-        run_command("snapshot", site.path, tmp_path / f"{name}.csv", *options)
+    run_command("confirm-spending", site.path, "--yes")
+    run_command("recover", site.path)
     run_command("approve", site.path, "--yes", "--lifetime-rho", 0.14, "--planned-refreshes", 0)
     assert site.directory.read_config().waiting_snapshot
     assert pay_for_offer(site, coordinator) == paid_offer
@@ -166,25 +142,11 @@ def test_ledger_shows_the_charges_on_a_new_disk_without_a_checkpoint(site, tmp_p
 
 @pytest.mark.parametrize(
     ("row_count", "is_repeated"),
-    [
-        pytest.param(
-            5000,
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a second repetition adds the new variable"
-            ),
-        ),
-        (0, True),
-        pytest.param(
-            0,
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="no other cohort has the empty addition's columns"
-            ),
-        ),
-    ],
+    [(5000, True), (0, True), (0, False)],
 )
-def test_earlier_dictionary_recovers_an_addition(site, coordinator, tmp_path, row_count, is_repeated):
+def test_addition_of_an_earlier_dictionary_is_recovered_under_the_current_one(
+    site, coordinator, tmp_path, row_count, is_repeated
+):
     options = "--checkpoint", tmp_path / "checkpoint"
     run_command("enrol", site.path, tmp_path / "invitation.json", *options)
     take_snapshot(site.path, generate_table(), DICTIONARY)
@@ -193,11 +155,10 @@ def test_earlier_dictionary_recovers_an_addition(site, coordinator, tmp_path, ro
     run_command("approve", site.path, "--yes")
     expected = pay_for_offer(site, coordinator)
     replace_disk(site, tmp_path, *options)
-    take_snapshot(site.path, generate_table(), DICTIONARY)
-    if is_repeated:
-        add_tables(site, generate_table(1, row_count))
+    with pytest.raises(InputError, match="exports are needed"):
+        run_command("recover", site.path)
     take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY, may_shrink=False)
-    if row_count:
+    for _ in range(2 * is_repeated):
         assert not add_cohort(site.path, generate_extended_table(1, row_count), is_known_disjoint=True)
         _, addition = site.directory.read_snapshot().cohorts
         assert site.directory.open_cohort(addition).variable_names == DICTIONARY.names

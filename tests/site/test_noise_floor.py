@@ -25,8 +25,8 @@ from fedcausal.queries.marginal.answer import decode_marginals
 from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.site.lifecycle.enrolment import approve_study, enrol_site
 from fedcausal.site.lifecycle.snapshots import take_snapshot
+from fedcausal.site.lifecycle.state import Approval
 from fedcausal.site.publication.answering import CohortAnswerer
-from fedcausal.site.storage.directory import Approval
 from testbed.accuracy_cases import create_random_network
 from testbed.accuracy_harness import build_study
 from testbed.coordinator_cluster import Cluster, wait_until

@@ -76,16 +76,15 @@ def test_offer_does_not_show_that_one_patient_was_added(network, coordinator):
         raise PrivacyLimitError(f"the offer lists {cohort_count} frozen cohorts, not {earlier_count}")
 
 
-def request_until_refused(coordinator, queries, kind="official"):
-    """Return the first query that exceeds the quota."""
+def request_until_refused(coordinator, queries, kind="official", expected_reason="quota_exhausted"):
+    """Return the first query that is refused."""
     for query in queries:
         if reason := get_refusal_reason(coordinator.request_answers([query], kind=kind)):
-            assert reason == "quota_exhausted"
+            assert reason == expected_reason
             return query
     raise AssertionError("no query was refused")
 
 
-@mark_open_limit("without a checkpoint, a site that lost its disk cannot detect a truncated ledger")
 def test_hidden_entries_do_not_let_a_wiped_site_exceed_its_budget(network, coordinator):
     site = network.create_site(lifetime_rho=0.08).start()
     coordinator.request_answers(SCREENING_QUERIES)
@@ -95,10 +94,23 @@ def test_hidden_entries_do_not_let_a_wiped_site_exceed_its_budget(network, coord
     charges, coordinator.offer = coordinator.charges, None
     del coordinator.entries[visible_count:]
     network.create_site(lifetime_rho=0.08).start()
-    request_until_refused(coordinator, reversed(ROW_LEVEL_QUERIES))
+    request_until_refused(coordinator, reversed(ROW_LEVEL_QUERIES), expected_reason="spending_unconfirmed")
     total_rho = sum({charge.query_id: charge.rho for charge in charges + coordinator.charges}.values())
     if total_rho > 0.08:
         raise PrivacyLimitError(f"rho {total_rho} was released under a lifetime_rho of 0.08")
+
+
+@mark_open_limit(
+    "without a checkpoint, a secret of which the coordinator shows nothing looks like an unused one"
+)
+def test_coordinator_that_hides_everything_gets_no_charge_from_a_wiped_site(network, coordinator):
+    site = network.create_site().start()
+    coordinator.request_answers(SCREENING_QUERIES)
+    site.stop()
+    coordinator.entries, coordinator.history, coordinator.offer = [], None, None
+    network.create_site().start()
+    if not get_refusal_reason(coordinator.request_answers(ROW_LEVEL_QUERIES[:1])):
+        raise PrivacyLimitError("the site charges as if it had spent nothing")
 
 
 @mark_open_limit("a site takes the kind of a batch from the coordinator")

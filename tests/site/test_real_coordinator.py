@@ -48,7 +48,8 @@ def test_spending_survives_a_new_cluster_a_lost_disk_and_a_new_secret(tmp_path):
         assert first_rho == site.get_spending().rho > 0.07
         site.stop()
 
-        enrol_site(site.path, cluster.read_credential("north"))
+        enrol_site(site.path, cluster.read_credential("north"), may_move_cluster=True)
+        site.approve()
         site.start()
         wait_until(lambda: get_cohort_ids(cluster))
         assert run_search(cluster) == first_rho

@@ -122,8 +122,11 @@ def test_nothing_is_offered_or_released_before_the_ledger_is_read(network, coord
 
     coordinator.hook = drop_ledger_reads
     site = network.create_site().start()
-    wait_for_requests(coordinator, 4)
-    assert {target.split("?")[0] for _, target, _ in coordinator.requests} == {messages.LEDGER_PATH}
+    wait_for_requests(coordinator, 6)
+    assert {target.split("?")[0] for _, target, _ in coordinator.requests} == {
+        messages.HISTORY_PATH,
+        messages.LEDGER_PATH,
+    }
     coordinator.hook = lambda *_: None
     coordinator.wait_for_offer()
     assert site.error is None
@@ -191,7 +194,7 @@ def test_hidden_entries_are_detected_after_a_loss_of_the_state_directory(network
     site.stop()
     shutil.rmtree(site.directory.state_directory)
     hidden_entry, coordinator.offer = coordinator.entries.pop(), None
-    assert "has written 3 ledger entries" in str(site.start().wait_for_exit())
+    assert "names ledger entry 3" in str(site.start().wait_for_exit())
     assert coordinator.offer is None
     coordinator.entries.append(hidden_entry)
     site.start()

@@ -10,9 +10,9 @@ from fedcausal.api.site_messages import Charge
 from fedcausal.privacy.accounting import Accountant
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.site.lifecycle.frozen_cohorts import PlannedCohort
+from fedcausal.site.lifecycle.state import Approval, CohortEntry, Snapshot
 from fedcausal.site.publication.release_plan import plan_releases
 from fedcausal.site.publication.release_schedule import DAY
-from fedcausal.site.storage.directory import Approval, CohortEntry, Snapshot
 from tests.support.site_harness import DICTIONARY
 
 APPROVAL = Approval(DICTIONARY.names)

@@ -4,15 +4,23 @@ import shutil
 
 import pytest
 
+from fedcausal.ingest.mapping.mapping_file import SiteMapping
+from fedcausal.ingest.sources.source import open_source
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle.enrolment import enrol_site
-from fedcausal.site.lifecycle.snapshots import take_snapshot
+from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
 from tests.site import test_steward_commands
-from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
+from tests.site.test_cohort_identity import (
+    add_tables,
+    check_site_waits_for_records,
+    pay_for_offer,
+    restart_site,
+    set_addition_ages,
+)
 from tests.site.test_kept_additions import EXTENDED_DICTIONARY, generate_extended_table
 from tests.site.test_repeated_additions import add_export, edit_export
 from tests.site.test_steward_commands import run_command, write_export
-from tests.support.site_harness import DICTIONARY, SCREENING_QUERIES, generate_columns, generate_table
+from tests.support.site_harness import DICTIONARY, generate_columns, generate_table
 
 site = test_steward_commands.site
 approved_site = test_steward_commands.approved_site
@@ -25,16 +33,18 @@ def test_first_export_with_other_values_needs_replace_to_delete_additions(site, 
         return len(site.directory.read_snapshot().cohorts)
 
     export = write_export(tmp_path / "export.csv", has_identifiers=has_identifiers)
-    addition = write_export(tmp_path / "night.csv", 6000, 1000, has_identifiers)
+    # Earlier releases accepted additions without identifiers.
+    mapping = SiteMapping(patient_id="mrn") if has_identifiers else SiteMapping()
+    addition = open_source(write_export(tmp_path / "night.csv", 6000, 1000), DICTIONARY, mapping)
     freeze_export()
-    add_export(site, addition)
+    add_cohort(site.path, addition, is_known_disjoint=True)
     expected = site.directory.read_snapshot()
     edit_export(export, lambda frame: frame.assign(age=frame.age.astype(float) * 10))
     with pytest.raises(InputError, match="1,000 added records"):
         freeze_export()
     assert site.directory.read_snapshot() == expected
     assert freeze_export("--replace") == 1
-    add_export(site, addition)
+    add_cohort(site.path, addition, is_known_disjoint=True)
     write_export(export, 0, 7000, has_identifiers)
     assert freeze_export() == 1
 
@@ -99,8 +109,7 @@ def test_search_during_the_recovery_of_a_merge_is_not_charged(network, coordinat
     spent_rho = coordinator.spent_rho
     shutil.rmtree(site.directory.cohorts_directory)
     take_snapshot(site.path, generate_table(), DICTIONARY, may_shrink=False)
-    restart_site(site, coordinator)
-    coordinator.request_answers(SCREENING_QUERIES)
+    check_site_waits_for_records(site, coordinator, expected.frozen_cohorts[0].cohort_id)
     assert coordinator.spent_rho == spent_rho
     add_tables(site, *tables)
     offer = restart_site(site, coordinator)

@@ -14,13 +14,14 @@ from fedcausal.privacy.ledger import LedgerError
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.site.lifecycle.enrolment import enrol_site, withdraw_site
-from fedcausal.site.lifecycle.ledger_marker import read_marker, write_marker
 from fedcausal.site.lifecycle.snapshots import take_snapshot
+from fedcausal.site.lifecycle.spending_confirmation import confirm_spending
 from fedcausal.site.reports import build_ledger_report
 from fedcausal.site.service.replicated_ledger import fetch_lost_ledger
 from fedcausal.transport.connection import read_credential
 from testbed.coordinator_cluster import TIMEOUT, Cluster, wait_until
-from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
+from tests.site.test_open_privacy_limits import PrivacyLimitError
+from tests.support.earlier_sites import convert_to_format_1
 from tests.support.site_harness import DICTIONARY, SECRET, Site, generate_table
 
 REPLICA_ID = "replica-1"
@@ -105,7 +106,7 @@ def test_site_that_lost_its_ledger_does_not_trust_a_restored_copy(deployment, tm
         assert "from a backup" in str(error)
     enrol_site(site.path, site.directory.read_credential(), checkpoint_path=tmp_path / "checkpoint")
     assert "from a backup" in str(site.start().wait_for_exit())
-    enrol_site(site.path, site.directory.read_credential(), is_ledger_assumed_complete=True)
+    confirm_spending(site.directory, 0, TIMEOUT)
     site.start()
     assert deployment.run_search() == spent_rho
 
@@ -171,7 +172,7 @@ def test_old_copy_of_the_ledger_is_not_trusted_after_a_restore(deployment, tmp_p
 
 
 @pytest.mark.parametrize("is_copy", [False, True])
-def test_only_the_original_directory_is_trusted_after_a_restore(deployment, tmp_path, is_copy):
+def test_site_that_was_stopped_during_a_restore_needs_a_confirmation(deployment, tmp_path, is_copy):
     site = deployment.site
     site.stop()
     shutil.copytree(site.path, tmp_path / "old")
@@ -183,11 +184,11 @@ def test_only_the_original_directory_is_trusted_after_a_restore(deployment, tmp_
     if is_copy:
         shutil.rmtree(site.path)
         shutil.copytree(tmp_path / "old", site.path)
-        for _ in range(2):
-            site.start()
-            wait_until(lambda: site.error or deployment.get_site_status().state != "unconfirmed")
-            assert "from a backup" in str(site.error)
-        enrol_site(site.path, site.directory.read_credential(), is_ledger_assumed_complete=True)
+    for _ in range(2):
+        site.start()
+        wait_until(lambda: site.error or deployment.get_site_status().state != "unconfirmed")
+        assert "from a backup" in str(site.error)
+    confirm_spending(site.directory, 0, TIMEOUT)
     site.start()
     assert deployment.run_search() == spent_rho
 
@@ -213,19 +214,14 @@ def check_start_refunds_no_charge(deployment, spent_rho):
         raise PrivacyLimitError(f"the restore refunded rho {spent_rho}")
 
 
-@mark_open_limit("a rolled-back disk image keeps the inode and change time of each file")
-def test_rolled_back_disk_image_is_not_trusted_after_a_restore(deployment, monkeypatch):
+def test_rolled_back_disk_image_is_not_trusted_after_a_restore(deployment):
     deployment.site.stop()
-    identity = read_marker(deployment.site.directory).checkpoint_identity
-    spent_rho = spend_and_restore_site_and_cluster(deployment)
-    monkeypatch.setattr("fedcausal.site.service.replicated_ledger.read_file_identity", lambda path: identity)
-    check_start_refunds_no_charge(deployment, spent_rho)
+    check_start_refunds_no_charge(deployment, spend_and_restore_site_and_cluster(deployment))
 
 
-@mark_open_limit("only ledger-marker.json identifies a copy, and releases up to 0.4.0 wrote none")
 def test_copied_directory_without_a_marker_is_not_trusted_after_a_restore(deployment):
     deployment.site.stop()
-    (deployment.site.path / "ledger-marker.json").unlink()
+    convert_to_format_1(deployment.site)
     check_start_refunds_no_charge(deployment, spend_and_restore_site_and_cluster(deployment))
 
 
@@ -242,12 +238,12 @@ def test_site_invited_after_the_backup_does_not_get_a_new_budget(deployment, los
     enrol_site(site.path, replace(deployment.cluster.invite("south"), generation=generation), b"s" * 32)
     site.start()
     wait_until(lambda: site.error or api.LIST_SITES.call(deployment.cluster.admin)[1].lifetime_rho)
-    assert "--assume-ledger-complete" in str(site.error)
+    assert "confirm-spending" in str(site.error)
 
 
 @pytest.mark.parametrize(
     "is_copied",
-    [False, pytest.param(True, marks=mark_open_limit("each checkpoint shows a valid prefix of the ledger"))],
+    [False, True],
     ids=["shared_checkpoint", "copied_checkpoint"],
 )
 def test_clone_at_a_restored_cluster_does_not_spend_again(deployment, tmp_path, is_copied):
@@ -275,10 +271,13 @@ def assert_start_is_refused(deployment):
     assert isinstance(site.error, LedgerError)
 
 
-@pytest.mark.parametrize("fault", ["lost_checkpoint", "older_marker", "lost_ledger_file"])
+@pytest.mark.parametrize("fault", ["lost_checkpoint", "older_local_checkpoint", "lost_ledger_file"])
 def test_incomplete_copy_is_not_trusted_after_a_restore(deployment, tmp_path, fault):
     site, path = deployment.site, tmp_path / "checkpoint"
-    credential, first_marker = site.directory.read_credential(), read_marker(site.directory)
+    credential, first_checkpoint = (
+        site.directory.read_credential(),
+        site.directory.local_checkpoint_path.read_bytes(),
+    )
     if fault == "lost_checkpoint":
         enrol_site(site.path, credential, checkpoint_path=path)
     deployment.run_search()
@@ -286,8 +285,8 @@ def test_incomplete_copy_is_not_trusted_after_a_restore(deployment, tmp_path, fa
     deployment.write_backup()
     deployment.restore_backup()
     shutil.copytree(site.path.rename(tmp_path / "original"), site.path)
-    if fault == "older_marker":
-        write_marker(site.directory, first_marker)
+    if fault == "older_local_checkpoint":
+        site.directory.local_checkpoint_path.write_bytes(first_checkpoint)
     else:
         (path if fault == "lost_checkpoint" else site.directory.ledger_path).unlink()
         enrol_site(site.path, credential, checkpoint_path=path)
@@ -315,19 +314,16 @@ def test_enrolment_leaves_no_outdated_checkpoint_that_is_trusted(deployment, tmp
 
 
 @pytest.mark.parametrize("has_checkpoint", [False, True])
-def test_original_directory_can_move_its_checkpoint_during_a_restore(deployment, tmp_path, has_checkpoint):
+def test_running_site_can_move_its_checkpoint_during_a_restore(deployment, tmp_path, has_checkpoint):
     site, credential = deployment.site, deployment.site.directory.read_credential()
     enrol_site(site.path, credential, checkpoint_path=tmp_path / "checkpoint" if has_checkpoint else None)
     spent_rho = deployment.run_search()
-    site.stop()
     deployment.write_backup()
     deployment.restore_backup()
     enrol_site(site.path, credential, checkpoint_path=tmp_path / "moved")
-    site.start()
     assert deployment.run_search() == spent_rho
 
 
-@mark_open_limit("the earlier checkpoint cannot be marked, and no restored file shows that it was moved")
 def test_checkpoint_that_was_unmounted_during_its_move_is_not_trusted(deployment, tmp_path):
     site, path = deployment.site, tmp_path / "checkpoint"
     site.stop()
@@ -357,11 +353,10 @@ def test_new_directory_has_a_ledger_report_after_a_restore_once_it_is_assumed_co
     enrol_site(site.path, credential, SECRET)
     with pytest.raises(LedgerError, match="spent rho is unknown"):
         build_ledger_report(site.path)
-    enrol_site(site.path, credential, is_ledger_assumed_complete=True)
+    confirm_spending(site.directory, 0, TIMEOUT)
     assert build_ledger_report(site.path).spent_rho < 0.01
 
 
-@mark_open_limit("the report does not check whether the directory is a copy")
 def test_ledger_report_of_an_old_copy_does_not_understate_the_spending_after_a_restore(deployment, tmp_path):
     site = deployment.site
     site.stop()

@@ -146,7 +146,7 @@ def test_every_request_survives_a_dropped_connection(network, coordinator, stage
     coordinator.hook = drop_once
     network.create_site().start()
     assert len(coordinator.request_answers(SCREENING_QUERIES)) == 3
-    coordinator.wait_until(lambda: len(dropped) == 6)
+    coordinator.wait_until(lambda: len(dropped) == 8)
     assert len(coordinator.entries) == 1
 
 

@@ -131,6 +131,7 @@ def test_small_export_does_not_delete_the_snapshot(approved_site, tmp_path, row_
 
 def test_lost_cohort_does_not_block_a_snapshot(approved_site, tmp_path):
     shutil.rmtree(approved_site.directory.cohorts_directory)
+    (tmp_path / "export.csv").unlink()
     export = write_export(tmp_path / "small.csv", row_count=500)
     assert "has 500 records" in run_command("snapshot", approved_site.path, export).output
 
@@ -425,13 +426,3 @@ def test_first_approval_under_a_new_secret_shows_the_earlier_spending(approved_s
     run_command("enrol", tmp_path / "new", tmp_path / "invitation.json")
     run_command("snapshot", tmp_path / "new", tmp_path / "export.csv")
     assert "Spent: rho 0.075;" in run_command("approve", tmp_path / "new", "--yes").output
-
-
-def test_enrol_names_an_earlier_checkpoint_that_it_cannot_invalidate(site, tmp_path):
-    def move_checkpoint(name):
-        options = "--checkpoint", tmp_path / name
-        return run_command("enrol", site.path, tmp_path / "invitation.json", *options).output
-
-    assert "invalidated" not in "".join(map(move_checkpoint, ["first", "first", "second"]))
-    (tmp_path / "second").unlink()
-    assert "invalidated" in move_checkpoint("third")

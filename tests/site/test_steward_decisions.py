@@ -1,6 +1,5 @@
 """Each of the steward's commands is one atomic change, and no other command or fault undoes it."""
 
-import json
 import shutil
 from hashlib import blake2b
 
@@ -18,9 +17,10 @@ from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.site.lifecycle import snapshots
 from fedcausal.site.lifecycle.enrolment import enrol_site, withdraw_site
 from fedcausal.site.publication import preview
-from fedcausal.site.service.replicated_ledger import read_checkpoint
+from fedcausal.site.storage.checkpoint import read_checkpoint
 from tests.site import test_steward_commands
 from tests.site.test_steward_commands import run_command, write_export
+from tests.support.earlier_sites import convert_to_format_1
 from tests.support.fake_coordinator import DroppedConnectionError
 from tests.support.site_harness import DICTIONARY, SCREENING_QUERIES, generate_table
 
@@ -30,16 +30,6 @@ site, approved_site = test_steward_commands.site, test_steward_commands.approved
 def change_variable(name, **fields):
     variables = (replace(item, **fields) if item.name == name else item for item in DICTIONARY.variables)
     return replace(DICTIONARY, variables=tuple(variables))
-
-
-def convert_to_format_1(site):
-    """Rewrite site.json as release 0.3.0 wrote it."""
-    config = json.loads(site.directory.config_path.read_text()) | {"format_version": 1}
-    del config["approved_variables"]
-    for entry in config["snapshot"]["cohorts"]:
-        for name in ("export_path", "key_fingerprint", "is_salted", "is_lost"):
-            del entry[name]
-    site.directory.config_path.write_text(json.dumps(config))
 
 
 @pytest.mark.parametrize(
@@ -112,6 +102,7 @@ def test_addition_is_not_stored_with_the_codes_of_a_replaced_dictionary(approved
 def test_changed_definition_needs_approval(approved_site, coordinator, tmp_path, is_format_1):
     if is_format_1:
         convert_to_format_1(approved_site)
+        coordinator.history = None
     approved_site.start()
     coordinator.wait_for_offer()
     coordinator.dictionary = change_variable("grade", levels=("high", "middle", "low"))
@@ -184,6 +175,7 @@ def test_refresh_without_the_ledger_keeps_the_paid_snapshot(
 def test_known_patients_are_not_added_under_a_new_secret(approved_site, coordinator, tmp_path, is_format_1):
     if is_format_1:
         convert_to_format_1(approved_site)
+        coordinator.history = None
     approved_site.directory.secret_path.unlink()
     enrol_site(approved_site.path, coordinator.invitation, b"n" * 32)
     with pytest.raises(InputError, match="another secret"):
@@ -214,7 +206,7 @@ def test_check_gives_its_copy_of_the_records_no_name(site, tmp_path, monkeypatch
 
     monkeypatch.setattr(preview, "preview_cohort", list_files)
     run_command("check", site.path, write_export(tmp_path / "export.csv"))
-    assert sorted(paths) == ["credential.json", "secret", "site.json"]
+    assert sorted(paths) == ["credential.json", "local-checkpoint.json", "secret", "site.json"]
 
 
 def test_export_with_an_empty_mapping_does_not_end_the_need_for_one(approved_site, tmp_path):
@@ -252,9 +244,10 @@ def test_repeated_addition_replaces_its_damaged_copy(approved_site, coordinator,
     ("identifier", "earlier_spelling"), [(b"1e+05", "1e+05"), (b"\xffA\xfe7", "\ufffda\ufffd7")]
 )
 def test_patient_is_known_by_the_hash_of_an_earlier_release(
-    approved_site, tmp_path, identifier, earlier_spelling
+    approved_site, coordinator, tmp_path, identifier, earlier_spelling
 ):
     convert_to_format_1(approved_site)
+    coordinator.history = None
     directory = approved_site.directory
     digest = blake2b(earlier_spelling.encode(), key=directory.read_keys().identifier_key, digest_size=8)
     path = directory.get_cohort_path(directory.read_snapshot().cohorts[0]) / "identifiers.bin"

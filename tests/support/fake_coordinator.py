@@ -38,6 +38,7 @@ class FakeCoordinator:
         self.token = "token-1"
         self.answer_code_version = ANSWER_CODE_VERSION
         self.offer = None
+        self.history = None
         self.entries = []
         self.batches = {}
         self.outcomes = {}
@@ -122,8 +123,12 @@ class FakeCoordinator:
             if url.path == messages.STUDY_PATH:
                 response = 200, encode_message(messages.Study(self.dictionary))
             elif url.path == messages.OFFER_PATH:
-                self.offer, response = decode_message(content, messages.Offer), (204, b"")
-                self._offer_count += not decode_message(content, messages.OrderedOffer).is_repeat
+                response = self._record_offer(decode_message(content, messages.OrderedOffer))
+            elif (method, url.path) == ("GET", messages.HISTORY_PATH):
+                page = messages.HistoryPage(self._get_history_digest(), self.history)
+                response = 200, encode_message(page)
+            elif url.path == messages.HISTORY_PATH:
+                response = self._record_history(decode_message(content, messages.HistoryUpdate))
             elif url.path == messages.CONSENT_PATH:
                 response = 200, encode_message(self._get_consent())
             elif url.path == messages.WORK_PATH:
@@ -137,6 +142,22 @@ class FakeCoordinator:
             self.condition.notify_all()
         self.hook("after", method, url.path)
         return response
+
+    def _get_history_digest(self):
+        return self.history.digest if self.history else ""
+
+    def _record_history(self, update):
+        if update.expected_digest != self._get_history_digest():
+            return 409, b""
+        self.history = update.history
+        return 204, b""
+
+    def _record_offer(self, request):
+        if request.history_digest != self._get_history_digest():
+            return 409, b""
+        self.offer = request.get_offer()
+        self._offer_count += not request.is_repeat
+        return 204, b""
 
     def _get_consent(self):
         if self.offer is None:

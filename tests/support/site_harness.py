@@ -15,8 +15,9 @@ from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_permuted_table
 from fedcausal.site.lifecycle.enrolment import approve_study, enrol_site
 from fedcausal.site.lifecycle.snapshots import take_snapshot
+from fedcausal.site.lifecycle.state import Approval
 from fedcausal.site.service.startup import serve_site
-from fedcausal.site.storage.directory import Approval, SiteDirectory
+from fedcausal.site.storage.directory import SiteDirectory
 from tests.support.fake_coordinator import WAIT_TIMEOUT, FakeCoordinator
 
 SECRET = bytes(range(32))
@@ -104,7 +105,9 @@ class Network:
     def create_site(self, table=None, secret=SECRET, checkpoint_path=None, **approval):
         site = self._add_site()
         enrol_site(site.path, self.coordinator.invitation, secret, checkpoint_path)
-        take_snapshot(site.path, table or generate_table(), DICTIONARY)
+        # An existing checkpoint lists the additions, which the first export must not replace.
+        is_new = site.directory.read_config().snapshot is None
+        take_snapshot(site.path, table or generate_table(), DICTIONARY, may_shrink=is_new)
         site.approve(**approval)
         return site
 

@@ -32,8 +32,8 @@ from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.dictionary import Dictionary, Variable, build_dictionary
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.settings import SearchSettings
+from fedcausal.site.lifecycle.state import CohortEntry, Snapshot
 from fedcausal.site.publication.offer import RefusalError
-from fedcausal.site.storage.directory import CohortEntry, Snapshot
 
 START_DATE = date(2027, 1, 1)
 DICTIONARY = build_dictionary(Variable(name, "continuous") for name in "abc")

@@ -36,7 +36,15 @@ REPLICAS_HEADER = "Fedcausal-Replicas"
 SearchState = Literal["queued", "running", "paused", "published", "failed", "cancelled"]
 FINAL_SEARCH_STATES = ("published", "failed", "cancelled")
 SiteStateName = Literal[
-    "invited", "online", "offline", "not_approved", "withdrawn", "revoked", "other_release", "unconfirmed"
+    "invited",
+    "online",
+    "offline",
+    "not_approved",
+    "withdrawn",
+    "revoked",
+    "other_release",
+    "unconfirmed",
+    "needs_recovery",
 ]
 
 
@@ -210,6 +218,8 @@ class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
     ledger_entry_count: int = 0
     # The cohorts that its offer signs, which can include superseded pools. Empty before release 0.4.0.
     signed_cohort_ids: tuple[str, ...] = ()
+    # Why the state is unconfirmed, other_release or needs_recovery, and what ends it.
+    detail: str = ""
 
 
 class Schedule(_Request, frozen=True):

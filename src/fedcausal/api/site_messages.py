@@ -7,6 +7,8 @@ MessagePack. Every request is idempotent. Any replica serves a GET; a follower a
     GET  STUDY_PATH                          -> Study
     PUT  OFFER_PATH    OrderedOffer          -> 204 once committed, or 409
     GET  CONSENT_PATH                        -> Consent (a linearizable read)
+    GET  HISTORY_PATH?known_digest=DIGEST    -> HistoryPage (a linearizable read), or 404 before format 7
+    PUT  HISTORY_PATH  HistoryUpdate         -> 204 once committed, or 409
     GET  LEDGER_PATH?after=SEQUENCE_NUMBER   -> LedgerPage (a linearizable read)
     POST LEDGER_PATH   SignedLedgerEntry     -> 204 once committed, or 409
     POST WORK_PATH     WorkPoll              -> WorkUpdate
@@ -34,6 +36,7 @@ LEADER_PATH = "/v1/site/leader"
 STUDY_PATH = "/v1/site/study"
 OFFER_PATH = "/v1/site/offer"
 CONSENT_PATH = "/v1/site/consent"
+HISTORY_PATH = "/v1/site/history"
 LEDGER_PATH = "/v1/site/ledger"
 WORK_PATH = "/v1/site/work"
 ANSWERS_PATH = "/v1/site/answers"
@@ -45,6 +48,7 @@ POOL_ENTRY_FORMAT_VERSION = 2
 
 # Limits on request bodies.
 MAX_OFFER_BYTES = 32 << 20
+MAX_HISTORY_BYTES = 8 << 20
 MAX_LEDGER_ENTRY_BYTES = 4 << 20
 MAX_POLL_BYTES = 1 << 20
 MAX_SUBMISSION_BYTES = 512 << 20
@@ -78,7 +82,19 @@ RefusalReason = Literal[
     "unknown_cohort",
     "invalid_query",
     "site_error",
+    # The site repeats paid answers, but charges nothing until its steward confirms what it has spent.
+    "spending_unconfirmed",
 ]
+# Why a site whose steward has approved the study releases nothing.
+RecoveryReason = Literal["missing_records", "conflict", "spending_unconfirmed"]
+RECOVERY_DETAILS: dict[RecoveryReason, str] = {
+    "missing_records": "the site's directory lacks records that its steward has frozen, as after the restore "
+    "of a backup; the steward runs `fedcausal site recover`",
+    "conflict": "a command in an outdated copy of the site's directory conflicts with one that the copy "
+    "lacked; the steward runs `fedcausal site recover`",
+    "spending_unconfirmed": "the site was restored without its checkpoint, so it cannot prove what it has "
+    "spent; the steward runs `fedcausal site confirm-spending`",
+}
 
 _Identifier = Annotated[str, Meta(min_length=1, max_length=128)]
 _Bytes32 = Annotated[bytes, Meta(min_length=32, max_length=32)]
@@ -152,6 +168,9 @@ class Offer(msgspec.Struct, frozen=True):
     # Of `cohorts`, by the counts that were charged for the release schedule. 0 without those, or if small.
     # The quorum needs it if the site fails before it answers a new cohort's CountQuery.
     noisy_record_count: Annotated[int, Meta(ge=0, le=10**11)] = 0
+    # Only with the status "not_approved". A process with "missing_records" does not poll. The leader ignores
+    # its offer while another process of the site does, because that one has the records.
+    recovery_reason: RecoveryReason | None = None
 
     @property
     def answerable_ids(self) -> tuple[str, ...]:
@@ -170,11 +189,45 @@ class OrderedOffer(Offer, frozen=True):
     expected_tag: Annotated[str, Meta(max_length=64)] | None = None
     # No request with another offer can be in flight, so an equal stored offer may keep its tag.
     is_repeat: bool = True
-    # Only from a service, whose ledger is complete. With a withdrawal, it confirms an equal restored copy.
+    # Only from a site that knows its ledger to be complete. It confirms an equal restored copy.
     ledger_head_digest: Annotated[str, Meta(max_length=64)] | None = None
+    # Of the stored history, all of whose commands the offer follows. Any other digest gets 409.
+    # None from a release without a history. Once the site has stored one, that can only withdraw.
+    history_digest: Annotated[str, Meta(max_length=64)] | None = None
 
     def get_offer(self) -> Offer:
         return Offer(**{name: getattr(self, name) for name in Offer.__struct_fields__})
+
+
+class SealedHistory(msgspec.Struct, frozen=True):
+    """The steward's commands and the manifest of the site's cohorts. Only the site can decrypt them."""
+
+    content: bytes
+    public_key: _Bytes32
+    # Of `encode_signed_history(content)`.
+    signature: Annotated[bytes, Meta(min_length=64, max_length=64)]
+
+    @property
+    def digest(self) -> str:
+        return compute_digest(encode_message(self))
+
+
+class HistoryUpdate(msgspec.Struct, frozen=True):
+    """A compare-and-swap on the stored history, so that a copy of the site overwrites no other's command."""
+
+    history: SealedHistory
+    expected_digest: Annotated[str, Meta(max_length=64)]
+
+
+class HistoryRequest(msgspec.Struct, frozen=True):
+    known_digest: Annotated[str, Meta(max_length=64)] = ""
+
+
+class HistoryPage(msgspec.Struct, frozen=True):
+    # Empty if the site has stored no history.
+    digest: Annotated[str, Meta(max_length=64)]
+    # None if `digest` is empty or the request's `known_digest`.
+    history: SealedHistory | None
 
 
 class Charge(msgspec.Struct, frozen=True, array_like=True):
@@ -262,6 +315,8 @@ class WorkPoll(msgspec.Struct, frozen=True):
     progress_count: int
     # Random for each start of the site, which resets `progress_count`. Empty before release 0.5.0.
     boot_id: Annotated[str, Meta(max_length=64)] = ""
+    # As in OrderedOffer. With another digest than the stored one, the poll gets `needs_offer` and no work.
+    history_digest: Annotated[str, Meta(max_length=64)] | None = None
 
 
 class WorkBatch(msgspec.Struct, frozen=True):
@@ -348,6 +403,10 @@ def compute_answer_commitment(salt: bytes, body: bytes) -> bytes:
 
 def encode_signed_entry(content: bytes) -> bytes:
     return encode_canonical(["fedcausal ledger entry", compute_digest(content)])
+
+
+def encode_signed_history(content: bytes) -> bytes:
+    return encode_canonical(["fedcausal site history", compute_digest(content)])
 
 
 def encode_endorsement(entry_digest: str) -> bytes:

@@ -122,6 +122,7 @@ def status_command(credential: AdminCredential, as_json: JsonOption = False) -> 
         print_table(
             ["Replica", "URL", "State"], [(m.replica_id, m.url, states[m.replica_id]) for m in status.members]
         )
+        sites = report.list_sites()
         rows = [
             (
                 site.name,
@@ -130,10 +131,13 @@ def status_command(credential: AdminCredential, as_json: JsonOption = False) -> 
                 f"{site.spent_rho:.4g}",
                 site.lifetime_rho or "",
             )
-            for site in report.list_sites()
+            for site in sites
         ]
         if rows:
             print_table(["Site", "State", "Records (noisy)", "Spent rho", "Lifetime rho"], rows)
+        for site in sites:
+            if site.detail:
+                print_line(f"At {site.name}, {site.detail}.")
     raise typer.Exit(int(status.is_degraded))
 
 

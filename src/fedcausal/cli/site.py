@@ -7,26 +7,22 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from fedcausal.cli import site_output
+from fedcausal.cli import site_output, site_recovery
 from fedcausal.cli.analyst_options import JsonOption, split_names
 from fedcausal.cli.analyst_output import print_json, print_line, print_warning
+from fedcausal.cli.site_recovery import MappingOption, SiteArgument, YesOption
 from fedcausal.protocol.errors import FedcausalError, InputError
 
 if TYPE_CHECKING:
     from fedcausal.ingest.sources.source import MappedSource
     from fedcausal.protocol.dictionary import Dictionary
-    from fedcausal.site.storage.directory import Approval, SiteConfig, SiteDirectory, Snapshot
+    from fedcausal.site.lifecycle.state import Approval, SiteConfig, Snapshot
+    from fedcausal.site.storage.directory import SiteDirectory
 
 site_app = typer.Typer(
     help="Run a site: enrol, freeze data, approve the study and serve.", no_args_is_help=True
 )
 
-SiteArgument = Annotated[
-    Path, typer.Argument(metavar="SITE_DIRECTORY", help="Holds the site's keys and state.")
-]
-MappingOption = Annotated[
-    Path | None, typer.Option("--mapping", help="A mapping file. By default NAME.mapping.toml beside DATA.")
-]
 DictionaryOption = Annotated[
     Path | None, typer.Option("--dictionary", help="A variables.csv to use in place of the coordinator's.")
 ]
@@ -48,39 +44,52 @@ def enrol_site(
         bool,
         typer.Option(
             "--assume-ledger-complete",
-            help="After a coordinator restore: you vouch that no charge is lost, or have lowered the budget.",
+            help="Also run `site confirm-spending --missing-rho 0 --yes`.",
+        ),
+    ] = False,
+    move_cluster: Annotated[
+        bool,
+        typer.Option(
+            "--move-cluster", help="Accept the invitation of another cluster, which gets the ledger."
         ),
     ] = False,
 ) -> None:
     """Create a site directory, or install a new invitation in an existing one."""
     from fedcausal.site.lifecycle import enrolment
+    from fedcausal.site.lifecycle.spending_confirmation import confirm_spending
     from fedcausal.site.storage.directory import SiteDirectory, read_secret
     from fedcausal.transport.connection import read_credential
 
     credential, directory = read_credential(invitation), SiteDirectory(site_directory)
     is_new = not directory.config_path.exists()
-    outdated_path = enrolment.enrol_site(
+    if move_cluster and not is_new:
+        # Only the previous cluster can show that the directory is from a backup.
+        site_recovery.catch_up_history(directory)
+        _fetch_ledger(directory, _OUTPUT_LEDGER_TIMEOUT)
+    enrolment.enrol_site(
         site_directory,
         credential,
         read_secret(secret) if secret else None,
         checkpoint,
-        is_ledger_assumed_complete=assume_ledger_complete,
+        may_move_cluster=move_cluster,
     )
     print_line(f"Enrolled {credential.name} in {site_directory}.")
-    if outdated_path:
-        print_warning(
-            f"the earlier checkpoint {outdated_path} could not be invalidated. Delete it if its disk "
-            "returns: a restored backup of this site would trust it, and could exceed the budget"
-        )
+    if assume_ledger_complete:
+        confirm_spending(directory, 0.0, site_recovery.COORDINATOR_TIMEOUT)
     if is_new and not secret:
         print_line(f"Back up {directory.secret_path}. Protect it like the records: it can remove the noise.")
     if is_new and secret:
         print_line("Earlier spending still counts. `fedcausal site ledger` shows it.")
     if is_new and not checkpoint:
-        print_line("To detect a shortened ledger after a disk loss, enrol with --checkpoint on another disk.")
-    if (config := directory.read_config()).snapshot is None:
+        print_line("To prove the spending after a disk loss, enrol with --checkpoint on another disk.")
+    config = directory.read_config()
+    if config.snapshot is None:
+        if secret:
+            print_line(f"If the site has had a snapshot before: fedcausal site recover {site_directory}")
         print_line(f"Next: fedcausal site snapshot {site_directory} DATA")
-    elif config.approval is None and not config.is_withdrawn:
+    elif config.has_conflict or directory.list_missing_cohorts(config.snapshot):
+        print_line(f"Next: fedcausal site recover {site_directory}")
+    elif (move_cluster and config.is_withdrawn) or not (config.approval or config.is_withdrawn):
         print_line(f"Next: fedcausal site approve {site_directory}")
 
 
@@ -93,15 +102,16 @@ def check_data(
     as_json: JsonOption = False,
 ) -> None:
     """Validate data, and preview what a search would release and cost. Nothing is sent or charged."""
+    from fedcausal.site.lifecycle.state import Approval
     from fedcausal.site.publication.preview import preview_cohort, preview_source
-    from fedcausal.site.storage.directory import Approval, SiteDirectory
+    from fedcausal.site.storage.directory import SiteDirectory
 
     directory = SiteDirectory(site_directory)
     approval = directory.read_config().approval
     ignored_columns: tuple[str, ...] = ()
     if data is None:
         snapshot = directory.read_newest_snapshot()
-        table = directory.open_cohort(snapshot.get_newest_entry())
+        table = directory.open_cohort(snapshot.cohorts[-1])
         preview = preview_cohort(table, snapshot.dictionary, approval or Approval(table.variable_names))
     else:
         dictionary = _load_dictionary(site_directory, dictionary_path)
@@ -158,6 +168,9 @@ def freeze_data(
         raise InputError(
             "--add keeps the snapshot and its dictionary, so it takes no --dictionary or --replace"
         )
+    site_recovery.catch_up_history(directory)
+    if not may_shrink:
+        site_recovery.catch_up_cohorts(directory)
     dictionary = (
         directory.read_newest_snapshot().dictionary
         if add
@@ -178,6 +191,9 @@ def freeze_data(
         snapshots.take_snapshot(
             site_directory, source, dictionary, mapping_path=mapping, may_shrink=may_shrink, is_trial=False
         )
+    site_recovery.publish_history(directory)
+    if site_recovery.warn_about_recovery(directory):
+        return
     _print_snapshot(directory)
     if directory.read_config().approval and _confirm_delivery(directory):
         print_line("The coordinator has confirmed the site's offer.")
@@ -206,22 +222,23 @@ def approve_study(
     evidence: Annotated[
         bool | None, typer.Option("--evidence/--no-evidence", help="Allow answers in evidence bundles.")
     ] = None,
-    yes: Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")] = False,
+    yes: YesOption = False,
 ) -> None:
     """Approve the study's variables and budget. An option that is left out keeps its current value."""
     from fedcausal.site.lifecycle import enrolment
-    from fedcausal.site.lifecycle.ledger_marker import read_marker
-    from fedcausal.site.lifecycle.snapshots import commit_approval, complete_recovery, match_charged_additions
+    from fedcausal.site.lifecycle.snapshots import commit_approval
     from fedcausal.site.storage.directory import SiteDirectory
 
     directory = SiteDirectory(site_directory)
-    complete_recovery(directory)
+    site_recovery.catch_up_history(directory)
     config = directory.read_config()
     needs_ledger = config.approval or config.waiting_snapshot
     is_spending_known = _fetch_ledger(directory, _LEDGER_TIMEOUT if needs_ledger else _OUTPUT_LEDGER_TIMEOUT)
-    # site.json may have a restriction that the coordinator never received, or may have been lost.
+    # site.json may have a restriction that the coordinator never received, or may be new.
     is_stated_restriction = bool(exclude or evidence is False or (variables and variables != ["all"]))
-    may_be_undelivered = is_stated_restriction and bool(config.approval or read_marker(directory).digest)
+    may_be_undelivered = is_stated_restriction and bool(
+        config.approval or directory.read_local_checkpoint().digest
+    )
     while True:
         current = config.approval or enrolment.get_default_approval(site_directory)
         approval = _override_fields(
@@ -252,7 +269,7 @@ def approve_study(
             _review_approval(directory, config, approval, installs_waiting_snapshot)
             can_serve = True
         except FedcausalError as error:
-            if not is_restriction:
+            if not (is_restriction or directory.list_missing_cohorts(directory.read_snapshot())):
                 raise
             print_warning(f"the cost of this approval is unknown: {error}")
             can_serve = False
@@ -266,9 +283,9 @@ def approve_study(
                 f"another command has changed {directory.config_path} meanwhile, so nothing was approved; "
                 "repeat the command"
             )
-    # It can take passes over the records, which must not delay the restriction of an earlier approval.
-    if not (is_restriction and config.approval):
-        match_charged_additions(directory)
+    site_recovery.publish_history(directory)
+    if site_recovery.warn_about_recovery(directory) and not is_restriction:
+        return None
     serve_command = f"`fedcausal site serve {site_directory}`"
     try:
         if is_restriction and enrolment.retract_offer(directory, _OUTPUT_LEDGER_TIMEOUT, can_serve=can_serve):
@@ -316,7 +333,9 @@ def show_ledger(
     elif as_json:
         print_json(build_ledger_report(site_directory))
     else:
-        site_output.print_ledger(build_ledger_report(site_directory))
+        site_output.print_ledger(report := build_ledger_report(site_directory))
+        for warning in report.warnings:
+            print_warning(warning)
 
 
 @site_app.command("withdraw")
@@ -336,6 +355,10 @@ def withdraw_site(site_directory: SiteArgument) -> None:
     )
 
 
+site_app.command("recover")(site_recovery.recover_site)
+site_app.command("confirm-spending")(site_recovery.confirm_spending)
+
+
 def _confirm_delivery(directory: "SiteDirectory") -> bool:
     """Return whether the next search sees the command's change, which is saved in any case."""
     from fedcausal.site.lifecycle.enrolment import wait_for_delivery
@@ -352,8 +375,7 @@ def _fetch_ledger(directory: "SiteDirectory", timeout: float) -> bool:
     from fedcausal.site.service.replicated_ledger import fetch_lost_ledger
 
     try:
-        with directory.hold_lock("ledger"):
-            fetch_lost_ledger(directory, timeout)
+        fetch_lost_ledger(directory, timeout)
     except (FedcausalError, OSError) as error:
         print_warning(f"more rho may be spent than is shown, because the ledger is incomplete: {error}")
         return False
@@ -400,11 +422,13 @@ def _review_approval(
     directory: "SiteDirectory", config: "SiteConfig", approval: "Approval", is_installed: bool
 ) -> None:
     """Print what `approval` means. With `is_installed`, it puts the waiting snapshot into service."""
+    from fedcausal.site.lifecycle.commands import Approve
+    from fedcausal.site.lifecycle.transitions import apply_command
     from fedcausal.site.reports import build_outlook
 
     site_output.print_approval(approval)
     waiting = config.waiting_snapshot
-    snapshot = waiting if is_installed else config.apply_approval(approval).snapshot
+    snapshot = apply_command(config, Approve(approval, is_installed)).snapshot
     site_output.print_outlook(build_outlook(directory.path, approval, snapshot))
     if snapshot:
         changed_names = set(config.list_changed_variables(snapshot)) & set(approval.variable_names)
@@ -415,19 +439,14 @@ def _review_approval(
 
 def _print_snapshot(directory: "SiteDirectory") -> None:
     from fedcausal.ingest.errors import CorruptCohortError
+    from fedcausal.site.lifecycle.state import Approval
     from fedcausal.site.publication.preview import passes_count_gate
     from fedcausal.site.reports import build_outlook, build_release_plan
-    from fedcausal.site.storage.directory import Approval
 
     snapshot, config = directory.read_newest_snapshot(), directory.read_config()
-    entries = (*directory.read_snapshot().cohorts, *snapshot.cohorts)
-    if lost := [entry for entry in dict.fromkeys(entries) if entry.is_lost]:
-        site_output.warn_about_lost_additions(lost)
     try:
-        table, approval = directory.open_cohort(snapshot.get_newest_entry()), config.approval
+        table, approval = list(map(directory.open_cohort, snapshot.cohorts))[-1], config.approval
     except CorruptCohortError as error:
-        if not config.waiting_snapshot:
-            raise
         return site_output.warn_about_lost_refresh(error)
     is_spending_known = approval is None or _fetch_ledger(directory, _OUTPUT_LEDGER_TIMEOUT)
     if config.waiting_snapshot and approval:
@@ -439,12 +458,10 @@ def _print_snapshot(directory: "SiteDirectory") -> None:
         f"Cohorts in the snapshot: {len(snapshot.cohorts)}. "
         f"The newest has {table.row_count:,} records of {len(table.variable_names)} variables."
     )
-    if snapshot.cohorts[1:] and not lost:
+    if snapshot.cohorts[1:]:
         planned_approval = approval or Approval(table.variable_names)
         site_output.print_release_plan(build_release_plan(directory.path, planned_approval, snapshot))
-    elif not (
-        lost or passes_count_gate(table, snapshot.dictionary, approval or Approval(table.variable_names))
-    ):
+    elif not (passes_count_gate(table, snapshot.dictionary, approval or Approval(table.variable_names))):
         print_warning(site_output.TOO_FEW_RECORDS_WARNING)
     if approval is None:
         print_line(f"Next: fedcausal site approve {directory.path}")
@@ -519,9 +536,7 @@ def _select_variables(
 
     if not variables:
         if config.approval and not config.approved_variables:
-            raise InputError(
-                f"{directory.config_path} and its copy share no approved variable; pass --variables"
-            )
+            raise InputError("the conflicting approvals share no variable; pass --variables")
         names = set(approval.variable_names) & set(snapshot.dictionary.names)
     elif variables == ["all"]:
         names = set(list_frozen_variables(directory, snapshot))

@@ -6,10 +6,11 @@ from typing import TYPE_CHECKING
 from fedcausal.cli.analyst_output import format_time, print_line, print_table, print_warning
 
 if TYPE_CHECKING:
+    from fedcausal.site.lifecycle.history import History
+    from fedcausal.site.lifecycle.state import Approval, CohortEntry
     from fedcausal.site.publication.preview import CohortPreview, VariablePreview
     from fedcausal.site.publication.release_plan import ReleasePlan
     from fedcausal.site.reports import BudgetOutlook, LedgerReport
-    from fedcausal.site.storage.directory import Approval, CohortEntry
 
 TOO_FEW_RECORDS_WARNING = "the cohort has too few records to pass the count gate, so it would release nothing"
 
@@ -18,6 +19,16 @@ _ANSWER_CONTENTS = {
     "marginals": "quantiles, level counts and missing counts",
     "moments": "sums of products of two variables' features",
     "row_level": "a contingency table or regression sums for one test",
+}
+# By the class name of a command.
+_COMMAND_LINES = {
+    "MoveCluster": "enrol --move-cluster",
+    "Approve": "approve",
+    "LowerBudget": "confirm-spending",
+    "Withdraw": "withdraw",
+    "ReplaceSnapshot": "snapshot",
+    "DeferSnapshot": "snapshot (waiting)",
+    "AddCohort": "snapshot --add",
 }
 
 
@@ -116,15 +127,31 @@ def warn_about_waiting_refresh(outlook: "BudgetOutlook") -> None:
 
 
 def warn_about_lost_refresh(error: Exception) -> None:
-    print_warning(f"the waiting refresh is lost until you repeat its `snapshot` and each --add: {error}")
+    print_warning(f"the waiting refresh is lost until `fedcausal site recover` restores it: {error}")
 
 
-def warn_about_lost_additions(entries: Sequence["CohortEntry"]) -> None:
-    sources = (entry.export_path or f"the export of {format_time(entry.frozen_at)}" for entry in entries)
-    print_warning(
-        f"additions that are lost: {len(entries)}. Graphs lack their records, and no further addition is "
-        f"accepted, until you repeat --add for each or pass --replace: {', '.join(sources)}"
-    )
+def describe_cohort(entry: "CohortEntry") -> str:
+    return f"{entry.export_path or 'an export'} (frozen at {format_time(entry.frozen_at)})"
+
+
+def print_decisions(history: "History") -> None:
+    """Print the last commands and their result, for a steward who must notice if a later one is absent."""
+    config = history.config
+    entries = [entry for entry in history.entries if entry.command_name in _COMMAND_LINES][-5:]
+    if entries:
+        rows = (
+            (format_time(entry.created_at) if entry.created_at else "", _COMMAND_LINES[entry.command_name])
+            for entry in entries
+        )
+        print_table(("Time", "Last commands"), rows)
+    if config.snapshot:
+        first, *additions = config.snapshot.cohorts
+        print_line(f"Snapshot: {describe_cohort(first)}. Additions: {len(additions)}.")
+    if config.approval:
+        print_approval(config.approval)
+        print_line(f"Lifetime budget: rho {config.approval.budget.lifetime_rho:g}")
+    if config.is_withdrawn:
+        print_line("The site is withdrawn.")
 
 
 def print_release_plan(plan: "ReleasePlan") -> None:

@@ -19,6 +19,8 @@ class SiteKeys:
         self.signing_key = self._derive_key("signing")
         # For the hashes of patient identifiers, which never leave the site.
         self.identifier_key = self._derive_key("identifier")
+        # Encrypts the copies of the site's history that leave its directory.
+        self.history_key = self._derive_key("history") + self._derive_key("history", 1)
         # Selects the site's release days, so that few sites share a night. It is not confidential.
         self.schedule_number = int.from_bytes(self._derive_key("schedule")[:8])
 

@@ -52,6 +52,8 @@ class LedgerChain:
         self.accountant = Accountant()
         self.query_history = QueryHistory()
         self.site_name = site_name
+        # The sum of all charges, whichever patients they apply to.
+        self.charged_rho = 0.0
         self._signing_key = signing_key
         self._public_key = get_public_key(signing_key)
         # By sequence number.
@@ -66,6 +68,11 @@ class LedgerChain:
     @property
     def head_digest(self) -> str:
         return self._digests[-1]
+
+    @property
+    def has_own_charge(self) -> bool:
+        """Whether any charge is under the site's current key."""
+        return bool(self._commitments)
 
     def contains_entry(self, sequence_number: int, digest: str) -> bool:
         return 0 <= sequence_number < len(self._digests) and self._digests[sequence_number] == digest
@@ -129,6 +136,7 @@ class LedgerChain:
 
     def add_entry(self, signed_entry: SignedLedgerEntry, entry: LedgerEntry) -> None:
         self._digests.append(signed_entry.digest)
+        self.charged_rho += sum(charge.rho for charge in entry.charges)
         self._foreign_item_count += self._count_foreign_items(signed_entry, entry)
         self.accountant.add_charges(
             entry.snapshot_index, entry.kind, entry.charges, entry.member_ids, entry.created_at

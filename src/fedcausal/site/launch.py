@@ -12,8 +12,9 @@ from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.errors import FedcausalError
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.site.lifecycle.enrolment import approve_study
+from fedcausal.site.lifecycle.state import Approval
 from fedcausal.site.service.startup import serve_until_signal
-from fedcausal.site.storage.directory import Approval, SiteDirectory
+from fedcausal.site.storage.directory import SiteDirectory
 
 
 def main() -> None:

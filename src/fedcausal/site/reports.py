@@ -4,8 +4,6 @@ import math
 import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from contextlib import closing
-from itertools import starmap
 from pathlib import Path
 
 import msgspec
@@ -19,6 +17,7 @@ from fedcausal.privacy.accounting import (
     convert_rho_to_epsilon,
 )
 from fedcausal.privacy.ledger import LedgerChain, LedgerError, read_chain, read_entries
+from fedcausal.protocol.errors import AuthorizationError, UnavailableError
 from fedcausal.protocol.queries import (
     SUMMARY_RHO_SHARE,
     CountQuery,
@@ -28,15 +27,17 @@ from fedcausal.protocol.queries import (
     compute_query_id,
 )
 from fedcausal.site.lifecycle.frozen_cohorts import open_frozen_cohorts
-from fedcausal.site.lifecycle.ledger_marker import read_marker
+from fedcausal.site.lifecycle.state import Approval, Snapshot
 from fedcausal.site.publication.release_plan import ReleasePlan, plan_releases
-from fedcausal.site.service.coordinator_link import CoordinatorLink
+from fedcausal.site.service.replicated_history import open_link
 from fedcausal.site.service.replicated_ledger import (
-    has_recorded_charge,
-    is_assumed_complete,
-    read_recorded_heads,
+    CONFIRMATION_REMEDY,
+    RESTORE_CAUSE,
+    contains_checkpoints,
+    is_confirmed_chain,
+    is_restored_ledger,
 )
-from fedcausal.site.storage.directory import Approval, SiteDirectory, Snapshot
+from fedcausal.site.storage.directory import SiteDirectory
 from fedcausal.transport.credentials import compute_authority_fingerprint
 
 _LEDGER_TIMEOUT = 10.0
@@ -73,6 +74,8 @@ class LedgerReport(msgspec.Struct, frozen=True):
     lifetime_rho: float
     exploratory_spent_rho: float
     exploratory_quota_rho: float
+    # Why the site cannot prove that these are all its charges. Empty if it can.
+    warnings: tuple[str, ...] = ()
 
 
 class BudgetOutlook(msgspec.Struct, frozen=True):
@@ -98,29 +101,40 @@ def get_cluster_fingerprint(site_directory: Path) -> str:
     return compute_authority_fingerprint(SiteDirectory(site_directory).read_credential().authority_pem)
 
 
-def _read_all_entries(directory: SiteDirectory, chain: LedgerChain) -> Iterator[SignedLedgerEntry]:
-    """The caller adds each entry to `chain`. Those that state/ has lost come from the coordinator."""
-    heads = read_recorded_heads(directory)
+def _read_all_entries(
+    directory: SiteDirectory, chain: LedgerChain, warnings: list[str]
+) -> Iterator[SignedLedgerEntry]:
+    """Yield the local entries, then those that only the coordinator has. The caller adds each to `chain`.
+
+    Raise LedgerError if charges are known to be missing, or may have been lost in a restore.
+    """
+    checkpoints = [directory.read_local_checkpoint()]
+    try:
+        checkpoints = list(directory.read_checkpoints().values())
+    except LedgerError as error:
+        warnings.append(str(error))
     yield from read_entries(directory.ledger_path)
-    # A directory that has never compared its ledger with the coordinator's can have earlier charges.
-    is_compared = chain.head_sequence_number or read_marker(directory).checkpoint_identity
-    if not (is_compared or has_recorded_charge(directory)):
-        with closing(CoordinatorLink(directory.credential_path, _LEDGER_TIMEOUT)) as link:
-            page = link.get_ledger_page(0)
-        if page.may_be_incomplete and not is_assumed_complete(directory):
-            raise LedgerError(
-                "the site has no ledger and the coordinator's is from a backup, so the spent rho is unknown"
-            )
-        heads.append((page.head_sequence_number, page.head_digest))
-    while not all(starmap(chain.contains_entry, heads)):
-        with closing(CoordinatorLink(directory.credential_path, _LEDGER_TIMEOUT)) as link:
-            entries = link.get_ledger_page(chain.head_sequence_number).entries
-        if not entries:
-            raise LedgerError(
-                f"the site has written {max(heads)[0]} ledger entries, and the last is missing from the "
-                f"{chain.head_sequence_number} that it and the coordinator hold, so the spent rho is unknown"
-            )
-        yield from entries
+    is_current = contains_checkpoints(chain, checkpoints) and any(item.is_confirmed for item in checkpoints)
+    try:
+        with open_link(directory, 0 if is_current else _LEDGER_TIMEOUT) as link:
+            while (page := link.get_ledger_page(chain.head_sequence_number)).entries:
+                yield from page.entries
+    except (UnavailableError, AuthorizationError) as error:
+        if not is_current:
+            raise
+        warnings.append(f"if the directory is from a backup, the coordinator may have later charges: {error}")
+        return
+    known = f"at least rho {chain.accountant.get_spending().rho:.4g} is spent, but the spent rho is unknown"
+    if is_restored_ledger(directory, page):
+        raise LedgerError(f"{known}: {RESTORE_CAUSE}. {CONFIRMATION_REMEDY}")
+    if not contains_checkpoints(chain, checkpoints):
+        written_count = max(item.sequence_number for item in checkpoints)
+        raise LedgerError(
+            f"{known}: the site has written {written_count} ledger entries, and the last is missing from the "
+            f"{chain.head_sequence_number} that it and the coordinator hold"
+        )
+    if not is_confirmed_chain(directory, chain, checkpoints):
+        warnings.append(f"no checkpoint shows that the coordinator hides no charge. {CONFIRMATION_REMEDY}")
 
 
 def build_ledger_report(site_directory: Path) -> LedgerReport:
@@ -128,8 +142,8 @@ def build_ledger_report(site_directory: Path) -> LedgerReport:
     directory = SiteDirectory(site_directory)
     config = directory.read_config()
     chain = LedgerChain(config.site_name, directory.read_keys().signing_key)
-    summaries = []
-    for signed_entry in _read_all_entries(directory, chain):
+    summaries, warnings = [], list[str]()
+    for signed_entry in _read_all_entries(directory, chain, warnings):
         entry = chain.verify_successor(signed_entry)
         chain.add_entry(signed_entry, entry)
         summaries.append(
@@ -159,6 +173,7 @@ def build_ledger_report(site_directory: Path) -> LedgerReport:
         lifetime_rho=budget.lifetime_rho,
         exploratory_spent_rho=spending.exploratory_rho,
         exploratory_quota_rho=budget.exploratory_rho,
+        warnings=tuple(warnings),
     )
 
 

@@ -22,7 +22,8 @@ from fedcausal.ingest.frozen.cohort import compute_projection_digest
 from fedcausal.privacy.accounting import Accountant, Budget, get_charged_rho
 from fedcausal.privacy.ledger import read_chain, read_entries
 from fedcausal.protocol.roster import NoisePlan
-from fedcausal.site.storage.directory import Approval, SiteDirectory
+from fedcausal.site.lifecycle.state import Approval
+from fedcausal.site.storage.directory import SiteDirectory
 
 FIXTURES = sorted((Path(__file__).parents[2] / "formats").glob("*.tar.xz"))
 TODAY = date(2027, 2, 3)

@@ -15,6 +15,7 @@ from fedcausal.coordinator.http.deletion import delete_copied_search
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router, build_json_response
 from fedcausal.coordinator.searches.costs import estimate_site_costs
 from fedcausal.coordinator.searches.estimate_summary import summarize_estimate
+from fedcausal.coordinator.sites.exclusions import find_offer_exclusion
 from fedcausal.coordinator.state.commands import searches as commands
 from fedcausal.coordinator.state.official_settings import get_official_settings, list_official_differences
 from fedcausal.coordinator.state.records import SearchRecord, State
@@ -236,8 +237,10 @@ async def _describe_site(context: Context, name: str) -> api.SiteStatus:
     if site.offer:
         offer = await context.node.store.read_offer(site.offer.digest)
         cohorts = {cohort.cohort_id: site.cohorts[cohort.cohort_id] for cohort in offer.cohorts}
+        exclusion = find_offer_exclusion(name, site, offer)
         status = replace(
             status,
+            detail=exclusion.detail if exclusion and context.state.counts_in_quorum(name) else "",
             state=await _classify_site(context, name, offer),
             cohorts=offer.frozen_cohorts or offer.cohorts,
             waiting=offer.waiting,
@@ -254,7 +257,7 @@ async def _classify_site(context: Context, name: str, offer: Offer) -> api.SiteS
     if site.is_offer_unconfirmed and context.state.counts_in_quorum(name):
         return "unconfirmed"
     if offer.status != "approved":
-        return offer.status
+        return "needs_recovery" if offer.recovery_reason else offer.status
     if site.public_key is None:
         return "unconfirmed"
     if offer.answer_code_version != ANSWER_CODE_VERSION:

@@ -8,6 +8,7 @@ from fedcausal.api import site_messages as messages
 from fedcausal.api.endpoints import Endpoint, LedgerRequest
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router
 from fedcausal.coordinator.state.commands.sites import get_offer_tag
+from fedcausal.protocol.errors import NotFoundError
 
 router = Router()
 
@@ -52,6 +53,27 @@ async def get_consent(context: Context) -> messages.Consent:
     offer = await context.node.store.read_offer(offer_state.digest)
     names = {name for cohort in offer.cohorts for name in cohort.variable_names}
     return messages.Consent(tuple(sorted(names)), offer.allows_evidence_bundles)
+
+
+@router.serve(_define_endpoint("GET", messages.HISTORY_PATH, messages.HistoryRequest), Consistency.QUORUM)
+async def get_history(context: Context, request: messages.HistoryRequest) -> messages.HistoryPage:
+    if context.state.format_version < 7:
+        raise NotFoundError("the replicas keep no site's history until all of them are upgraded")
+    site, history = context.state.sites[context.caller], None
+    if (digest := site.history_digest) not in ("", request.known_digest):
+        content = await context.node.store.log.read_segment(digest)
+        history = messages.decode_message(content, messages.SealedHistory)
+    return messages.HistoryPage(digest, history)
+
+
+@router.serve(
+    _define_endpoint("PUT", messages.HISTORY_PATH, messages.HistoryUpdate),
+    Consistency.LEADER,
+    messages.MAX_HISTORY_BYTES,
+    Priority.BULK,
+)
+async def record_history(context: Context, update: messages.HistoryUpdate) -> None:
+    await context.node.get_leader().site_service.record_history(context.caller, context.token_hash, update)
 
 
 @router.serve(_define_endpoint("GET", messages.LEDGER_PATH, LedgerRequest), Consistency.QUORUM)

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
-from fedcausal.api.site_messages import Offer, describe_version_mismatch
+from fedcausal.api.site_messages import Offer
 from fedcausal.coordinator.searches.collection import AnswerCollector, Readiness, wait_for_next_check
 from fedcausal.coordinator.searches.quorum import (
     SiteShare,
@@ -19,13 +19,13 @@ from fedcausal.coordinator.searches.quorum import (
 )
 from fedcausal.coordinator.searches.site_history import SiteHistory
 from fedcausal.coordinator.sites.dispatch import MAX_RENEWAL_COUNT, EncodedQueries
-from fedcausal.coordinator.state.records import OfferState, SiteState
+from fedcausal.coordinator.sites.exclusions import find_offer_exclusion, find_recovery_exclusion
+from fedcausal.coordinator.state.records import OfferState
 from fedcausal.coordinator.state.store import Store
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery, Query, compute_query_id
 from fedcausal.protocol.roster import (
-    ANSWER_CODE_VERSION,
     TEST_CODE_VERSION,
     Cohort,
     ExcludedSite,
@@ -170,7 +170,7 @@ class Enrolment:
         if site is None or state.offer is None:
             return ExcludedSite(name, "not_stored", "the site is not in the graph whose answers are used")
         offer = await self._store.read_offer(state.offer.digest)
-        if obstacle := _find_obstacle(name, state, offer):
+        if obstacle := find_offer_exclusion(name, state, offer):
             return obstacle
         if restriction := _find_restriction(site, offer):
             return restriction
@@ -277,7 +277,9 @@ class Enrolment:
             since = self._waiting_since.setdefault(name, self._collector.get_time())
             return self._collector.check_timeout(name, since, "is invited but sent no offer")
         offer = await self._store.read_offer(offer_state.digest)
-        if obstacle := departure or _find_obstacle(name, self._store.state.sites[name], offer):
+        if exclusion := find_recovery_exclusion(name, offer):
+            return exclusion
+        if obstacle := departure or find_offer_exclusion(name, self._store.state.sites[name], offer):
             since = self._waiting_since.setdefault(name, self._collector.get_time())
             return self._collector.wait_for_contact(obstacle, since)
         self._waiting_since.pop(name, None)
@@ -377,22 +379,8 @@ class Enrolment:
 
 
 def _find_restriction(site: RosterSite, offer: Offer) -> ExcludedSite | None:
+    if exclusion := find_recovery_exclusion(site.name, offer):
+        return exclusion
     if site.variable_names - {name for cohort in offer.cohorts for name in cohort.variable_names}:
         return ExcludedSite(site.name, "not_approved", "the site no longer offers all the stored variables")
-    return None
-
-
-def _find_obstacle(name: str, site: SiteState, offer: Offer) -> ExcludedSite | None:
-    """Return why the stored offer cannot be used until the site replaces it."""
-    if site.is_offer_unconfirmed:
-        detail = "the site has not confirmed its approval since the cluster was restored from a backup"
-        return ExcludedSite(name, "unconfirmed", detail)
-    if offer.status != "approved":
-        return None
-    if site.public_key is None:
-        detail = "the site has not confirmed its approval since its token was replaced"
-        return ExcludedSite(name, "unconfirmed", detail)
-    if offer.answer_code_version != ANSWER_CODE_VERSION:
-        detail = describe_version_mismatch(offer.answer_code_version, ANSWER_CODE_VERSION)
-        return ExcludedSite(name, "other_release", detail)
     return None

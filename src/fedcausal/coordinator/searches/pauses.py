@@ -14,6 +14,8 @@ _REMEDIES = {
     "revoked": "until the site enrols with a new token; a new search does not count the site",
     "other_release": "until the site and the replicas run the same release",
     "unconfirmed": "until the site connects",
+    "needs_recovery": "until the steward has recovered the site",
+    "spending_unconfirmed": "until the steward runs `fedcausal site confirm-spending`",
     "over_quota": "until the operator raises the site's storage quota, or stored data expires",
     "too_few_records": "until the steward freezes more records",
     "snapshot_changed": "until the site answers for its new snapshot",

@@ -17,6 +17,7 @@ from fedcausal.api.site_messages import (
     POLL_DURATION,
     ChargedAnswer,
     EndorsedLedgerEntry,
+    HistoryUpdate,
     Offer,
     OrderedOffer,
     SearchKind,
@@ -24,19 +25,28 @@ from fedcausal.api.site_messages import (
     WorkPoll,
     WorkUpdate,
     compute_answer_commitment,
+    encode_message,
+    encode_signed_history,
 )
-from fedcausal.coordinator.sites.dispatch import Batch, EncodedQueries, SiteQueue, split_queries
+from fedcausal.coordinator.sites.dispatch import (
+    OFFLINE_TIMEOUT,
+    Batch,
+    EncodedQueries,
+    SiteQueue,
+    split_queries,
+)
 from fedcausal.coordinator.sites.ledgers import Ledgers
 from fedcausal.coordinator.sites.running_clock import RunningClock
 from fedcausal.coordinator.sites.storage_quota import QuotaError, StorageQuota
 from fedcausal.coordinator.sites.uploads import Uploads
 from fedcausal.coordinator.state.commands.sites import (
     RecordAnswers,
+    RecordHistory,
     RecordOffer,
     RecordTooFewRecords,
     get_cohort,
 )
-from fedcausal.coordinator.state.records import OfferState
+from fedcausal.coordinator.state.records import HistoryState, OfferState
 from fedcausal.coordinator.state.store import ChangeSignal, Writer
 from fedcausal.coordinator.storage.answer_index import AnswerIndex
 from fedcausal.coordinator.storage.answer_segments import encode_answer_segment
@@ -145,7 +155,10 @@ class SiteService:
 
     async def record_offer(self, site: str, token_hash: str, request: OrderedOffer) -> None:
         """Sites repeat their offer often. A repeat costs no log entry."""
-        offer = request.get_offer()
+        offer, now = request.get_offer(), self.clock.get_time()
+        may_be_polling = self.queues[site].is_online(now) or now < self._started_at + OFFLINE_TIMEOUT
+        if offer.recovery_reason == "missing_records" and may_be_polling:
+            return
         content = encode_canonical(offer)
         digest, state = compute_digest(content), self._store.state
         previous = state.sites[site]
@@ -153,8 +166,9 @@ class SiteService:
             digest,
             offer.public_key,
         )
-        head_digest = request.ledger_head_digest if offer.status == "withdrawn" else None
+        head_digest = request.ledger_head_digest
         confirms_ledger = previous.is_ledger_unconfirmed and head_digest == previous.ledger_head_digest
+        is_repeat = is_repeat and (request.history_digest or "") == previous.history_digest
         if is_repeat and request.is_repeat and not (previous.is_offer_unconfirmed or confirms_ledger):
             await self._store.log.read_barrier()
             return
@@ -173,11 +187,28 @@ class SiteService:
                 ):
                     await self.record_offer(site, token_hash, _remove_approval(request))
                 raise
-        command = RecordOffer(site, token_hash, offer.public_key, summary, request.expected_tag, head_digest)
+        command = RecordOffer(
+            site,
+            token_hash,
+            offer.public_key,
+            summary,
+            request.expected_tag,
+            head_digest,
+            request.history_digest,
+        )
         async with self.lock_offers([site]):
             await self._writer.commit(command, content, digest)
         self.queues[site].record_new_offer(self.clock.get_time())
         self._new_work[site].notify()
+
+    async def record_history(self, site: str, token_hash: str, update: HistoryUpdate) -> None:
+        sealed = update.history
+        if not verify_signature(sealed.public_key, sealed.signature, encode_signed_history(sealed.content)):
+            raise InputError(f"the history of site {site!r} has an invalid signature")
+        content, history = encode_message(sealed), HistoryState(sealed.digest, sealed.public_key)
+        self._reserve_bytes(site, len(content), is_replacement=True)
+        command = RecordHistory(site, token_hash, history, update.expected_digest)
+        await self._writer.commit(command, content, history.digest)
 
     async def append_ledger_entry(self, site: str, entry: EndorsedLedgerEntry) -> None:
         self._reserve_bytes(site, len(entry.content))
@@ -188,6 +219,8 @@ class SiteService:
             raise AuthorizationError(
                 f"site {site!r} must send an offer under its current token before it polls"
             )
+        if self._is_behind_history(site, poll):
+            return WorkUpdate(needs_offer=True)
         now = self.clock.get_time()
         may_be_stale = poll.held_batch_ids and now < self._started_at + _SHORT_POLL_PERIOD
         deadline = now + (_SHORT_POLL_DURATION if may_be_stale else POLL_DURATION)
@@ -196,6 +229,8 @@ class SiteService:
             # The queues empty when the term ends. Reporting that would make sites drop work that is due.
             if self._is_stopped:
                 raise NotLeaderError(f"term {self._writer.term} ended during the poll")
+            if self._is_behind_history(site, poll):
+                return WorkUpdate(needs_offer=True)
             offer, now = self._store.state.sites[site].offer, self.clock.get_time()
             update = self.queues[site].build_update(poll, set(offer.cohort_ids if offer else ()), now)
             if now < self._started_at + _REPLAY_GRACE_PERIOD and any(
@@ -206,11 +241,16 @@ class SiteService:
                 return replace(update, needs_offer=await self._needs_offer(site))
             await self._new_work[site].wait(deadline - now)
 
+    def _is_behind_history(self, site: str, poll: WorkPoll) -> bool:
+        """Such a process has yet to see a command, and may be an outdated copy of the site."""
+        return self._store.state.sites[site].history_digest not in ("", poll.history_digest)
+
     async def _needs_offer(self, name: str) -> bool:
         site = self._store.state.sites[name]
         if site.offer is None or site.is_offer_unconfirmed:
             return True
-        return (await self._store.read_offer(site.offer.digest)).answer_code_version != ANSWER_CODE_VERSION
+        offer = await self._store.read_offer(site.offer.digest)
+        return offer.answer_code_version != ANSWER_CODE_VERSION or offer.recovery_reason == "missing_records"
 
     async def record_submission(self, site: str, submission: Submission) -> None:
         by_cohort: dict[str, list[ChargedAnswer]] = defaultdict(list)

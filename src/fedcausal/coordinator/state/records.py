@@ -71,6 +71,13 @@ class LedgerSegment(msgspec.Struct, frozen=True, array_like=True):
     byte_count: int
 
 
+class HistoryState(msgspec.Struct, frozen=True):
+    """Names the segment with a site's SealedHistory."""
+
+    digest: str
+    public_key: bytes
+
+
 class SiteState(msgspec.Struct):
     # Pinned by the first offer under the current token.
     public_key: bytes | None = None
@@ -93,6 +100,12 @@ class SiteState(msgspec.Struct):
     is_consent_confirmed_by_admin: bool = False
     # Set by a restore if the site is withdrawn in the backup, until the site or an admin confirms that.
     may_have_rejoined: bool = False
+    # Since format 7.
+    history: HistoryState | None = None
+
+    @property
+    def history_digest(self) -> str:
+        return self.history.digest if self.history else ""
 
     @property
     def is_withdrawn(self) -> bool:
@@ -282,6 +295,8 @@ class State(msgspec.Struct):
         for site in self.sites.values():
             if site.offer:
                 digests.add(site.offer.digest)
+            if site.history:
+                digests.add(site.history.digest)
             digests.update(segment.digest for segment in site.ledger_segments)
             for cohort in site.cohorts.values():
                 digests.update(cohort.answer_segments)

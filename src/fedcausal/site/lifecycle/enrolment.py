@@ -2,36 +2,33 @@
 
 import secrets
 import time
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from fedcausal.api.site_messages import Offer
 from fedcausal.privacy.keys import SECRET_BYTE_COUNT, SiteKeys
-from fedcausal.privacy.ledger import LedgerError, read_entries
-from fedcausal.protocol.encoding import compute_digest
+from fedcausal.privacy.ledger import LedgerError
 from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.files import write_atomically
-from fedcausal.site.lifecycle.ledger_marker import read_marker, write_marker
+from fedcausal.site.lifecycle import commands
+from fedcausal.site.lifecycle.history import History
+from fedcausal.site.lifecycle.recovery import merge_histories
+from fedcausal.site.lifecycle.state import Approval, SiteConfig, Snapshot
 from fedcausal.site.publication.offer import build_empty_offer
 from fedcausal.site.service.coordinator_link import CoordinatorLink
-from fedcausal.site.service.replicated_ledger import (
-    Checkpoint,
-    read_checkpoint,
-    read_intact_chain,
-    write_checkpoint,
-)
+from fedcausal.site.service.replicated_history import ReplicatedHistory, open_link
+from fedcausal.site.storage.checkpoint import Checkpoint, read_checkpoint, write_checkpoint
 from fedcausal.site.storage.directory import (
-    Approval,
     DamagedConfigError,
     LockedError,
-    SiteConfig,
     SiteDirectory,
-    Snapshot,
+    append_command,
     read_secret,
 )
 from fedcausal.transport.connection import Credential, write_credential
+from fedcausal.transport.credentials import compute_authority_fingerprint
 
 # In seconds: how long a running service gets to send a changed approval or snapshot.
 _DELIVERY_TIMEOUT = 30.0
@@ -48,13 +45,13 @@ def enrol_site(
     secret: bytes | None = None,
     checkpoint_path: Path | None = None,
     *,
-    is_ledger_assumed_complete: bool = False,
-) -> str | None:
+    may_move_cluster: bool = False,
+) -> None:
     """Create the site directory or, if it exists, install a new invitation and keep everything else.
 
-    `secret` restores a site from the steward's backup; by default a new site gets a random one.
-    A damaged site.json is kept as site.json.damaged, and counts as lost.
-    Return the path of an earlier checkpoint that could not be marked as unconfirmed, if there is one.
+    `secret` restores a site from the steward's backup; by default a new site gets a random one. A lost or
+    damaged site.json is restored from the checkpoints, and the damaged file is kept as site.json.damaged.
+    An invitation of another cluster is refused without `may_move_cluster`.
     """
     if invitation.role != "site":
         raise InputError(f"the invitation of {invitation.name!r} has role {invitation.role!r}, not 'site'")
@@ -62,43 +59,47 @@ def enrol_site(
         SiteKeys(secret)
     directory = SiteDirectory(site_directory)
     site_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with directory.hold_lock("config"), directory.hold_lock("checkpoint"):
-        is_enrolled = directory.config_path.exists()
-        try:
-            config = directory.read_config() if is_enrolled else None
-        except DamagedConfigError:
-            config = None
-        if config and config.site_name != invitation.name:
-            raise InputError(
-                f"{site_directory} holds the ledger of site {config.site_name!r}, "
-                f"but the invitation is for {invitation.name!r}"
-            )
-        new_secret = _choose_new_secret(directory, secret, is_enrolled)
+    with directory.hold_lock("config"), ExitStack() as stack:
+        history = _read_remaining_history(directory, invitation.name)
+        new_secret = _choose_new_secret(directory, secret, directory.config_path.exists())
         if checkpoint_path is not None:
             _check_checkpoint_path(checkpoint_path)
-        if is_enrolled and config is None:
-            write_atomically(site_directory / "site.json.damaged", directory.read_config_content(), 0o600)
-        has_marker = config is None and bool(directory.list_withdrawal_markers())
-        config = config or _recover_snapshots(directory, invitation.name)
-        if has_marker:
-            config = replace(config or SiteConfig(site_name=invitation.name), is_withdrawn=True)
         if new_secret:
-            if config:
-                directory.write_config(config := _record_earlier_key(directory, config))
+            if history.entries:
+                # It names the key of each cohort, which a site.json of format 1 takes from the secret.
+                directory.write_history(history)
             write_atomically(directory.secret_path, new_secret.hex().encode() + b"\n", mode=0o600)
-        config = config or SiteConfig(site_name=invitation.name)
-        outdated_path = None
+        if is_unused_secret := bool(new_secret and not secret):
+            write_checkpoint(
+                directory.local_checkpoint_path, replace(directory.read_local_checkpoint(), is_confirmed=True)
+            )
         if checkpoint_path is not None:
-            outdated_path = _move_checkpoint(directory, config, checkpoint_path)
-            config = replace(config, checkpoint_path=str(checkpoint_path.resolve()))
-        if is_ledger_assumed_complete:
-            directory.state_directory.mkdir(mode=0o700, exist_ok=True)
-            write_checkpoint(directory.get_checkpoint_path(config), Checkpoint(is_assumed_complete=True))
-        if (is_enrolled or secret) and invitation.generation > _read_generation(directory):
-            write_marker(directory, replace(read_marker(directory), may_predate_restore=True))
+            history = directory.merge_checkpoint(history, checkpoint_path)
+        history = directory.complete_history(history, directory.list_withdrawal_markers())
+        fingerprint = compute_authority_fingerprint(invitation.authority_pem)
+        if not history.config.cluster_fingerprint:
+            generation = invitation.generation if is_unused_secret else 0
+            history = append_command(history, commands.Enrol(fingerprint, generation))
+        elif fingerprint != history.config.cluster_fingerprint:
+            if not may_move_cluster:
+                raise InputError(
+                    f"the site belongs to the cluster with fingerprint {history.config.cluster_fingerprint}, "
+                    f"but the invitation is for cluster {invitation.cluster_id} with fingerprint "
+                    f"{fingerprint}. That cluster would get the site's ledger. To move the site, run "
+                    "`fedcausal site withdraw`, stop the service, and repeat this command with --move-cluster"
+                )
+            # A running service would keep its connection to the previous cluster.
+            stack.enter_context(directory.hold_lock("serve", should_wait=False))
+            history = append_command(history, commands.MoveCluster(fingerprint, invitation.generation))
+        previous_path = history.config.checkpoint_path
+        if checkpoint_path is not None:
+            _prepare_checkpoint(directory, checkpoint_path, previous_path)
+            if str(checkpoint_path.resolve()) != previous_path:
+                history = append_command(history, commands.MoveCheckpoint(str(checkpoint_path.resolve())))
         write_credential(directory.credential_path, invitation)
-        directory.write_config(config)
-    return outdated_path
+        directory.write_history(history)
+        if previous_path and previous_path != history.config.checkpoint_path:
+            _retire_checkpoint(directory, Path(previous_path))
 
 
 def get_default_approval(site_directory: Path) -> Approval:
@@ -113,18 +114,17 @@ def get_default_approval(site_directory: Path) -> Approval:
 
 
 def list_frozen_variables(directory: SiteDirectory, snapshot: Snapshot) -> tuple[str, ...]:
-    tables = (directory.open_cohort(entry) for entry in snapshot.cohorts if not entry.is_lost)
+    tables = (directory.open_cohort(entry) for entry in snapshot.cohorts)
     return tuple(sorted({name for table in tables for name in table.variable_names}))
 
 
 def approve_study(site_directory: Path, approval: Approval) -> None:
     """Replace the approval and end a withdrawal. What has been spent still counts against the budget."""
     directory = SiteDirectory(site_directory)
-    with directory.hold_lock("config"):
-        dictionary = directory.read_snapshot().dictionary
-        for name in approval.variable_names:
-            dictionary.get_index(name)
-        directory.write_config(directory.read_config().apply_approval(approval))
+    dictionary = directory.read_snapshot().dictionary
+    for name in approval.variable_names:
+        dictionary.get_index(name)
+    directory.commit_command(commands.Approve(approval))
 
 
 def withdraw_site(site_directory: Path, retry_timeout: float = 30.0) -> None:
@@ -135,14 +135,24 @@ def withdraw_site(site_directory: Path, retry_timeout: float = 30.0) -> None:
     directory = SiteDirectory(site_directory)
     config, write_error = directory.read_config(), None
     try:
-        directory.record_withdrawal()
+        directory.commit_withdrawal()
     except OSError as error:
         write_error = error
 
-    def build_withdrawal() -> Offer:
-        if not ((current := directory.read_config()).is_withdrawn or write_error):
+    def merge_history(stored: History | None) -> History:
+        """The coordinator gets the withdrawal also if the disk takes no write."""
+        try:
+            history = directory.merge_history(stored)
+        except OSError:
+            history = merge_histories(directory.read_history(), stored)
+        if history.config.is_withdrawn:
+            return history
+        if not write_error:
             raise _ApprovedAgainError("`fedcausal site approve` ended the withdrawal while it was being sent")
-        return build_empty_offer(replace(current, is_withdrawn=True), directory.read_keys())
+        return append_command(history, commands.Withdraw())
+
+    def build_withdrawal() -> Offer:
+        return build_empty_offer(merge_history(replicated.stored_history).config, directory.read_keys())
 
     local_status = "the site releases no further answer"
     if write_error:
@@ -152,8 +162,9 @@ def withdraw_site(site_directory: Path, retry_timeout: float = 30.0) -> None:
         )
 
     try:
-        with closing(CoordinatorLink(directory.credential_path, retry_timeout)) as link:
-            link.put_offer(build_withdrawal)
+        with open_link(directory, retry_timeout) as link:
+            replicated = ReplicatedHistory(directory, link, merge_history)
+            replicated.put_offer(build_withdrawal)
     except _ApprovedAgainError:
         raise
     except FedcausalError as error:
@@ -174,13 +185,15 @@ def retract_offer(directory: SiteDirectory, retry_timeout: float, *, can_serve: 
     Return whether it did. New graphs would otherwise use stored answers that the approval now withholds.
     """
     with directory.hold_lock("ledger"), ExitStack() as stack:
-        link = stack.enter_context(closing(CoordinatorLink(directory.credential_path, retry_timeout)))
+        link = stack.enter_context(open_link(directory, retry_timeout))
         try:
             stack.enter_context(directory.hold_lock("serve", should_wait=False))
         except LockedError:
             if can_serve and _wait_for_restriction(directory, link, time.monotonic() + _DELIVERY_TIMEOUT):
                 return False
-        link.put_offer(lambda: build_empty_offer(directory.read_config(), directory.read_keys()))
+        ReplicatedHistory(directory, link).put_offer(
+            lambda: build_empty_offer(directory.read_config(), directory.read_keys())
+        )
         return True
 
 
@@ -192,7 +205,7 @@ def wait_for_delivery(directory: SiteDirectory, retry_timeout: float) -> bool:
         directory.hold_lock("serve", should_wait=False),
     ):
         return False
-    with closing(CoordinatorLink(directory.credential_path, retry_timeout)) as link:
+    with open_link(directory, retry_timeout) as link:
         deadline = time.monotonic() + _DELIVERY_TIMEOUT
         try:
             link.get_consent()
@@ -237,22 +250,28 @@ def _wait_for_restriction(directory: SiteDirectory, link: CoordinatorLink, deadl
     return False
 
 
-def _recover_snapshots(directory: SiteDirectory, site_name: str) -> SiteConfig | None:
-    """Omit the approval: cohorts/ may be from a backup, and its copy of site.json then outdated."""
-    copy = directory.read_config_copy()
-    if copy is None or copy.site_name != site_name:
-        return None
-    config = SiteConfig(site_name=site_name, snapshot=copy.snapshot, waiting_snapshot=copy.waiting_snapshot)
+def _read_remaining_history(directory: SiteDirectory, site_name: str) -> History:
+    """Return the history of site.json or, if that is unreadable, of an earlier release's copies of it."""
+    if directory.config_path.exists():
+        try:
+            history = directory.read_history()
+        except DamagedConfigError:
+            write_atomically(directory.path / "site.json.damaged", directory.read_config_content(), 0o600)
+        else:
+            if history.config.site_name != site_name:
+                raise InputError(
+                    f"{directory.path} holds the ledger of site {history.config.site_name!r}, "
+                    f"but the invitation is for {site_name!r}"
+                )
+            return history
+    history = History(SiteConfig(site_name))
+    if directory.read_local_checkpoint().history:
+        return history
+    # cohorts/ may be from a backup, and nothing else has the later approvals of an earlier release.
+    history = directory.merge_config_copies(history)
     return replace(
-        config.mark_additions(), is_withdrawn=copy.is_withdrawn, checkpoint_path=copy.checkpoint_path
+        history, config=replace(history.config, has_approval_conflict=bool(history.config.approval))
     )
-
-
-def _read_generation(directory: SiteDirectory) -> int:
-    """Return the generation of the installed credential, or that of a cluster that was never restored."""
-    with suppress(InputError):
-        return directory.read_credential().generation
-    return 0
 
 
 def _choose_new_secret(directory: SiteDirectory, secret: bytes | None, is_enrolled: bool) -> bytes | None:
@@ -273,28 +292,6 @@ def _choose_new_secret(directory: SiteDirectory, secret: bytes | None, is_enroll
     return None
 
 
-def _record_earlier_key(directory: SiteDirectory, config: SiteConfig) -> SiteConfig:
-    """A cohort of format 1 does not name its key, and the secret to be installed may be another one."""
-    fingerprint = "unknown"
-    with suppress(LedgerError):
-        for entry in read_entries(directory.ledger_path):
-            fingerprint = compute_digest(entry.public_key)
-
-    def add_fingerprints(snapshot: Snapshot | None) -> Snapshot | None:
-        if snapshot is None:
-            return None
-        entries = (
-            replace(item, key_fingerprint=item.key_fingerprint or fingerprint) for item in snapshot.cohorts
-        )
-        return replace(snapshot, cohorts=tuple(entries))
-
-    return replace(
-        config,
-        snapshot=add_fingerprints(config.snapshot),
-        waiting_snapshot=add_fingerprints(config.waiting_snapshot),
-    )
-
-
 def _check_checkpoint_path(path: Path) -> None:
     if path.exists():
         read_checkpoint(path)
@@ -302,28 +299,20 @@ def _check_checkpoint_path(path: Path) -> None:
         raise InputError(f"the directory of checkpoint {path} does not exist")
 
 
-def _move_checkpoint(directory: SiteDirectory, config: SiteConfig, path: Path) -> str | None:
-    """Write the local head to `path`, unless a checkpoint is ahead: it is the evidence of what was spent."""
-    chain, previous_path = (
-        read_intact_chain(directory, config.site_name),
-        directory.get_checkpoint_path(config),
-    )
-    checkpoints = [read_checkpoint(path)] if path.exists() else []
-    previous = Checkpoint(is_confirmed=False)
-    with suppress(LedgerError):
-        previous = read_checkpoint(previous_path)
-    unconfirmed = replace(previous, is_confirmed=False, is_assumed_complete=False)
-    # A checkpoint in state/ may be from a backup.
-    checkpoints.append(previous if config.checkpoint_path else unconfirmed)
-    ahead = (item for item in checkpoints if not chain.contains_entry(item.sequence_number, item.digest))
-    is_confirmed = any(item.is_confirmed for item in checkpoints)
-    head = Checkpoint(chain.head_sequence_number, chain.head_digest, is_confirmed=is_confirmed)
-    write_checkpoint(path, max(ahead, key=lambda item: item.sequence_number, default=head))
-    # The previous file misses all later charges. Its disk may have failed.
-    with suppress(OSError):
-        if config.checkpoint_path and previous.is_confirmed and not previous_path.samefile(path):
-            write_checkpoint(previous_path, unconfirmed)
-    with suppress(OSError, LedgerError):
-        if previous_path.samefile(path) or not read_checkpoint(previous_path).is_confirmed:
-            return None
-    return config.checkpoint_path
+def _prepare_checkpoint(directory: SiteDirectory, path: Path, previous_path: str | None) -> None:
+    """Give `path` the newest ledger head that any checkpoint has: it is the evidence of what was spent."""
+    with directory.hold_lock("checkpoint"):
+        checkpoints: list[Checkpoint] = []
+        for candidate in filter(None, (str(path), previous_path)):
+            with suppress(LedgerError):
+                checkpoints.append(read_checkpoint(Path(candidate)))
+        checkpoints.append(directory.read_local_checkpoint())
+        write_checkpoint(path, max(checkpoints, key=lambda item: (item.sequence_number, item.is_confirmed)))
+
+
+def _retire_checkpoint(directory: SiteDirectory, path: Path) -> None:
+    """The file misses all later charges, so it confirms no ledger. Its history names its successor."""
+    # Its disk may have failed.
+    with suppress(OSError), directory.hold_lock("checkpoint"):
+        if path.exists():
+            write_checkpoint(path, replace(directory.read_local_checkpoint(), is_confirmed=False))

@@ -18,7 +18,8 @@ from fedcausal.ingest.validation.identifiers import (
     read_identifier_hashes,
 )
 from fedcausal.protocol.errors import FedcausalError, InputError
-from fedcausal.site.storage.directory import CohortEntry, SiteDirectory
+from fedcausal.site.lifecycle.state import CohortEntry
+from fedcausal.site.storage.directory import SiteDirectory
 
 IDENTIFIERS_FILE_NAME = "identifiers.bin"
 # An equal cohort that is larger, or less probable, is a copy.
@@ -30,13 +31,20 @@ def read_hashes(directory: SiteDirectory, cohort: CohortEntry) -> Hashes:
     return read_identifier_hashes(directory.get_cohort_path(cohort) / IDENTIFIERS_FILE_NAME)
 
 
+def is_lost_cohort(directory: SiteDirectory, cohort: CohortEntry) -> bool:
+    """Return whether its records or its identifier hashes cannot be read."""
+    try:
+        directory.open_cohort(cohort)
+        if cohort.has_identifiers:
+            read_hashes(directory, cohort)
+    except FedcausalError:
+        return True
+    return False
+
+
 def can_compare_identifiers(entry: CohortEntry, other: CohortEntry) -> bool:
     """`entry` is newly frozen. Hashes under different secrets never match."""
-    return (
-        entry.has_identifiers
-        and other.has_identifiers
-        and other.key_fingerprint in ("", entry.key_fingerprint)
-    )
+    return entry.has_identifiers and other.has_identifiers and other.key_fingerprint == entry.key_fingerprint
 
 
 def compute_comparable_hashes(
@@ -77,14 +85,14 @@ def find_repeated_cohort(
         if _compute_compared_digest(directory, other, names[other], records.row_count)
         == digests[names[other]]
     ]
-    lost = [other for other in equal if other.is_lost]
+    lost = [other for other in equal if is_lost_cohort(directory, other)]
     if not records.row_count:
         # Each empty export is an addition. Otherwise an addition would show that the site had a new patient.
         same_path = [other for other in equal if other.export_path == entry.export_path]
         # A lost addition with more `omitted_names` can also match another export.
         lost.sort(key=lambda other: len(other.omitted_names))
         return next(iter(lost or [other for other in same_path if not _was_rewritten(table, other)]), None)
-    unidentified = [other for other in equal if not (other.is_lost or can_compare_identifiers(entry, other))]
+    unidentified = [other for other in equal if not (other in lost or can_compare_identifiers(entry, other))]
     for other in equal:
         if other not in (*lost, *unidentified) and records.row_count == count_shared_identifiers(
             compute_comparable_hashes(directory, table, entry, [other]), read_hashes(directory, other)

@@ -1,14 +1,11 @@
 """Freezes the steward's files into a new snapshot, or into a cohort added to the current one."""
 
-import re
 import secrets
-import shutil
 import time
-from collections.abc import Collection, Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
+from collections.abc import Collection, Sequence
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
-import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.api.site_messages import MAX_COHORT_COUNT
@@ -16,7 +13,7 @@ from fedcausal.ingest.digest import compute_content_digest
 from fedcausal.ingest.errors import CorruptCohortError
 from fedcausal.ingest.frozen.cohort import FrozenTable, compute_projection_digest, freeze_cohort, open_cohort
 from fedcausal.ingest.sources.source import MappedSource, adapt_table
-from fedcausal.ingest.table import CohortTable, MemoryTable, ProjectedTable
+from fedcausal.ingest.table import CohortTable, ProjectedTable
 from fedcausal.ingest.validation.identifiers import (
     PATIENT_IDENTIFIER_NAME,
     Hashes,
@@ -32,31 +29,29 @@ from fedcausal.ingest.validation.totals import check_totals
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.protocol.text_values import fold_column_name
+from fedcausal.site.lifecycle import commands
 from fedcausal.site.lifecycle.equal_cohorts import (
     IDENTIFIERS_FILE_NAME,
     can_compare_identifiers,
     compute_comparable_hashes,
     find_repeated_cohort,
+    is_lost_cohort,
     list_compared_names,
     read_hashes,
 )
-from fedcausal.site.lifecycle.frozen_cohorts import open_frozen_cohorts
-from fedcausal.site.lifecycle.ledger_marker import read_marker
-from fedcausal.site.lifecycle.omitted_columns import find_omitted_names
+from fedcausal.site.lifecycle.state import Approval, CohortEntry, SiteConfig, Snapshot
 from fedcausal.site.reports import build_outlook
-from fedcausal.site.service.coordinator_link import CoordinatorLink
-from fedcausal.site.service.replicated_ledger import fetch_lost_ledger, read_intact_chain
-from fedcausal.site.storage.directory import Approval, CohortEntry, SiteConfig, SiteDirectory, Snapshot
+from fedcausal.site.service.replicated_history import open_link
+from fedcausal.site.service.replicated_ledger import fetch_lost_ledger
+from fedcausal.site.storage.cohort_files import change_cohorts, compute_identifier_digest
+from fedcausal.site.storage.directory import SiteDirectory
 
 _STUDY_TIMEOUT = 30.0
-# A complete cohort, or the staging directory of an interrupted freeze.
-_COHORT_DIRECTORY_NAME = re.compile(r"[0-9a-f]{16}|\.[0-9a-f]{16}\..*\.incomplete")
 
 
 def fetch_dictionary(site_directory: Path, timeout: float = _STUDY_TIMEOUT) -> Dictionary:
     directory = SiteDirectory(site_directory)
-    directory.read_config()
-    with closing(CoordinatorLink(directory.credential_path, timeout)) as link:
+    with open_link(directory, timeout) as link:
         return link.get_study().dictionary
 
 
@@ -76,7 +71,7 @@ def take_snapshot(
     A trial may resample its patients and exceed its budget. The steward's commands are not trials.
     """
     directory, table = SiteDirectory(site_directory), adapt_table(table, dictionary)
-    with _change_cohorts(directory):
+    with change_cohorts(directory):
         config = directory.read_config()
         # The replaced cohorts are deleted, and their exports may no longer exist.
         replaced = _open_intact_cohorts(directory, config.snapshot.cohorts if config.snapshot else ())
@@ -91,12 +86,9 @@ def take_snapshot(
             check_one_row_per_patient(table, directory.open_cohort(entry))
         while True:
             config, snapshot = directory.read_config(), Snapshot(dictionary, (entry,))
-            # After a loss of site.json, the next approval decides whether the budget covers a refresh.
-            is_charged = bool(config.waiting_snapshot or read_marker(directory).sequence_number)
-            should_wait = is_charged and not (is_trial or config.approval)
             kept_waiting = None
             if not may_shrink:
-                earlier = list(filter(None, (config.snapshot, config.waiting_snapshot)))
+                earlier = config.list_snapshots()
                 repeated = [
                     item
                     for item in earlier
@@ -105,28 +97,28 @@ def take_snapshot(
                 snapshot = _keep_additions(directory, table, config, snapshot, repeated)
                 if config.snapshot in repeated and config.waiting_snapshot not in repeated:
                     kept_waiting = config.waiting_snapshot
-                should_wait = should_wait and config.snapshot not in repeated
                 if len(snapshot.cohorts) == 1:
                     _check_record_count(directory.open_cohort(entry), replaced)
                     for item in repeated or earlier:
                         _check_added_patients(directory, entry, item, bool(repeated))
                 _check_not_empty(directory, entry, config.snapshot)
-            if (needs_budget and should_wait) or (
-                needs_budget
-                and not is_trial
-                and config.approval
-                and not build_outlook(site_directory, config.approval, snapshot).is_affordable
-            ):
+            command: commands.Command = commands.ReplaceSnapshot(snapshot, kept_waiting is not None)
+            if needs_budget and not is_trial and not _is_affordable(directory, config.approval, snapshot):
                 if kept_waiting:
                     raise InputError(
                         "the export repeats the records in service, but the budget does not cover it, so it "
                         "would replace the waiting refresh; pass --replace to delete that refresh"
                     )
-                changed = replace(config, waiting_snapshot=snapshot)
-            else:
-                changed = replace(config, snapshot=snapshot, waiting_snapshot=kept_waiting)
-            if directory.swap_config(config, changed):
+                command = commands.DeferSnapshot(snapshot)
+            if directory.commit_command(command, expected=config):
                 return
+
+
+def _is_affordable(directory: SiteDirectory, approval: Approval | None, snapshot: Snapshot) -> bool:
+    """Additions are charged in parallel with the first cohort, so missing ones do not change the result."""
+    missing = directory.list_missing_cohorts(snapshot)
+    present = replace(snapshot, cohorts=tuple(entry for entry in snapshot.cohorts if entry not in missing))
+    return approval is None or build_outlook(directory.path, approval, present).is_affordable
 
 
 def add_cohort(
@@ -144,48 +136,30 @@ def add_cohort(
     Return False if the snapshot has these patients. Their frozen copy is then renewed.
     """
     directory = SiteDirectory(site_directory)
-    with _change_cohorts(directory):
-        first = directory.read_snapshot().cohorts[0]
-        table = adapt_table(table, directory.read_newest_snapshot().dictionary)
-        # An export from before the recovery can be one of the restored additions.
-        if table.provenance.modified_at is None or table.provenance.modified_at >= first.frozen_at:
-            _record_restored_additions(directory)
+    with change_cohorts(directory):
+        if directory.read_config().conflicting_snapshot:
+            raise InputError(
+                "two copies of the site have frozen different records; run `fedcausal site recover`"
+            )
         snapshot = directory.read_newest_snapshot()
-        # Patients who are new since a waiting refresh wait with it.
-        field = "waiting_snapshot" if directory.read_config().waiting_snapshot else "snapshot"
+        table = adapt_table(table, snapshot.dictionary)
         if table.dictionary.variables != snapshot.dictionary.variables:
             raise InputError(
                 "a refresh changed the dictionary while the export was opened; repeat the command"
             )
-        is_recovered = field == "waiting_snapshot" and _recover_served_addition(
-            directory, table, mapping_path
-        )
-        if is_recovered and not _open_intact_cohorts(directory, snapshot.cohorts[:1]):
-            return False
         earlier_records = _open_intact_cohorts(directory, snapshot.cohorts)
         entry = _freeze_entry(directory, table, mapping_path, next(iter(earlier_records), None))
-        cohorts = _mark_lost_additions(directory, snapshot.cohorts)
+        cohorts = snapshot.cohorts
         # Adding the same records again changes nothing, so a nightly job can be repeated.
         if repeated := find_repeated_cohort(directory, table, entry, cohorts):
-            if not repeated.is_lost and _lacks_columns(directory, entry, repeated):
-                return False
-            cohorts = _renew_cohort(directory, table, entry, cohorts, repeated)
-        elif is_recovered:
+            _renew_cohort(directory, table, entry, cohorts, repeated)
             return False
-        else:
-            if len(cohorts) >= MAX_COHORT_COUNT:
-                raise InputError(
-                    f"a snapshot has at most {MAX_COHORT_COUNT - 1} additions; take a new snapshot"
-                )
-            _check_disjoint(directory, table, entry, cohorts, is_known_disjoint)
-            if not is_trial:
-                check_one_row_per_patient(table, directory.open_cohort(entry), earlier_records)
-            cohorts = (*cohorts, entry)
-        with directory.hold_lock("config"):
-            snapshots = {field: replace(snapshot, cohorts=cohorts)}
-            directory.write_config(replace(directory.read_config(), **snapshots))
-    match_charged_additions(directory)
-    return repeated is None
+        if len(cohorts) >= MAX_COHORT_COUNT:
+            raise InputError(f"a snapshot has at most {MAX_COHORT_COUNT - 1} additions; take a new snapshot")
+        _check_disjoint(directory, table, entry, cohorts, is_known_disjoint)
+        if not is_trial:
+            check_one_row_per_patient(table, directory.open_cohort(entry), earlier_records)
+        return directory.commit_command(commands.AddCohort(entry, cohorts))
 
 
 def _renew_cohort(
@@ -194,118 +168,31 @@ def _renew_cohort(
     entry: CohortEntry,
     cohorts: Sequence[CohortEntry],
     repeated: CohortEntry,
-) -> tuple[CohortEntry, ...]:
-    """Return `cohorts` with `entry`, the frozen copy of `table`, in place of `repeated`."""
-    _check_shared_identifiers(directory, table, entry, [item for item in cohorts if item is not repeated])
-    # Another approved column would change the cohort's id, and so cost a refresh.
-    records, approval = directory.open_cohort(entry), directory.read_config().approval
-    new_names = set(records.variable_names) - set(list_compared_names(directory, records, repeated))
-    # With a charge and no approval, site.json was lost, and any of them may have been approved.
-    is_charged = read_intact_chain(directory, directory.read_config().site_name).head_sequence_number
-    assumed_names = new_names if is_charged else ()
-    omitted_names = new_names.intersection(approval.variable_names if approval else assumed_names)
-    renewed = replace(
-        _omit_columns(directory, entry, omitted_names),
-        frozen_at=min(entry.frozen_at, repeated.frozen_at),
-        export_path=repeated.export_path or entry.export_path,
-        is_salted=repeated.is_salted,
-        has_earlier_approval=repeated.has_earlier_approval,
-    )
-    return tuple(renewed if item is repeated else item for item in cohorts)
-
-
-def _recover_served_addition(
-    directory: SiteDirectory, table: MappedSource, mapping_path: Path | None
-) -> bool:
-    """While a refresh waits: renew the lost addition in service that `table` repeats, if there is one."""
-    snapshot = directory.read_snapshot()
-    cohorts = _mark_lost_additions(directory, snapshot.cohorts)
-    if not (lost := [cohort for cohort in cohorts if cohort.is_lost]):
-        return False
-    earlier_records = next(iter(_open_intact_cohorts(directory, cohorts[:1])), None)
-    try:
-        if table.dictionary.variables != snapshot.dictionary.variables:
-            table = table.remap(snapshot.dictionary)
-        entry = _freeze_entry(directory, table, mapping_path, earlier_records)
-    except InputError:
-        # An addition to the refresh need not be valid for the snapshot in service.
-        return False
-    if repeated := find_repeated_cohort(directory, table, entry, lost):
-        snapshot = replace(snapshot, cohorts=_renew_cohort(directory, table, entry, cohorts, repeated))
-        with directory.hold_lock("config"):
-            directory.write_config(replace(directory.read_config(), snapshot=snapshot))
-    return repeated is not None
-
-
-def match_charged_additions(directory: SiteDirectory) -> None:
-    """Omit the columns that a recovered addition was charged without. They would cost a refresh."""
-    # The caller's change has taken effect, and the next command tries again.
-    with suppress(FedcausalError, OSError):
-        if names := find_omitted_names(directory, config := directory.read_config()):
-            with _change_cohorts(directory):
-                snapshot = directory.read_snapshot()
-                cohorts = tuple(
-                    _omit_columns(directory, item, names.get(item, ())) for item in snapshot.cohorts
-                )
-                directory.swap_config(config, replace(config, snapshot=replace(snapshot, cohorts=cohorts)))
-
-
-def complete_recovery(directory: SiteDirectory) -> None:
-    """Precedes an approval, which can change the ids of the restored additions. No failure prevents it."""
-    with suppress(FedcausalError, OSError):
-        if _list_restored_additions(directory, directory.read_config()):
-            with _change_cohorts(directory):
-                _record_restored_additions(directory)
-
-
-def _list_restored_additions(
-    directory: SiteDirectory, config: SiteConfig
-) -> list[tuple[tuple[str, ...], int]]:
-    """Return the columns and the `frozen_at` of each empty addition that only the ledger has."""
-    # While a cohort is lost, the recovery is not complete.
-    with suppress(FedcausalError):
-        if config.approval and config.snapshot:
-            keys, chain = directory.read_keys(), read_intact_chain(directory, config.site_name)
-            frozen, snapshot = open_frozen_cohorts(
-                directory, keys, config.approval, config.snapshot, chain.accountant
-            )
-            pairs = zip(frozen, snapshot.cohorts, strict=False)
-            return [(item.restored_names, entry.frozen_at) for item, entry in pairs if item.restored_names]
-    return []
-
-
-def _record_restored_additions(directory: SiteDirectory) -> None:
-    """A later empty export would otherwise take one's paid id, and so show that it has no patient."""
-    config, snapshot, entries = directory.read_config(), directory.read_snapshot(), []
-    approved_names = config.approval.variable_names if config.approval else ()
-    unapproved_names = set(snapshot.dictionary.names).difference(approved_names)
-    for names, frozen_at in _list_restored_additions(directory, config):
-        variables = map(snapshot.dictionary.get_variable, names)
-        columns = {v.name: np.empty(0, np.uint8 if v.is_discrete else np.float32) for v in variables}
-        entry = _freeze_entry(directory, adapt_table(MemoryTable(columns), snapshot.dictionary), None)
-        if has_identifiers := snapshot.cohorts[-1].has_identifiers:
-            hashes = read_hashes(directory, snapshot.cohorts[-1])[:0]
-            write_identifier_hashes(directory.get_cohort_path(entry) / IDENTIFIERS_FILE_NAME, hashes)
-        entry = replace(entry, frozen_at=frozen_at, has_identifiers=has_identifiers)
-        # The ledger does not show which unapproved columns the export has.
-        entries.append(_omit_columns(directory, entry, unapproved_names))
-    if entries:
-        snapshot = replace(snapshot, cohorts=(*snapshot.cohorts, *entries))
-        directory.swap_config(config, replace(config, snapshot=snapshot))
+) -> None:
+    """Replace `repeated`, one of `cohorts`, by `entry`, the frozen copy of `table`, unless that has less."""
+    if not is_lost_cohort(directory, repeated) and _lacks_columns(directory, entry, repeated):
+        # It is still a command. The coordinator would otherwise see which columns the export has.
+        entry = repeated
+    else:
+        _check_shared_identifiers(directory, table, entry, [item for item in cohorts if item is not repeated])
+        # Another approved column would change the cohort's id, and so cost a refresh.
+        records, approval = directory.open_cohort(entry), directory.read_config().approval
+        new_names = set(records.variable_names) - set(list_compared_names(directory, records, repeated))
+        entry = _omit_columns(
+            directory, entry, new_names.intersection(approval.variable_names if approval else ())
+        )
+    directory.commit_command(commands.RenewCohort(repeated.directory_name, entry))
 
 
 def commit_approval(
     directory: SiteDirectory, expected: SiteConfig, approval: Approval, installs_waiting_snapshot: bool
 ) -> bool:
-    """Approve, and put the waiting snapshot into service, in one write.
+    """Approve, and put the waiting snapshot into service, in one command.
 
-    Return False, without a change, if site.json no longer holds `expected`, from which both were decided.
+    Return False, without a change, if the configuration is no longer `expected`, the basis of both.
     """
-    if not installs_waiting_snapshot:
-        return directory.swap_config(expected, expected.apply_approval(approval))
-    with _change_cohorts(directory):
-        config = replace(expected, snapshot=expected.waiting_snapshot, waiting_snapshot=None)
-        return directory.swap_config(expected, config.apply_approval(approval))
+    with change_cohorts(directory) if installs_waiting_snapshot else nullcontext():
+        return directory.commit_command(commands.Approve(approval, installs_waiting_snapshot), expected)
 
 
 def check_frozen_records(
@@ -351,7 +238,7 @@ def check_renamed_columns(directory: SiteDirectory, source: MappedSource) -> Non
     snapshot = config.waiting_snapshot or config.snapshot
     if snapshot is None:
         return
-    tables = _open_intact_cohorts(directory, [snapshot.cohorts[0], snapshot.get_newest_entry()])
+    tables = _open_intact_cohorts(directory, [snapshot.cohorts[0], snapshot.cohorts[-1]])
     absent_names = set(source.dictionary.names).difference(source.variable_names)
     absent_names.intersection_update(*(table.variable_names for table in tables))
     if config.approval:
@@ -377,8 +264,7 @@ def _lacks_columns(directory: SiteDirectory, entry: CohortEntry, other: CohortEn
 
 def _require_ledger(directory: SiteDirectory) -> None:
     try:
-        with directory.hold_lock("ledger"):
-            fetch_lost_ledger(directory, _STUDY_TIMEOUT)
+        fetch_lost_ledger(directory, _STUDY_TIMEOUT)
     except FedcausalError as error:
         raise type(error)(
             "the snapshot was not replaced, because the site cannot tell whether its budget covers a "
@@ -405,14 +291,16 @@ def _freeze_entry(
         mapping_path=str(mapping_path.absolute()) if mapping_path else None,
         export_path=table.provenance.location,
         key_fingerprint=directory.read_key_fingerprint(),
+        identifier_digest="" if hashes is None else compute_identifier_digest(hashes),
         is_salted=True,
+        omitted_names=tuple(sorted(set(table.dictionary.names).difference(table.variable_names))),
     )
 
 
 def _omit_columns(directory: SiteDirectory, entry: CohortEntry, names: Collection[str]) -> CohortEntry:
     """Return `entry` without the variables `names`. If it has a column of one, the rest is frozen again."""
     entry = replace(entry, omitted_names=tuple(sorted({*entry.omitted_names, *names})))
-    if entry.is_lost:
+    if is_lost_cohort(directory, entry):
         return entry
     records = directory.open_cohort(entry)
     remaining_names = tuple(name for name in records.variable_names if name not in names)
@@ -434,19 +322,6 @@ def _open_intact_cohorts(directory: SiteDirectory, cohorts: Sequence[CohortEntry
     return tables
 
 
-def _mark_lost_additions(directory: SiteDirectory, cohorts: Sequence[CohortEntry]) -> tuple[CohortEntry, ...]:
-    def is_lost(cohort: CohortEntry) -> bool:
-        try:
-            directory.open_cohort(cohort)
-            if cohort.has_identifiers:
-                read_hashes(directory, cohort)
-        except FedcausalError:
-            return True
-        return False
-
-    return cohorts[0], *(replace(cohort, is_lost=is_lost(cohort)) for cohort in cohorts[1:])
-
-
 def _keep_additions(
     directory: SiteDirectory,
     table: MappedSource,
@@ -460,7 +335,7 @@ def _keep_additions(
     """
     (entry,) = snapshot.cohorts
     for earlier in repeated:
-        first, *additions = _mark_lost_additions(directory, earlier.cohorts)
+        first, *additions = earlier.cohorts
         if not additions:
             continue
         # The frozen codes have the meaning that the earlier dictionary gave them.
@@ -469,34 +344,21 @@ def _keep_additions(
         approved_names = config.approval.variable_names if config.approval else earlier.dictionary.names
         changed_names |= _find_corrected_names(directory, entry, first, approved_names)
         columns = [set(item.variable_names) for item in _open_intact_cohorts(directory, [entry, *additions])]
-        if any(
-            names <= changed_names or names.intersection(changed_names, approved_names) for names in columns
-        ):
+        if any(names.intersection(changed_names, approved_names) for names in columns):
             continue
-        # A lost copy cannot drop a redefined column, and may still return from a backup.
-        if any(addition.is_lost for addition in additions) and changed_names & columns[0]:
+        # No later export can show whether it corrects a variable that the first cohort no longer has.
+        dropped_names = set(earlier.dictionary.names).difference(first.omitted_names, columns[0])
+        removed_names = changed_names | dropped_names
+        if any(names <= removed_names for names in columns) or first.key_fingerprint != entry.key_fingerprint:
             continue
-        if first.key_fingerprint in ("", entry.key_fingerprint):
-            _check_shared_identifiers(directory, table, entry, additions)
-            omitted_names = changed_names | (set(snapshot.dictionary.names) - set(earlier.dictionary.names))
-            # No later export can show whether it corrects a variable that the first cohort no longer has.
-            dropped_names = {
-                name for item in _open_intact_cohorts(directory, [first]) for name in item.variable_names
-            }.difference(columns[0], approved_names)
-            if any(names <= changed_names | dropped_names for names in columns):
-                continue
-            # A new mapping file, too, can give the export a column that an intact addition lacks.
-            absent_names = (
-                set()
-                if addition.is_lost
-                else dropped_names | (columns[0] - set(directory.open_cohort(addition).variable_names))
-                for addition in additions
-            )
-            kept = (
-                _omit_columns(directory, addition, omitted_names | names)
-                for addition, names in zip(additions, absent_names, strict=True)
-            )
-            return replace(snapshot, cohorts=(entry, *kept))
+        # The digest of a lost addition is known only with all its columns.
+        lost = (addition for addition in additions if is_lost_cohort(directory, addition))
+        if any(removed_names.difference(addition.omitted_names) for addition in lost):
+            continue
+        _check_shared_identifiers(directory, table, entry, additions)
+        omitted_names = removed_names | (set(snapshot.dictionary.names) - set(earlier.dictionary.names))
+        kept = (_omit_columns(directory, addition, omitted_names) for addition in additions)
+        return replace(snapshot, cohorts=(entry, *kept))
     return snapshot
 
 
@@ -538,8 +400,13 @@ def _check_added_patients(
     directory: SiteDirectory, entry: CohortEntry, earlier: Snapshot, has_same_records: bool
 ) -> None:
     """Raise InputError if `entry` is the first export of `earlier` again, and so lacks its additions."""
-    first, *additions = _mark_lost_additions(directory, earlier.cohorts)
-    additions = [addition for addition in additions if not addition.is_lost]
+    first, *additions = earlier.cohorts
+    additions = [addition for addition in additions if not is_lost_cohort(directory, addition)]
+    if has_same_records and (lost_count := len(earlier.cohorts) - 1 - len(additions)):
+        raise InputError(
+            f"the export lacks {lost_count} lost additions, which cannot be kept because variables have "
+            "changed since. Run `fedcausal site recover` first, or pass --replace to delete them"
+        )
     added_count = sum(directory.open_cohort(addition).row_count for addition in additions)
     is_first_export = entry.export_path is not None and first.export_path in (None, entry.export_path)
     with suppress(CorruptCohortError):
@@ -581,7 +448,11 @@ def _check_record_count(records: CohortTable, replaced: Sequence[CohortTable]) -
 def _check_shared_identifiers(
     directory: SiteDirectory, table: MappedSource, entry: CohortEntry, others: Sequence[CohortEntry]
 ) -> None:
-    comparable = [other for other in others if can_compare_identifiers(entry, other) and not other.is_lost]
+    comparable = [
+        other
+        for other in others
+        if can_compare_identifiers(entry, other) and not is_lost_cohort(directory, other)
+    ]
     if comparable:
         hashes = compute_comparable_hashes(directory, table, entry, comparable)
         counts = (count_shared_identifiers(hashes, read_hashes(directory, other)) for other in comparable)
@@ -599,11 +470,11 @@ def _check_disjoint(
     others: Sequence[CohortEntry],
     is_known_disjoint: bool,
 ) -> None:
-    if lost := [other for other in others if other.is_lost]:
+    if lost := [other for other in others if is_lost_cohort(directory, other)]:
         raise InputError(
-            f"cannot check that the cohort's patients are new, because {len(lost)} earlier additions are "
-            f"lost, such as that of {lost[0].export_path or time.ctime(lost[0].frozen_at)}; add those again "
-            "first, or take a new snapshot with --replace"
+            f"cannot check that the cohort's patients are new, because {len(lost)} earlier cohorts are "
+            f"lost, such as that of {lost[0].export_path or time.ctime(lost[0].frozen_at)}; run "
+            "`fedcausal site recover` first, or take a new snapshot with --replace"
         )
     _check_shared_identifiers(directory, table, entry, others)
     if is_known_disjoint:
@@ -622,24 +493,3 @@ def _check_disjoint(
             "cannot check that the cohort's patients are new, because an earlier cohort's identifiers may "
             "be hashed under another secret; repeat `snapshot` and each --add, or take a new snapshot"
         )
-
-
-@contextmanager
-def _change_cohorts(directory: SiteDirectory) -> Iterator[None]:
-    """Afterwards, delete every cohort that site.json does not list: replaced, refused or interrupted."""
-    directory.read_config()
-    with directory.hold_lock("snapshot", should_wait=False):
-        directory.cohorts_directory.mkdir(mode=0o700, exist_ok=True)
-        directory.delete_check_directories()
-        earlier_names = {path.name for path in directory.cohorts_directory.glob("[!.]*")}
-        try:
-            yield
-        finally:
-            config = directory.read_config()
-            kept_names = config.list_directory_names()
-            # The command has failed, and site.json may be new or outdated, so nothing has replaced these.
-            if not directory.has_first_cohort(config):
-                kept_names |= earlier_names
-            for path in directory.cohorts_directory.iterdir():
-                if path.name not in kept_names and _COHORT_DIRECTORY_NAME.fullmatch(path.name):
-                    shutil.rmtree(path)

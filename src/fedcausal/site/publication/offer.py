@@ -17,11 +17,15 @@ from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
 from fedcausal.site.lifecycle.frozen_cohorts import PlannedCohort, open_frozen_cohorts
+from fedcausal.site.lifecycle.state import SiteConfig
 from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
 from fedcausal.site.publication.release_plan import plan_releases
 from fedcausal.site.publication.release_schedule import DAY
-from fedcausal.site.storage.directory import SiteConfig, SiteDirectory
+from fedcausal.site.storage.directory import SiteDirectory
 from fedcausal.transport.credentials import get_public_key
+
+# In seconds.
+_MISSING_COHORT_CHECK_INTERVAL = 1.0
 
 _logger = logging.getLogger(__name__)
 
@@ -156,8 +160,14 @@ class SnapshotLoader:
     def _load_snapshot(self, config: SiteConfig) -> OfferedSnapshot:
         approval, snapshot, now = config.approval, config.snapshot, time.time()
         offer = build_empty_offer(config, self._keys)
-        if approval is None or snapshot is None or config.is_withdrawn:
+        if approval is None or snapshot is None or config.is_withdrawn or config.has_conflict:
             return OfferedSnapshot(offer, approval.budget if approval else Budget())
+        if self._directory.list_missing_cohorts(snapshot):
+            # A graph of the remaining records would differ. Their return does not change site.json.
+            offer = replace(offer, recovery_reason="missing_records")
+            return OfferedSnapshot(
+                offer, approval.budget, valid_from=now, expires_at=now + _MISSING_COHORT_CHECK_INTERVAL
+            )
         if changed_names := config.list_changed_variables(snapshot):
             _logger.warning("approval_needed", extra={"changed_variables": changed_names})
             return OfferedSnapshot(offer, approval.budget)
@@ -216,7 +226,8 @@ def build_empty_offer(config: SiteConfig, keys: SiteKeys) -> Offer:
         status="withdrawn" if config.is_withdrawn else "not_approved",
         cohorts=(),
         dictionary_digest=compute_dictionary_digest(snapshot.dictionary) if snapshot else "",
-        allows_evidence_bundles=approval is not None and approval.allows_evidence_bundles,
+        allows_evidence_bundles=config.allows_evidence_bundles,
         lifetime_rho=(approval.budget if approval else Budget()).lifetime_rho,
         answer_code_version=ANSWER_CODE_VERSION,
+        recovery_reason="conflict" if config.has_conflict and not config.is_withdrawn else None,
     )

@@ -21,10 +21,11 @@ from fedcausal.queries.marginal.answer import MEDIAN_INDEX, QUANTILE_PROBABILITI
 from fedcausal.queries.registry import get_query_rho
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.site.lifecycle.snapshots import check_frozen_records, check_one_row_per_patient
+from fedcausal.site.lifecycle.state import Approval
 from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
 from fedcausal.site.publication.offer import ApprovedTable
 from fedcausal.site.reports import QUERY_NAMES
-from fedcausal.site.storage.directory import Approval, SiteDirectory
+from fedcausal.site.storage.directory import SiteDirectory
 
 
 class VariablePreview(msgspec.Struct, frozen=True):

@@ -20,6 +20,7 @@ from fedcausal.protocol.roster import NoisePlan, WaitingRecords
 from fedcausal.queries.count import add_count_noise
 from fedcausal.queries.registry import get_query_rho
 from fedcausal.site.lifecycle.frozen_cohorts import PlannedCohort, find_absent_ids
+from fedcausal.site.lifecycle.state import Approval, Snapshot
 from fedcausal.site.publication.answering import create_keyed_factory
 from fedcausal.site.publication.release_schedule import (
     DAY,
@@ -34,7 +35,6 @@ from fedcausal.site.publication.release_schedule import (
     get_pool_plan,
     list_paid_releases,
 )
-from fedcausal.site.storage.directory import Approval, Snapshot
 
 # A merge has one of these shares of `search_rho`, so that its cohort id can be found in the ledger.
 _MERGE_SHARES = tuple(step / 16 for step in range(16, 0, -1))
@@ -45,7 +45,7 @@ _STATED_COUNT_MARGIN = 40
 @dataclass(frozen=True)
 class ReleasePlan:
     budget: SnapshotBudget
-    # The snapshot as the steward froze it, without lost additions, and without new ones during a recovery.
+    # The snapshot as the steward froze it, without new additions while charged ones are awaited.
     frozen: Sequence[PlannedCohort]
     offered: Sequence[PlannedCohort]
     superseded: Sequence[PlannedCohort]
@@ -143,7 +143,6 @@ class _Planner:
         earlier = accountant.sum_other_snapshots(self._index)
         self._budget = divide_budget(approval.budget, approval.noise_plan.search_rho, earlier)
         self._count_rho = get_query_rho(frozen[0].cohort, snapshot.dictionary, CountQuery())
-        self._lost_count = sum(entry.is_lost for entry in snapshot.cohorts)
         self._history = self._read_history()
 
     def find_recovery_deadline(self, now: float) -> float:
@@ -151,8 +150,6 @@ class _Planner:
 
         Charged additions that site.json does not list are awaited for one interval after the last freeze.
         """
-        if self._lost_count:
-            return math.inf
         if self._positions.keys() >= set(self._accountant.list_frozen_ids(self._index)):
             return -math.inf
         entries = self._snapshot.cohorts[1:] or self._snapshot.cohorts
@@ -211,7 +208,7 @@ class _Planner:
         releases = list_paid_releases(replace(self._history, pools=pools), self._policy)
         offered = list(map(self._describe_release, releases))
         quotas = tuple(map(self._limit_quota, map(self._create_quota, releases, offered), offered))
-        waiting_count = len(self._frozen) + self._lost_count - sum(len(item.members) for item in releases)
+        waiting_count = len(self._frozen) - sum(len(item.members) for item in releases)
         waiting = WaitingRecords(reason, waiting_count, None) if waiting_count else WaitingRecords()
         plan = ReleasePlan(self._budget, self._frozen, offered, (), quotas, waiting)
         if (

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from fedcausal.api.site_messages import (
     MAX_REFUSAL_DETAIL_LENGTH,
+    POLL_DURATION,
     TARGET_PAGE_BYTES,
     ChargedAnswer,
     Offer,
@@ -35,6 +36,7 @@ from fedcausal.site.publication.offer import OfferedSnapshot, RefusalError, Snap
 from fedcausal.site.publication.release import ComputedBatch, Releaser
 from fedcausal.site.service.coordinator_link import CoordinatorLink
 from fedcausal.site.service.held_batches import HeldBatches
+from fedcausal.site.service.replicated_history import ReplicatedHistory
 from fedcausal.site.service.replicated_ledger import ReplicatedLedger
 
 _RETRY_DELAY = 0.2
@@ -67,12 +69,16 @@ class SiteAgent:
         link: CoordinatorLink,
         loader: SnapshotLoader,
         ledger: ReplicatedLedger,
+        history: ReplicatedHistory,
+        recover_cohorts: Callable[[], bool],
         releaser: Releaser,
         stop_event: threading.Event,
     ) -> None:
         self._link = link
         self._loader = loader
         self._ledger = ledger
+        self._history = history
+        self._recover_cohorts = recover_cohorts
         self._releaser = releaser
         self._stop_event = stop_event
         self._held_batches = HeldBatches()
@@ -119,7 +125,7 @@ class SiteAgent:
         """The failure, such as a full checkpoint disk, may have kept a restriction from the coordinator."""
         with suppress(FedcausalError):
             if self._last_committed_offer and self._loader.is_outdated_consent(self._last_committed_offer):
-                self._link.put_offer(self._loader.build_empty_offer)
+                self._history.put_offer(self._loader.build_empty_offer)
 
     def _run_loop(self, loop: Callable[[], None]) -> None:
         try:
@@ -155,8 +161,15 @@ class SiteAgent:
             self._loader.activity.clear()
             self._progress_count += 1
         try:
+            if snapshot.offer.recovery_reason == "missing_records":
+                return self._handle_missing_records(snapshot)
             self._publish_offer(snapshot)
-            poll = WorkPoll(self._held_batches.list_ids(), self._progress_count, self._boot_id)
+            poll = WorkPoll(
+                self._held_batches.list_ids(),
+                self._progress_count,
+                self._boot_id,
+                self._history.included_digest,
+            )
             update, refusals = self._link.poll_work(poll)
         except InputError as error:
             _logger.error("message_rejected", extra={"cause": str(error)})
@@ -172,6 +185,15 @@ class SiteAgent:
         for refusal in refusals:
             self._upload_refusal(refusal)
 
+    def _handle_missing_records(self, snapshot: OfferedSnapshot) -> None:
+        """Take no work. Repeat the offer, which the leader ignores while another copy of the site polls."""
+        if self._recover_cohorts():
+            self._loader.discard_snapshot()
+            return
+        self._next_offer_time = 0.0
+        self._publish_offer(snapshot)
+        self._stop_event.wait(POLL_DURATION)
+
     def _publish_offer(self, snapshot: OfferedSnapshot) -> None:
         if self._loader.take_offer_request():
             self._sent_offer = None
@@ -184,7 +206,7 @@ class SiteAgent:
             except _RejectedCountError:
                 # The stored offer may be wider than the steward's approval.
                 build_offer = self._loader.build_empty_offer
-                self._sent_offer = self._link.put_offer(build_offer, repeated_offer=previous_offer)
+                self._sent_offer = self._history.put_offer(build_offer, repeated_offer=previous_offer)
                 raise
             self._last_committed_offer = offer
             self._next_offer_time = time.monotonic() + _OFFER_INTERVAL
@@ -202,9 +224,11 @@ class SiteAgent:
         while not self._stop_event.is_set():
             snapshot = self._loader.get_snapshot()
             try:
-                if self._releaser.charge_counts(snapshot):
+                if not snapshot.offer.cohorts or self._releaser.charge_counts(snapshot):
                     return snapshot.offer
             except RefusalError as refusal:
+                if refusal.reason == "spending_unconfirmed":
+                    return replace(self._loader.build_empty_offer(), recovery_reason=refusal.reason)
                 # A clone has spent the budget since the plan was made.
                 self._loader.discard_snapshot()
                 raise UnavailableError(f"the additions cannot be counted: {refusal.detail}") from None
@@ -218,18 +242,18 @@ class SiteAgent:
             # Under a new token, entries are accepted only once an offer has pinned the key.
             with suppress(AuthorizationError):
                 self._ledger.repair_replicas()
-                return self._link.put_offer(self._prepare_offer, repeated_offer=repeated_offer)
+                return self._history.put_offer(self._prepare_offer, repeated_offer=repeated_offer)
         try:
-            offer = self._link.put_offer(
+            offer = self._history.put_offer(
                 self._prepare_offer,
                 repeated_offer=repeated_offer,
                 ledger_head_digest=self._ledger.chain.head_digest,
             )
         except AuthorizationError:
             # The offer depends on counts, whose charges need a pinned key too.
-            self._link.put_offer(self._loader.build_empty_offer)
+            self._history.put_offer(self._loader.build_empty_offer)
             self._ledger.repair_replicas()
-            return self._link.put_offer(self._prepare_offer)
+            return self._history.put_offer(self._prepare_offer)
         self._ledger.repair_replicas()
         return offer
 

@@ -9,7 +9,7 @@ from typing import Annotated
 import msgspec
 
 from fedcausal.api import site_messages as messages
-from fedcausal.protocol.errors import InputError, UnavailableError
+from fedcausal.protocol.errors import InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
 from fedcausal.site.service.leader_connection import LeaderConnection
 from fedcausal.site.service.uploader import MAX_WHOLE_BODY_BYTES, Uploader
@@ -57,6 +57,7 @@ class CoordinatorLink:
             path: (Uploader(method, path), threading.Lock())
             for method, path in (
                 ("PUT", messages.OFFER_PATH),
+                ("PUT", messages.HISTORY_PATH),
                 ("POST", messages.LEDGER_PATH),
                 ("POST", messages.ANSWERS_PATH),
             )
@@ -78,6 +79,18 @@ class CoordinatorLink:
     def get_consent(self) -> messages.Consent:
         return messages.decode_message(self._send_message("GET", messages.CONSENT_PATH)[1], messages.Consent)
 
+    def get_history(self, known_digest: str) -> messages.HistoryPage | None:
+        """Return None if the replicas run an earlier release, which keeps no history."""
+        try:
+            _, content = self._send_message("GET", messages.HISTORY_PATH, known_digest=known_digest)
+        except NotFoundError:
+            return None
+        return messages.decode_message(content, messages.HistoryPage)
+
+    def put_history(self, update: messages.HistoryUpdate) -> bool:
+        """Return whether the history is committed. If not, the stored one has changed."""
+        return self._send_message("PUT", messages.HISTORY_PATH, update)[0] != 409
+
     def get_offer_tag(self) -> str:
         return self.get_ledger_page(_LAST_SEQUENCE_NUMBER).offer_tag
 
@@ -85,13 +98,15 @@ class CoordinatorLink:
         self,
         get_offer: Callable[[], messages.Offer],
         *,
+        synchronize_history: Callable[[], str | None] = lambda: None,
         repeated_offer: messages.Offer | None = None,
         ledger_head_digest: str | None = None,
     ) -> messages.Offer:
         """Commit and return an offer that `get_offer` returned after the stored one was committed.
 
         `get_offer` reads the steward's current decision, and may be called several times. `repeated_offer`
-        is the last offer that was committed, if no request has failed since.
+        is the last offer that was committed, if no request has failed since. `synchronize_history` precedes
+        each attempt, and returns its `history_digest`.
         """
 
         def check_consent() -> None:
@@ -99,6 +114,7 @@ class CoordinatorLink:
                 raise _OutdatedOfferError
 
         while True:
+            history_digest = synchronize_history()
             tag = self.get_offer_tag()
             offer = get_offer()
             request = messages.OrderedOffer(
@@ -106,6 +122,7 @@ class CoordinatorLink:
                 expected_tag=tag,
                 is_repeat=offer == repeated_offer,
                 ledger_head_digest=ledger_head_digest,
+                history_digest=history_digest,
             )
             with suppress(_OutdatedOfferError):
                 if self._send_message("PUT", messages.OFFER_PATH, request, check_consent)[0] != 409:
@@ -152,7 +169,7 @@ class CoordinatorLink:
         path: str,
         message: msgspec.Struct | None = None,
         check_consent: Callable[[], object] = lambda: None,
-        **parameters: int,
+        **parameters: int | str,
     ) -> tuple[int, bytes]:
         content = None if message is None else messages.encode_message(message)
         if content and len(content) > MAX_WHOLE_BODY_BYTES and path in self._uploaders:

@@ -1,57 +1,43 @@
-"""Keeps the local ledger, the replicas' copy and the steward's checkpoint in agreement."""
+"""Keeps the local ledger, the replicas' copy and the checkpoints in agreement.
+
+Three rules decide whether the site knows what it has spent:
+
+1. The ledger must contain the head in each checkpoint.
+2. After a restore of the cluster, only a process that has run through it can tell that no charge is missing.
+   Every file, the checkpoints included, may be an old copy that looks like the original.
+3. If an earlier directory had the secret, a confirmed checkpoint must show that no charge is hidden.
+
+If the first or second fails, the site stops. If the third does, it repeats paid answers and charges nothing.
+The steward's confirmation overrides all three.
+"""
 
 import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing, suppress
-from itertools import starmap
 from pathlib import Path
 
-import msgspec
+from msgspec.structs import replace
 
-from fedcausal.api.site_messages import Charge, SearchKind, SignedLedgerEntry
+from fedcausal.api.site_messages import RECOVERY_DETAILS, Charge, LedgerPage, SearchKind, SignedLedgerEntry
 from fedcausal.privacy.ledger import Ledger, LedgerChain, LedgerError, read_chain
-from fedcausal.protocol.encoding import check_format_version
-from fedcausal.protocol.errors import UnavailableError
-from fedcausal.protocol.files import read_input, write_atomically
+from fedcausal.protocol.errors import AuthorizationError, UnavailableError
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from fedcausal.site.lifecycle.ledger_marker import LedgerMarker, read_file_identity, read_marker, write_marker
+from fedcausal.site.lifecycle.commands import ConfirmSpending
+from fedcausal.site.publication.offer import RefusalError
 from fedcausal.site.service.coordinator_link import CoordinatorLink
-from fedcausal.site.storage.directory import LockedError, SiteConfig, SiteDirectory
+from fedcausal.site.service.replicated_history import open_link
+from fedcausal.site.storage.checkpoint import Checkpoint, write_checkpoint
+from fedcausal.site.storage.directory import LockedError, SiteDirectory
 
-CHECKPOINT_FORMAT_VERSION = 1
 _SERVICE_CHECK_INTERVAL = 0.2
-_REMEDY = (
-    "Restore state/ledger.sqlite from a backup that has every charge; or lower --lifetime-rho by what may be "
-    "missing, and run `fedcausal site enrol` with --assume-ledger-complete"
+CONFIRMATION_REMEDY = "The site charges nothing until its steward runs `fedcausal site confirm-spending`"
+RESTORE_CAUSE = (
+    "the coordinator's ledger is from a backup, and no service of this site has seen every charge up to the "
+    "restore, so later charges may be missing from both ledgers"
 )
 
 _logger = logging.getLogger(__name__)
-
-
-class Checkpoint(msgspec.Struct, frozen=True):
-    """A chain head that every later ledger must contain. It is written before answers are released."""
-
-    sequence_number: int = 0
-    digest: str = ""
-    format_version: int = CHECKPOINT_FORMAT_VERSION
-    # False until the site has compared its ledger with the replicas'. Until then, earlier charges may exist.
-    is_confirmed: bool = True
-    # The steward accepts the ledger of a restored coordinator, once.
-    is_assumed_complete: bool = False
-
-
-def read_checkpoint(path: Path) -> Checkpoint:
-    try:
-        checkpoint = msgspec.json.decode(read_input(path), type=Checkpoint)
-    except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise LedgerError(f"cannot read ledger checkpoint {path}: {error}") from error
-    check_format_version(str(path), checkpoint.format_version, CHECKPOINT_FORMAT_VERSION)
-    return checkpoint
-
-
-def write_checkpoint(path: Path, checkpoint: Checkpoint) -> None:
-    write_atomically(path, msgspec.json.encode(checkpoint))
 
 
 def read_intact_chain(directory: SiteDirectory, site_name: str) -> LedgerChain:
@@ -62,69 +48,95 @@ def read_intact_chain(directory: SiteDirectory, site_name: str) -> LedgerChain:
     return LedgerChain(site_name, signing_key)
 
 
-def read_recorded_heads(directory: SiteDirectory) -> list[tuple[int, str]]:
-    """Return the sequence number and the digest in the marker, and in the checkpoint if it is readable."""
-    heads: list[Checkpoint | LedgerMarker] = [read_marker(directory)]
-    with suppress(LedgerError):
-        heads.append(read_checkpoint(directory.get_checkpoint_path(directory.read_config())))
-    return [(head.sequence_number, head.digest) for head in heads]
+def is_restored_ledger(directory: SiteDirectory, page: LedgerPage) -> bool:
+    """Return whether the coordinator may have lost charges of the site in a restore."""
+    # A restored coordinator knows nothing of a site that was invited after the backup.
+    return page.may_be_incomplete or (
+        not page.head_sequence_number
+        and directory.read_credential().generation > directory.read_config().confirmed_generation
+    )
 
 
-def has_recorded_charge(directory: SiteDirectory) -> bool:
-    return any(sequence_number for sequence_number, _ in read_recorded_heads(directory))
+def contains_checkpoints(chain: LedgerChain, checkpoints: Iterable[Checkpoint]) -> bool:
+    return all(chain.contains_entry(item.sequence_number, item.digest) for item in checkpoints)
 
 
-def is_assumed_complete(directory: SiteDirectory) -> bool:
-    with suppress(LedgerError):
-        return read_checkpoint(directory.get_checkpoint_path(directory.read_config())).is_assumed_complete
-    return False
+def is_confirmed_chain(
+    directory: SiteDirectory, chain: LedgerChain, checkpoints: Iterable[Checkpoint]
+) -> bool:
+    """Return whether the third rule holds."""
+    is_confirmed = any(item.is_confirmed for item in checkpoints)
+    return is_confirmed or not (chain.has_own_charge or directory.read_history().has_merge)
+
+
+def is_local_ledger_current(directory: SiteDirectory) -> bool:
+    """Return whether the local ledger reaches a confirmed checkpoint. Both may still be old copies."""
+    checkpoints = directory.read_checkpoints().values()
+    chain = read_intact_chain(directory, directory.read_config().site_name)
+    return any(item.is_confirmed for item in checkpoints) and contains_checkpoints(chain, checkpoints)
+
+
+def advance_checkpoints(
+    directory: SiteDirectory, chain: LedgerChain, *, is_vouched_for: bool = False
+) -> None:
+    """Write the head of `chain` to each checkpoint. Only with `is_vouched_for` is a later one lost."""
+    with directory.hold_lock("checkpoint"):
+        checkpoints = directory.read_checkpoints()
+        is_confirmed = is_vouched_for or is_confirmed_chain(directory, chain, checkpoints.values())
+        # The steward's is first, so that a copy of the directory is never ahead of it.
+        for path, checkpoint in reversed(checkpoints.items()):
+            advanced = replace(
+                checkpoint,
+                sequence_number=chain.head_sequence_number,
+                digest=chain.head_digest,
+                charged_rho=chain.charged_rho,
+                is_confirmed=is_confirmed,
+            )
+            is_regression = checkpoint.sequence_number > advanced.sequence_number and not is_vouched_for
+            if advanced != checkpoint and not is_regression:
+                write_checkpoint(path, advanced)
 
 
 def fetch_lost_ledger(directory: SiteDirectory, timeout: float) -> None:
-    """Return once the local ledger shows what has been spent, so that a steward's command can rely on it."""
-    deadline, config = time.monotonic() + timeout, directory.read_config()
-    with suppress(LedgerError):
-        checkpoint = read_checkpoint(directory.get_checkpoint_path(config))
-        heads, chain = read_recorded_heads(directory), read_intact_chain(directory, config.site_name)
-        if checkpoint.is_confirmed and all(starmap(chain.contains_entry, heads)):
-            return
-    with closing(CoordinatorLink(directory.credential_path, timeout)) as link:
-        while time.monotonic() < deadline:
-            with suppress(LockedError), directory.hold_lock("serve", should_wait=False):
-                directory.state_directory.mkdir(mode=0o700, exist_ok=True)
-                signing_key = directory.read_keys().signing_key
-                with closing(Ledger(directory.ledger_path, config.site_name, signing_key)) as ledger:
-                    return ReplicatedLedger(ledger, link, directory).catch_up()
-            # The running service fetches the ledger.
-            page = link.get_ledger_page(0)
-            chain = read_intact_chain(directory, config.site_name)
-            if chain.contains_entry(page.head_sequence_number, page.head_digest):
-                return
-            time.sleep(_SERVICE_CHECK_INTERVAL)
-    raise UnavailableError(f"the service has not restored {directory.ledger_path}; restart it")
+    """Return once the local ledger shows what has been spent, so that a steward's command can rely on it.
 
-
-def _prepare_checkpoint(directory: SiteDirectory) -> None:
-    """A checkpoint beside the ledger is lost with it. One that the steward keeps must be readable."""
-    config = directory.read_config()
-    try:
-        read_checkpoint(path := directory.get_checkpoint_path(config))
-    except LedgerError:
-        if config.checkpoint_path:
-            raise
-        write_checkpoint(path, Checkpoint(is_confirmed=False))
-
-
-def _is_copied(directory: SiteDirectory, marker: LedgerMarker) -> bool:
-    """Return whether no checkpoint is the file that `marker` names. Both may then be old copies.
-
-    A crash between their writes also gives True, because it looks like a backup that ran between them.
+    A ledger that reaches the checkpoints needs no coordinator, but gets its entries if it answers at once.
     """
-    identities = {""}
-    for config in (SiteConfig(), directory.read_config()):
-        with suppress(OSError):
-            identities.add(read_file_identity(directory.get_checkpoint_path(config)))
-    return marker.checkpoint_identity not in identities
+    if not is_local_ledger_current(directory):
+        with open_link(directory, timeout) as link:
+            update_local_ledger(directory, link, timeout, ReplicatedLedger.catch_up)
+        return
+    with suppress(UnavailableError, AuthorizationError), open_link(directory, 0) as link:
+        update_local_ledger(directory, link, 0, ReplicatedLedger.catch_up)
+
+
+def update_local_ledger(
+    directory: SiteDirectory,
+    link: CoordinatorLink,
+    timeout: float,
+    update_ledger: Callable[["ReplicatedLedger"], None],
+) -> bool:
+    """Call `update_ledger` and return True, or return False once a running service has caught up."""
+    deadline, site_name = time.monotonic() + timeout, directory.read_config().site_name
+    while True:
+        with (
+            suppress(LockedError),
+            directory.hold_lock("ledger"),
+            directory.hold_lock("serve", should_wait=False),
+        ):
+            directory.state_directory.mkdir(mode=0o700, exist_ok=True)
+            with closing(
+                Ledger(directory.ledger_path, site_name, directory.read_keys().signing_key)
+            ) as ledger:
+                update_ledger(ReplicatedLedger(ledger, link, directory))
+            return True
+        chain = read_intact_chain(directory, site_name)
+        page = link.get_ledger_page(chain.head_sequence_number)
+        if chain.contains_entry(page.head_sequence_number, page.head_digest) and not page.may_be_incomplete:
+            return False
+        if time.monotonic() >= deadline:
+            raise UnavailableError(f"the service has not restored {directory.ledger_path}; restart it")
+        time.sleep(_SERVICE_CHECK_INTERVAL)
 
 
 class ReplicatedLedger:
@@ -139,46 +151,46 @@ class ReplicatedLedger:
         self._link = link
         # Its site.json names the checkpoint, which the steward can move while the site runs.
         self._directory = directory
-        _prepare_checkpoint(directory)
-        # Cleared once the ledger is known to be complete.
-        self._is_copied = _is_copied(directory, read_marker(directory))
+        # The longest ledger that the replicas have shown to this process. None until it has caught up once.
+        self._witnessed_count: int | None = None
         # The last entry that was built, with its arguments. A retry sends the same bytes, and so resumes.
         self._built_entry: tuple[object, SignedLedgerEntry] | None = None
 
     def catch_up(self) -> None:
-        """Return once the local ledger equals the replicas' copy and contains the checkpoint."""
-        config = self._directory.read_config()
-        checkpoint = read_checkpoint(path := self._directory.get_checkpoint_path(config))
-        marker = read_marker(self._directory)
-        self._resend_entries(self._fetch_entries(checkpoint, bool(config.checkpoint_path), marker))
-        if not self.chain.contains_entry(checkpoint.sequence_number, checkpoint.digest):
-            raise LedgerError(
-                f"checkpoint {path} names ledger entry {checkpoint.sequence_number}, which "
-                f"is missing from the {self.chain.head_sequence_number} entries that the site and the "
-                "coordinator hold; restore the ledger of either from a backup"
-            )
-        if not (
-            checkpoint.is_assumed_complete or self.chain.contains_entry(marker.sequence_number, marker.digest)
-        ):
-            raise LedgerError(
-                f"the site has written {marker.sequence_number} ledger entries, and the last is missing from "
-                f"the {self.chain.head_sequence_number} that the site and the coordinator hold. {_REMEDY}"
-            )
-        self._is_copied = False
-        if checkpoint != self._get_head() or marker.checkpoint_identity != read_file_identity(path):
-            self._advance_checkpoint()
+        """Return once the local ledger equals the replicas' copy and contains the checkpoints."""
+        # Read first, because a clone that shares the steward's checkpoint may advance it meanwhile.
+        checkpoints = self._directory.read_checkpoints()
+        replicated_count = self._fetch_entries(self._check_restore)
+        self._check_checkpoints(checkpoints)
+        self._resend_entries(replicated_count)
+        self._witnessed_count = self.chain.head_sequence_number
+        advance_checkpoints(self._directory, self.chain)
+
+    def accept_ledger(self) -> None:
+        """Like `catch_up`, for a steward who vouches that the budget allows for every missing charge."""
+        self._resend_entries(self._fetch_entries(lambda page: None))
+        advance_checkpoints(self._directory, self.chain, is_vouched_for=True)
 
     def repair_replicas(self) -> None:
-        """Resend what the replicas lost in a restore. Nothing local changes, so any thread may call this."""
-        local_count = self.chain.head_sequence_number
-        page = self._link.get_ledger_page(local_count)
-        if page.head_sequence_number < local_count:
-            self._resend_entries(page.head_sequence_number)
+        """Resend what the replicas lost in a restore. The chain stays, so any thread may call this."""
+        page = self._link.get_ledger_page(self.chain.head_sequence_number)
+        if is_restored_ledger(self._directory, page):
+            self._check_witnessed_entries(0)
+            self._check_checkpoints(self._directory.read_checkpoints())
+        elif self._witnessed_count is not None:
+            self._witnessed_count = max(self._witnessed_count, page.head_sequence_number)
+        self._resend_entries(page.head_sequence_number)
 
     def confirm_checkpoint(self) -> None:
-        """Catch up unless the checkpoint is at the local head, as after an interrupted commit."""
-        if read_checkpoint(self._get_checkpoint_path()) != self._get_head():
+        """Precedes every charge. Catch up unless the checkpoints are at the local head.
+
+        Raise RefusalError if none of them is confirmed.
+        """
+        checkpoints = self._directory.read_checkpoints().values()
+        if any(item.digest != self.chain.head_digest for item in checkpoints):
             self.catch_up()
+        if not is_confirmed_chain(self._directory, self.chain, checkpoints):
+            raise RefusalError("spending_unconfirmed", RECOVERY_DETAILS["spending_unconfirmed"])
 
     def try_commit(
         self,
@@ -209,40 +221,39 @@ class ReplicatedLedger:
         entry = self._built_entry[1]
         if self._link.append_ledger_entry(entry):
             self._ledger.append_entry(entry)
-            self._advance_checkpoint()
+            advance_checkpoints(self._directory, self.chain)
             return
         self.catch_up()
         if self.chain.head_digest == previous_digest:
             raise UnavailableError("the coordinator rejected a ledger entry that extends its chain head")
 
-    def _get_head(self) -> Checkpoint:
-        return Checkpoint(self.chain.head_sequence_number, self.chain.head_digest)
+    def _check_restore(self, page: LedgerPage) -> None:
+        if is_restored_ledger(self._directory, page):
+            self._check_witnessed_entries(page.head_sequence_number)
 
-    def _get_checkpoint_path(self) -> Path:
-        return self._directory.get_checkpoint_path(self._directory.read_config())
+    def _check_witnessed_entries(self, replicated_count: int) -> None:
+        """An entry that the local ledger lacks is from a clone, which may have made further charges."""
+        witnessed_count = self._witnessed_count
+        if (
+            witnessed_count is None
+            or max(witnessed_count, replicated_count) > self.chain.head_sequence_number
+        ):
+            raise LedgerError(f"{RESTORE_CAUSE}. {CONFIRMATION_REMEDY}")
 
-    def _advance_checkpoint(self) -> None:
-        with self._directory.hold_lock("checkpoint"):
-            write_checkpoint(path := self._get_checkpoint_path(), head := self._get_head())
-            write_marker(
-                self._directory, LedgerMarker(head.sequence_number, head.digest, read_file_identity(path))
-            )
-
-    def _fetch_entries(self, checkpoint: Checkpoint, is_separate: bool, marker: LedgerMarker) -> int:
-        """Store the entries that the local ledger lacks, and return the replicas' head sequence number."""
-        is_trusted = checkpoint.is_assumed_complete or (is_separate and checkpoint.is_confirmed)
-        has_no_history = not (checkpoint.is_confirmed or self.chain.head_sequence_number)
-        while True:
-            page = self._link.get_ledger_page(self.chain.head_sequence_number)
-            # A restored coordinator knows nothing of a site that was invited after the backup.
-            is_restored = page.may_be_incomplete or (
-                marker.may_predate_restore and not page.head_sequence_number
-            )
-            if is_restored and not is_trusted and (page.entries or has_no_history or self._is_copied):
+    def _check_checkpoints(self, checkpoints: dict[Path, Checkpoint]) -> None:
+        for path, checkpoint in checkpoints.items():
+            if not contains_checkpoints(self.chain, [checkpoint]):
                 raise LedgerError(
-                    "the site's ledger is incomplete or a copy, and the coordinator's is from a backup, so "
-                    f"later charges may be missing from both. {_REMEDY}"
+                    f"checkpoint {path} names ledger entry {checkpoint.sequence_number}, which is missing "
+                    f"from the {self.chain.head_sequence_number} entries that the site and the coordinator "
+                    "hold. Restore state/ledger.sqlite from a backup that has the entry, or run "
+                    "`fedcausal site confirm-spending`"
                 )
+
+    def _fetch_entries(self, check_page: Callable[[LedgerPage], None]) -> int:
+        """Store the entries that the local ledger lacks, and return the replicas' head sequence number."""
+        while True:
+            check_page(page := self._link.get_ledger_page(self.chain.head_sequence_number))
             for signed_entry in page.entries:
                 self._ledger.append_entry(signed_entry)
             if not page.entries or page.head_sequence_number <= self.chain.head_sequence_number:
@@ -256,8 +267,11 @@ class ReplicatedLedger:
 
     def _resend_entries(self, replicated_count: int) -> None:
         """Restore the entries that a coordinator lacks, as after its restore from a backup."""
+        generation = self._directory.read_credential().generation
         for sequence_number in range(replicated_count + 1, self.chain.head_sequence_number + 1):
             _logger.warning("ledger_entry_resent", extra={"sequence_number": sequence_number})
             entry = self.chain.endorse_entry(self._ledger.get_entry(sequence_number))
             if not self._link.append_ledger_entry(entry):
                 raise LedgerError(f"the coordinator lacks ledger entry {sequence_number} and rejects it")
+        if generation > self._directory.read_config().confirmed_generation:
+            self._directory.commit_command(ConfirmSpending(generation))

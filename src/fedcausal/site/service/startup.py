@@ -1,4 +1,4 @@
-"""Starts a site: takes its lock, catches up its ledger, and runs the agent."""
+"""Starts a site: takes its lock, catches up its history and ledger, and runs the agent."""
 
 import logging
 import signal
@@ -9,10 +9,13 @@ from pathlib import Path
 from fedcausal.privacy.ledger import Ledger
 from fedcausal.protocol.errors import AuthorizationError, UnavailableError
 from fedcausal.runtime.json_logging import configure_json_logging
+from fedcausal.site.lifecycle.unlisted_additions import record_unlisted_additions
 from fedcausal.site.publication.offer import SnapshotLoader, build_empty_offer
 from fedcausal.site.publication.release import Releaser
 from fedcausal.site.service.agent import SiteAgent
+from fedcausal.site.service.automatic_recovery import AutomaticRecovery
 from fedcausal.site.service.coordinator_link import CoordinatorLink
+from fedcausal.site.service.replicated_history import ReplicatedHistory, open_link
 from fedcausal.site.service.replicated_ledger import ReplicatedLedger
 from fedcausal.site.storage.answer_store import AnswerStore
 from fedcausal.site.storage.directory import SiteDirectory
@@ -34,7 +37,7 @@ def serve_until_signal(site_directory: Path, thread_count: int) -> None:
 
 
 def serve_site(site_directory: Path, stop_event: threading.Event, thread_count: int = 1) -> None:
-    """Answer queries until `stop_event` is set. Nothing is offered before the ledger has caught up."""
+    """Answer queries until `stop_event` is set. Nothing is offered before the site has caught up."""
     directory = SiteDirectory(site_directory)
     config, keys = directory.read_config(), directory.read_keys()
     with ExitStack() as stack:
@@ -43,8 +46,7 @@ def serve_site(site_directory: Path, stop_event: threading.Event, thread_count: 
             stack.enter_context(directory.hold_lock("serve", should_wait=False))
         directory.state_directory.mkdir(mode=0o700, exist_ok=True)
         directory.delete_check_directories()
-        directory.copy_earlier_config()
-        link = stack.enter_context(closing(CoordinatorLink(directory.credential_path, _RETRY_TIMEOUT)))
+        link = stack.enter_context(open_link(directory, _RETRY_TIMEOUT))
         store = stack.enter_context(closing(AnswerStore(directory.answers_path)))
         ledger = stack.enter_context(
             closing(Ledger(directory.ledger_path, config.site_name, keys.signing_key))
@@ -52,24 +54,34 @@ def serve_site(site_directory: Path, stop_event: threading.Event, thread_count: 
         loader = SnapshotLoader(directory, keys, ledger.chain.accountant, thread_count, stop_event)
         replicated_ledger = ReplicatedLedger(ledger, link, directory)
         releaser = Releaser(keys, replicated_ledger, store, loader.get_snapshot)
-        if _wait_until_caught_up(replicated_ledger, link, directory, stop_event):
+        history = ReplicatedHistory(directory, link)
+        if _wait_until_caught_up(replicated_ledger, history, link, directory, stop_event):
+            record_unlisted_additions(directory)
             _logger.info(
                 "site_started",
                 extra={"site": config.site_name, "ledger_entry_count": ledger.chain.head_sequence_number},
             )
-            SiteAgent(link, loader, replicated_ledger, releaser, stop_event).run(_STOP_TIMEOUT)
+            recover_cohorts = AutomaticRecovery(directory).recover_cohorts
+            SiteAgent(link, loader, replicated_ledger, history, recover_cohorts, releaser, stop_event).run(
+                _STOP_TIMEOUT
+            )
 
 
 def _wait_until_caught_up(
-    ledger: ReplicatedLedger, link: CoordinatorLink, directory: SiteDirectory, stop_event: threading.Event
+    ledger: ReplicatedLedger,
+    history: ReplicatedHistory,
+    link: CoordinatorLink,
+    directory: SiteDirectory,
+    stop_event: threading.Event,
 ) -> bool:
     while not stop_event.is_set():
         try:
+            history.synchronize()
             try:
                 ledger.catch_up()
             except AuthorizationError:
                 # A new or restored coordinator accepts entries only once an offer has pinned the site's key.
-                link.put_offer(lambda: build_empty_offer(directory.read_config(), directory.read_keys()))
+                history.put_offer(lambda: build_empty_offer(directory.read_config(), directory.read_keys()))
                 ledger.catch_up()
             return True
         except UnavailableError as error:

@@ -7,6 +7,7 @@ from fedcausal.coordinator.state.commands.base import Command, ConflictError
 from fedcausal.coordinator.state.records import (
     CohortSpending,
     CohortState,
+    HistoryState,
     LedgerSegment,
     OfferState,
     SiteState,
@@ -16,6 +17,18 @@ from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import AuthorizationError, InputError
 
 
+def _authorize_site(state: State, name: str, token_hash: str, public_key: bytes) -> SiteState:
+    site = state.sites[name]
+    if state.identities[name].token_hash != token_hash:
+        raise AuthorizationError(f"the token of site {name!r} was replaced or revoked")
+    if site.public_key not in (None, public_key):
+        raise AuthorizationError(
+            f"site {name!r} is enrolled with another signing key; "
+            "a new key needs a new invitation from `fedcausal cluster rotate`"
+        )
+    return site
+
+
 class RecordOffer(Command, frozen=True):
     site: str
     # Of the token that sent the offer: a request in flight during a rotation must not pin its key.
@@ -23,18 +36,13 @@ class RecordOffer(Command, frozen=True):
     public_key: bytes
     offer: OfferState
     expected_tag: str | None = None
-    # Of the site's own complete ledger, if a withdrawal states it.
+    # Of the site's own complete ledger, if an offer without cohorts states it.
     ledger_head_digest: str | None = None
+    history_digest: str | None = None
 
     def apply(self, state: State) -> None:
-        site = state.sites[self.site]
-        if state.identities[self.site].token_hash != self.token_hash:
-            raise AuthorizationError(f"the token of site {self.site!r} was replaced or revoked")
-        if site.public_key not in (None, self.public_key):
-            raise AuthorizationError(
-                f"site {self.site!r} is enrolled with another signing key; "
-                "a new key needs a new invitation from `fedcausal cluster rotate`"
-            )
+        site = _authorize_site(state, self.site, self.token_hash, self.public_key)
+        self._check_history(site)
         if state.format_version > 3:
             self._swap_tag(site, state.clock)
         for cohort_id in site.offer.cohort_ids if site.offer else ():
@@ -57,6 +65,14 @@ class RecordOffer(Command, frozen=True):
                 if self.site in search.baseline and search.baseline[self.site] is None:
                     search.baseline[self.site] = self.offer
 
+    def _check_history(self, site: SiteState) -> None:
+        if site.history is None or self.history_digest == site.history.digest:
+            return
+        if self.history_digest is not None:
+            raise ConflictError(f"the offer of site {self.site!r} was prepared without its stored history")
+        if self.offer.status != "withdrawn":
+            raise InputError(f"the offer of site {self.site!r} has no history_digest; upgrade the site")
+
     def _swap_tag(self, site: SiteState, clock: float) -> None:
         if self.expected_tag is None:
             if not site.offer_tag:
@@ -67,6 +83,27 @@ class RecordOffer(Command, frozen=True):
             raise ConflictError(f"the offer of site {self.site!r} was prepared before the stored one")
         # With `clock`, a restored cluster does not repeat the tags of the lost one.
         site.offer_tag = compute_digest(encode_canonical([site.offer_tag, clock]))[:32]
+
+
+class RecordHistory(Command, frozen=True):
+    """A compare-and-swap on the site's sealed history. Unlike an offer, it pins no key."""
+
+    needs_upgrade = True
+
+    site: str
+    token_hash: str
+    history: HistoryState
+    expected_digest: str
+
+    def apply(self, state: State) -> None:
+        site = _authorize_site(state, self.site, self.token_hash, self.history.public_key)
+        if site.public_key is None and site.history and site.history.public_key != self.history.public_key:
+            raise AuthorizationError(
+                f"the history of site {self.site!r} has another signing key; send an offer first"
+            )
+        if site.history_digest not in (self.expected_digest, self.history.digest):
+            raise ConflictError(f"the stored history of site {self.site!r} is not {self.expected_digest!r}")
+        site.history = self.history
 
 
 class AppendLedgerEntry(Command, frozen=True):

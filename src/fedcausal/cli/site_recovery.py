@@ -1,0 +1,179 @@
+"""The steward's recovery commands, and the steps with which every other command first catches up."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from fedcausal.cli import site_output
+from fedcausal.cli.analyst_output import print_line, print_warning
+from fedcausal.protocol.errors import FedcausalError, InputError
+
+if TYPE_CHECKING:
+    from fedcausal.site.storage.directory import SiteDirectory
+
+SiteArgument = Annotated[
+    Path, typer.Argument(metavar="SITE_DIRECTORY", help="Holds the site's keys and state.")
+]
+MappingOption = Annotated[
+    Path | None, typer.Option("--mapping", help="A mapping file. By default NAME.mapping.toml beside DATA.")
+]
+YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")]
+
+# In seconds, for a command that fails without the coordinator, and for a step that only warns.
+COORDINATOR_TIMEOUT = 30.0
+_OPTIONAL_STEP_TIMEOUT = 2.0
+
+
+def recover_site(
+    site_directory: SiteArgument,
+    exports: Annotated[
+        list[Path] | None,
+        typer.Argument(metavar="[EXPORT]...", help="Exports that have moved."),
+    ] = None,
+    mapping: MappingOption = None,
+    yes: YesOption = False,
+) -> None:
+    """Catch up after a disk loss or a restored backup, and freeze missing records again at no charge."""
+    from fedcausal.ingest.mapping.mapping_file import get_mapping_path
+    from fedcausal.site.lifecycle.cohort_recovery import ExportLocation, recover_cohorts
+    from fedcausal.site.lifecycle.spending_confirmation import review_spending
+    from fedcausal.site.storage.directory import SiteDirectory
+
+    def locate_export(path: Path) -> ExportLocation:
+        return ExportLocation(path, mapping or next(filter(Path.exists, [get_mapping_path(path)]), None))
+
+    directory = SiteDirectory(site_directory)
+    review = review_spending(directory, COORDINATOR_TIMEOUT)
+    if directory.read_config().snapshot is None:
+        raise InputError(
+            "neither a checkpoint nor the coordinator has a snapshot of this site under this secret. If "
+            "there was one, check --secret and --checkpoint of `fedcausal site enrol`, and compare "
+            "`fedcausal site ledger` with your records. Otherwise run `fedcausal site snapshot`"
+        )
+    site_output.print_decisions(directory.read_history())
+    result = recover_cohorts(directory, list(map(locate_export, exports or ())), creates_empty_cohorts=True)
+    print_line(f"Cohorts recovered: {result.recovered_count}. Still missing: {len(result.lost)}.")
+    if result.lost:
+        for failure in result.failures:
+            print_warning(failure)
+        raise InputError(
+            f"these exports are needed: {', '.join(map(site_output.describe_cohort, result.lost))}. Repeat "
+            "this command with their present paths. If one is gone, run `fedcausal site snapshot` with an "
+            "export of all patients, which costs a refresh"
+        )
+    _discard_conflicting_snapshot(directory, yes)
+    if directory.read_config().has_approval_conflict:
+        raise InputError(
+            "two copies of the site got different approvals. The one above has the stricter value of each "
+            f"option; confirm or change it with `fedcausal site approve {site_directory}`"
+        )
+    if review.causes:
+        raise InputError(f"{review.causes[0]}. Run `fedcausal site confirm-spending {site_directory}`")
+    print_line(f"The site is up to date. Unless it is running: fedcausal site serve {site_directory}")
+
+
+def _discard_conflicting_snapshot(directory: "SiteDirectory", is_confirmed: bool) -> None:
+    from fedcausal.site.lifecycle.commands import DiscardConflictingSnapshot
+    from fedcausal.site.storage.cohort_files import change_cohorts
+
+    config = directory.read_config()
+    if config.conflicting_snapshot is None:
+        return
+    kept_names = {entry.directory_name for snapshot in config.list_snapshots() for entry in snapshot.cohorts}
+    print_line("An outdated copy of the site has these records, which the snapshot above does not list:")
+    for entry in config.conflicting_snapshot.cohorts:
+        if entry.directory_name not in kept_names:
+            print_line(f"  {site_output.describe_cohort(entry)}")
+    print_line("Once they are discarded, repeat `snapshot` or `snapshot --add` for those that should count.")
+    if not is_confirmed:
+        typer.confirm("Discard them, and serve the snapshot above?", abort=True)
+    with change_cohorts(directory):
+        if not directory.commit_command(DiscardConflictingSnapshot(), expected=config):
+            raise InputError(
+                f"another command has changed {directory.config_path} meanwhile; repeat this one"
+            )
+    publish_history(directory)
+
+
+def confirm_spending(
+    site_directory: SiteArgument,
+    missing_rho: Annotated[
+        float | None,
+        typer.Option(
+            min=0,
+            help="Lower the lifetime budget by this. By default, what a checkpoint shows to be lost.",
+        ),
+    ] = None,
+    yes: YesOption = False,
+) -> None:
+    """Let a site that cannot prove its spending charge again, as after a restore of the cluster."""
+    from fedcausal.site.lifecycle import spending_confirmation
+    from fedcausal.site.storage.directory import SiteDirectory
+
+    directory = SiteDirectory(site_directory)
+    review = spending_confirmation.review_spending(directory, COORDINATOR_TIMEOUT)
+    if not (review.causes or missing_rho):
+        return print_line(
+            f"The site can prove its spending of rho {review.spent_rho:.4g}. Nothing has changed."
+        )
+    for cause in review.causes:
+        print_warning(cause)
+    site_output.print_decisions(directory.read_history())
+    deducted_rho = review.missing_rho if missing_rho is None else missing_rho
+    print_line(f"Spent, by {review.entry_count} ledger entries: rho {review.spent_rho:.4g}")
+    print_line(f"Missing from the ledger, and deducted from the lifetime budget: rho {deducted_rho:.4g}")
+    if not yes:
+        typer.confirm("Are these your latest decisions, and is no further charge missing?", abort=True)
+    spending_confirmation.confirm_spending(directory, deducted_rho, COORDINATOR_TIMEOUT)
+    print_line(f"Confirmed. Unless the site is running: fedcausal site serve {site_directory}")
+
+
+def catch_up_history(directory: "SiteDirectory") -> None:
+    """Precedes a command, so that it continues from the latest decisions even in a restored backup."""
+    from fedcausal.site.lifecycle.unlisted_additions import record_unlisted_additions
+    from fedcausal.site.service.replicated_history import synchronize_history
+
+    earlier = directory.read_history()
+    try:
+        synchronize_history(directory, _OPTIONAL_STEP_TIMEOUT)
+    except FedcausalError as error:
+        print_warning(f"cannot check whether the coordinator has later commands than this directory: {error}")
+    if not earlier.includes_history(directory.read_history()):
+        print_warning("the directory lacked earlier commands of this site, and has caught up with them")
+    record_unlisted_additions(directory)
+
+
+def catch_up_cohorts(directory: "SiteDirectory") -> None:
+    """Precedes a command that compares an export with the frozen records."""
+    from fedcausal.site.lifecycle.cohort_recovery import recover_cohorts
+
+    if any(map(directory.list_missing_cohorts, directory.read_config().list_snapshots())):
+        print_line(
+            f"Missing cohorts recovered from their exports: {recover_cohorts(directory).recovered_count}."
+        )
+
+
+def publish_history(directory: "SiteDirectory") -> None:
+    """Follows a command, so that no restore of the directory can undo it."""
+    from fedcausal.site.service.replicated_history import synchronize_history
+
+    try:
+        synchronize_history(directory, _OPTIONAL_STEP_TIMEOUT)
+    except (FedcausalError, OSError) as error:
+        print_warning(f"the coordinator has no copy of this command until the service connects: {error}")
+
+
+def warn_about_recovery(directory: "SiteDirectory") -> bool:
+    """Warn, and return True, if the site releases nothing until it is recovered."""
+    config = directory.read_config()
+    if missing := directory.list_missing_cohorts(directory.read_snapshot()):
+        cause = f"these cohorts are missing: {', '.join(map(site_output.describe_cohort, missing))}"
+    elif config.has_conflict:
+        cause = "two copies of its directory got conflicting commands"
+    else:
+        return False
+    print_warning(
+        f"the command is saved, but the site releases nothing until `fedcausal site recover`, because {cause}"
+    )
+    return True

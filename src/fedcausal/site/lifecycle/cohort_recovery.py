@@ -1,0 +1,159 @@
+"""Freezes the cohorts that the history lists and the directory lacks again, from their exports.
+
+A cohort is accepted only with the digests in its entry, and takes the entry's directory name. So a recovery
+changes neither the history nor any cohort id, and an export that was overwritten since does no harm.
+"""
+
+import secrets
+import shutil
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from fedcausal.ingest.frozen.cohort import compute_projection_digest, freeze_cohort, open_cohort
+from fedcausal.ingest.mapping.mapping_file import SiteMapping, read_mapping
+from fedcausal.ingest.sources.source import open_source
+from fedcausal.ingest.table import CohortTable, MemoryTable, ProjectedTable
+from fedcausal.ingest.validation.identifiers import (
+    Hashes,
+    hash_identifiers,
+    read_identifier_hashes,
+    write_identifier_hashes,
+)
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.files import sync_directory
+from fedcausal.site.lifecycle.equal_cohorts import IDENTIFIERS_FILE_NAME, is_lost_cohort
+from fedcausal.site.lifecycle.state import CohortEntry, Snapshot
+from fedcausal.site.storage.cohort_files import change_cohorts, compute_identifier_digest
+from fedcausal.site.storage.directory import SiteDirectory
+
+
+@dataclass(frozen=True)
+class ExportLocation:
+    path: Path
+    mapping_path: Path | None
+
+
+@dataclass(frozen=True)
+class RecoveryResult:
+    recovered_count: int
+    # The entries that are still lost.
+    lost: list[CohortEntry]
+    # For each export that recovered nothing, the cause. It may quote a record, so it is only for the steward.
+    failures: list[str]
+
+
+def recover_cohorts(
+    directory: SiteDirectory, exports: Sequence[ExportLocation] = (), *, creates_empty_cohorts: bool = False
+) -> RecoveryResult:
+    """Recover from the unlisted cohorts, then from `exports`, then from the exports that the entries name.
+
+    With `creates_empty_cohorts`, an addition without records needs no export. The service must not use that:
+    its return without the steward would show the coordinator that the additions were empty.
+    """
+    with change_cohorts(directory):
+        config, failures = directory.read_config(), []
+        recoveries = [_SnapshotRecovery(directory, snapshot) for snapshot in config.list_snapshots()]
+        lost_count = sum(len(recovery.lost) for recovery in recoveries)
+        for recovery in recoveries:
+            # A repeated `snapshot` gives the same records a directory name that a backup does not have.
+            for path in sorted(directory.cohorts_directory.glob("[!.]*")):
+                if recovery.lost and path.name not in config.list_directory_names():
+                    with suppress(InputError):
+                        recovery.install_cohort(path)
+            for entry in config.conflicting_snapshot.cohorts if config.conflicting_snapshot else ():
+                with suppress(InputError):
+                    recovery.install_cohort(directory.get_cohort_path(entry), may_move=False)
+            if creates_empty_cohorts and recovery.lost:
+                recovery.install_cohort(
+                    freeze_empty_cohort(directory, recovery.dictionary, recovery.dictionary.names)
+                )
+            failures += recovery.install_exports(exports)
+    lost = [entry for recovery in recoveries for entry in recovery.lost]
+    return RecoveryResult(lost_count - len(lost), lost, list(dict.fromkeys(failures)))
+
+
+def freeze_empty_cohort(directory: SiteDirectory, dictionary: Dictionary, names: Sequence[str]) -> Path:
+    """Return a new cohort directory with the columns `names`, and neither records nor identifiers."""
+    variables = map(dictionary.get_variable, names)
+    columns = {item.name: np.empty(0, np.uint8 if item.is_discrete else np.float32) for item in variables}
+    return _freeze_table(directory, MemoryTable(columns), np.empty(0, np.uint64))
+
+
+def _freeze_table(directory: SiteDirectory, table: CohortTable, hashes: Hashes | None) -> Path:
+    freeze_cohort(table, path := directory.cohorts_directory / secrets.token_hex(8))
+    if hashes is not None:
+        write_identifier_hashes(path / IDENTIFIERS_FILE_NAME, hashes)
+    return path
+
+
+def _get_recorded_export(entry: CohortEntry) -> ExportLocation | None:
+    mapping_path = Path(entry.mapping_path) if entry.mapping_path else None
+    return ExportLocation(Path(entry.export_path), mapping_path) if entry.export_path else None
+
+
+class _SnapshotRecovery:
+    """Tracks the lost cohorts of one snapshot. The caller is inside `change_cohorts`."""
+
+    def __init__(self, directory: SiteDirectory, snapshot: Snapshot) -> None:
+        self.dictionary = snapshot.dictionary
+        self.lost = [entry for entry in snapshot.cohorts if is_lost_cohort(directory, entry)]
+        self._directory = directory
+
+    def install_exports(self, exports: Sequence[ExportLocation]) -> list[str]:
+        """Try `exports` and the recorded exports, and return why any of them recovered nothing."""
+        failures = []
+        for export in dict.fromkeys([*exports, *filter(None, map(_get_recorded_export, self.lost))]):
+            if self.lost and (export in exports or export in map(_get_recorded_export, self.lost)):
+                try:
+                    self._install_export(export)
+                except (InputError, OSError) as error:
+                    failures.append(str(error))
+        return failures
+
+    def install_cohort(self, path: Path, *, may_move: bool = True) -> bool:
+        """Recover each lost cohort that consists of columns of the cohort `path`. Return whether one does."""
+        records, hashes, lost_count = open_cohort(path), None, len(self.lost)
+        if (path / IDENTIFIERS_FILE_NAME).exists():
+            hashes = read_identifier_hashes(path / IDENTIFIERS_FILE_NAME)
+        for entry in list(self.lost):
+            names = tuple(name for name in records.variable_names if name not in entry.omitted_names)
+            is_equal = names and compute_projection_digest(path, records, names) == entry.content_digest
+            if is_equal and self._has_identifiers(entry, hashes):
+                shutil.rmtree(target := self._directory.get_cohort_path(entry), ignore_errors=True)
+                if may_move and names == records.variable_names:
+                    path, may_move = path.rename(target), False
+                else:
+                    _freeze_table(self._directory, ProjectedTable(records, names), hashes).rename(target)
+                sync_directory(target.parent)
+                self.lost.remove(entry)
+        return len(self.lost) < lost_count
+
+    def _install_export(self, export: ExportLocation) -> None:
+        mapping = read_mapping(export.mapping_path, self.dictionary) if export.mapping_path else SiteMapping()
+        source = open_source(export.path, self.dictionary, mapping)
+        key = self._directory.read_keys().identifier_key
+        path = _freeze_table(
+            self._directory, source, hash_identifiers(source, key) if source.has_identifiers else None
+        )
+        try:
+            if not self.install_cohort(path):
+                raise InputError(
+                    f"{export.path}, read with the mapping file {export.mapping_path or '(none)'}, has other "
+                    "records or identifiers than each missing cohort"
+                )
+        finally:
+            shutil.rmtree(path, ignore_errors=True)
+
+    def _has_identifiers(self, entry: CohortEntry, hashes: Hashes | None) -> bool:
+        """A few other patients can have the same values."""
+        if hashes is None:
+            return not entry.has_identifiers
+        is_comparable = (
+            entry.identifier_digest and entry.key_fingerprint == self._directory.read_key_fingerprint()
+        )
+        return not is_comparable or entry.identifier_digest == compute_identifier_digest(hashes)

@@ -1,0 +1,95 @@
+"""Reconciles a directory's history with another copy: that of a checkpoint or of the coordinator.
+
+A directory from a backup is behind, and adopts the other copy. If the steward ran a command in it first, the
+histories have forked, and nothing shows the order of their commands. The merge then keeps each decision that
+only one side made, and never guesses between two that differ: it records a conflict for the steward.
+"""
+
+from msgspec.structs import replace
+
+from fedcausal.protocol.encoding import compute_digest, encode_canonical
+from fedcausal.site.lifecycle.history import MERGE_NAME, History, HistoryEntry
+from fedcausal.site.lifecycle.state import SECTION_FIELDS, Section, SiteConfig, Snapshot
+
+
+def merge_histories(local: History, other: History | None) -> History:
+    """Return a history that includes both. Equal arguments give an equal result."""
+    if other is None or local.includes_history(other):
+        return local
+    if other.includes_history(local):
+        return other
+    local_entries, other_entries = (
+        local.list_entries_missing_from(other),
+        other.list_entries_missing_from(local),
+    )
+    local_sections = {section for entry in local_entries for section in entry.sections}
+    other_sections = {section for entry in other_entries for section in entry.sections}
+    is_new_directory = len(local_entries) == len(local.entries)
+    config, contested_sections = other.config, tuple(sorted(local_sections & other_sections))
+    for section in local_sections - other_sections:
+        config = _copy_section(local.config, config, section)
+    for section in contested_sections:
+        config = _merge_section(local.config, config, section, is_new_directory)
+    entry_id = compute_digest(encode_canonical([local.compute_head_digest(), other.compute_head_digest()]))
+    created_at = max(entry.created_at for entry in (*local_entries, *other_entries))
+    merge_entry = HistoryEntry(entry_id[:16], MERGE_NAME, created_at, contested_sections)
+    return History(config, (*other.entries, *local_entries, merge_entry))
+
+
+def _copy_section(source: SiteConfig, target: SiteConfig, section: Section) -> SiteConfig:
+    return replace(target, **{name: getattr(source, name) for name in SECTION_FIELDS[section]})
+
+
+def _merge_section(
+    local: SiteConfig, other: SiteConfig, section: Section, is_new_directory: bool
+) -> SiteConfig:
+    """Return `other` with a value of `section` that releases no more than either side permits."""
+    match section:
+        case "cluster":
+            generation = max(local.confirmed_generation, other.confirmed_generation)
+            return replace(other, confirmed_generation=generation)
+        case "checkpoint":
+            return replace(other, checkpoint_path=local.checkpoint_path or other.checkpoint_path)
+        case "withdrawal":
+            return replace(other, is_withdrawn=local.is_withdrawn or other.is_withdrawn)
+        case "approval":
+            return _merge_approvals(local, other)
+        case "records":
+            return _merge_records(local, other, is_new_directory)
+
+
+def _merge_approvals(local: SiteConfig, other: SiteConfig) -> SiteConfig:
+    if (local.approval, local.approved_variables) == (other.approval, other.approved_variables):
+        return replace(
+            other, has_approval_conflict=local.has_approval_conflict and other.has_approval_conflict
+        )
+    approval, variables = (
+        local.approval or other.approval,
+        local.approved_variables or other.approved_variables,
+    )
+    if local.approval and other.approval:
+        approval = local.approval.intersect_approval(other.approval)
+        variables = tuple(item for item in other.approved_variables if item in local.approved_variables)
+    return replace(other, approval=approval, approved_variables=variables, has_approval_conflict=True)
+
+
+def _merge_records(local: SiteConfig, other: SiteConfig, is_new_directory: bool) -> SiteConfig:
+    """Additions are never united, because no command has checked those of both sides for shared patients."""
+
+    def is_repeat(snapshot: Snapshot, recorded: Snapshot) -> bool:
+        digests, recorded_digests = (
+            [cohort.content_digest for cohort in item.cohorts] for item in (snapshot, recorded)
+        )
+        # A new directory repeats the exports one at a time. An old one may have dropped some on purpose.
+        is_partial_repeat = digests[0] == recorded_digests[0] and set(digests) <= set(recorded_digests)
+        return snapshot.dictionary.variables == recorded.dictionary.variables and (
+            is_partial_repeat if is_new_directory else digests == recorded_digests
+        )
+
+    if other.snapshot is None:
+        return _copy_section(local, other, "records")
+    newest = local.waiting_snapshot or local.snapshot
+    candidates = other.list_snapshots() if is_new_directory else other.list_snapshots()[-1:]
+    if newest is None or any(is_repeat(newest, recorded) for recorded in candidates):
+        return replace(other, conflicting_snapshot=other.conflicting_snapshot or local.conflicting_snapshot)
+    return replace(other, conflicting_snapshot=newest)

@@ -1,0 +1,134 @@
+"""A site directory of an earlier release migrates without a charge, and undoes no decision."""
+
+import shutil
+
+import pytest
+
+from fedcausal.protocol.errors import InputError
+from fedcausal.site.lifecycle.enrolment import enrol_site
+from tests.site import test_steward_commands
+from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
+from tests.site.test_steward_commands import run_command, write_export
+from tests.support.earlier_sites import convert_to_earlier_format, encode_earlier_config
+from tests.support.site_harness import ROW_LEVEL_QUERIES, generate_table
+
+site, approved_site = test_steward_commands.site, test_steward_commands.approved_site
+RESTRICTIONS = [
+    "withdraw",
+    "approve --yes --exclude crp",
+    "approve --yes --no-evidence",
+    "approve --yes --lifetime-rho 0.3 --min-record-count 50",
+]
+
+
+def write_earlier_files(site, coordinator, config_content, copy_content):
+    """Leave site.json and its copy in cohorts/ as the only records of the steward's commands."""
+    directory = site.directory
+    first_path = directory.get_cohort_path(directory.read_snapshot().cohorts[0])
+    convert_to_earlier_format(site)
+    directory.config_path.write_bytes(config_content)
+    (first_path / "configuration.json").write_bytes(copy_content)
+    coordinator.history = coordinator.offer = None
+
+
+def run_and_get_configs(site, command):
+    earlier, (name, *options) = site.directory.read_config(), command.split()
+    run_command(name, site.path, *options)
+    return earlier, site.directory.read_config()
+
+
+@pytest.mark.parametrize("write_count", [0, 5], ids=["0.4.0", "0.6.0"])
+def test_upgraded_site_keeps_its_paid_pools_and_can_charge(network, coordinator, write_count):
+    site = network.create_site()
+    add_tables(site, *(generate_table(seed, 1200) for seed in range(1, 4)))
+    set_addition_ages(site, [20] * 3)
+    expected, charges = pay_for_offer(site, coordinator), coordinator.charges
+    convert_to_earlier_format(site, write_count=write_count)
+    coordinator.history = None
+    assert pay_for_offer(site, coordinator) == expected and coordinator.charges == charges
+    assert coordinator.history and not (site.directory.state_directory / "checkpoint.json").exists()
+    restart_site(site, coordinator)
+    assert len(coordinator.request_answers(ROW_LEVEL_QUERIES[:1])) == 1
+
+
+def test_backup_from_before_the_upgrade_catches_up(network, coordinator):
+    site = network.create_site()
+    convert_to_earlier_format(site, write_count=3)
+    backup = network.copy_site(site)
+    run_command("approve", site.path, "--yes", "--exclude", "crp")
+    expected = pay_for_offer(site, coordinator)
+    assert restart_site(backup, coordinator) == expected
+
+
+@pytest.mark.parametrize("command", RESTRICTIONS)
+def test_newer_copy_in_the_cohorts_takes_precedence(approved_site, coordinator, command):
+    earlier, expected = run_and_get_configs(approved_site, command)
+    contents = encode_earlier_config(earlier, write_count=3), encode_earlier_config(expected, write_count=4)
+    write_earlier_files(approved_site, coordinator, *contents)
+    config = approved_site.directory.read_config()
+    assert (config.approval, config.is_withdrawn) == (expected.approval, expected.is_withdrawn)
+    assert not config.has_conflict
+
+
+@pytest.mark.parametrize("step", [1, -1], ids=["old_file", "downgrade"])
+@pytest.mark.parametrize("command", RESTRICTIONS)
+def test_files_of_unknown_order_release_nothing_and_default_to_the_stricter(
+    approved_site, coordinator, command, step
+):
+    configs = run_and_get_configs(approved_site, command)
+    unordered, copied = configs[::step]
+    contents = encode_earlier_config(unordered), encode_earlier_config(copied, write_count=3)
+    write_earlier_files(approved_site, coordinator, *contents)
+    approved_site.start()
+    offer = coordinator.wait_for_offer(lambda offer: True)
+    assert not offer.cohorts and offer.allows_evidence_bundles == (command == "withdraw")
+    run_command("approve", approved_site.path, "--yes")
+    assert approved_site.directory.read_config().approval == configs[1].approval
+    coordinator.wait_for_offer()
+
+
+@pytest.mark.parametrize("step", [1, -1], ids=["old_file", "downgrade"])
+def test_files_of_unknown_order_drop_no_addition_silently(approved_site, coordinator, tmp_path, step):
+    configs = run_and_get_configs(
+        approved_site, f"snapshot {write_export(tmp_path / 'new.csv', 10_000)} --add"
+    )
+    unordered, copied = configs[::step]
+    contents = encode_earlier_config(unordered), encode_earlier_config(copied, write_count=3)
+    write_earlier_files(approved_site, coordinator, *contents)
+    config = approved_site.directory.read_config()
+    assert config.list_directory_names() == configs[1].list_directory_names()
+    assert (len(config.snapshot.cohorts), config.has_conflict) == ((2, False) if step == 1 else (1, True))
+
+
+def test_approvals_without_a_shared_variable_approve_none_by_default(network, coordinator):
+    site = network.create_site(variable_names=("age", "crp"))
+    earlier, later = run_and_get_configs(site, "approve --yes --variables event,female")
+    write_earlier_files(site, coordinator, encode_earlier_config(earlier), encode_earlier_config(later, 2, 3))
+    with pytest.raises(InputError, match="--variables"):
+        run_command("approve", site.path, "--yes")
+    run_command("approve", site.path, "--yes", "--variables", "event")
+    run_command("approve", site.path, "--yes")
+    assert site.directory.read_config().approval.variable_names == ("event",)
+
+
+def test_lost_configuration_is_restored_from_its_copy_and_needs_an_approval(network, coordinator):
+    site = network.create_site()
+    expected = pay_for_offer(site, coordinator)
+    write_earlier_files(site, coordinator, b"", encode_earlier_config(site.directory.read_config(), 2, 3))
+    enrol_site(site.path, coordinator.invitation)
+    site.start()
+    assert not coordinator.wait_for_offer(lambda offer: not offer.cohorts).allows_evidence_bundles
+    run_command("approve", site.path, "--yes")
+    assert coordinator.wait_for_offer() == expected
+
+
+def test_ledger_marker_still_exposes_hidden_entries(network, coordinator):
+    site = network.create_site()
+    pay_for_offer(site, coordinator)
+    convert_to_earlier_format(site, write_count=3)
+    shutil.rmtree(site.directory.state_directory)
+    hidden_entry = coordinator.entries.pop()
+    marker = f'{{"sequence_number": 1, "digest": "{hidden_entry.digest}", "checkpoint_identity": "1 2"}}'
+    (site.path / "ledger-marker.json").write_text(marker)
+    for _ in range(2):
+        assert "names ledger entry 1" in str(site.start().wait_for_exit())

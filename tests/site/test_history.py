@@ -1,0 +1,171 @@
+"""The state machine of a site's life cycle, and the sealed form of its history."""
+
+import itertools
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from fedcausal.privacy.accounting import Budget
+from fedcausal.privacy.keys import SiteKeys
+from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.errors import InputError
+from fedcausal.site.lifecycle import commands
+from fedcausal.site.lifecycle.history import History
+from fedcausal.site.lifecycle.recovery import merge_histories
+from fedcausal.site.lifecycle.state import SECTION_FIELDS, Approval, CohortEntry, SiteConfig, Snapshot
+from fedcausal.site.storage.sealed_history import seal_history, unseal_history
+from tests.support.site_harness import DICTIONARY, SECRET
+
+APPROVAL = Approval(DICTIONARY.names)
+KEYS = SiteKeys(SECRET)
+ENTRY_NUMBERS = itertools.count()
+
+
+def create_entry(label, **fields):
+    return CohortEntry(f"{next(ENTRY_NUMBERS):x}", compute_digest(str(label).encode()), 0, **fields)
+
+
+def create_refresh(*labels):
+    return commands.ReplaceSnapshot(Snapshot(DICTIONARY, tuple(map(create_entry, labels))))
+
+
+def create_addition(history, label):
+    return commands.AddCohort(create_entry(label), history.config.list_snapshots()[-1].cohorts)
+
+
+def append_commands(history, *command_list):
+    for command in command_list:
+        history = history.append_command(command, compute_digest(b"%d" % next(ENTRY_NUMBERS))[:16], 0)
+    return history
+
+
+def create_history(*labels):
+    first_commands = commands.Enrol("cluster", 0), create_refresh(*labels), commands.Approve(APPROVAL)
+    return append_commands(History(SiteConfig("north")), *first_commands)
+
+
+def test_every_field_is_in_one_section():
+    names = ["site_name", *itertools.chain(*SECTION_FIELDS.values())]
+    assert sorted(names) == sorted(SiteConfig.__struct_fields__)
+
+
+def test_history_that_is_behind_adopts_the_other():
+    backup = create_history("first")
+    current = append_commands(backup, create_refresh("second"), commands.Withdraw())
+    assert merge_histories(backup, current) is current is merge_histories(current, backup)
+
+
+def test_fork_keeps_the_decisions_that_only_one_side_made():
+    base = create_history("first")
+    added = append_commands(base, create_addition(base, "night"))
+    restricted = append_commands(base, commands.Approve(Approval(("age",))), commands.Withdraw())
+    expected = replace(restricted.config, snapshot=added.config.snapshot)
+    assert merge_histories(added, restricted).config == expected == merge_histories(restricted, added).config
+
+
+def test_approval_that_did_not_know_of_a_withdrawal_does_not_end_it():
+    base = create_history("first")
+    sides = append_commands(base, commands.Withdraw()), append_commands(base, commands.Approve(APPROVAL))
+    assert all(merge_histories(*pair).config.is_withdrawn for pair in itertools.permutations(sides))
+
+
+def test_different_approvals_conflict_until_the_next_one():
+    base = create_history("first")
+    restricted = append_commands(base, commands.Approve(Approval(("age",), allows_evidence_bundles=False)))
+    raised = append_commands(base, commands.Approve(replace(APPROVAL, budget=Budget(2.0))))
+    merged = merge_histories(raised, restricted)
+    assert merged.config.has_conflict and merged.config.approval == restricted.config.approval
+    assert not append_commands(merged, commands.Approve(merged.config.approval)).config.has_conflict
+
+
+@pytest.mark.parametrize("local_labels", [("first",), ("first", "wrong", "other"), ("corrected",)])
+def test_different_records_conflict_and_both_are_kept(local_labels):
+    base = create_history("first", "wrong")
+    local = append_commands(base, create_refresh(*local_labels))
+    other = append_commands(base, create_addition(base, "night"))
+    config = merge_histories(local, other).config
+    assert (config.snapshot, config.conflicting_snapshot) == (other.config.snapshot, local.config.snapshot)
+
+
+def test_new_directory_that_repeats_some_exports_adopts_the_recorded_snapshot():
+    recorded = create_history("first", "night 1", "night 2")
+    assert merge_histories(create_history("first", "night 2"), recorded).config == recorded.config
+    assert merge_histories(create_history("first", "night 3"), recorded).config.has_conflict
+
+
+def test_addition_is_refused_if_the_snapshot_has_changed_since_its_check():
+    base = create_history("first")
+    with pytest.raises(InputError, match="repeat the command"):
+        append_commands(base, create_addition(base, "night 1"), create_addition(base, "night 2"))
+
+
+def test_lowered_budget_ends_no_withdrawal_and_can_be_exhausted():
+    history = append_commands(create_history("first"), commands.Withdraw(), commands.LowerBudget(0.25))
+    assert history.config.is_withdrawn and history.config.approval.budget.lifetime_rho == 0.75
+    assert append_commands(history, commands.LowerBudget(2)).config.approval.budget.lifetime_rho < 1e-9
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_copies_converge_and_keep_each_decision_that_no_later_one_knew_of(seed):
+    generator, copies = random.Random(seed), [create_history("first")] * 3
+    # Each command with the history that it ended.
+    executed = []
+    for step in range(12):
+        history = copies[index := generator.randrange(3)]
+        if generator.random() < 0.5:
+            copies[index] = merge_histories(history, generator.choice(copies))
+            continue
+        approval = Approval(("age", generator.choice(DICTIONARY.names[1:])))
+        choices = (
+            commands.Withdraw(),
+            commands.Approve(approval),
+            create_refresh(step),
+            create_addition(history, step),
+        )
+        copies[index] = append_commands(history, command := generator.choice(choices))
+        executed.append((command, copies[index]))
+    stored = None
+    for history in copies:
+        stored = merge_histories(history, stored)
+    assert all(merge_histories(history, stored) == stored for history in copies)
+    for command, history in executed:
+        later = [item for item, other in executed if other is not history and other.includes_history(history)]
+        overridden = {section for item in later for section in commands.list_decided_sections(item)}
+        sections, config = set(commands.list_decided_sections(command)) - overridden, stored.config
+        if "withdrawal" in sections:
+            assert config.is_withdrawn >= history.config.is_withdrawn
+        if "approval" in sections:
+            assert config.has_approval_conflict or config.approval == history.config.approval
+        if "records" in sections:
+            digests = [
+                [entry.content_digest for entry in item.snapshot.cohorts] for item in (config, history.config)
+            ]
+            assert config.conflicting_snapshot or digests[0] == digests[1]
+
+
+def test_sealed_history_opens_only_unaltered_and_for_its_site():
+    sealed = seal_history(history := create_history("first"), KEYS)
+    assert unseal_history(sealed, KEYS, "north") == history
+    assert unseal_history(sealed, KEYS, "south") is None
+    assert unseal_history(sealed, SiteKeys(b"n" * 32), "north") is None
+    assert unseal_history(replace(sealed, content=sealed.content[:-1]), KEYS, "north") is None
+
+
+@pytest.mark.parametrize("addition_count", [1, 400])
+def test_sealed_size_shows_neither_equal_additions_nor_their_columns_and_paths(addition_count):
+    def compute_size(entries):
+        refresh = commands.ReplaceSnapshot(Snapshot(DICTIONARY, (create_entry("first"), *entries)))
+        return len(seal_history(append_commands(create_history("first"), refresh), KEYS).content)
+
+    generator = random.Random(0)
+    varied = [
+        create_entry(
+            index,
+            export_path=f"/exports/{generator.randbytes(32).hex()}.csv",
+            identifier_digest=generator.randbytes(32).hex(),
+            omitted_names=tuple(generator.sample(DICTIONARY.names, 4)),
+        )
+        for index in range(addition_count)
+    ]
+    assert compute_size(varied) == compute_size([create_entry("empty")] * addition_count)
