@@ -27,3 +27,15 @@ Those 13 were not examined. No set and no claim of a zero effect was wrong in th
 | 20% | 180 | 16,491 | 46,629 |
 
 Soundness is expensive on an uncertain graph. Even a true PAG identifies only one in ten of the effects that may be non-zero.
+
+## Whether a tail from R1 may skip the check of power
+
+An edge is free of confounding if a separation had the power to show that. `_excludes_confounding` skips the check if rule R1 gave the tail from the same variable, and a review doubted that. The shortcut stays.
+
+With exact separations, and with the check skipped for every edge, all 2,849 identified effects were right. That covers the 4,096 graphs of 4 variables with any confounded pairs, and the 11,264 graphs of 5 with at most one.
+
+`python -m benchmarks.visible_edges` runs the real search on 20,000 records from each of those 4,096 graphs. Of 362 identified effects, 360 also pass the check, and the other 2 are right.
+That is expected, since R1 needs a dependence whose lower bound exceeds the separation's bound, which is nearly the same condition.
+
+The run showed something else. Of the 360 effects, 112 have some confounding, 18 by over half of their slope, and 13 have no true effect of that sign. Half of all pairs are confounded in these graphs, so paths often cancel.
+The 18 rest on separations that hold only within sampling error. A stricter check does not help: where the bound is under 15% of the edges' product, 40 of 159 are still confounded, and 4 by over half.
