@@ -59,7 +59,8 @@ def get_triangle_indices(size: int) -> tuple[NDArray[np.intp], NDArray[np.intp]]
 
 
 def encode_family_answer(query: FamilyQuery, families: Sequence[FamilySums | None]) -> Arrays:
-    term_flags, pair_flags, sums, deviations = [], [np.empty(0)], [np.empty(0)], [np.empty(0)]
+    pair_flags: list[Flags] = [np.empty(0, np.bool_)]
+    term_flags, sums, deviations = [], [np.empty(0)], [np.empty(0)]
     for family, item in zip(query.families, families, strict=True):
         term_flags.append(item.is_released if item else np.zeros(family.size, np.bool_))
         if item:
@@ -75,7 +76,7 @@ def encode_family_answer(query: FamilyQuery, families: Sequence[FamilySums | Non
             deviations += [item.score_deviations[terms], item.information_factors[terms]]
     return {
         "term_flags": np.concatenate(term_flags).astype(np.uint8),
-        "pair_flags": np.packbits(np.concatenate(pair_flags).astype(np.bool_)),
+        "pair_flags": np.packbits(np.concatenate(pair_flags)),
         "sums": _convert_to_float32(np.concatenate(sums)),
         "deviations": _convert_to_float32(np.concatenate(deviations)),
     }

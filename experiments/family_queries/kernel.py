@@ -26,6 +26,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from experiments.family_queries.features import MAX_INTEGER
+from experiments.family_queries.lanes import multiply_add, unpack_bits
 from experiments.family_queries.models import MAX_PREDICTOR_SCORE, PREDICTOR_POWER_RANGES
 from fedcausal.numerics.compilation import (
     borrow_arrays,
@@ -43,6 +44,7 @@ from fedcausal.numerics.simd import (
     load_shorts,
     multiply_high_signed,
     multiply_low,
+    prefetch_memory,
     round_lanes,
     select_larger,
     select_smaller,
@@ -119,24 +121,30 @@ def add_block(
 ) -> None:
     """`complete_bits` has a bitmap of the complete records for each model, padded with 0 to whole tiles."""
     buffer = np.zeros((program.first_table_column + len(program.tables) + 1) * COLUMN_STRIDE, np.int16)
-    state = np.zeros((2, TILE_ROW_COUNT), np.float32)
-    columns, remaining, is_complete, own = borrow_arrays((align_columns(buffer), state[0], state[1], program))
+    norms = np.zeros(TILE_ROW_COUNT, np.float32)
+    columns, remaining, own = borrow_arrays((align_columns(buffer), norms, program))
     columns[INTERCEPT_COLUMN] = MAX_INTEGER
     for start in range(0, codes.shape[1], TILE_ROW_COUNT):
         _look_up_features(own, codes, start, columns)
-        for model in own.models:
+        for index, model in enumerate(own.models):
+            # The hardware does not prefetch hundreds of rows. Each family requests some for the next tile.
+            for code_row in range(index, len(codes), len(own.models)):
+                for offset in range(TILE_ROW_COUNT, 2 * TILE_ROW_COUNT, 32):
+                    prefetch_memory(codes, (code_row, start + offset))
             if model.starts_chain:
                 remaining[:] = 0
-            _unpack_bits(complete_bits, model.mask_row, start // 64, is_complete)
             terms = own.terms[model.first_term : model.first_term + model.term_count]
             _multiply_factors(terms, columns)
             for row in range(0, TILE_ROW_COUNT, LANE_COUNT):
+                is_complete = unpack_bits(
+                    complete_bits[model.mask_row, (start + row) // 64] >> np.uint64(row % 64)
+                )
                 _weigh_records(model, terms, columns, row, is_complete, remaining)
             _weigh_terms(terms, columns)
             stop = model.first_block + model.block_count
             add_products(columns, own.blocks[model.first_block : stop], sums[model.first_block : stop])
     # The borrowed arrays do not keep their owners alive.
-    buffer[0], state[0, 0] = 0, 0
+    buffer[0], norms[0] = 0, 0
 
 
 @compile_shared_subroutine
@@ -151,16 +159,6 @@ def _look_up_features(program: Program, codes: NDArray[np.uint16], start: int, c
         else:
             for row in range(len(source)):
                 target[row] = table[source[row]]
-
-
-@compile_subroutine
-def _unpack_bits(
-    bits: NDArray[np.uint64], mask_row: int, first_word: int, flags: NDArray[np.float32]
-) -> None:
-    for half in range(TILE_ROW_COUNT // 32):
-        word = np.uint32(bits[mask_row, first_word + half // 2] >> np.uint64(32 * (half % 2)))
-        for bit in range(32):
-            flags[32 * half + bit] = np.float32(1) if np.uint32(word & np.uint32(1 << bit)) else np.float32(0)
 
 
 @compile_subroutine
@@ -199,7 +197,9 @@ def _clip_lanes(values: Lanes, limit: float) -> Lanes:
 def _exponentiate(values: Lanes) -> Lanes:
     """The relative error is under 1e-4 from -8 to 8. Arguments are clipped at 16."""
     small = _clip_lanes(values, 16.0) * (1 / 64)
-    result = 1 + small * (1 + small * (1 / 2 + small * (1 / 6 + small * (1 / 24))))
+    result = broadcast_float(1 / 24)
+    for coefficient in (1 / 6, 1 / 2, 1.0, 1.0):
+        result = multiply_add(result, small, coefficient)
     for _ in range(6):
         result = result * result
     return result
@@ -222,9 +222,9 @@ def _evaluate_terms(
         term = terms[index]
         values = load_lanes(columns, (term.column, row))
         squares = values * values
-        predictor += values * term.coefficient
-        score_norm += squares * term.score_precision
-        information_norm += squares * term.information_precision
+        predictor = multiply_add(values, term.coefficient, predictor)
+        score_norm = multiply_add(squares, term.score_precision, score_norm)
+        information_norm = multiply_add(squares, term.information_precision, information_norm)
     return predictor, score_norm, information_norm
 
 
@@ -245,7 +245,7 @@ def _weigh_records(
     terms: NDArray[np.void],
     columns: Codes,
     row: int,
-    is_complete: NDArray[np.float32],
+    is_complete: Lanes,
     remaining: NDArray[np.float32],
 ) -> None:
     """Write the columns of w, w r and sqrt(w h) for LANE_COUNT records, and charge their norm."""
@@ -264,9 +264,7 @@ def _weigh_records(
         worst_residual = select_larger(fitted, model.max_response)
     available = load_lanes(remaining, row) + model.allowance
     worst_norm = _compute_norm(model, score_norm, information_norm, worst_residual, variance)
-    squared_weight = select_smaller(
-        available * model.max_spending_share / worst_norm, load_lanes(is_complete, row)
-    )
+    squared_weight = select_smaller(available * model.max_spending_share / worst_norm, is_complete)
 
     # Only now is the outcome read.
     if model.exposure_column >= 0:

@@ -20,6 +20,7 @@ from experiments.family_queries.features import (
 from experiments.family_queries.models import Model, get_largest_value
 from experiments.family_queries.subgroups import OUTSIDE, UNKNOWN, SubgroupTable
 from fedcausal.ingest.table import BLOCK_ROW_COUNT
+from fedcausal.numerics.compilation import compile_kernel
 from fedcausal.queries.encoder import BlockEncoder
 from fedcausal.queries.passes import sum_over_blocks
 from fedcausal.queries.regression.products import BLOCK_SIZE, Blocks, plan_blocks
@@ -62,8 +63,7 @@ def compute_exact_sums(
         for name, period in periodic_sources:
             codes[code_rows[name, period]] = _encode_phases(table.read_block(block_index, [name])[0], period)
         for name, states in table.read_states(block_index, cases.variable_names).items():
-            np.putmask(codes[code_rows[name, 0.0]], states == UNKNOWN, tables.get_missing_code(name))
-            np.putmask(codes[code_rows[name, 0.0]], states == OUTSIDE, OUTSIDE_CODE)
+            _mark_states(codes[code_rows[name, 0.0]], states, tables.get_missing_code(name))
         return codes
 
     def sum_blocks(block_indices: Iterator[int]) -> Integers:
@@ -79,6 +79,13 @@ def compute_exact_sums(
     values, is_score = totals[high_indices], low_indices >= 0
     values[is_score] = values[is_score] * kernel.LOW_RESIDUAL_DIVISOR + totals[low_indices[is_score]]
     return ExactSums(values, totals[len(totals) - cases.group_count :])
+
+
+@compile_kernel
+def _mark_states(codes: NDArray[np.uint16], states: NDArray[np.uint8], missing_code: int) -> None:
+    for row in range(len(codes)):
+        code = np.uint16(missing_code) if states[row] == UNKNOWN else codes[row]
+        codes[row] = np.uint16(OUTSIDE_CODE) if states[row] == OUTSIDE else code
 
 
 def _encode_phases(values: NDArray[np.float32], period: float) -> NDArray[np.uint16]:
@@ -149,7 +156,7 @@ def _build_program(
         np.concatenate(blocks).astype(np.int32),
         integers,
         np.array([code_rows[item.variable, item.period] for item in feature_tables], np.int64),
-        ~integers[:, 2:].any(axis=1),
+        np.count_nonzero(integers[:, 2:], axis=1) == 0,
         first_table_column,
     )
     return program, np.concatenate(positions, axis=1)
