@@ -12,6 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from experiments.family_queries.coefficient_floor import limit_fitted_values
 from experiments.family_queries.features import Floats, sum_in_order
 from experiments.family_queries.models import Model
 from experiments.family_queries.noise_floor import CellPrecision, Precisions
@@ -38,6 +39,10 @@ class Tuning:
     # A term is standardized by its deviation, or by its jump divided by this, whichever is larger.
     max_score_jump: float = math.inf
     max_information_jump: float = 4.0
+    # The most of a cell's permitted precision that may come through fitted values; under 1. None omits that
+    # limit, which lowers the noise but lets a plan's coefficients evade the floor. It is for measurements
+    # only.
+    fitted_value_share: float | None = 0.75
 
 
 @dataclass(frozen=True)
@@ -61,12 +66,13 @@ def allocate_noise(
     cells, norms = CellPrecision(models), _ExpectedNorms(models)
     chain_indices, base = np.array(chains, np.int64), _compute_base_precisions(models, tuning)
 
+    target = 2 * rho / tuning.headroom
+
     def compute_precisions(level: float) -> Precisions:
         return cells.limit_precisions(
             norms.scale_models(base, np.full(len(models), level)), max_cell_precision
         )
 
-    target = 2 * rho / tuning.headroom
     lower = target / sum_in_order(norms.compute_means(base))
     upper = lower * _MAX_LEVEL_RATIO
     for _ in range(_BISECTION_STEP_COUNT):
@@ -74,6 +80,11 @@ def allocate_noise(
         is_affordable = sum_in_order(norms.compute_means(compute_precisions(middle))) <= target
         lower, upper = (middle, upper) if is_affordable else (lower, middle)
     precisions = compute_precisions(lower)
+    if tuning.fitted_value_share:
+        precisions, loads = limit_fitted_values(
+            models, precisions, tuning.fitted_value_share * max_cell_precision
+        )
+        precisions = cells.limit_precisions(precisions, max_cell_precision, loads)
     means = norms.compute_means(precisions)
     shares = means * (2 * rho / sum_in_order(means))
     chain_bounds = np.bincount(chain_indices, shares)

@@ -30,7 +30,8 @@ Indices = NDArray[np.intp]
 _SCORE_SHARE = 0.85
 # The most for one information entry, one record count or one sum of squared residuals.
 _ENTRY_SHARE = 0.2
-_ABSENT = 2**15 - 1
+# Pads a set of variables.
+ABSENT = 2**15 - 1
 
 
 class Precisions(NamedTuple):
@@ -43,6 +44,27 @@ class Precisions(NamedTuple):
     # For each model.
     residual_squares: Floats
     record_counts: Floats
+
+
+def split_precisions(models: Sequence[Model], precisions: Precisions) -> list[Precisions]:
+    """Return each model's own part."""
+    stops = np.cumsum([len(model.terms) for model in models])[:-1]
+    scores, information = np.split(precisions.scores, stops), np.split(precisions.information, stops)
+    return list(
+        map(
+            Precisions,
+            scores,
+            information,
+            precisions.residual_squares[:, None],
+            precisions.record_counts[:, None],
+        )
+    )
+
+
+class CellLoads(NamedTuple):
+    # From `encode_sets`, distinct.
+    keys: NDArray[np.int64]
+    precisions: Floats
 
 
 class _Incidence(NamedTuple):
@@ -72,8 +94,8 @@ class CellPrecision:
         sums, keys, changes = _list_cells(
             *(np.hstack([item[left], item[right]]) for item in (variables, jumps, deviations))
         )
-        distinct_keys, cells = np.unique(keys, return_inverse=True)
-        self._cell_count, direct_count = len(distinct_keys), len(left) - len(self._first)
+        self._keys, cells = np.unique(keys, return_inverse=True)
+        self._cell_count, direct_count = len(self._keys), len(left) - len(self._first)
         is_direct, variances = (
             sums < direct_count,
             np.array([model.mean_variance for model in models])[owners],
@@ -99,12 +121,18 @@ class CellPrecision:
         direct = self._sum_cells(self._direct, _join_direct_sums(precisions))
         return float((direct + self._sum_information(precisions.information)).max())
 
-    def limit_precisions(self, precisions: Precisions, limit: float) -> Precisions:
-        """Lower the precision of the sums that take a cell above `limit`."""
+    def limit_precisions(
+        self, precisions: Precisions, limit: float, other: CellLoads | None = None
+    ) -> Precisions:
+        """Lower the precision of the sums that, with the `other` loads, take a cell above `limit`."""
+        limits = np.full(self._cell_count, limit)
+        if other:
+            _, own_indices, other_indices = np.intersect1d(self._keys, other.keys, return_indices=True)
+            limits[own_indices] -= other.precisions[other_indices]
         direct = np.minimum(_join_direct_sums(precisions), limit * self._direct_caps)
         totals = self._sum_cells(self._direct, direct)
-        direct *= _find_least_factors(self._direct, totals, _SCORE_SHARE * limit, len(direct))
-        remaining = limit - self._sum_cells(self._direct, direct)
+        direct *= _find_least_factors(self._direct, totals, _SCORE_SHARE * limits, len(direct))
+        remaining = limits - self._sum_cells(self._direct, direct)
         information = np.minimum(precisions.information, math.sqrt(limit) * self._information_caps)
         totals, factors = self._sum_information(information), np.ones(len(information))
         entry_factors = _find_least_factors(self._entries, totals, remaining, len(self._first))
@@ -123,6 +151,17 @@ class CellPrecision:
         return np.bincount(incidence.cells, weights, self._cell_count).astype(np.float64)
 
 
+def index_variables(models: Sequence[Model]) -> dict[str, int]:
+    names = sorted({name for model in models for name in model.variable_names})
+    return {name: index for index, name in enumerate(names)}
+
+
+def encode_sets(members: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return one key for each row of up to four distinct variable indices."""
+    padded = np.pad(members, ((0, 0), (0, 4 - members.shape[1])), constant_values=ABSENT)
+    return (np.sort(padded, axis=1) << [0, 15, 30, 45]).sum(axis=1)
+
+
 def _join_direct_sums(precisions: Precisions) -> Floats:
     return np.concatenate([precisions.scores, precisions.residual_squares, precisions.record_counts])
 
@@ -138,20 +177,17 @@ def _find_least_factors(
 
 def _describe_operands(models: Sequence[Model]) -> tuple[NDArray[np.int64], Floats, Floats]:
     """Return the variables, jumps and deviations of the two factors of each term, then of each residual."""
-    indices: dict[str, int] = {}
+    indices = index_variables(models)
     operands = [
-        [
-            (indices.setdefault(item.variable, len(indices)), item.jump, item.deviation)
-            for item in term.factors
-        ]
-        or [(_ABSENT, term.jump, term.deviation)]
+        [(indices[item.variable], item.jump, item.deviation) for item in term.factors]
+        or [(ABSENT, term.jump, term.deviation)]
         for model in models
         for term in model.terms
     ]
     for model in models:
-        index = indices.setdefault(model.response.variable, len(indices))
+        index = indices[model.response.variable]
         operands.append([(index, model.response.jump, model.response.deviation)])
-    values = np.array([[*factors, (_ABSENT, 1.0, 1.0)][:2] for factors in operands])
+    values = np.array([[*factors, (ABSENT, 1.0, 1.0)][:2] for factors in operands])
     return values[:, :, 0].astype(np.int64), values[:, :, 1], values[:, :, 2]
 
 
@@ -163,15 +199,15 @@ def _list_cells(
     A variable that occurs once in a sum is in each of its cells. One that occurs twice may be left out.
     """
     is_repeated = (variables[:, :2, None] == variables[:, None, 2:]).any(axis=2) & (
-        variables[:, :2] != _ABSENT
+        variables[:, :2] != ABSENT
     )
     parts = []
     for omitted in ([], [0], [1], [0, 1]):
         sums = np.flatnonzero(is_repeated[:, omitted].all(axis=1))
         is_omitted = (variables[sums][:, :, None] == variables[sums][:, None, omitted]).any(axis=2)
-        members = np.sort(np.where(is_omitted, _ABSENT, variables[sums]), axis=1)
-        members[:, 1:][members[:, 1:] == members[:, :-1]] = _ABSENT
-        keys = (np.sort(members, axis=1) << [0, 15, 30, 45]).sum(axis=1)
+        members = np.sort(np.where(is_omitted, ABSENT, variables[sums]), axis=1)
+        members[:, 1:][members[:, 1:] == members[:, :-1]] = ABSENT
+        keys = encode_sets(members)
         factors = np.where(is_omitted, deviations[sums], jumps[sums]).T
         parts.append((sums, keys, (factors[0] * factors[1]) * (factors[2] * factors[3])))
     return tuple(map(np.concatenate, zip(*parts, strict=True)))

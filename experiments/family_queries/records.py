@@ -5,6 +5,7 @@ information matrix over its complete cases, from which the coordinator takes one
 identity link and no coefficients, these sums are the Gram matrix of the terms and the response.
 """
 
+import math
 from itertools import pairwise
 from typing import Annotated, Literal
 
@@ -19,6 +20,8 @@ MAX_TERM_COUNT = 64
 # These bound an answer at 16 MB, and the lookup tables of one pass at 34 MB.
 MAX_SUM_COUNT = 4_000_000
 MAX_FEATURE_COUNT = 16_384
+# The noise floor examines every triple of a family's regressors.
+MAX_TRIPLE_COUNT = 3_000_000
 CURVE_BASIS_SIZE = 8
 # The limit on every number in a query. It keeps the kernel's float32 arithmetic finite.
 MAX_MAGNITUDE = 1e6
@@ -124,6 +127,13 @@ def validate_family_query(dictionary: Dictionary, query: FamilyQuery) -> None:
         "families": (len(query.families), MAX_FAMILY_COUNT),
         "sums": (sum(family.size * (family.size + 3) // 2 + 2 for family in query.families), MAX_SUM_COUNT),
         "features": (len({item for family in query.families for item in family.features}), MAX_FEATURE_COUNT),
+        "triples of variables": (
+            sum(
+                math.comb(2 + len({item.variable for item in family.features}), 3)
+                for family in query.families
+            ),
+            MAX_TRIPLE_COUNT,
+        ),
     }
     for name, (count, limit) in sizes.items():
         if not 0 < count <= limit:

@@ -28,7 +28,7 @@ from experiments.family_queries.complete_cases import GATE_RHO_SHARE, CompleteCa
 from experiments.family_queries.features import MAX_INTEGER, FeatureTables, Floats, sum_in_order
 from experiments.family_queries.kernel import LOW_RESIDUAL_DIVISOR
 from experiments.family_queries.models import Model, assign_chains, build_models
-from experiments.family_queries.noise_floor import Precisions
+from experiments.family_queries.noise_floor import Precisions, split_precisions
 from experiments.family_queries.records import FamilyQuery
 from experiments.family_queries.subgroups import SubgroupTable, find_selectors
 from experiments.family_queries.sums import compute_exact_sums
@@ -123,21 +123,6 @@ def compute_family_answer(
                 model.family.size, terms, part / multiplier, deviations, flags
             )
     return encode_family_answer(design.query, families)
-
-
-def split_precisions(models: Sequence[Model], precisions: Precisions) -> list[Precisions]:
-    """Return each model's own part."""
-    stops = np.cumsum([len(model.terms) for model in models])[:-1]
-    scores, information = np.split(precisions.scores, stops), np.split(precisions.information, stops)
-    return list(
-        map(
-            Precisions,
-            scores,
-            information,
-            precisions.residual_squares[:, None],
-            precisions.record_counts[:, None],
-        )
-    )
 
 
 def pack_precisions(own: Precisions) -> Floats:

@@ -1,0 +1,216 @@
+"""The part of the noise floor that depends on the coefficients, which a dishonest coordinator may choose.
+
+A fitted value F(predictor) is a function of several variables at once. With steep coefficients it is the
+indicator of one cell, and with mild ones many families together can average out that cell's count. So the
+contrasts of `noise_floor.py` also move the sums through F, and through the variance function F'.
+
+If variable a changes the predictor by at most d_a, a contrast over n variables changes F by at most the
+product of their d_a and the largest n-th derivative of F. For each set W of regressors:
+
+- With three variables, the derivative is the largest anywhere. That covers all cells of three or more
+  variables, because the contrast may hold the further ones fixed.
+- With fewer, the other variables follow their marginals, and the derivative is its mean over a normal
+  predictor.
+
+That mean, and the deviation that stands for an information term outside W, are estimates rather than bounds.
+`measurements/aimed_plans.py` checks the result against the real sums of plans that aim at a cell.
+The powers of the predictor count as constants here. journal/family-queries.md has what that leaves open.
+"""
+
+import math
+from collections.abc import Sequence
+from functools import cache
+from itertools import combinations
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from experiments.family_queries.features import Floats
+from experiments.family_queries.models import Model
+from experiments.family_queries.noise_floor import (
+    ABSENT,
+    CellLoads,
+    Precisions,
+    encode_sets,
+    index_variables,
+    split_precisions,
+)
+
+_SET_SIZE = 3
+# Bit i of a mask selects member i of a set.
+_FULL_MASK = 2**_SET_SIZE - 1
+# The largest magnitudes of the logistic function's derivatives of order 0 to 4.
+_LOGISTIC_DERIVATIVES = np.array([1.0, 0.25, 0.0963, 0.125, 0.128])
+_LEVEL_STEP_COUNT = 12
+
+
+class _Loads(NamedTuple):
+    """The precision that one model's fitted values give the cells of each set of its regressors."""
+
+    # For each set.
+    keys: NDArray[np.int64]
+    # For each set and term: the members that the term has.
+    masks: NDArray[np.uint8]
+    # With the axes (scores, information or squared residuals, mask of the term, set).
+    values: Floats
+
+
+def limit_fitted_values(
+    models: Sequence[Model], precisions: Precisions, limit: float
+) -> tuple[Precisions, CellLoads]:
+    """Lower the precision of the sums through which the fitted values take a cell above `limit`."""
+    indices = index_variables(models)
+    parts = [
+        _measure_sets(model, own, indices)
+        for model, own in zip(models, split_precisions(models, precisions), strict=True)
+    ]
+    keys, first_sets, cells = np.unique(
+        np.concatenate([part.keys for part in parts]), return_index=True, return_inverse=True
+    )
+    loads = np.concatenate([part.values for part in parts], axis=2).reshape(-1, len(cells))
+
+    def sum_cells(values: Floats) -> Floats:
+        return np.bincount(cells, np.cumsum(values, axis=0)[-1]).astype(np.float64)[cells]
+
+    # Each load of a full cell is capped at a common level, so the small ones stay. The total is concave in
+    # the level, so scaling a level by the room that it leaves never overshoots.
+    totals = sum_cells(loads)
+    is_full = totals > limit
+    caps = np.full(len(cells), np.inf)
+    loads, cells = loads[:, is_full], cells[is_full]
+    levels = limit / sum_cells((loads > 0).astype(np.float64))
+    for _ in range(_LEVEL_STEP_COUNT):
+        levels *= limit / sum_cells(np.minimum(loads, levels))
+    caps[is_full] = levels
+    factors, square_factors = [], []
+    for part, own_caps in zip(
+        parts, np.split(caps, np.cumsum([len(part.keys) for part in parts])[:-1]), strict=True
+    ):
+        sets = np.flatnonzero(own_caps < np.inf)
+        excess = part.values[:2, part.masks[sets], sets[:, None]] / own_caps[sets, None]
+        factors.append(1 / excess.max(axis=1, initial=1.0))
+        square_factors.append(1 / (part.values[2, 0] / own_caps).max(initial=1.0))
+    score_factors, entry_factors = np.concatenate(factors, axis=1)
+    limited = Precisions(
+        precisions.scores * score_factors,
+        precisions.information * np.sqrt(entry_factors),
+        precisions.residual_squares * square_factors,
+        precisions.record_counts,
+    )
+    return limited, CellLoads(keys, np.minimum(totals[first_sets], limit))
+
+
+@cache
+def _list_sets(variable_count: int) -> NDArray[np.intp]:
+    """Return the sets of up to three of the variables 1 to `variable_count`, padded with 0."""
+    variables = range(1, variable_count + 1)
+    return np.array(
+        [
+            (*members, 0, 0, 0)[:_SET_SIZE]
+            for size in range(_SET_SIZE + 1)
+            for members in combinations(variables, size)
+        ]
+    )
+
+
+def _measure_sets(model: Model, own: Precisions, indices: dict[str, int]) -> _Loads:
+    names = sorted({factor.variable for term in model.terms for factor in term.factors})
+    positions = {name: position for position, name in enumerate(names, 1)}
+    variables = np.array(
+        [[*(positions[item.variable] for item in term.factors), 0, 0][:2] for term in model.terms]
+    )
+    jumps, deviations, coefficients = np.array(
+        [(term.jump, term.deviation, abs(term.coefficient)) for term in model.terms]
+    ).T
+    # Entry (a, b) bounds the predictor's contrast over a and b, and entry (a, 0) that of a's main effects.
+    changes = np.zeros((len(names) + 1, len(names) + 1))
+    for first, second in (variables.T, variables.T[::-1]):
+        np.add.at(changes, (first, second), coefficients * jumps * (first > 0))
+    sets = _list_sets(len(names))
+    is_triple, padding = sets[:, -1] > 0, ((sets == 0) << np.arange(_SET_SIZE)).sum(axis=1)
+    fitted_contrasts, variance_contrasts = _bound_contrasts(model, sets, changes)
+
+    has_variable = (variables.T[:, None] == np.arange(len(names) + 1)[:, None]).any(axis=0).astype(np.uint8)
+    has_variable[0] = 0
+    masks = has_variable[sets[:, 0]] | has_variable[sets[:, 1]] << 1 | has_variable[sets[:, 2]] << 2
+    is_inside = np.bitwise_count(masks) == np.count_nonzero(variables, axis=1)
+    masks |= padding.astype(np.uint8)[:, None]
+    bins = (np.arange(len(sets))[:, None] + len(sets) * masks.astype(np.intp)).ravel()
+
+    def sum_by_mask(weights: Floats, free_values: Floats) -> Floats:
+        values = np.where(is_inside, weights * jumps * jumps, weights * free_values * free_values)
+        return (
+            np.bincount(bins, values.ravel(), len(sets) * (_FULL_MASK + 1))
+            .reshape(-1, len(sets))
+            .astype(np.float64)
+        )
+
+    # A centered term outside the set correlates with a contrast of F only through its own coefficient.
+    correlations = np.minimum(coefficients * deviations, 1.0) * (model.family.link != "identity")
+    scores, information = (
+        sum_by_mask(own.scores, np.where(is_triple[:, None], jumps, deviations * correlations)),
+        sum_by_mask(own.information, deviations),
+    )
+    loads = np.zeros((3, *scores.shape))
+    # Reversing the masks complements them: the fitted value supplies the members that the terms lack.
+    loads[0] = scores * np.square(fitted_contrasts[::-1])
+    squared_contrasts, all_masks = np.square(variance_contrasts[::-1]) / 2, np.arange(_FULL_MASK + 1)
+    for mask in all_masks:
+        loads[1] += information * information[mask] * squared_contrasts[all_masks | mask]
+    # The product rule gives the contrast of the squared residual, whose level includes the response's jump.
+    fitted_contrasts[0] += model.response.jump
+    complements = np.take_along_axis(fitted_contrasts, (_FULL_MASK ^ padding) & ~all_masks[:, None], axis=0)
+    loads[2, 0] = own.residual_squares * np.square(np.cumsum(fitted_contrasts * complements, axis=0)[-1])
+    keys = encode_sets(np.array([ABSENT, *(indices[name] for name in names)], np.int64)[sets])
+    return _Loads(keys, masks, loads)
+
+
+def _bound_contrasts(model: Model, sets: NDArray[np.intp], changes: Floats) -> tuple[Floats, Floats]:
+    """Return the contrasts of F and of F' over each mask of each set. Mask 0 has their mean error."""
+    steps = np.cumsum(changes, axis=1)[:, -1][sets].T
+    total_step, is_triple = steps[0] + steps[1] + steps[2], sets[:, -1] > 0
+    intercept, link = model.terms[0].coefficient, model.family.link
+    spread = model.predictor_deviation * model.predictor_deviation / 2
+    if link == "identity":
+        derivatives = np.array([0.0, 1.0, 0.0, 0.0, 0.0])[:, None]
+        levels = [abs(intercept) + total_step, np.zeros(len(sets))]
+    else:
+        if link == "logit":
+            typical, largest = _exponentiate(total_step + spread - abs(intercept)), _LOGISTIC_DERIVATIVES
+            # The logistic function saturates: 4 tanh(d / 4) is at most this.
+            steps = steps / np.sqrt(1 + steps * steps / 24)
+        else:
+            typical, largest = _exponentiate(total_step + spread + intercept), np.full(5, model.max_variance)
+        derivatives = np.where(is_triple, largest[:, None], np.minimum(largest[:, None], typical))
+        # The mean fitted value lies between these two.
+        fitted = _exponentiate(intercept + np.array([0.0, spread]))
+        if link == "logit":
+            odds = _exponentiate(intercept / np.sqrt([1.0, 1 + math.pi / 4 * spread]))
+            fitted = odds / (1 + odds)
+        misfit = np.abs(fitted - model.response.mean).max() + derivatives[1] * total_step
+        levels = [
+            np.where(is_triple, largest[0], np.minimum(misfit, largest[0])),
+            np.maximum(derivatives[1] - model.mean_variance, 0.0),
+        ]
+    contrasts = np.zeros((2, _FULL_MASK + 1, len(sets)))
+    contrasts[:, 0] = levels
+    # The chain rule: one summand for each partition of the members into single variables and products.
+    for index in range(_SET_SIZE):
+        first, second = (other for other in range(_SET_SIZE) if other != index)
+        joint_step = changes[sets[:, first], sets[:, second]] * (sets[:, second] > 0)
+        contrasts[:, 1 << index] = derivatives[1:3] * steps[index]
+        contrasts[:, _FULL_MASK ^ (1 << index)] = (
+            derivatives[2:4] * (steps[first] * steps[second]) + derivatives[1:3] * joint_step
+        )
+        contrasts[:, _FULL_MASK] += derivatives[2:4] * (joint_step * steps[index])
+    contrasts[:, _FULL_MASK] += derivatives[3:5] * math.prod(steps)
+    return contrasts[0], contrasts[1]
+
+
+def _exponentiate(values: Floats) -> Floats:
+    """Return at least exp(values) up to 32, from basic operations: `np.exp` may differ between CPUs."""
+    result = 1 / (1 - np.minimum(values, 32.0) / 256)
+    for _ in range(8):
+        result *= result
+    return result
