@@ -17,6 +17,8 @@ MISSING_SPELLINGS = frozenset(
     ["", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "?"]
     # MySQL and PostgreSQL write the first, and SQL Server's bcp the second for an empty string.
     + ["\\n", "\0"]
+    # SPSS and SQL clients.
+    + ["#null!", "(null)", "[null]", "<null>", "{null}"]
     # SAS and Stata.
     + [f".{letter}" for letter in ("", "_", *string.ascii_lowercase)]
 )

@@ -12,7 +12,19 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from fedcausal.ingest.mapping.altered_codes import (
+    AlteredCodeFinder,
+    compute_rounding_interval,
+    is_long_integer,
+    is_null_marker,
+)
 from fedcausal.ingest.mapping.mapping_file import VariableMapping
+from fedcausal.ingest.mapping.short_numbers import (
+    TEXT_TOLERANCE,
+    count_significand_bits,
+    list_truncations,
+    restore_fraction,
+)
 from fedcausal.ingest.table import MISSING_CODE, Column
 from fedcausal.numerics.kernels import compile_cached
 from fedcausal.protocol.dictionary import Variable
@@ -155,7 +167,9 @@ def _parse_level_number(text: str, number_format: NumberFormat) -> float | None:
 class LevelConverter:
     """Matches a value exactly, then ignoring letter case, then as a number, then by its longest prefix."""
 
-    def __init__(self, variable: Variable, mapping: VariableMapping, number_format: NumberFormat) -> None:
+    def __init__(
+        self, variable: Variable, mapping: VariableMapping, number_format: NumberFormat, stored_bit_count: int
+    ) -> None:
         self._variable, self._mapping = variable, mapping
         self._is_mapped = mapping.is_recoded
         self._number_format = number_format
@@ -173,6 +187,10 @@ class LevelConverter:
         self._exact_codes, self._folded_codes = codes, _index_codes(codes, fold_text)
         self._numeric_codes = _index_codes(codes, lambda text: _parse_level_number(text, _POINT_FORMAT))
         self._find_code = lru_cache(_CACHED_VALUE_COUNT, typed=True)(self._match_value)
+        self._stored_bit_count = stored_bit_count
+        prefixes = {text: self._prefixes[fold_text(text)] for text in mapping.prefixes}
+        self._altered_codes = AlteredCodeFinder(codes, prefixes)
+        self._find_alteration = lru_cache(_CACHED_VALUE_COUNT, typed=True)(self._describe_alteration)
 
     def convert(self, array: pa.Array) -> Column:
         _check_special_missing_values(array, self._mapping)
@@ -196,7 +214,48 @@ class LevelConverter:
                 "correct the value, or add it to `codes` or `missing` in the mapping file"
             )
             raise InvalidValueError(row_index, "an undeclared level", detail)
+        self._check_alterations(array, values, codes, indices)
         return column
+
+    def _check_alterations(
+        self, array: pa.Array, values: Sequence[object], codes: Column, indices: pa.Array
+    ) -> None:
+        """Raise InvalidValueError if a row's value may have had another level before it was exported."""
+        bit_count = count_significand_bits(array.type, self._stored_bit_count)
+        if not (self._prefixes or bit_count):
+            return
+        for index, (value, code) in enumerate(zip(values, codes.tolist(), strict=True)):
+            cause = self._find_alteration(value, code, bit_count)
+            if not cause or (is_long_integer(format_value(value)) and _keeps_all_digits(values, bit_count)):
+                continue
+            # A dictionary can have values that no row uses.
+            if (row_index := pc.index(indices, index).as_py()) >= 0:
+                detail = (
+                    f"{_quote_value(array, row_index)} {cause}. If it is a code of its own, add it to `codes` "
+                    "in the mapping file"
+                )
+                raise InvalidValueError(row_index, "an ambiguous code", detail)
+
+    def _describe_alteration(self, value: object, code: int, bit_count: int | None) -> str | None:
+        if value is None or (isinstance(value, float) and math.isnan(value)):
+            return None
+        text = format_value(value)
+        folded = fold_text(text)
+        if folded in self._folded_codes and not bit_count:
+            return None
+        if cause := self._altered_codes.describe_rounding(text, bit_count, code):
+            return cause
+        prefix = self._find_prefix(folded)
+        if prefix is None or prefix == folded or code == MISSING_CODE:
+            return None
+        # A prefix of one letter, such as a chapter of the ICD, matches None or NaT by accident.
+        if (not prefix or (len(prefix) == 1 and prefix.isalpha())) and is_null_marker(folded):
+            return "looks like a marker for a missing value; if it is one, add it to `missing`"
+        return self._altered_codes.describe_wrong_decoding(folded, len(prefix), code)
+
+    def _find_prefix(self, folded: str) -> str | None:
+        prefixes = (folded[:length] for length in range(len(folded), -1, -1))
+        return next((prefix for prefix in prefixes if prefix in self._prefixes), None)
 
     def _match_value(self, value: object) -> int:
         if value is None or (isinstance(value, float) and math.isnan(value)):
@@ -207,17 +266,24 @@ class LevelConverter:
         if (code := self._exact_codes.get(text, self._folded_codes.get(folded))) is not None:
             return code
         number_format = self._number_format if isinstance(value, bytes | str) else _POINT_FORMAT
-        prefixes = (folded[:length] for length in range(len(folded), -1, -1))
-        prefix = next((prefix for prefix in prefixes if prefix in self._prefixes), None)
-        if (code := self._numeric_codes.get(_parse_level_number(text, number_format))) is not None:
+        prefix, number = self._find_prefix(folded), _parse_level_number(text, number_format)
+        if (code := self._numeric_codes.get(number)) is not None:
             if prefix is not None and _LEADING_ZERO.match(folded) and self._prefixes[prefix] != code:
                 # The diagnosis 0412 is not 412. Only a prefix of its own says which of the two it is.
                 return self._prefixes[prefix] if prefix else _INVALID_CODE
             return code
+        if number is not None and (restored := restore_fraction(number, self._stored_bit_count)):
+            return self._match_value(restored)
         if folded in DISCRETE_MISSING_SPELLINGS:
             # With a code for the empty text, NULL could mean that code or a missing value.
             return _INVALID_CODE if "" in self._mapping.codes else MISSING_CODE
         return _INVALID_CODE if prefix is None or "\ufffd" in text else self._prefixes[prefix]
+
+
+def _keeps_all_digits(values: Sequence[object], bit_count: int | None) -> bool:
+    """Return whether one of `values` is a long integer that no rounding can give."""
+    texts = filter(is_long_integer, map(format_value, values))
+    return any(compute_rounding_interval(text, bit_count) is None for text in texts)
 
 
 def _index_codes(codes: dict[str, int], compute_key: Callable[[str], Hashable]) -> dict[Hashable, int]:
@@ -254,7 +320,9 @@ def encode_dictionary(array: pa.Array) -> pa.DictionaryArray:
 
 
 class NumberConverter:
-    def __init__(self, variable: Variable, mapping: VariableMapping, number_format: NumberFormat) -> None:
+    def __init__(
+        self, variable: Variable, mapping: VariableMapping, number_format: NumberFormat, stored_bit_count: int
+    ) -> None:
         self._variable = variable
         self._mapping = mapping
         self._number_format = number_format
@@ -268,6 +336,11 @@ class NumberConverter:
             code: replacement
             for text, replacement in self._numbers_by_text.items()
             if (code := _parse_numeric_code(text, number_format)) is not None
+        }
+        self._truncated_replacements = {
+            truncation: replacement
+            for code, replacement in self._replacements.items()
+            for truncation in list_truncations(code, stored_bit_count)
         }
         self._null_value = self._numbers_by_text[""]
 
@@ -295,6 +368,9 @@ class NumberConverter:
 
     def _replace_codes(self, values: Column) -> Column:
         replaced = values
+        # A float32 has too few digits to tell a truncated code from a measurement.
+        for code, replacement in self._truncated_replacements.items() if values.dtype == np.float64 else ():
+            replaced = np.where(abs(values - code) <= TEXT_TOLERANCE * abs(code), replacement, replaced)
         with np.errstate(over="ignore"):
             for code, replacement in self._replacements.items():
                 # In float32, because 999.9 is another float64 once it has been a DECIMAL or a float32.
@@ -326,6 +402,9 @@ class NumberConverter:
         if fold_text(text) in self._numbers_by_text:
             return self._numbers_by_text[fold_text(text)]
         number = parse_number(text, self._number_format)
+        for code, replacement in self._truncated_replacements.items():
+            if math.isclose(number, code, rel_tol=TEXT_TOLERANCE):
+                return replacement
         return self._replacements.get(number, number)
 
     def _enforce_bounds(self, column: Column, array: pa.Array) -> Column:
@@ -391,9 +470,11 @@ def needs_parsing(converter: Converter, array: pa.Array) -> bool:
     return is_text_type(array.type) and not is_encoded
 
 
-def create_converter(variable: Variable, mapping: VariableMapping, number_format: NumberFormat) -> Converter:
+def create_converter(
+    variable: Variable, mapping: VariableMapping, number_format: NumberFormat, stored_bit_count: int
+) -> Converter:
     if mapping.decimal_mark is not None:
         number_format = NumberFormat(mapping.decimal_mark, is_declared=True)
     if variable.is_discrete:
-        return LevelConverter(variable, mapping, number_format)
-    return NumberConverter(variable, mapping, number_format)
+        return LevelConverter(variable, mapping, number_format, stored_bit_count)
+    return NumberConverter(variable, mapping, number_format, stored_bit_count)

@@ -52,7 +52,8 @@ class VariableMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class SiteMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     patient_id: str | None = None
-    encoding: str = "utf-8"
+    # Of files that state none. By default Latin-1 for Stata before format 118, and otherwise UTF-8.
+    encoding: str | None = None
     decimal_mark: DecimalMark | None = None
     # The column names of text files that have no header row.
     columns: tuple[str, ...] = ()
@@ -94,7 +95,7 @@ def read_mapping(path: Path, dictionary: Dictionary | None) -> SiteMapping:
         content = tomllib.loads(read_input(path).decode("utf-8-sig"))
         entries = content.pop("variables", {})
         mapping = msgspec.convert(content, SiteMapping)
-        "".encode(mapping.encoding)
+        "".encode("utf-8" if mapping.encoding is None else mapping.encoding)
         variables = {
             name: _convert_entry(dictionary.get_variable(name), entry, path.parent)
             for name, entry in msgspec.convert(entries, dict[str, dict[str, Any]]).items()

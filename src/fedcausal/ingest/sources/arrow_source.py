@@ -1,6 +1,6 @@
 """A `RecordSource` over Arrow record batches, such as those of a database cursor."""
 
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 
 import pyarrow as pa
@@ -20,6 +20,7 @@ class ArrowSource:
     """
 
     delimiter: str | None = None
+    stored_bit_counts: Mapping[int, int] = {}
     is_random_access = False
 
     def __init__(

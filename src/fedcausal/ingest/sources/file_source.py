@@ -68,7 +68,7 @@ class _PartitionedPart:
         values = {name: value for name, value in partition_values.items() if name not in part.column_names}
         self.name, self.delimiter, self.is_random_access = part.name, part.delimiter, part.is_random_access
         self.column_names = [*part.column_names, *values]
-        self._part = part
+        self._part, self.stored_bit_counts = part, part.stored_bit_counts
         self._constants = dict(enumerate(values.values(), len(part.column_names)))
 
     def iterate_row_ranges(self, column_indices: Sequence[int]) -> Iterator[RowRange]:

@@ -1,7 +1,7 @@
 """Reads one Parquet file."""
 
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -27,6 +27,7 @@ _last_opened = threading.local()
 
 class ParquetPart:
     delimiter: str | None = None
+    stored_bit_counts: Mapping[int, int] = {}
 
     def __init__(self, path: Path) -> None:
         self.path, self.name = path, str(path)

@@ -1,6 +1,6 @@
 """One table of a `RecordSource`, such as a file or the result of a query."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from lzma import LZMAError
@@ -51,6 +51,8 @@ class Part(Protocol):
     delimiter: str | None
     # Whether `iterate_row_ranges` reads no data itself, so that all ranges can be kept.
     is_random_access: bool
+    # By column index: the significand bits of each float64 column that was stored with fewer than 53.
+    stored_bit_counts: Mapping[int, int]
 
     def iterate_row_ranges(self, column_indices: Sequence[int]) -> Iterator[RowRange]: ...
 

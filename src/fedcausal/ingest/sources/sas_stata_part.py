@@ -1,9 +1,11 @@
 """Reads one SAS or Stata data set. A labelled value is read as its number."""
 
 import os
+import re
 import struct
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Generator, Iterator, Mapping, Sequence
 from contextlib import closing
+from datetime import datetime
 from functools import partial
 from itertools import count
 from pathlib import Path
@@ -13,6 +15,7 @@ import pyarrow as pa
 
 from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.mapping.conversion import list_texts
+from fedcausal.ingest.mapping.short_numbers import SAS_BIT_COUNTS
 from fedcausal.ingest.sources.files import find_content_suffix, open_zip_member
 from fedcausal.ingest.sources.part import (
     SAMPLE_ROW_COUNT,
@@ -31,6 +34,8 @@ if TYPE_CHECKING:
 _PARSE_ERRORS = (ValueError, LookupError, OverflowError, struct.error)
 # Decodes any bytes, and encodes back to them.
 _LOSSLESS_ENCODING = "latin-1"
+_UNICODE_STATA_HEADER = re.compile(rb"<stata_dta><header><release>(?!117)")
+_SAS_EPOCH = datetime(1960, 1, 1)
 _SAS_DELETION_FLAG = 0x80
 # Final observations of zeros that are less probable are no patients.
 _MIN_ZERO_RUN_PROBABILITY = 1e-9
@@ -39,17 +44,24 @@ _MIN_ZERO_RUN_PROBABILITY = 1e-9
 class SasStataPart:
     delimiter: str | None = None
     is_random_access = False
+    stored_bit_counts: Mapping[int, int] = {}
 
-    def __init__(self, path: Path, encoding: str) -> None:
-        """`encoding` applies to a SAS data set that states none that the reader knows."""
+    def __init__(self, path: Path, encoding: str | None) -> None:
+        """`encoding` applies to Stata before format 118, and to SAS without an encoding that pandas knows."""
         import pandas as pd
 
-        self.path, self.name, self._encoding = path, str(path), encoding
+        self.path, self.name, self._encoding = path, str(path), encoding or "utf-8"
         self._is_stata = find_content_suffix(path) == ".dta"
+        # Whether pandas decodes the text correctly itself. Otherwise it applies _LOSSLESS_ENCODING.
+        self._is_decoded = False
         with translate_read_errors(path, *_PARSE_ERRORS), self._open_file() as file:
             if self._is_stata:
+                self._is_decoded = bool(_UNICODE_STATA_HEADER.match(file.read(64)))
+                self._encoding = encoding or _LOSSLESS_ENCODING
+                file.seek(0)
                 with pd.read_stata(file, iterator=True) as reader:
-                    self.column_names: list[str] = list(reader.variable_labels())
+                    self._stata_names = list(reader.variable_labels())
+                self.column_names: list[str] = list(map(self._decode_text, self._stata_names))
                 if not _has_stata_end(file):
                     raise ZeroFilledError
                 return
@@ -63,6 +75,11 @@ class SasStataPart:
                 if not reader.inferred_encoding.startswith("unknown"):
                     self._encoding = reader.inferred_encoding
                 self.column_names = list(map(self._decode_text, reader.column_names))
+                self.stored_bit_counts = {
+                    index: SAS_BIT_COUNTS[length]
+                    for index, length in enumerate(reader.column_data_lengths())
+                    if length in SAS_BIT_COUNTS and reader.columns[index].ctype == b"d"
+                }
 
     def iterate_row_ranges(self, column_indices: Sequence[int]) -> Iterator[RowRange]:
         start = 0
@@ -82,6 +99,8 @@ class SasStataPart:
 
     def _decode_text(self, text: str) -> str:
         """SAS cuts a text at its column's width, also inside a character."""
+        if self._is_decoded:
+            return text
         return text.encode(_LOSSLESS_ENCODING).decode(self._encoding, errors="replace")
 
     def _read_tables(self, column_indices: Sequence[int], row_count: int) -> Generator[pa.Table, None, None]:
@@ -91,7 +110,7 @@ class SasStataPart:
         indices = sorted(set(column_indices))
         with translate_read_errors(self.path, *_PARSE_ERRORS), self._open_file() as file:
             if self._is_stata:
-                names = [self.column_names[index] for index in indices]
+                names = [self._stata_names[index] for index in indices]
                 reader = pd.read_stata(file, convert_categoricals=False, columns=names, chunksize=row_count)
             else:
                 reader = pd.read_sas(
@@ -104,6 +123,7 @@ class SasStataPart:
                     if not self._is_stata:
                         zero_rows.add_frame(frame)
                         frame = frame.iloc[:, indices].copy()
+                    if not self._is_decoded:
                         for name in frame.select_dtypes(exclude=["number", "datetime"]):
                             frame[name] = frame[name].map(self._decode_text, na_action="ignore")
                     table = pa.Table.from_pandas(frame, preserve_index=False, nthreads=1)
@@ -123,6 +143,7 @@ class _ZeroRowCounter:
     def add_frame(self, frame: "pd.DataFrame") -> None:
         numbers, texts = frame.select_dtypes("number"), frame.select_dtypes(exclude=["number", "datetime"])
         is_zero = (numbers == 0).all(axis=1) & texts.isna().all(axis=1) & bool(len(numbers.columns))
+        is_zero &= (frame.select_dtypes("datetime") == _SAS_EPOCH).all(axis=1)
         final_count = int(is_zero.iloc[::-1].cummin().sum())
         self._total_count += int(is_zero.sum())
         self._final_count = final_count + (self._final_count if final_count == len(frame) else 0)

@@ -18,6 +18,7 @@ from fedcausal.ingest.frozen.cohort import FrozenTable, write_records
 from fedcausal.ingest.mapping.columns import ColumnMatcher
 from fedcausal.ingest.mapping.conversion import Converter, InvalidValueError, create_converter, needs_parsing
 from fedcausal.ingest.mapping.mapping_file import SiteMapping, get_mapping_path, read_mapping
+from fedcausal.ingest.mapping.short_numbers import FLOAT64_BIT_COUNT
 from fedcausal.ingest.sources.arrow_source import create_table_source
 from fedcausal.ingest.sources.file_source import FileSource
 from fedcausal.ingest.sources.part import Part, RowRange
@@ -40,6 +41,9 @@ class MatchedPart:
     @property
     def column_names(self) -> list[str]:
         return self.part.column_names
+
+    def get_stored_bit_count(self, column_index: int) -> int:
+        return self.part.stored_bit_counts.get(column_index, FLOAT64_BIT_COUNT)
 
     def iterate_row_ranges(self, column_indices: Collection[int]) -> Iterator[RowRange]:
         return (rows for rows in self.part.iterate_row_ranges(list(column_indices)) if rows.row_count)
@@ -90,11 +94,12 @@ class MappedSource:
         self.ignored_columns = tuple(
             name for index, name in enumerate(parts[0].column_names) if index not in used_columns
         )
-        self._get_converter: Callable[[str, NumberFormat], Converter] = cache(
-            lambda name, number_format: create_converter(
+        self._get_converter: Callable[[str, NumberFormat, int], Converter] = cache(
+            lambda name, number_format, stored_bit_count: create_converter(
                 dictionary.get_variable(name),
                 mapping.resolve_variable(dictionary.get_variable(name)),
                 number_format,
+                stored_bit_count,
             )
         )
         self._lock = threading.Lock()
@@ -165,7 +170,10 @@ class MappedSource:
     def _convert_rows(self, matched: MatchedPart, rows: RowRange, names: Sequence[str]) -> list[Column]:
         column_indices = [matched.variable_columns[name] for name in names]
         arrays = matched.read_arrays(rows, column_indices)
-        converters = [self._get_converter(name, matched.number_format) for name in names]
+        converters = [
+            self._get_converter(name, matched.number_format, matched.get_stored_bit_count(index))
+            for name, index in zip(names, column_indices, strict=True)
+        ]
         columns = []
         with nullcontext() if any(map(needs_parsing, converters, arrays)) else SHORT_CALL_LOCK:
             for name, converter, array in zip(names, converters, arrays, strict=True):

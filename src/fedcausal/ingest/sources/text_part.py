@@ -3,7 +3,7 @@
 import codecs
 import io
 import re
-from collections.abc import Callable, Collection, Generator, Iterator, Sequence
+from collections.abc import Callable, Collection, Generator, Iterator, Mapping, Sequence
 from contextlib import closing
 from dataclasses import replace
 from functools import partial
@@ -96,15 +96,16 @@ class TextPart:
     """`expected_names` identify the header among the first lines; see `find_header`."""
 
     is_random_access = False
+    stored_bit_counts: Mapping[int, int] = {}
 
     def __init__(self, path: Path, mapping: SiteMapping, expected_names: Collection[str] | None) -> None:
         self.path, self.name = path, str(path)
-        self._encoding = mapping.encoding
+        self._encoding = mapping.encoding or "utf-8"
         lines = self._read_first_lines()
         if not "".join(lines).strip():
             raise DataError(f"{path} is empty; expected a header row with the column names")
         encoding_error = DataError(
-            f"{path} is not {mapping.encoding} text; convert it, or set `encoding` in the mapping file, "
+            f"{path} is not {self._encoding} text; convert it, or set `encoding` in the mapping file, "
             'such as "cp1252" or "utf-16"'
         )
         # An empty string of bcp is one NUL, and UTF-16 has one beside each ASCII character.

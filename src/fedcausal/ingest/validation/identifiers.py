@@ -21,7 +21,9 @@ from numpy.typing import NDArray
 
 from fedcausal.ingest.errors import CorruptCohortError, DataError
 from fedcausal.ingest.mapping.conversion import format_value, is_text_type, list_values
+from fedcausal.ingest.mapping.short_numbers import count_significand_bits
 from fedcausal.ingest.sources.source import MappedSource, MatchedPart
+from fedcausal.ingest.validation.rounded_identifiers import RoundingDetector
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.files import write_atomically
 from fedcausal.protocol.text_values import MISSING_SPELLINGS, fold_column_name
@@ -47,7 +49,7 @@ _CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0e-\x1f]")
 
 
 def hash_identifiers(source: MappedSource, key: bytes) -> Hashes:
-    """Return the sorted hashes of the mapping's patient_id column; raise if one is empty or repeated."""
+    """Return the sorted hashes of the mapping's patient_id; raise if one is empty, rounded or repeated."""
     columns = [(part, part.identifier_column) for part in source.parts if part.identifier_column is not None]
     return _hash_distinct_values(source, columns, key, is_declared=True)
 
@@ -132,9 +134,17 @@ def _iterate_hashes(
         state.update(text)
         return state.digest()
 
+    detector = RoundingDetector()
     for rows in matched.iterate_row_ranges(sorted({column, *matched.variable_columns.values()})):
         row_indices = np.flatnonzero(~source.find_empty_rows([(matched, rows)]))
-        texts = normalize(matched.read_arrays(rows, [column])[0]).take(row_indices)
+        (values,) = matched.read_arrays(rows, [column])
+        if is_required:
+            if bit_count := count_significand_bits(values.type, matched.get_stored_bit_count(column)):
+                detector.add_floats(values, bit_count)
+            values = _convert_to_text(values)
+        texts = normalize(values).take(row_indices)
+        if is_required:
+            detector.add_texts(values.take(row_indices), texts)
         is_missing = pc.is_in(texts, pa.array(MISSING_SPELLINGS)).to_numpy(zero_copy_only=False)
         if is_required and is_missing.any():
             location = matched.describe_cell(rows.start + int(row_indices[is_missing][0]), column)
@@ -143,6 +153,12 @@ def _iterate_hashes(
             map(hash_text, texts.cast(pa.binary()).to_numpy(zero_copy_only=False)[~is_missing])
         )
         yield rows.start + row_indices[~is_missing], np.frombuffer(digests, "<u8")
+    if cause := detector.describe_rounding():
+        raise DataError(
+            f"{matched.describe_cell(None, column)}: the patient identifiers may have lost digits, because "
+            f"{cause}. Export the column from the original system as text",
+            "the site's patient identifiers may have lost digits",
+        )
 
 
 def _normalize_identifiers(values: pa.Array) -> pa.Array:

@@ -8,11 +8,13 @@ from collections.abc import Collection, Mapping
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedcausal.ingest.blocks import sample_rows
 from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.mapping.mapping_file import VariableMapping
+from fedcausal.ingest.mapping.short_numbers import list_truncations
 from fedcausal.ingest.sources.source import MappedSource
 from fedcausal.ingest.table import CohortTable, Column
 from fedcausal.protocol.dictionary import Variable
@@ -66,7 +68,7 @@ def check_missing_codes(
     A small addition shows no range of its own, so its values are compared with `earlier_records`.
     """
     variables = map(source.dictionary.get_variable, records.variable_names)
-    mappings = {v.name: source.mapping.resolve_variable(v) for v in variables if not v.is_discrete}
+    mappings = {v.name: _resolve_mapping(source, v) for v in variables if not v.is_discrete}
     if not mappings or not records.row_count:
         return
     columns = _sample_columns(records, mappings)
@@ -117,6 +119,14 @@ def check_missing_codes(
             "missing = [-999], and real values under the variable's `valid`",
             f"variable {next(iter(findings))!r} may have an undeclared code for missing values",
         )
+
+
+def _resolve_mapping(source: MappedSource, variable: Variable) -> VariableMapping:
+    """Return the variable's mapping, with each `valid` value also as a short SAS number holds it."""
+    mapping = source.mapping.resolve_variable(variable)
+    bit_counts = {part.get_stored_bit_count(part.variable_columns[variable.name]) for part in source.parts}
+    truncations = (list_truncations(value, bit_count) for value in mapping.valid for bit_count in bit_counts)
+    return replace(mapping, valid=tuple(set(mapping.valid).union(*truncations)))
 
 
 def _sample_clipped_zeros(
