@@ -10,9 +10,9 @@ from fedcausal.ingest.table import MemoryTable, load_table
 from fedcausal.ingest.validation.missing_codes import check_missing_codes
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.errors import InputError
-from tests.ingest.test_misreads import FORMATS, read_export, write_files, write_frame
 from tests.site import test_steward_commands
 from tests.site.test_steward_commands import run_command, write_export
+from tests.support.export_files import FORMATS, read_export, write_files, write_frame
 
 site = test_steward_commands.site
 

@@ -10,6 +10,7 @@ from fedcausal.ingest.sources.source import open_source
 from fedcausal.ingest.table import MemoryTable, load_table
 from fedcausal.ingest.validation.repeated_visits import check_repeated_visits
 from fedcausal.protocol.dictionary import Derivation, Variable, build_dictionary
+from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle.snapshots import check_one_row_per_patient
 from tests.site import test_steward_commands
 from tests.site.test_steward_commands import run_command
@@ -50,6 +51,31 @@ def test_snapshot_command_freezes_no_visits_of_five_patients(site, tmp_path):
     with pytest.raises(DataError, match="5 patients"):
         run_command("snapshot", site.path, tmp_path / "visits.parquet", "--one-row-per-patient")
     assert site.directory.read_config().snapshot is None
+
+
+def test_visits_of_many_patients_are_refused(tmp_path):
+    with pytest.raises(DataError):
+        check_export(tmp_path, generate_visits(2000, ("crp",)))
+
+
+def test_differing_rows_of_one_patient_are_refused(site, tmp_path):
+    """These values can be those of distinct patients too (journal/ambiguous-exports.md)."""
+
+    def freeze_visits(mapping_text, *options, **identifiers):
+        pq.write_table(pa.table(columns | identifiers), tmp_path / "visits.parquet")
+        (tmp_path / "visits.mapping.toml").write_text(mapping_text)
+        return run_command("snapshot", site.path, tmp_path / "visits.parquet", *options).output
+
+    columns, rows = generate_visits(5, ("age", "bmi", "crp")), np.arange(ROW_COUNT)
+    columns["grade"] = np.array(["low", "middle", "high"])[columns["grade"]]
+    with pytest.raises(InputError, match="needs one row for each patient"):
+        freeze_visits("")
+    with pytest.raises(DataError, match="identify the same patient"):
+        freeze_visits('patient_id = "key"', key=rows % 5)
+    with pytest.raises(DataError, match="identify the same patient"):
+        freeze_visits("", "--one-row-per-patient", mrn=rows % 5)
+    assert site.directory.read_config().snapshot is None
+    assert "10,000 records" in freeze_visits('patient_id = "key"', key=rows)
 
 
 def test_copies_of_few_coarse_records_are_refused(tmp_path):

@@ -1,8 +1,8 @@
 """Exports that must be read exactly, or refused with the cause."""
 
 import gzip
+import hashlib
 import lzma
-import math
 import zipfile
 
 import numpy as np
@@ -14,58 +14,16 @@ import pytest
 from fedcausal.ingest import blocks
 from fedcausal.ingest.draft import draft_dictionary
 from fedcausal.ingest.sources.source import open_source
-from fedcausal.ingest.table import MISSING_CODE, MemoryTable, load_table
+from fedcausal.ingest.table import MemoryTable, load_table
 from fedcausal.ingest.validation.identifiers import hash_identifiers
 from fedcausal.ingest.validation.missing_codes import check_missing_codes
 from fedcausal.ingest.validation.repeats import check_repeated_records
 from fedcausal.ingest.validation.totals import check_totals
-from fedcausal.protocol.dictionary import Subgroup, Variable, build_dictionary
+from fedcausal.protocol.dictionary import Subgroup, build_dictionary
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.errors import InputError
+from tests.support.export_files import DICTIONARY, FORMATS, read_export, write_files, write_frame
 from tests.support.sas_files import ASCII_CODE, WINDOWS_1252_CODE, encode_sas
-
-DICTIONARY = build_dictionary(
-    [
-        Variable("age", "continuous"),
-        Variable("dose", "continuous"),
-        Variable("pulse", "continuous", lower=20, upper=250),
-        Variable("flag", "binary", ("0", "1")),
-        Variable("grade", "ordinal", ("1", "2", "9")),
-        Variable("group", "categorical", ("cœur", "infection", "other")),
-    ]
-)
-FORMATS = ["csv", "parquet", "dta"]
-
-
-def write_files(directory, files):
-    """Return the first path's top-level entry."""
-    for name, content in files.items():
-        (directory / name).parent.mkdir(parents=True, exist_ok=True)
-        (directory / name).write_bytes(content if isinstance(content, bytes) else content.encode())
-    return directory / next(iter(files)).partition("/")[0]
-
-
-def write_frame(directory, suffix, columns, mapping_text=""):
-    path, frame = directory / f"site.{suffix}", pd.DataFrame(columns)
-    options = {"csv": {"index": False}, "parquet": {}, "dta": {"write_index": False, "version": 118}}[suffix]
-    getattr(frame, "to_stata" if suffix == "dta" else f"to_{suffix}")(path, **options)
-    (directory / "site.mapping.toml").write_text(mapping_text)
-    return path
-
-
-def read_export(path, earlier_records=None):
-    """Apply the checks of a snapshot, and return lists with None for a missing value."""
-    source = open_source(path, DICTIONARY)
-    records = load_table(source)
-    check_missing_codes(source, records, earlier_records)
-    check_totals(source, records)
-    return {
-        name: [
-            None if math.isnan(value) or (column.itemsize, value) == (1, MISSING_CODE) else round(value, 4)
-            for value in column.tolist()
-        ]
-        for name, column in records.columns.items()
-    }
 
 
 def draw_ages(row_count=500):
@@ -264,10 +222,6 @@ def test_code_in_an_addition_is_compared_with_the_earlier_records(tmp_path, ages
         read_export(write_frame(tmp_path, "csv", {"age": ages}), earlier_records)
 
 
-def mark_undetected(reason):
-    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
-
-
 @pytest.mark.parametrize(
     "doses",
     [
@@ -282,11 +236,18 @@ def test_code_near_real_values_or_in_every_row_is_refused(tmp_path, doses):
         read_export(write_frame(tmp_path, "csv", {"dose": doses}))
 
 
-@mark_undetected("a cut text file is a valid text file")
+@pytest.mark.parametrize("kind", ["sha256", "wc"])
 @pytest.mark.parametrize("text", ["age,dose\n40,1500\n", "age,dose\n40,1500\n50,17"])
-def test_text_file_that_is_cut_at_a_line_end_or_in_its_last_field_is_refused(tmp_path, text):
+def test_text_file_that_is_cut_at_a_line_end_or_in_its_last_field_is_refused(tmp_path, text, kind):
+    """Without a sidecar, `text` is also a complete export of other records (journal/ambiguous-exports.md)."""
+    original = "age,dose\n40,1500\n50,1750\n"
+    statement = hashlib.sha256(original.encode()).hexdigest() if kind == "sha256" else 3
+    path = write_files(tmp_path, {"a.csv": original, f"a.csv.{kind}": f"{statement}  a.csv\n"})
+    assert read_export(path)["dose"] == [1500, 1750]
+    path.write_text(text)
+    assert pd.read_csv(path).to_csv(index=False).strip() == text.strip()
     with pytest.raises(InputError, match="truncated"):
-        read_export(write_files(tmp_path, {"a.csv": text}))
+        read_export(path)
 
 
 @pytest.mark.filterwarnings("error::pytest.PytestUnraisableExceptionWarning")
@@ -477,14 +438,17 @@ def test_dictionary_columns_that_are_unrelated_words_are_ignored(tmp_path):
     assert read_dictionary(write_files(tmp_path, {"variables.csv": text})).names == ("age",)
 
 
-def write_trial_export(directory, kind, row_count):
+def write_trial_export(directory, kind, row_count, zero_row_count=0):
     generator = np.random.default_rng(0)
     frame = pd.DataFrame({"age": generator.exponential(5, row_count), "flag": 0.0})
+    frame.iloc[row_count - zero_row_count :] = 0.0
     if kind == "sas7bdat":
         return write_files(directory, {"a.sas7bdat": encode_sas(frame.to_dict("list"))})
     if kind == "csv":
         return write_files(directory, {"a.csv": frame.assign(note="x" * 100).to_csv(index=False)})
-    frame.to_stata(directory / "a.dta", write_index=False, version=kind)
+    frame.to_stata(
+        directory / "a.dta", write_index=False, version=kind, time_stamp=pd.Timestamp("2026-01-01")
+    )
     return directory / "a.dta"
 
 
@@ -498,6 +462,42 @@ def test_file_whose_end_is_filled_with_zeros_is_refused(tmp_path, kind, row_coun
     path.write_bytes(path.read_bytes()[:-zero_count] + bytes(zero_count))
     with pytest.raises(InputError, match="incomplete copy"):
         read_export(path)
+
+
+@pytest.mark.parametrize(("kind", "zero_row_count"), [(114, 20), ("sas7bdat", 3)])
+def test_file_with_a_few_zero_filled_rows_is_refused(tmp_path, kind, zero_row_count):
+    """Without a checksum, the copy equals an export whose last patients have only zeros."""
+    path = write_trial_export(tmp_path, kind, 250, zero_row_count)
+    valid_content = path.read_bytes()
+    assert read_export(path)["age"].count(0) == zero_row_count
+    content = write_trial_export(tmp_path, kind, 250).read_bytes()
+    write_files(tmp_path, {"MD5SUMS": f"{hashlib.md5(content).hexdigest()}  {path.name}\n"})
+    assert 0 not in read_export(path)["age"]
+    # A row has 16 bytes, of which the last 8 are zeros already.
+    start = len(content.rstrip(b"\0")) + 8 - 16 * zero_row_count
+    path.write_bytes(content[:start].ljust(len(content), b"\0"))
+    assert path.read_bytes() == valid_content
+    with pytest.raises(InputError, match="incomplete copy"):
+        read_export(path)
+
+
+@pytest.mark.parametrize("date_format", ["", "DATE", "DATETIME"])
+def test_sas_file_of_sorted_flags_with_a_date_is_read(tmp_path, date_format):
+    columns = {"flag": [1.0] * 500 + [0.0] * 2500, "admitted": [22_000.0] * 3000}
+    path = write_files(tmp_path, {"a.sas7bdat": encode_sas(columns, formats=["", date_format])})
+    assert read_export(path) == {"flag": columns["flag"]}
+    columns["admitted"][-100:] = [0.0] * 100
+    with pytest.raises(InputError, match="incomplete copy"):
+        read_export(write_files(tmp_path, {"a.sas7bdat": encode_sas(columns, formats=["", date_format])}))
+
+
+@pytest.mark.parametrize("kind", [114, "sas7bdat"])
+def test_checksum_shows_that_many_final_zeros_are_real(tmp_path, kind):
+    path = write_trial_export(tmp_path, kind, 3000, 2000)
+    with pytest.raises(InputError, match="checksum"):
+        read_export(path)
+    write_files(tmp_path, {"a.md5": hashlib.md5(path.read_bytes()).hexdigest()})
+    assert read_export(path)["age"].count(0) == 2000
 
 
 def test_text_file_with_a_block_of_zeros_is_refused(tmp_path):

@@ -243,5 +243,7 @@ def test_stata_file_gives_the_clean_columns(tmp_path):
         ("other.sas7bdat", 2000),
     ):
         (tmp_path / name).write_bytes(content[:size])
-        with pytest.raises(DataError, match="cannot read"):
+        with pytest.raises(
+            DataError, match="in Stata format" if name.endswith("sas7bdat") else "cannot read"
+        ):
             load_table(open_source(tmp_path / name, DICTIONARY))

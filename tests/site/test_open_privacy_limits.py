@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 from fedcausal.api.site_messages import LEDGER_PATH
-from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.encoding import decode_arrays
@@ -15,7 +14,6 @@ from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
 from testbed.moment_studies import Study
-from tests.ingest.test_few_patients import check_export, generate_visits
 from tests.site.test_cohort_identity import add_tables, create_patient, restart_site
 from tests.support.fake_coordinator import WAIT_TIMEOUT, DroppedConnectionError, get_refusal_reason
 from tests.support.site_harness import (
@@ -33,25 +31,6 @@ class PrivacyLimitError(Exception):
 
 def mark_open_limit(reason, raises=PrivacyLimitError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
-
-
-@pytest.mark.parametrize(
-    ("patient_count", "varying_names"),
-    [
-        pytest.param(
-            5,
-            ("age", "bmi", "crp"),
-            marks=mark_open_limit(
-                "without an identifier, such rows can be those of distinct patients", pytest.fail.Exception
-            ),
-        ),
-        (2000, ("crp",)),
-    ],
-    ids=["all_measurements_vary", "many_patients"],
-)
-def test_differing_rows_of_one_patient_are_refused(tmp_path, patient_count, varying_names):
-    with pytest.raises(DataError):
-        check_export(tmp_path, generate_visits(patient_count, varying_names))
 
 
 @mark_open_limit("a table's levels are gated, but not its cells")

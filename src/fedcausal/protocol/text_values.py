@@ -28,6 +28,7 @@ BINARY_SPELLINGS = {
     **dict.fromkeys(["1", "true", "t", "yes", "y", "checked"], 1),
 }
 
+THOUSANDS_SEPARATOR = "[,. '\u2019\xa0\u202f]"
 DELIMITERS = ",;\t|"
 _MAX_PREAMBLE_LINE_COUNT = 20
 # A quoted name may hold line breaks.

@@ -28,6 +28,10 @@ _NULL_MARKER = re.compile(
     r"|#[^\W\d][^ ]*[!?]|#[¡¿].*|#n[./]?[^\W\d]|err:5[0-9]{2}|__hive_default_partition__|\\+n"
     r"|[-\u2013\u2014.*#?_\u2205\u2400]+"
 )
+# Padding with NUL, invisible characters, and the '123 or ="123" that make a spreadsheet keep a text.
+_DECORATION = re.compile(
+    r"""^(="|')|["']$|\x1b\[[0-9;]*m|[\x00-\x08\x0e-\x1f\xad\u200b-\u200f\u202a-\u202e]"""
+)
 _COMMON_ENCODINGS = (
     *("utf-8", "ascii", "latin-1", "iso8859-2", "iso8859-15", "mac-roman"),
     *(f"cp{number}" for number in (437, 850, 932, 936, 949, 950, *range(1250, 1258))),
@@ -35,7 +39,7 @@ _COMMON_ENCODINGS = (
 
 
 class AlteredCodeFinder:
-    """`codes` and `prefixes` give the level index of each declared text. Methods return the cause, or None."""
+    """`codes` and `prefixes` give the level index of each declared text. Methods return a cause or None."""
 
     def __init__(self, codes: Mapping[str, int], prefixes: Mapping[str, int]) -> None:
         self._codes, self._prefixes = codes, prefixes
@@ -62,10 +66,11 @@ class AlteredCodeFinder:
             return None
         return f"may be the code {originals[0]} after rounding; export the column as text"
 
-    def describe_wrong_decoding(self, folded: str, prefix_length: int, level: int) -> str | None:
-        """`folded` has `level` by a prefix of `prefix_length` characters, so only longer ones matter."""
-        if folded.isascii() and "?" not in folded:
+    def describe_wrong_decoding(self, text: str, prefix_length: int, level: int) -> str | None:
+        """`text` has `level` by a prefix of `prefix_length` characters, so only longer ones matter."""
+        if text.isascii() and "?" not in text:
             return None
+        folded = fold_text(text)
         codes, prefixes = self._wrong_decodings
         originals = [code for code in codes.get(folded, ()) if self._codes[code] != level] + [
             f"{prefix}..."
@@ -88,6 +93,10 @@ class AlteredCodeFinder:
 
 def is_null_marker(folded: str) -> bool:
     return bool(_NULL_MARKER.fullmatch(folded))
+
+
+def remove_decoration(text: str) -> str:
+    return _DECORATION.sub("", text)
 
 
 def is_long_integer(text: str) -> bool:
@@ -119,7 +128,7 @@ def compute_rounding_interval(text: str, bit_count: int | None) -> tuple[Decimal
 
 
 def _index_wrong_decodings(texts: Mapping[str, int]) -> dict[str, list[str]]:
-    """Return the `texts` by the folded forms that they take if written in one encoding and read in another."""
+    """Return the `texts` by their folded forms when written in one encoding and read in another."""
     index: dict[str, list[str]] = {}
     for text in (text for text in texts if not text.isascii()):
         forms = {

@@ -17,6 +17,7 @@ from fedcausal.ingest.mapping.altered_codes import (
     compute_rounding_interval,
     is_long_integer,
     is_null_marker,
+    remove_decoration,
 )
 from fedcausal.ingest.mapping.mapping_file import VariableMapping
 from fedcausal.ingest.mapping.short_numbers import (
@@ -31,6 +32,7 @@ from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.text_values import (
     BINARY_SPELLINGS,
     MISSING_SPELLINGS,
+    THOUSANDS_SEPARATOR,
     AmbiguousNumberError,
     NumberError,
     NumberFormat,
@@ -56,6 +58,10 @@ _TEXT_TYPE_IDS = {
 # "None" is too often a level that the dictionary forgot, such as no treatment, to be read as missing.
 DISCRETE_MISSING_SPELLINGS = MISSING_SPELLINGS - {"none"}
 _INTEGER_TEXT = re.compile(r"([+-]?[0-9]{1,30})(\.0)?")
+# Too long for a float, and so for any doubt about which separator marks decimals.
+_GROUPED_LONG_INTEGER = re.compile(
+    rf"([0-9]{{1,3}}({THOUSANDS_SEPARATOR}[0-9]{{3}}){{5,9}}|[0-9]{{16,30}})([.,]0*)?"
+)
 _SPECIAL_MISSING_VALUE = re.compile(r"\.[a-zA-Z_]?")
 _DROPPED_ZERO = re.compile(r"0.*|[0-9]*\.([0-9]*0)?")
 _LEADING_ZERO = re.compile(r"0[0-9]")
@@ -156,6 +162,8 @@ def _parse_level_number(text: str, number_format: NumberFormat) -> float | None:
     """Return an integer exactly, since codes such as SNOMED's have more digits than a float."""
     if match := _INTEGER_TEXT.fullmatch(text):
         return int(match[1])
+    if match := _GROUPED_LONG_INTEGER.fullmatch(text):
+        return int(re.sub(THOUSANDS_SEPARATOR, "", match[1]))
     # The mark was inferred from the continuous variables, so a level may have the other one.
     for level_format in (number_format, number_format if number_format.is_declared else NumberFormat(None)):
         with suppress(NumberError):
@@ -231,8 +239,8 @@ class LevelConverter:
             # A dictionary can have values that no row uses.
             if (row_index := pc.index(indices, index).as_py()) >= 0:
                 detail = (
-                    f"{_quote_value(array, row_index)} {cause}. If it is a code of its own, add it to `codes` "
-                    "in the mapping file"
+                    f"{_quote_value(array, row_index)} {cause}. If it is a code of its own, add it to "
+                    "`codes` in the mapping file"
                 )
                 raise InvalidValueError(row_index, "an ambiguous code", detail)
 
@@ -248,10 +256,12 @@ class LevelConverter:
         prefix = self._find_prefix(folded)
         if prefix is None or prefix == folded or code == MISSING_CODE:
             return None
+        if (plain := remove_decoration(text)) != text and self._find_code(plain) != code:
+            return f"may be {plain!r} with padding or quotes; remove those"
         # A prefix of one letter, such as a chapter of the ICD, matches None or NaT by accident.
         if (not prefix or (len(prefix) == 1 and prefix.isalpha())) and is_null_marker(folded):
             return "looks like a marker for a missing value; if it is one, add it to `missing`"
-        return self._altered_codes.describe_wrong_decoding(folded, len(prefix), code)
+        return self._altered_codes.describe_wrong_decoding(text, len(prefix), code)
 
     def _find_prefix(self, folded: str) -> str | None:
         prefixes = (folded[:length] for length in range(len(folded), -1, -1))
@@ -272,6 +282,8 @@ class LevelConverter:
                 # The diagnosis 0412 is not 412. Only a prefix of its own says which of the two it is.
                 return self._prefixes[prefix] if prefix else _INVALID_CODE
             return code
+        # `text` has only the digits that a float32 needs.
+        number = value if isinstance(value, float) else number
         if number is not None and (restored := restore_fraction(number, self._stored_bit_count)):
             return self._match_value(restored)
         if folded in DISCRETE_MISSING_SPELLINGS:

@@ -1,6 +1,6 @@
 """A `RecordSource` over one file or a directory of parts."""
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -22,7 +22,9 @@ from fedcausal.ingest.sources.parquet_part import ParquetPart
 from fedcausal.ingest.sources.part import Part, RowRange, translate_read_errors
 from fedcausal.ingest.sources.record_source import Provenance
 from fedcausal.ingest.sources.sas_stata_part import SasStataPart
-from fedcausal.ingest.sources.text_part import TextPart, is_empty_part
+from fedcausal.ingest.sources.sidecars import SidecarChecker
+from fedcausal.ingest.sources.signatures import check_signature
+from fedcausal.ingest.sources.text_part import ADDED_LINE_COUNT, TextPart, is_empty_part
 
 
 class FileSource:
@@ -34,9 +36,20 @@ class FileSource:
         self.provenance = Provenance(str(path.resolve()), modified_at)
 
     def open_parts(self, mapping: SiteMapping, expected_names: Collection[str]) -> Sequence[Part]:
+        all_paths = list_part_paths(self._path)
+        sidecars = SidecarChecker(self._path, all_paths)
+        sidecars.check_files()
+        row_counts = dict.fromkeys(set(all_paths).difference(self._part_paths), (0, 0))
+
+        def report_row_counts(path: Path, counts: tuple[int, int]) -> None:
+            row_counts[path] = counts
+            sidecars.check_row_counts(row_counts)
+
         return [
-            _PartitionedPart(
-                open_part(path, mapping, expected_names), parse_partition_values(path, self._path)
+            _FilePart(
+                open_part(path, mapping, expected_names, path in sidecars.verified_paths),
+                parse_partition_values(path, self._path),
+                partial(report_row_counts, path),
             )
             for path in self._part_paths
         ]
@@ -48,23 +61,36 @@ def list_data_paths(path: Path) -> list[Path]:
     return [part_path for part_path in paths if not is_empty_part(part_path)] or paths
 
 
-def open_part(path: Path, mapping: SiteMapping, expected_names: Collection[str] | None) -> Part:
+def open_part(
+    path: Path, mapping: SiteMapping, expected_names: Collection[str] | None, is_verified: bool = False
+) -> Part:
     with translate_read_errors(path), path.open("rb") as file:
         is_parquet = file.read(4) == b"PAR1"
+        if not is_parquet:
+            check_signature(path)
         suffix = find_content_suffix(path)
     if is_parquet or suffix in PARQUET_SUFFIXES:
         return ParquetPart(path)
     if suffix in SAS_STATA_SUFFIXES:
-        return SasStataPart(path, mapping.encoding)
+        return SasStataPart(path, mapping.encoding, is_verified)
     if suffix in TEXT_PART_SUFFIXES:
         return TextPart(path, mapping, expected_names)
-    raise DataError(f"{path} has an unknown format; {FORMAT_ADVICE}")
+    raise DataError(f"{path} has an unknown format; extract it if it is compressed, or {FORMAT_ADVICE}")
 
 
-class _PartitionedPart:
-    """A file's own columns, followed by the constant ones that its `name=value` directories give it."""
+class _FilePart:
+    """A file's own columns, followed by the constant ones that its `name=value` directories give it.
 
-    def __init__(self, part: Part, partition_values: dict[str, str | None]) -> None:
+    Each complete pass calls `report_row_counts` with the number of rows, without and with the blank ones.
+    """
+
+    def __init__(
+        self,
+        part: Part,
+        partition_values: dict[str, str | None],
+        report_row_counts: Callable[[tuple[int, int]], None],
+    ) -> None:
+        self._report_row_counts = report_row_counts
         values = {name: value for name, value in partition_values.items() if name not in part.column_names}
         self.name, self.delimiter, self.is_random_access = part.name, part.delimiter, part.is_random_access
         self.column_names = [*part.column_names, *values]
@@ -72,8 +98,12 @@ class _PartitionedPart:
         self._constants = dict(enumerate(values.values(), len(part.column_names)))
 
     def iterate_row_ranges(self, column_indices: Sequence[int]) -> Iterator[RowRange]:
+        row_count = blank_count = 0
         for rows in self._part.iterate_row_ranges(self._select_stored_indices(column_indices) or [0]):
             yield replace(rows, read_columns=partial(self._read_columns, rows))
+            row_count += rows.row_count
+            blank_count += 0 if rows.is_blank is None else int(rows.is_blank.sum())
+        self._report_row_counts((row_count - blank_count, row_count - min(blank_count, ADDED_LINE_COUNT)))
 
     def sample_texts(self, column_indices: Sequence[int]) -> set[str]:
         return self._part.sample_texts(self._select_stored_indices(column_indices))

@@ -20,7 +20,24 @@ COMPRESSION_SUFFIXES = (".gz", ".bz2", ".xz", ".zst", ".lz4", ".zip")
 TEXT_PART_SUFFIXES = ("", *TEXT_SUFFIXES, *COMPRESSION_SUFFIXES)
 FORMAT_ADVICE = "export the records as Parquet (.parquet), delimited text (.csv, .tsv), .sas7bdat or .dta"
 
-_METADATA_SUFFIXES = (".crc", ".json", ".md", ".md5", ".sha256", ".toml")
+# Spark, Hive and Redshift name their parts so, and write an empty one for a partition without rows.
+GENERATED_NAME = re.compile(r"part-.*|[0-9]{6}_[0-9]+.*|.*[0-9]{4}_part_[0-9]{2}.*")
+
+_METADATA_SUFFIXES = (".crc", ".json", ".md", ".toml")
+_ALGORITHM = r"(md5|sha(1|224|256|384|512))"
+_CHECKSUM_LIST = rf"({_ALGORITHM}|sha|b2|ck|check)sums?"
+# A name with the suffix of a text file must be unmistakable, because a sidecar is never read as records.
+_SIDECAR_NAMES = (
+    rf"((?P<stem>.+)[._-])?(?P<kind>{_CHECKSUM_LIST}|(row|record)[_-]?counts?)(\.txt|\.json)?",
+    rf"((?P<stem>.+)\.|(tag)?manifest-)?(?P<kind>{_ALGORITHM})(\.txt|\.json)?",
+    r"(?P<stem>.+)\.(?P<kind>sha|b2|sum|hash|sfv|count|cnt|n?rows|lines|wc|ctl)",
+    r"((?P<stem>.+)[._-])?(?P<kind>manifest)(\.json)?",
+    r"((?P<stem>.+)[._-])?(?P<kind>datapackage|meta|metadata)\.json",
+    r"(?P<stem>)(?P<kind>checksums?)\.csv",
+    r"(?P<stem>.+)\.(?P<kind>json)",
+)
+# The methods of Windows Explorer for large files, and of 7-Zip and WinZip, that Python cannot decompress.
+_ZIP_METHOD_NAMES = {9: "Deflate64", 93: "Zstandard", 95: "xz", 98: "PPMd"}
 # The programs, logs and format files that REDCap, SAS, Stata and bcp leave beside an export.
 _PROGRAM_SUFFIXES = (".bat", ".do", ".fmt", ".log", ".r", ".sas", ".sas7bcat", ".sps", ".sql")
 # Matches the whole of a name in lower case. The names with underscores are Hadoop's, Spark's and macOS's.
@@ -42,11 +59,19 @@ def get_export_name(path: Path) -> str:
     return name
 
 
+def parse_sidecar_name(name: str) -> tuple[str, str] | None:
+    """Return what a checksum or row-count file is named after, or "", and its kind, such as "sha256"."""
+    for pattern in () if name.startswith(".") else _SIDECAR_NAMES:
+        if match := re.fullmatch(pattern, name, re.IGNORECASE):
+            return match["stem"] or "", match["kind"].lower()
+    return None
+
+
 def is_ignored(name: str, is_directory: bool = False) -> bool:
-    """Whether a directory entry is a marker, a lock file or documentation rather than records."""
+    """Whether a directory entry is a marker, a sidecar, a lock file or documentation rather than records."""
     lowered = name.lower()
-    has_ignored_suffix = not is_directory and lowered.endswith(_METADATA_SUFFIXES + _PROGRAM_SUFFIXES)
-    return has_ignored_suffix or bool(_IGNORED_NAME.fullmatch(lowered))
+    is_metadata = lowered.endswith(_METADATA_SUFFIXES + _PROGRAM_SUFFIXES) or parse_sidecar_name(name)
+    return bool((is_metadata and not is_directory) or _IGNORED_NAME.fullmatch(lowered))
 
 
 def open_zip_member(path: Path) -> IO[bytes]:
@@ -56,7 +81,13 @@ def open_zip_member(path: Path) -> IO[bytes]:
             raise DataError(f"{path} must hold exactly one unencrypted file; extract it into a directory")
         if members[0].filename.lower().endswith(PARQUET_SUFFIXES + COMPRESSION_SUFFIXES):
             raise DataError(f"{path} holds {members[0].filename}, which is compressed itself; extract it")
-        return archive.open(members[0])
+        try:
+            return archive.open(members[0])
+        except NotImplementedError as error:
+            method = _ZIP_METHOD_NAMES.get(members[0].compress_type, f"method {members[0].compress_type}")
+            raise DataError(
+                f"{path} is compressed with {method}, which is not supported; extract it"
+            ) from error
 
 
 def find_content_suffix(path: Path) -> str:

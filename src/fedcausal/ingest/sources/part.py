@@ -14,18 +14,23 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedcausal.ingest.errors import DataError
+from fedcausal.ingest.sources.files import COMPRESSION_SUFFIXES
 
 # The number of first rows from which the decimal mark is inferred.
 SAMPLE_ROW_COUNT = 1000
 # A crash or an interrupted download leaves whole blocks of the file system filled with zeros.
 ZERO_BLOCK = bytes(4096)
+_COMPRESSION_ADVICE = (
+    ". Extract it with the tool that wrote it, and copy it again if that fails too. "
+    "If it is not compressed, remove the suffix {}"
+)
 
 
 class ZeroFilledError(EOFError):
     def __init__(self) -> None:
         super().__init__(
             "it is cut off or has zero bytes in place of data, as an incomplete copy does; copy it again. "
-            "If the zeros are real, export the data as Parquet"
+            "If the zeros are real, put the original's checksum beside it, or export the data as Parquet"
         )
 
 
@@ -86,4 +91,6 @@ def translate_read_errors(path: Path, *other_types: type[Exception]) -> Iterator
         ZlibError,
         *other_types,
     ) as error:
-        raise DataError(f"cannot read {path}: {error}") from error
+        is_compressed = path.suffix.lower() in COMPRESSION_SUFFIXES and not getattr(error, "errno", None)
+        advice = _COMPRESSION_ADVICE.format(path.suffix) if is_compressed else ""
+        raise DataError(f"cannot read {path}: {error}{advice}") from error

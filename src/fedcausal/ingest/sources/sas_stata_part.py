@@ -46,11 +46,15 @@ class SasStataPart:
     is_random_access = False
     stored_bit_counts: Mapping[int, int] = {}
 
-    def __init__(self, path: Path, encoding: str | None) -> None:
-        """`encoding` applies to Stata before format 118, and to SAS without an encoding that pandas knows."""
+    def __init__(self, path: Path, encoding: str | None, is_verified: bool) -> None:
+        """`encoding` applies to Stata before format 118, and to SAS without an encoding that pandas knows.
+
+        `is_verified` means that the file matches a checksum, so its final rows of zeros are real.
+        """
         import pandas as pd
 
         self.path, self.name, self._encoding = path, str(path), encoding or "utf-8"
+        self._is_verified = is_verified
         self._is_stata = find_content_suffix(path) == ".dta"
         # Whether pandas decodes the text correctly itself. Otherwise it applies _LOSSLESS_ENCODING.
         self._is_decoded = False
@@ -62,7 +66,7 @@ class SasStataPart:
                 with pd.read_stata(file, iterator=True) as reader:
                     self._stata_names = list(reader.variable_labels())
                 self.column_names: list[str] = list(map(self._decode_text, self._stata_names))
-                if not _has_stata_end(file):
+                if not (is_verified or _has_stata_end(file)):
                     raise ZeroFilledError
                 return
             if _has_deleted_observations(file):
@@ -130,7 +134,7 @@ class SasStataPart:
                     yield table.rename_columns(list(map(str, indices)))
                 if read_count != getattr(reader, "row_count", read_count):
                     raise DataError(f"{self.path} is truncated after {read_count:,} observations")
-                if zero_rows.has_improbable_end(read_count):
+                if not self._is_verified and zero_rows.has_improbable_end(read_count):
                     raise ZeroFilledError
 
 

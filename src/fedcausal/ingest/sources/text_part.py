@@ -22,7 +22,7 @@ from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.mapping.mapping_file import SiteMapping
 from fedcausal.ingest.sources.csv_batches import iterate_batches
 from fedcausal.ingest.sources.decompression import open_decompressed
-from fedcausal.ingest.sources.files import COMPRESSION_SUFFIXES, TEXT_PART_SUFFIXES
+from fedcausal.ingest.sources.files import COMPRESSION_SUFFIXES, GENERATED_NAME, TEXT_PART_SUFFIXES
 from fedcausal.ingest.sources.invalid_bytes import restore_invalid_bytes
 from fedcausal.ingest.sources.part import (
     SAMPLE_ROW_COUNT,
@@ -55,12 +55,12 @@ _STATISTIC_LABEL = re.compile(
 _MAX_FOOTER_ROW_COUNT = 12
 _ROW_NAME_ADVICE = "; if each row starts with a row name of R, export with row.names = FALSE"
 _SPACE_ADVICE = ". Spaces separate columns only if the names are quoted; in R, export with write.csv"
-# Hive and Spark write an empty file for a partition without rows.
-_GENERATED_NAME = re.compile(r"part-.*|[0-9]{6}_[0-9]+.*")
+# An open quote takes these into its field. They are blank rows, except that one may end the last line.
+ADDED_LINE_COUNT = 2
 
 
 def is_empty_part(path: Path) -> bool:
-    if not _GENERATED_NAME.fullmatch(path.name) or path.suffix.lower() not in TEXT_PART_SUFFIXES:
+    if not GENERATED_NAME.fullmatch(path.name) or path.suffix.lower() not in TEXT_PART_SUFFIXES:
         return False
     with translate_read_errors(path), open_decompressed(path) as stream:
         return not stream.read(1)
@@ -287,7 +287,7 @@ class TextPart:
     ) -> Generator[pa.RecordBatch, None, None]:
         layout = self._layout
         transcoded = pa.transcoding_input_stream(pa.input_stream(stream), self._encoding, "utf-8")
-        read = TranslatedStream(transcoded, layout, final_lines=b"\n\n").read
+        read = TranslatedStream(transcoded, layout, final_lines=b"\n" * ADDED_LINE_COUNT).read
         return iterate_batches(
             read, len(layout.column_names), layout.delimiter, layout.skipped_line_count, handle_invalid_row
         )

@@ -26,7 +26,7 @@ from fedcausal.ingest.sources.source import MappedSource, MatchedPart
 from fedcausal.ingest.validation.rounded_identifiers import RoundingDetector
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.files import write_atomically
-from fedcausal.protocol.text_values import MISSING_SPELLINGS, fold_column_name
+from fedcausal.protocol.text_values import MISSING_SPELLINGS, THOUSANDS_SEPARATOR, fold_column_name
 
 IDENTIFIERS_FORMAT_VERSION = 1
 
@@ -45,6 +45,8 @@ _SEARCH_BATCH_SIZE = 1 << 20
 _SCIENTIFIC_NOTATION = re.compile(r"[1-9](e\+|\.[0-9]+e\+?)[0-9]{1,2}")
 # "12,000" does not match, because its comma may separate thousands.
 _DECIMAL_COMMA = r"^([0-9]+),(00?|0{4,}|[0-9]+e\+[0-9]+)$"
+# A spreadsheet's number format, and the '123 or ="123" that make it keep a text.
+_FORMATTED_INTEGER = rf"""^([1-9][0-9]{{0,2}}({THOUSANDS_SEPARATOR}[0-9]{{3}})+([.,]00?)?|(="|')[0-9]+)$"""
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0e-\x1f]")
 
 
@@ -57,7 +59,8 @@ def hash_identifiers(source: MappedSource, key: bytes) -> Hashes:
 def hash_earlier_spellings(source: MappedSource, key: bytes, includes_format_1: bool) -> Hashes:
     """Return the sorted hashes that earlier releases gave these identifiers. Their cohorts hold those.
 
-    Releases up to 0.4.0 kept a decimal comma, those up to 0.3.0 an exponent, and 0.1.0 read bytes as text.
+    Releases up to 0.6.0 kept thousands separators, those up to 0.4.0 a decimal comma, those up to 0.3.0 an
+    exponent, and 0.1.0 read bytes as text.
     """
     normalizers: list[Callable[[pa.Array], pa.Array]] = [
         lambda values: _fold_texts(_convert_to_text(values)),
@@ -166,6 +169,10 @@ def _normalize_identifiers(values: pa.Array) -> pa.Array:
     texts = _fold_texts(_convert_to_text(values))
     if pc.any(pc.match_substring(texts, ",")).as_py():
         texts = _fold_texts(pc.replace_substring_regex(texts, _DECIMAL_COMMA, r"\1.\2"))
+    if not pc.all(pc.ascii_is_alnum(texts)).as_py():
+        is_formatted = pc.match_substring_regex(texts, _FORMATTED_INTEGER)
+        digits = pc.replace_substring_regex(texts.filter(is_formatted), r"[.,]00?$|[^0-9]", "")
+        texts = pc.replace_with_mask(texts, is_formatted, _fold_texts(digits))
     # R writes 100000 as 1e+05, and Spark 10000001 as 1.0000001E7.
     if pc.any(pc.match_substring_regex(texts, r"e\+|\.[0-9]+e")).as_py():
         return pa.array(map(_expand_exponent, texts.to_pylist()), pa.string())

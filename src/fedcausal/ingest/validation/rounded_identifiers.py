@@ -79,7 +79,7 @@ class RoundingDetector:
         if number >= 2**53:
             self._cause = f"{text!r} was a float, which is exact only up to {2**53}"
         elif digit_count < length and not is_round:
-            # A spreadsheet rounds single cells. Other tools omit only zeros if they show all digits elsewhere.
+            # A spreadsheet rounds single cells. A tool that shows all digits elsewhere omits only zeros.
             if "E+" in text:
                 self._cause = f"{text!r} omits its last digits"
             self._longest_abbreviation = max(self._longest_abbreviation, (length, text))
