@@ -36,4 +36,4 @@ like districts. Only an identifier tells them apart, and a steward who has none 
 
 **Rejected, not built.** Refusing fewer than 10 distinct records would refuse every export of three binary variables.
 
-**Tests.** `tests/ingest/test_few_patients.py`. `test_differing_rows_of_one_patient_are_refused[all_measurements_vary]` is expected to fail.
+**Tests.** `tests/ingest/test_few_patients.py`. The open case is in [ambiguous-exports.md](../ambiguous-exports.md).

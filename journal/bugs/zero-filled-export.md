@@ -20,4 +20,4 @@ A text file lost them, if the zeros began in a last column that is not read.
 Shorter ends of those two formats pass, and so do zeros in the middle of a SAS or Stata file, which have no checksum.
 
 **Tests.** `test_file_whose_end_is_filled_with_zeros_is_refused` and the next ones in `tests/ingest/test_misreads.py`.
-`tests/ingest/test_short_zero_fill.py` has the shorter ends, as expected failures.
+Shorter ends need a [checksum](../ambiguous-exports.md).

@@ -6,17 +6,16 @@ import zlib
 from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 HADOOP_MAGIC = b"crc\0"
 # By the length of the hexadecimal digest, the most common first.
-_ALGORITHMS: dict[int, list[Callable[..., Any]]] = {
-    32: [hashlib.md5],
-    40: [hashlib.sha1],
-    56: [hashlib.sha224],
-    64: [hashlib.sha256, hashlib.sha3_256, partial(hashlib.blake2b, digest_size=32)],
-    96: [hashlib.sha384],
-    128: [hashlib.sha512, hashlib.blake2b, hashlib.sha3_512],
+_ALGORITHMS = {
+    32: ["md5"],
+    40: ["sha1"],
+    56: ["sha224"],
+    64: ["sha256", "sha3_256", "blake2b"],
+    96: ["sha384"],
+    128: ["sha512", "blake2b", "sha3_512"],
 }
 _REVERSED_BITS = bytes(int(f"{byte:08b}"[::-1], 2) for byte in range(256))
 
@@ -24,8 +23,12 @@ _REVERSED_BITS = bytes(int(f"{byte:08b}"[::-1], 2) for byte in range(256))
 def has_digest(read_chunks: Callable[[], Iterable[bytes]], digest: str, byte_count: int | None) -> bool:
     """The length of `digest` gives the algorithm. A short one is a CRC-32, or with `byte_count` cksum's."""
     if len(digest) in _ALGORITHMS:
-        for create_state in _ALGORITHMS[len(digest)]:
-            state = create_state(usedforsecurity=False)
+        for name in _ALGORITHMS[len(digest)]:
+            state = (
+                hashlib.blake2b(digest_size=len(digest) // 2)
+                if name == "blake2b"
+                else hashlib.new(name, usedforsecurity=False)
+            )
             for chunk in read_chunks():
                 state.update(chunk)
             if state.hexdigest() == digest:

@@ -104,7 +104,11 @@ class SidecarChecker:
                 if subject is None and (kind == "json" or (stem in other_names and not is_inside)):
                     continue
                 if sidecar.stat().st_size <= _MAX_SIDECAR_SIZE:
-                    yield sidecar, kind, subject or (sidecar.parent if is_inside and not stem else None)
+                    yield (
+                        sidecar,
+                        kind,
+                        subject or (sidecar.parent if is_inside and stem in ("", export_name) else None),
+                    )
 
     def _find_paths(
         self, sidecar: Path, subject: Path | None, statement: Statement, is_about_one_file: bool
