@@ -134,7 +134,7 @@ proportion, and `site approve` says so. The charges of earlier releases count ag
 
 | Case | Deviation at m = 10 |
 |---|---|
-| **Families with coefficients.** A dishonest plan can aim steep logistic families at a cell of many variables, which the family query's `count_unit` omits | Measured on the first version of that query, with 230 families at one cell of five variables: 5.8 at the yearly price, where its share permits 17.9, and 11.5 at the quarterly price, for 35.8. **This must be closed before landing.** A fit at coefficients that the coordinator chooses has the same gap |
+| Families with powers of the linear predictor | 14 at the yearly price, where their share requires 17.9. **Remove the powers or bound them before landing** |
 | Copies of a variable under other names, to someone who knows that they are copies | With k copies, a cell's deviation falls by sqrt(k). From the yearly moments' 20, five copies reach 9 |
 | Stages whose sums are not released: the norm histogram, the gates' least counts and a continuous variable's bins | Not bounded. Only a norm bound, a decision or quantiles leave the site, as today |
 | A continuous variable with many values, or with a tie that its noisy quantiles do not show | Its `count_unit` is 0, as if a record could cross any boundary by an arbitrarily small change |
@@ -223,6 +223,8 @@ These were compared by arithmetic, and not built.
 - **The moments already keep their own floor.** They take a continuous variable's `count_unit` as 0. With two or three values, or mostly zeros, a cell had up to 9 times their share at m = 10,
   and 26 times at 50. The jump between neighbouring quantiles was no remedy: it gave normal variables a unit of 14 to 39, and still allowed 3 times the share for a value of 3% of the records. The largest
   jump from a tied value holds, but at 40 to 82 it would raise the noise of every sum. `count_units.py` therefore scales such a variable down to `max_jump`, like a discrete one.
+- **A family's sums depend on a cell only through products of its features.** Steep logistic families, two for each of 115 responses, gave one cell of five variables with a deviation of 5.8 at the yearly price,
+  where their share requires 17.9. The family query's bound now covers coefficients, and the same plan gives 1,032. A fit at coefficients that the coordinator chooses needs that bound too.
 - **400 additions are enough.** The simulation stopped at a yearly site with a late refresh. The limit is now 2,000.
 - **A waiting export is current when it starts.** Its additions waited for a second epoch, 182 nights in all. An export now counts its additions when it starts.
 - **One floor share can cover totals too.** The marginals would have had an eighth of today's rho, and their gate would have nearly tripled. Step 5 of claim 3 leaves them two thirds.
@@ -272,9 +274,9 @@ family query, as it lists row-level queries today, so that a restored coordinato
 
 ### A. Queries and the mechanism
 
-- Each query kind names its round, and takes its rho and floor share from `get_round_price`. `RHO_SHARES` goes. The count passes a `count_unit` of 0.
+- `QueryKind` names its round, in place of `quota_class`, `compute_rho` and `compute_count_precision`. Its rho and floor share come from `get_round_price`. `RHO_SHARES` goes. The count passes a `count_unit` of 0.
 - In `queries/features.py`, derive `max_jump` from the price and m. Move `limit_tied_features` there, and apply it to every continuous map.
-- Close the gap of families with coefficients. Extend `measure_information` to every kind.
+- Close the gap of the predictor's powers. Extend `measure_information` to every kind.
 - With under 30 variables the floor, not rho, sets the marginals' noise: at least 35 for `run`, and 84 quarterly. Tests on small studies will see higher gates.
 - Delete `privacy/{count_precision,query_history,quotas}.py`, `site/publication/noise_floor.py`, `queries/row_level/`, and `Budget` and `Accountant` once the migration has its own copy of the old records.
   Fitted effects still need `queries/regression/`.
@@ -285,7 +287,7 @@ family query, as it lists row-level queries today, so that a restored coordinato
 - `site/publication/release.py` calls `authorize_request` for each query and prerequisite, under the ledger's lock and again after a lost compare-and-swap. `charge_counts` becomes `authorize_offers`.
   If that refuses, the site sends an empty offer. `site/publication/offer.py` calls `build_offer`.
 - `privacy/ledger.py` keeps a list of charges. Entries of earlier formats, **and all entries under another key,** go through `convert_ledger`.
-- The service applies `AdvanceDate` daily. It uploads the history when the offer changes, and once each night regardless, padded to the size of `MAX_ADDITION_COUNT` entries. A small `Add` must cause no request.
+- The service applies `AdvanceDate` daily. It uploads the history when the offer changes, and once each night regardless, which `site/storage/sealed_history.py` then pads to a size that ignores the number of additions and history entries. A small `Add` must cause no request.
   Until the nightly upload, only the site directory and the checkpoint have it.
 - A sealed cohort is a `ConcatenatedTable` with the full export's variables. Open an entry's file only while reading it.
 - For timing: compute the first three rounds on approval, and release a family answer at the next multiple of a duration that follows from the noisy count and the query.
@@ -296,10 +298,10 @@ family query, as it lists row-level queries today, so that a restored coordinato
 ### C. The steward's commands
 
 - `SiteState.table` and the size count join the history's section `approval`, and the exports join `records`. `Refresh` replaces `ReplaceSnapshot` and `DeferSnapshot`, `Add` extends `AddCohort`, and
-  `Recover` is `RenewCohort`. `LowerBudget` lowers `table.options.lifetime_rho`.
+  `Recover` is `RenewCohort`; `cohort_recovery.py` needs no command. The conflict fields stay, and still stop every release. `LowerBudget` lowers `table.options.lifetime_rho`.
 - A command that can start an export reads the caught-up ledger, and commits under its lock. Otherwise an export that counted as unreleased could still be charged.
 - `site/lifecycle/snapshots.py` keeps freezing and the identifier checks. **`Add` must be checked against every entry of both the export and the waiting snapshot, retracted ones included.**
-  Delete its matching of repeats and charged additions, and `equal_cohorts.py`, `frozen_cohorts.py` and `omitted_columns.py`.
+  Delete its matching of repeats and charged additions, and `equal_cohorts.py`, `frozen_cohorts.py` and `unlisted_additions.py`.
 - `cli/site.py` gains `retract`, `replace`, `--years` and `--refresh-interval`. `approve` and `check` print the calendar. `--search-rho` sets `export_rho`; `--planned-refreshes` and `--exploratory-fraction` go.
 - The changelog needs three upgrade notes. A second refresh in a period waits, unless `site replace` follows. A refresh in an epoch's first 14 days, with its additions, can wait for the other sites.
   The upgrade takes the first period's export, so a site whose budget is spent releases nothing.

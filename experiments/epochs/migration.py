@@ -52,10 +52,9 @@ def convert_config(config: SiteConfig, origin_epoch: int, context: Context) -> S
     snapshot = config.waiting_snapshot or config.snapshot
     state = SiteState(studies={MAIN_STUDY: StudyState(waiting_snapshot=snapshot)})
     if snapshot and (approval := config.approval):
-        # Without the digest, the options are kept and the export waits for an approval of its definitions.
-        digest = (
-            "" if config.list_changed_variables(snapshot) else compute_dictionary_digest(snapshot.dictionary)
-        )
+        # Without the digest, the options are kept and the export waits for the next approval.
+        needs_approval = config.is_withdrawn or config.has_conflict or config.list_changed_variables(snapshot)
+        digest = "" if needs_approval else compute_dictionary_digest(snapshot.dictionary)
         command = commands.Approve(approval.variable_names, digest, convert_approval(approval), origin_epoch)
         state = apply_command(state, command, context)
     return apply_command(state, commands.Withdraw(), context) if config.is_withdrawn else state

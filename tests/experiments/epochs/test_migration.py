@@ -69,6 +69,7 @@ def test_stored_site_keeps_its_charges_and_releases_its_records_again(fixture, t
     [
         ({"is_withdrawn": True}, "withdrawn"),
         ({"approval": None}, "not_approved"),
+        ({"has_approval_conflict": True}, "no_export"),
         ({"approved_variables": ()}, "no_export"),
     ],
 )
