@@ -132,3 +132,7 @@ def test_ledger_marker_still_exposes_hidden_entries(network, coordinator):
     (site.path / "ledger-marker.json").write_text(marker)
     for _ in range(2):
         assert "names ledger entry 1" in str(site.start().wait_for_exit())
+    with pytest.raises(InputError, match="--missing-rho"):
+        run_command("confirm-spending", site.path, "--yes")
+    run_command("confirm-spending", site.path, "--yes", "--missing-rho", 0.25)
+    assert restart_site(site, coordinator).lifetime_rho == 0.75

@@ -236,3 +236,18 @@ def test_addition_does_not_keep_a_variable_that_the_first_export_lost_and_correc
     publish_graph(deployment)
     (edge,) = deployment.client.get_graph().document.edges
     assert edge.status == "adjacent" and edge.weakest_test.record_count < 7000
+
+
+def test_running_copy_that_has_missed_charges_does_not_confirm_a_restored_ledger(deployment, tmp_path):
+    deployment.back_up_site()
+    deployment.run_steward_command("snapshot", export := write_export(tmp_path / "corrected.csv", 1))
+    export.unlink()
+    deployment.start_service()
+    deployment.start_service(copy := deployment.create_service(tmp_path / "site-backup"))
+    deployment.back_up_cluster()
+    publish_graph(deployment)
+    deployment.service.kill()
+    deployment.run_steward_command("withdraw")
+    deployment.restore_cluster()
+    wait_until(copy.get_exit_code)
+    assert "spent rho is unknown" in deployment.run_steward_command("ledger", exit_code=1)

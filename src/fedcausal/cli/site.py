@@ -231,11 +231,14 @@ def approve_study(
 
     directory = SiteDirectory(site_directory)
     site_recovery.catch_up_history(directory)
+    is_stated_restriction = bool(exclude or evidence is False or (variables and variables != ["all"]))
+    # It reads whole exports, which must not delay a restriction.
+    if not is_stated_restriction:
+        site_recovery.catch_up_cohorts(directory)
     config = directory.read_config()
     needs_ledger = config.approval or config.waiting_snapshot
     is_spending_known = _fetch_ledger(directory, _LEDGER_TIMEOUT if needs_ledger else _OUTPUT_LEDGER_TIMEOUT)
     # site.json may have a restriction that the coordinator never received, or may be new.
-    is_stated_restriction = bool(exclude or evidence is False or (variables and variables != ["all"]))
     may_be_undelivered = is_stated_restriction and bool(
         config.approval or directory.read_local_checkpoint().digest
     )

@@ -122,6 +122,10 @@ def confirm_spending(
     site_output.print_decisions(directory.read_history())
     deducted_rho = review.missing_rho if missing_rho is None else missing_rho
     print_line(f"Spent, by {review.entry_count} ledger entries: rho {review.spent_rho:.4g}")
+    if deducted_rho is None:
+        raise InputError(
+            "the cost of the lost entries is unknown; pass the most that it can be as --missing-rho"
+        )
     print_line(f"Missing from the ledger, and deducted from the lifetime budget: rho {deducted_rho:.4g}")
     if not yes:
         typer.confirm("Are these your latest decisions, and is no further charge missing?", abort=True)

@@ -55,7 +55,7 @@ def recover_cohorts(
     With `creates_empty_cohorts`, an addition without records needs no export. The service must not use that:
     its return without the steward would show the coordinator that the additions were empty.
     """
-    with change_cohorts(directory):
+    with change_cohorts(directory, is_recovery=True):
         config, failures = directory.read_config(), []
         recoveries = [_SnapshotRecovery(directory, snapshot) for snapshot in config.list_snapshots()]
         lost_count = sum(len(recovery.lost) for recovery in recoveries)

@@ -27,8 +27,8 @@ class SpendingReview:
     # By the entries that the site and the coordinator hold together.
     spent_rho: float
     entry_count: int
-    # The charges that a checkpoint has counted and those entries lack.
-    missing_rho: float
+    # The charges that a checkpoint has counted and those entries lack. None if it has not counted them.
+    missing_rho: float | None
     # Why the site cannot prove that there are no others. Empty if it can.
     causes: list[str]
 
@@ -41,11 +41,14 @@ def review_spending(directory: SiteDirectory, timeout: float) -> SpendingReview:
         while (page := link.get_ledger_page(chain.head_sequence_number)).entries:
             for signed_entry in page.entries:
                 chain.add_entry(signed_entry, chain.verify_successor(signed_entry))
-    causes, missing_rho = [RESTORE_CAUSE] if is_restored_ledger(directory, page) else [], 0.0
+    causes, missing_rhos = [RESTORE_CAUSE] if is_restored_ledger(directory, page) else [], []
     for path, checkpoint in checkpoints.items():
         if not contains_checkpoints(chain, [checkpoint]):
             causes.append(f"checkpoint {path} names ledger entry {checkpoint.sequence_number}, which is lost")
-            missing_rho = max(missing_rho, checkpoint.charged_rho - chain.charged_rho)
+            # A checkpoint of format 1 has no total, and that of a shorter, different chain shows nothing.
+            is_ahead = checkpoint.sequence_number > chain.head_sequence_number
+            missing_rhos.append(checkpoint.charged_rho - chain.charged_rho if is_ahead else 0.0)
+    missing_rho = max(missing_rhos, default=0.0) if all(rho > 0 for rho in missing_rhos) else None
     if not is_confirmed_chain(directory, chain, checkpoints.values()):
         causes.append(
             "the site was restored without its checkpoint, so the coordinator could be hiding charges"

@@ -238,14 +238,16 @@ class SiteAgent:
 
     def _send_ledger_and_offer(self, offer: Offer, repeated_offer: Offer | None) -> Offer:
         """The ledger comes first, because a restored coordinator takes an approved offer as confirming it."""
+        put_offer = partial(
+            self._history.put_offer, self._prepare_offer, check_ledger=self._ledger.check_replicas
+        )
         if offer.status == "approved":
             # Under a new token, entries are accepted only once an offer has pinned the key.
             with suppress(AuthorizationError):
                 self._ledger.repair_replicas()
-                return self._history.put_offer(self._prepare_offer, repeated_offer=repeated_offer)
+                return put_offer(repeated_offer=repeated_offer)
         try:
-            offer = self._history.put_offer(
-                self._prepare_offer,
+            offer = put_offer(
                 repeated_offer=repeated_offer,
                 ledger_head_digest=self._ledger.chain.head_digest,
             )
@@ -253,7 +255,7 @@ class SiteAgent:
             # The offer depends on counts, whose charges need a pinned key too.
             self._history.put_offer(self._loader.build_empty_offer)
             self._ledger.repair_replicas()
-            return self._history.put_offer(self._prepare_offer)
+            return put_offer()
         self._ledger.repair_replicas()
         return offer
 

@@ -99,6 +99,7 @@ class CoordinatorLink:
         get_offer: Callable[[], messages.Offer],
         *,
         synchronize_history: Callable[[], str | None] = lambda: None,
+        check_ledger: Callable[[messages.LedgerPage], None] = lambda page: None,
         repeated_offer: messages.Offer | None = None,
         ledger_head_digest: str | None = None,
     ) -> messages.Offer:
@@ -106,7 +107,8 @@ class CoordinatorLink:
 
         `get_offer` reads the steward's current decision, and may be called several times. `repeated_offer`
         is the last offer that was committed, if no request has failed since. `synchronize_history` precedes
-        each attempt, and returns its `history_digest`.
+        each attempt, and returns its `history_digest`. `check_ledger` can prevent the attempt by raising.
+        No restore can come between its page and the commit, because that changes the offer tag.
         """
 
         def check_consent() -> None:
@@ -115,11 +117,11 @@ class CoordinatorLink:
 
         while True:
             history_digest = synchronize_history()
-            tag = self.get_offer_tag()
+            check_ledger(page := self.get_ledger_page(_LAST_SEQUENCE_NUMBER))
             offer = get_offer()
             request = messages.OrderedOffer(
                 **msgspec.structs.asdict(offer),
-                expected_tag=tag,
+                expected_tag=page.offer_tag,
                 is_repeat=offer == repeated_offer,
                 ledger_head_digest=ledger_head_digest,
                 history_digest=history_digest,

@@ -4,7 +4,7 @@ import logging
 from collections.abc import Callable
 from contextlib import closing
 
-from fedcausal.api.site_messages import HistoryUpdate, Offer
+from fedcausal.api.site_messages import HistoryUpdate, LedgerPage, Offer
 from fedcausal.protocol.errors import AuthorizationError, FedcausalError, InputError
 from fedcausal.site.lifecycle.history import History
 from fedcausal.site.service.coordinator_link import CoordinatorLink
@@ -76,6 +76,7 @@ class ReplicatedHistory:
         self,
         get_offer: Callable[[], Offer],
         *,
+        check_ledger: Callable[[LedgerPage], None] = lambda page: None,
         repeated_offer: Offer | None = None,
         ledger_head_digest: str | None = None,
     ) -> Offer:
@@ -88,6 +89,7 @@ class ReplicatedHistory:
         offer = self._link.put_offer(
             get_offer,
             synchronize_history=synchronize_history,
+            check_ledger=check_ledger,
             repeated_offer=repeated_offer,
             ledger_head_digest=ledger_head_digest,
         )

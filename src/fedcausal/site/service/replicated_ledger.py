@@ -173,13 +173,16 @@ class ReplicatedLedger:
 
     def repair_replicas(self) -> None:
         """Resend what the replicas lost in a restore. The chain stays, so any thread may call this."""
-        page = self._link.get_ledger_page(self.chain.head_sequence_number)
+        self.check_replicas(page := self._link.get_ledger_page(self.chain.head_sequence_number))
+        self._resend_entries(page.head_sequence_number)
+
+    def check_replicas(self, page: LedgerPage) -> None:
+        """Raise LedgerError if `page` is from a backup, and this process is known to have missed a charge."""
         if is_restored_ledger(self._directory, page):
             self._check_witnessed_entries(0)
             self._check_checkpoints(self._directory.read_checkpoints())
         elif self._witnessed_count is not None:
             self._witnessed_count = max(self._witnessed_count, page.head_sequence_number)
-        self._resend_entries(page.head_sequence_number)
 
     def confirm_checkpoint(self) -> None:
         """Precedes every charge. Catch up unless the checkpoints are at the local head.

@@ -3,7 +3,7 @@
 import re
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,10 +20,18 @@ def compute_identifier_digest(hashes: NDArray[np.uint64]) -> str:
 
 
 @contextmanager
-def change_cohorts(directory: SiteDirectory) -> Iterator[None]:
-    """Afterwards, delete every cohort that site.json does not list: replaced, refused or interrupted."""
+def change_cohorts(directory: SiteDirectory, *, is_recovery: bool = False) -> Iterator[None]:
+    """Afterwards, delete every cohort that site.json does not list: replaced, refused or interrupted.
+
+    Raise LockedError during another change. A recovery is awaited instead, because the service starts one
+    unasked, and that must not fail a steward's command.
+    """
     directory.read_config()
-    with directory.hold_lock("snapshot", should_wait=False):
+    with ExitStack() as recovery_lock, ExitStack() as stack:
+        recovery_lock.enter_context(directory.hold_lock("recover"))
+        stack.enter_context(directory.hold_lock("snapshot", should_wait=False))
+        if not is_recovery:
+            recovery_lock.close()
         directory.cohorts_directory.mkdir(mode=0o700, exist_ok=True)
         directory.delete_check_directories()
         earlier_names = {path.name for path in directory.cohorts_directory.glob("[!.]*")}

@@ -1,0 +1,95 @@
+"""Missing cohorts return from their exports, and only with the recorded patients and values."""
+
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from fedcausal.protocol.errors import InputError
+from fedcausal.site.lifecycle import cohort_recovery
+from tests.site import test_steward_commands
+from tests.site.test_cohort_identity import pay_for_offer, restart_site
+from tests.site.test_kept_additions import EXTENDED_DICTIONARY
+from tests.site.test_steward_commands import run_command, write_export
+from tests.support.fake_coordinator import WAIT_TIMEOUT
+from tests.support.site_harness import generate_columns
+
+site, approved_site = test_steward_commands.site, test_steward_commands.approved_site
+
+
+def test_service_recovers_once_the_export_is_mounted(approved_site, coordinator, tmp_path):
+    expected = pay_for_offer(approved_site, coordinator)
+    shutil.rmtree(approved_site.directory.cohorts_directory)
+    unmounted_path = (tmp_path / "export.csv").rename(tmp_path / "unmounted")
+    approved_site.start()
+    coordinator.wait_for_offer(lambda offer: offer.recovery_reason == "missing_records")
+    unmounted_path.rename(tmp_path / "export.csv")
+    assert coordinator.wait_for_offer() == expected
+
+
+def test_addition_waits_for_the_recovery_of_the_service(approved_site, tmp_path, monkeypatch):
+    is_recovering, open_source = threading.Event(), cohort_recovery.open_source
+
+    def add_during_recovery():
+        assert is_recovering.wait(WAIT_TIMEOUT)
+        run_command("snapshot", approved_site.path, write_export(tmp_path / "night.csv", 10_000), "--add")
+
+    def open_slowly(*arguments):
+        is_recovering.set()
+        wait([addition], timeout=1)
+        return open_source(*arguments)
+
+    shutil.rmtree(approved_site.directory.cohorts_directory)
+    monkeypatch.setattr(cohort_recovery, "open_source", open_slowly)
+    with ThreadPoolExecutor(1) as executor:
+        addition = executor.submit(add_during_recovery)
+        approved_site.start()
+        addition.result()
+    assert len(approved_site.directory.read_snapshot().cohorts) == 2
+
+
+def test_backup_needs_no_export_for_records_that_were_only_frozen_again(
+    network, approved_site, coordinator, tmp_path
+):
+    backup = network.copy_site(approved_site)
+    run_command("snapshot", approved_site.path, tmp_path / "export.csv")
+    expected = pay_for_offer(approved_site, coordinator)
+    (tmp_path / "export.csv").unlink()
+    assert restart_site(backup, coordinator) == expected
+
+
+def test_export_with_equal_values_of_other_patients_recovers_nothing(approved_site, tmp_path):
+    shutil.rmtree(approved_site.directory.cohorts_directory)
+    write_export(tmp_path / "export.csv", mrn=range(50_000, 56_000))
+    with pytest.raises(InputError, match=r"exports are needed: .*export\.csv"):
+        run_command("recover", approved_site.path)
+
+
+def test_addition_returns_without_the_columns_that_it_was_frozen_without(
+    approved_site, coordinator, tmp_path
+):
+    values = generate_columns(7, 6000)["age"]
+    run_command(
+        "snapshot", approved_site.path, write_export(tmp_path / "night.csv", 10_000, urea=values), "--add"
+    )
+    coordinator.dictionary = EXTENDED_DICTIONARY
+    run_command("snapshot", approved_site.path, write_export(tmp_path / "export.csv", urea=values))
+    run_command("approve", approved_site.path, "--yes", "--variables", "all")
+    expected, history = pay_for_offer(approved_site, coordinator), coordinator.history
+    shutil.rmtree(approved_site.directory.cohorts_directory)
+    assert restart_site(approved_site, coordinator) == expected and coordinator.history == history
+
+
+def test_service_does_not_show_that_a_missing_addition_was_empty(
+    network, approved_site, coordinator, tmp_path
+):
+    backup = network.copy_site(approved_site)
+    run_command(
+        "snapshot", approved_site.path, export := write_export(tmp_path / "night.csv", 10_000, 0), "--add"
+    )
+    export.unlink()
+    backup.start()
+    assert coordinator.wait_for_offer(lambda offer: True).recovery_reason == "missing_records"
+    run_command("recover", backup.path)
+    assert len(coordinator.wait_for_offer().frozen_cohorts) == 2
