@@ -1,11 +1,8 @@
 """Open limits of the privacy and integrity guarantees. Each has a file in journal/."""
 
-import threading
-
 import numpy as np
 import pytest
 
-from fedcausal.api.site_messages import LEDGER_PATH
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.encoding import decode_arrays
@@ -15,7 +12,7 @@ from fedcausal.site.lifecycle.snapshots import take_snapshot
 from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
 from testbed.moment_studies import Study
 from tests.site.test_cohort_identity import add_tables, create_patient, restart_site
-from tests.support.fake_coordinator import WAIT_TIMEOUT, DroppedConnectionError, get_refusal_reason
+from tests.support.fake_coordinator import get_refusal_reason
 from tests.support.site_harness import (
     DICTIONARY,
     ROW_LEVEL_QUERIES,
@@ -131,23 +128,3 @@ def test_offer_does_not_show_whether_a_refresh_changed_a_record(network, coordin
     site = network.create_site()
     if is_id_kept(0) != is_id_kept(1):
         raise PrivacyLimitError("the cohort's id shows whether one patient's age has changed")
-
-
-@mark_open_limit("a site repeats a charge until the coordinator commits it, and handles one batch at a time")
-def test_coordinator_that_drops_a_charge_does_not_stall_other_batches(network, coordinator):
-    network.create_site().start()
-    coordinator.request_answers(SCREENING_QUERIES)
-    attempts = threading.Semaphore(0)
-
-    def drop_charge(*request):
-        if request == ("before", "POST", LEDGER_PATH):
-            attempts.release()
-            raise DroppedConnectionError
-
-    coordinator.hook = drop_charge
-    coordinator.issue_batch(ROW_LEVEL_QUERIES[:1])
-    assert attempts.acquire(timeout=WAIT_TIMEOUT)
-    paid_batch_id = coordinator.issue_batch(SCREENING_QUERIES)
-    assert all(attempts.acquire(timeout=WAIT_TIMEOUT) for _ in range(10))
-    if paid_batch_id in coordinator.batches:
-        raise PrivacyLimitError("paid answers still wait behind a charge that has failed 11 times")

@@ -41,6 +41,7 @@ from fedcausal.site.service.replicated_ledger import ReplicatedLedger
 
 _RETRY_DELAY = 0.2
 _REJECTION_DELAY = 2.0
+_RETRIED_ERRORS = (UnavailableError, AuthorizationError, NotFoundError)
 # The offer is also repeated unasked, in case a clone of the site has replaced it.
 _OFFER_INTERVAL = 30.0
 _STUDY_CHECK_INTERVAL = 600.0
@@ -141,15 +142,19 @@ class SiteAgent:
         while not self._stop_event.is_set():
             try:
                 return send_request()
-            except UnavailableError as error:
-                _logger.warning("coordinator_unavailable", extra={"cause": str(error)})
-                self._stop_event.wait(_RETRY_DELAY)
-            except (AuthorizationError, NotFoundError) as error:
-                _logger.error("credential_rejected", extra={"cause": str(error)})
-                self._stop_event.wait(_REJECTION_DELAY)
-            self._next_offer_time = 0.0
-            self._link.reload_credential()
+            except _RETRIED_ERRORS as error:
+                self._prepare_retry(error)
         raise _StoppedError
+
+    def _prepare_retry(self, error: FedcausalError) -> None:
+        if isinstance(error, UnavailableError):
+            _logger.warning("coordinator_unavailable", extra={"cause": str(error)})
+            self._stop_event.wait(_RETRY_DELAY)
+        else:
+            _logger.error("credential_rejected", extra={"cause": str(error)})
+            self._stop_event.wait(_REJECTION_DELAY)
+        self._next_offer_time = 0.0
+        self._link.reload_credential()
 
     def _poll_continuously(self) -> None:
         while True:
@@ -263,25 +268,39 @@ class SiteAgent:
         return self._held_batches.contains_batch(batch)
 
     def _compute_continuously(self) -> None:
-        while (batch := self._held_batches.take_batch()) is not None and not self._stop_event.is_set():
-            if self._is_held(batch):
-                self._upload_slots.acquire()
-                try:
-                    self._upload_queue.put((batch, self._answer_batch(batch)))
-                except RefusalError as refusal:
-                    self._upload_queue.put((batch, refusal.with_traceback(None)))
-                self._loader.activity.set()
+        """A batch whose charge fails is retried between the other batches, so that it blocks none."""
+        uncharged: list[ComputedBatch] = []
+        while not self._stop_event.is_set():
+            if self._upload_slots.acquire(blocking=not uncharged):
+                batch = self._held_batches.take_batch(blocking=not uncharged)
+                if batch is None or self._stop_event.is_set():
+                    self._upload_slots.release()
+                else:
+                    # A pass runs to its end even if the batch is dropped: a new leader usually repeats it.
+                    try:
+                        uncharged.append(self._compute_batch(batch))
+                    except RefusalError as refusal:
+                        self._queue_upload(batch, refusal.with_traceback(None))
+            uncharged = [computed for computed in uncharged if not self._try_release_batch(computed)]
 
-    def _answer_batch(self, batch: WorkBatch) -> list[ChargedAnswer]:
-        # A pass runs to its end even if the batch is dropped, because a new leader usually issues it again.
-        computed = self._compute_batch(batch)
+    def _try_release_batch(self, computed: ComputedBatch) -> bool:
+        """Queue the batch's answers or its refusal. Return False if the charge must be sent again."""
+        batch = computed.batch
         try:
-            return self._retry_request(
-                lambda: self._releaser.release_batch(computed) if self._is_held(batch) else []
-            )
+            self._queue_upload(batch, self._releaser.release_batch(computed) if self._is_held(batch) else [])
+        except RefusalError as refusal:
+            self._queue_upload(batch, refusal.with_traceback(None))
+        except _RETRIED_ERRORS as error:
+            self._prepare_retry(error)
+            return False
         except InputError as error:
             _logger.error("charges_rejected", extra={"batch_id": batch.batch_id, "cause": str(error)})
-            raise RefusalError("site_error", "the coordinator rejected the charges") from None
+            self._queue_upload(batch, RefusalError("site_error", "the coordinator rejected the charges"))
+        return True
+
+    def _queue_upload(self, batch: WorkBatch, outcome: list[ChargedAnswer] | RefusalError) -> None:
+        self._upload_queue.put((batch, outcome))
+        self._loader.activity.set()
 
     def _compute_batch(self, batch: WorkBatch) -> ComputedBatch:
         try:

@@ -191,6 +191,8 @@ class CoordinatorLink:
                 content_type=messages.CONTENT_TYPE,
                 params=parameters or None,
                 response_timeout=base_timeout + queue_delay + len(content or b"") / _MIN_BYTES_PER_SECOND,
+                # The agent retries a charge itself, and serves other batches between the attempts.
+                should_retry=(method, path) != ("POST", messages.LEDGER_PATH),
             )
         except UnavailableError:
             # A leader that is merely slow must eventually get enough time.
