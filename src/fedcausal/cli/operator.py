@@ -48,7 +48,6 @@ def serve_command(
 ) -> None:
     """Run one replica until SIGTERM or Ctrl-C. Logs are JSON lines on standard error."""
     import asyncio
-    import faulthandler
     import gc
     import os
 
@@ -58,12 +57,12 @@ def serve_command(
     from fedcausal.coordinator.server import serve_replica
     from fedcausal.runtime.cores import count_usable_cores
     from fedcausal.runtime.json_logging import configure_json_logging
+    from fedcausal.runtime.stack_dumps import enable_stack_dumps
 
     # Later collections skip the imported modules, which would stall the event loop for 40 ms each time.
     gc.freeze()
     configure_json_logging()
-    # A crash in a compiled library would otherwise leave no trace of its cause.
-    faulthandler.enable(file=2)
+    enable_stack_dumps()
     asyncio.run(serve_replica(replica_directory, threads or count_usable_cores(), bind_host))
 
 

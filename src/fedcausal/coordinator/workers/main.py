@@ -10,6 +10,7 @@ import threading
 from contextlib import suppress
 
 from fedcausal.runtime.json_logging import configure_json_logging
+from fedcausal.runtime.stack_dumps import enable_stack_dumps
 
 logger = logging.getLogger("fedcausal.worker")
 
@@ -80,6 +81,7 @@ def main() -> None:
     # Imports create only long-lived objects. Scanning them would cost 0.15 s now and 0.1 s in later tasks.
     gc.disable()
     configure_json_logging()
+    enable_stack_dumps()
     with suppress(EOFError, ConnectionError):
         serve_tasks(descriptor, thread_count)
 

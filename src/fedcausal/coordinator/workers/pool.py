@@ -39,6 +39,8 @@ _BUFFER_BYTES = 4 << 20
 _MAX_REPORTED_FAULT_COUNT = 3
 _FAULT_REPORT_DURATION = 900.0
 _EXIT_TIMEOUT = 10.0
+# Seconds in which a stalled worker can write its stacks before it is killed.
+_STACK_DUMP_DELAY = 0.5
 # A task can cause these. A worker reports its exceptions, so any other exit is a kill or a failed allocation.
 _FAULT_RETURN_CODES = {-signal.SIGSEGV, -signal.SIGBUS, -signal.SIGILL, -signal.SIGFPE}
 _WORKER_ENVIRONMENT = {
@@ -123,6 +125,8 @@ class _Worker:
 
     async def _expire_after_stall(self, timeout: asyncio.Timeout) -> None:
         await liveness.wait_for_stall(self._process.pid, self._max_idle_check_count)
+        self._process.send_signal(signal.SIGUSR1)
+        await asyncio.sleep(_STACK_DUMP_DELAY)
         timeout.reschedule(0)
 
     async def _send_and_receive(self, message: Message) -> tuple[Any, bytes]:

@@ -9,6 +9,7 @@ from pathlib import Path
 from fedcausal.privacy.ledger import Ledger
 from fedcausal.protocol.errors import AuthorizationError, UnavailableError
 from fedcausal.runtime.json_logging import configure_json_logging
+from fedcausal.runtime.stack_dumps import enable_stack_dumps
 from fedcausal.site.lifecycle.unlisted_additions import record_unlisted_additions
 from fedcausal.site.publication.offer import SnapshotLoader, build_empty_offer
 from fedcausal.site.publication.release import Releaser
@@ -30,6 +31,7 @@ _logger = logging.getLogger(__name__)
 def serve_until_signal(site_directory: Path, thread_count: int) -> None:
     """Serve, with JSON logs on standard error, until SIGTERM or SIGINT."""
     configure_json_logging()
+    enable_stack_dumps()
     # The default handler of SIGINT raises KeyboardInterrupt, which stops the agent's threads.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with suppress(KeyboardInterrupt):
