@@ -68,11 +68,31 @@ def test_site_that_lost_its_approval_still_counts_with_its_variables(cluster, cr
     assert len(cluster.wait_for_graph(search_id).sites) == 2
 
 
+def test_unusable_column_stays_unusable_after_a_refresh_until_an_answer_shows_otherwise(cluster, create_site):
+    sites = [create_site(create_table_with_constant(seed)) for seed in range(2)]
+    start_sites(sites)
+    settings = {"max_depth": 0, "quorum": Quorum(0.5, 0.1)}
+
+    def lacks_variable(graph):
+        return any("No evidence" in note and DICTIONARY.names[0] in note for note in graph.notes)
+
+    assert lacks_variable(cluster.wait_for_graph(cluster.submit_search(**settings)))
+    replace_cohorts_and_fail(sites[1], create_table(2))
+    search_id = cluster.submit_search(**settings)
+    wait_until(lambda: cluster.get_status(search_id).state in ("paused", "published"))
+    assert cluster.get_status(search_id).state == "published"
+    assert lacks_variable(cluster.wait_for_graph(search_id))
+    sites[1].choose_action = lambda batch: "answer"
+    assert not lacks_variable(cluster.wait_for_graph(cluster.submit_search(**settings)))
+
+
 @pytest.mark.parametrize("has_earlier_snapshot", [False, True])
 def test_constant_column_does_not_replace_that_of_an_unanswered_cohort(
     cluster, create_site, has_earlier_snapshot
 ):
-    sites = [create_site(create_table_with_constant(seed)) for seed in range(2)]
+    """No answer describes the missing site's column, since its earlier snapshot lacks it."""
+    earlier_table = create_table(1, 8000, variable_names=DICTIONARY.names[1:])
+    sites = [create_site(create_table_with_constant(0)), create_site(earlier_table)]
     start_sites(sites)
     if has_earlier_snapshot:
         cluster.wait_for_graph(cluster.submit_search(max_depth=0))

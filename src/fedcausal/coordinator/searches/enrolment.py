@@ -254,19 +254,22 @@ class Enrolment:
         return site.offer if site.is_offer_unconfirmed and is_approved else None
 
     async def _find_measured_names(self, name: str, offer_state: OfferState | None) -> set[str]:
-        """The site's last roster also counts, unless it offers usable cohorts and has answered for all."""
-        names: set[str] = set()
-        if offer_state:
-            offer = await self._store.read_offer(offer_state.digest)
-            cohorts = self._list_usable_cohorts(name, offer.cohorts)
-            # The other frozen cohorts can be listed without their variables.
-            names = await self._history.find_measured_names(name, cohorts, offer.frozen_cohorts[:1])
-            if names and None not in [
-                await self._history.read_measured_names(name, item) for item in cohorts
-            ]:
-                return names
-        last = await self._history.find_last_roster_site(name)
-        return names | await self._history.find_measured_names(name, last.cohorts if last else ())
+        """Return the variables that a missing site may measure.
+
+        Until it has answered for every offered cohort, the answers of its last roster count too: a column
+        stays usable or unusable until an answer shows otherwise.
+        """
+        offer = await self._store.read_offer(offer_state.digest) if offer_state else None
+        cohorts = self._list_usable_cohorts(name, offer.cohorts) if offer else []
+        answered = [await self._history.read_measured_names(name, cohort) for cohort in cohorts]
+        if (None in answered or not any(answered)) and (
+            last := await self._history.find_last_roster_site(name)
+        ):
+            cohorts += last.cohorts
+        # The other frozen cohorts can be listed without their variables.
+        return await self._history.find_measured_names(
+            name, cohorts, offer.frozen_cohorts[:1] if offer else ()
+        )
 
     async def _assess_site(self, name: str, dictionary_digest: str) -> RosterSite | Readiness | ExcludedSite:
         departure = self._collector.check_departure(name)

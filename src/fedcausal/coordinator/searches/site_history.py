@@ -51,7 +51,7 @@ class SiteHistory:
         """Return the variables that have features in a stored answer. An empty or constant one has none.
 
         A cohort without a stored answer may measure each of its variables, except those that an answered
-        cohort of the same snapshot offers. After a merge, that one is among `frozen_cohorts`.
+        cohort offers and does not measure. After a merge, that one is among `frozen_cohorts`.
         """
         cohorts = list(cohorts)
         offered_names = {item for cohort in cohorts for item in cohort.variable_names}
