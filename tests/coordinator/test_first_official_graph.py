@@ -3,6 +3,7 @@
 import pytest
 
 from fedcausal.api import endpoints as api
+from fedcausal.coordinator.state.commands.searches import DeleteSearch
 from fedcausal.protocol.settings import Thresholds
 from testbed.coordinator_cluster import Cluster, wait_until
 from testbed.scripted_site import DICTIONARY
@@ -25,12 +26,15 @@ def wait_for_roster(cluster, search_id):
     return bool(cluster.get_status(search_id).roster_versions)
 
 
-def test_cancellation_permits_no_further_thresholds_for_withheld_evidence(cluster, create_site):
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_cancellation_permits_no_further_thresholds_for_withheld_evidence(cluster, create_site, is_archived):
     create_site().start().send_offer(allows_evidence_bundles=False)
     with hold_publication():
         search_id = submit_search(cluster, 0.21)
         assert wait_for_roster(cluster, search_id)
         api.CANCEL_SEARCH.call(cluster.analyst, search_id=search_id)
+    if is_archived:
+        cluster.commit(DeleteSearch(search_id))
     assert not wait_for_roster(cluster, submit_search(cluster, 0.22))
     cluster.wait_for_graph(submit_search(cluster, 0.21))
 

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from fedcausal.coordinator.state.official_settings import find_first_official_thresholds
 from fedcausal.coordinator.state.store import Store
 from fedcausal.coordinator.workers.messages import GraphReference, RosterView
 from fedcausal.evidence.concealment import STANDARD_THRESHOLDS_TEXT, is_standard
@@ -50,22 +51,16 @@ async def check_thresholds(store: Store, site_names: Sequence[str], settings: Se
     """Refuse a search whose verdicts, with those of others like it, would give away a concealed statistic.
 
     The official graph's thresholds stay permitted. Until there is one, the first official search to get a
-    roster with other than standard thresholds sets them, even if it is cancelled.
+    roster with other than standard thresholds sets them, even if it is cancelled or deleted.
     """
     if is_standard(settings.thresholds):
         return
     withheld = [name for name in site_names if not await allows_evidence(store, name)]
-    started = (
-        s
-        for s in store.state.searches.values()
-        if s.replaces_official and s.status.roster_versions and not is_standard(s.status.settings.thresholds)
+    official = next(store.state.iterate_official_searches(), None)
+    permitted = (
+        official.status.settings.thresholds if official else find_first_official_thresholds(store.state)
     )
-    official = next(store.state.iterate_official_searches(), None) or next(started, None)
-    is_official = (
-        official.status.settings.thresholds == settings.thresholds
-        if official
-        else settings.kind == "official"
-    )
+    is_official = permitted == settings.thresholds if permitted else settings.kind == "official"
     if withheld and not is_official:
         raise InputError(
             f"the evidence of {join_some_names(withheld)} is withheld, and verdicts under freely chosen "

@@ -4,7 +4,8 @@ from msgspec.structs import replace
 
 from fedcausal.api.endpoints import OfficialSettings, SearchStatus
 from fedcausal.coordinator.state.records import PreviousGraph, SearchRecord, State
-from fedcausal.protocol.settings import SearchSettings
+from fedcausal.evidence.concealment import is_standard
+from fedcausal.protocol.settings import SearchSettings, Thresholds
 
 _FORMAT_1_DEFAULT_DEPTH = 6
 _UPGRADE = "upgrade"
@@ -25,6 +26,16 @@ def get_official_settings(state: State) -> OfficialSettings | None:
 def list_official_differences(state: State, settings: SearchSettings) -> tuple[str, ...]:
     official = get_official_settings(state)
     return _list_differences(official.settings, settings) if official else ()
+
+
+def find_first_official_thresholds(state: State) -> Thresholds | None:
+    """Return the first nonstandard thresholds with which an official search got a roster."""
+    started = (
+        search.status.settings.thresholds
+        for search in state.searches.values()
+        if search.replaces_official and search.status.roster_versions
+    )
+    return state.first_official_thresholds or next((item for item in started if not is_standard(item)), None)
 
 
 def find_previous_id(state: State, status: SearchStatus) -> str:

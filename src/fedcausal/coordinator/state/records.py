@@ -9,7 +9,7 @@ from fedcausal.protocol.endorsement import BundleKey
 from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.roles import Role
 from fedcausal.protocol.roster import WaitingRecords
-from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.settings import SearchSettings, Thresholds
 
 # Of snapshots and log entries. A cluster keeps its version until UpgradeFormat, and until then every
 # entry must have the same effect on a replica of the previous release.
@@ -221,6 +221,8 @@ class State(msgspec.Struct):
     official_settings: list[OfficialSettings] = []
     # What the official settings return to if the searches that changed them publish nothing, oldest first.
     fallback_settings: list[SearchSettings | None] = []
+    # The result of `find_first_official_thresholds`, kept when a search is deleted.
+    first_official_thresholds: Thresholds | None = None
     # The time that the leader put in the last entry.
     clock: float = 0.0
     # Advances only by durations that a leader measured on its monotonic clock, so that no error of a

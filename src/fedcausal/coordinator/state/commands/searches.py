@@ -16,6 +16,7 @@ from fedcausal.api.endpoints import (
 )
 from fedcausal.coordinator.state.commands.base import Command, ConflictError
 from fedcausal.coordinator.state.official_settings import (
+    find_first_official_thresholds,
     find_previous_graph,
     find_previous_id,
     list_official_differences,
@@ -251,6 +252,8 @@ class DeleteSearch(Command, frozen=True):
         if search is None:
             return
         check_deletable(state, search)
+        if state.format_version >= 7:
+            state.first_official_thresholds = find_first_official_thresholds(state)
         del state.searches[self.search_id]
         state.unsealed_searches.discard(self.search_id)
 
