@@ -5,7 +5,6 @@ import html
 import io
 import os
 import secrets
-import tempfile
 import threading
 import time
 import warnings
@@ -21,11 +20,9 @@ import msgspec
 from fedcausal.api import endpoints as api
 from fedcausal.effects.adjustment import Adjustment
 from fedcausal.effects.results import Effect
-from fedcausal.evidence.concealment import CONCEALED_FLAG
 from fedcausal.evidence.explanation.explainer import Explanation
 from fedcausal.evidence.explanation.graph_diff import GraphDiff
-from fedcausal.evidence.explanation.stability import EdgeStability, assess_edges
-from fedcausal.evidence.releases import is_recomputable
+from fedcausal.evidence.explanation.stability import EdgeStability
 from fedcausal.export.formats import export_graph
 from fedcausal.export.names import ExportFormat, UndeterminedAs
 from fedcausal.export.tables import EDGE_COLUMNS, list_edge_rows
@@ -297,29 +294,8 @@ class Client:
         )
 
     def get_stability(self, search_id: str = api.LATEST) -> list[EdgeStability]:
-        """If the cluster does not repeat the search without every site, do so here, from the bundle."""
-        entries = self._call_slow(endpoints.GET_STABILITY, None, search_id=search_id)
-        if not entries:
-            return entries
-        graph = self.get_graph(search_id)
-        if graph.search_id != search_id:
-            # The latest graph may have changed since the first request. If not, the response is cached.
-            return self.get_stability(graph.search_id)
-        site_count = len(graph.document.sites)
-        if (
-            site_count in (1, entries[0].repeat_count)
-            or any(CONCEALED_FLAG in edge.flags for edge in graph.document.edges)
-            or not is_recomputable(self.get_roster(search_id))
-        ):
-            return entries
-        from fedcausal.evidence.local_graph import LocalGraph
-
-        with tempfile.TemporaryDirectory() as directory:
-            self.download_evidence(path := Path(directory, "evidence.zip"), search_id)
-            local = LocalGraph(path)
-            if local.withheld_sites:
-                return entries
-            return assess_edges(local.document, local.inspector, is_bounded=False)
+        """Assess each adjacent pair. The first call waits for a repeat of the search without each site."""
+        return self._call_slow(endpoints.GET_STABILITY, None, search_id=search_id)
 
     def compare_graphs(self, base_search_id: str, search_id: str = api.LATEST) -> GraphDiff:
         request = endpoints.DiffRequest(base_search_id)

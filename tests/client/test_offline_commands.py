@@ -57,8 +57,7 @@ def test_bundle_of_another_graph_is_not_used(search, output_directory):
     assert "needs the graph's evidence.zip" in run_command("graph", "stability", output_directory).stderr
 
 
-def test_stability_from_a_bundle_repeats_the_search_without_every_site(search, output_directory, monkeypatch):
-    monkeypatch.setattr("fedcausal.evidence.explanation.site_omission.MAX_REPEATED_TEST_COUNT", 0)
+def test_stability_from_a_bundle_repeats_the_search_without_every_site(search, output_directory):
     result = run_command("graph", "stability", output_directory, "--json")
     assert {entry["repeat_count"] for entry in result.decode_json()} == {len(search.graph.sites)}
     assert "only each edge's own tests" not in result.stderr

@@ -141,7 +141,8 @@ def test_edge_near_the_threshold_is_unstable():
     description = search.inspector.describe_test(test.key)
     strict, loose = (Thresholds(min_effect=share * test.effect_lower) for share in (0.999, 0.01))
     [unstable], [stable] = (assess_tests([description], t, search.inspector) for t in (strict, loose))
-    assert stable.is_stable and not unstable.is_stable
+    assert unstable.has_failure and not stable.has_failure
+    assert not stable.is_stable and "only the edge's own tests" in describe_stability(stable)[-1]
     assert unstable.critical_sites[0] in describe_stability(unstable)[0]
     assert "would not count as dependent" in describe_stability(unstable)[1]
 

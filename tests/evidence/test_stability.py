@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from fedcausal.evidence.explanation import site_omission
 from fedcausal.evidence.explanation.explainer import PairExplainer
 from fedcausal.evidence.explanation.stability import assess_edges
 from fedcausal.ingest.table import MemoryTable
@@ -91,30 +90,13 @@ def test_weakest_test_is_the_unadjusted_one_where_paths_partly_cancel(min_effect
     assert titles["Weakest adjusted test"].given == explanation.effects[0].given == ("dose",)
 
 
-@pytest.mark.parametrize(
-    ("max_test_count", "is_bounded"),
-    [
-        (site_omission.MAX_REPEATED_TEST_COUNT, True),
-        (0, False),
-        pytest.param(
-            0,
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a cluster does not repeat a large search"
-            ),
-        ),
-    ],
-)
-def test_edge_beside_a_near_copy_stays_adjacent_without_a_site_that_is_not_critical(
-    monkeypatch, max_test_count, is_bounded
-):
-    monkeypatch.setattr(site_omission, "MAX_REPEATED_TEST_COUNT", max_test_count)
+def test_edge_beside_a_near_copy_stays_adjacent_without_a_site_that_is_not_critical():
     generator, sites = np.random.default_rng(3), {}
     for name, row_count in {"a": 300_000, "b": 8000, "c": 8000}.items():
         cause, marker_noise, noise = generator.normal(size=(3, row_count))
         sites[name] = {"cause": cause, "marker": cause + 0.15 * marker_noise, "outcome": 0.15 * cause + noise}
     result = run_search(sites)
-    entries = assess_edges(result.graph, result.inspector, is_bounded)
+    entries = assess_edges(result.graph, result.inspector)
     graph = run_search({name: sites[name] for name in "ac"}).graph
     adjacent = {(edge.source, edge.target) for edge in graph.edges if edge.status == "adjacent"}
     assert {(entry.test.x, entry.test.y) for entry in entries if "b" not in entry.critical_sites} <= adjacent

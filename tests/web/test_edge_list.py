@@ -1,5 +1,7 @@
 """The list of edges states each edge's stability and weakest test."""
 
+import re
+
 import numpy as np
 from playwright.sync_api import expect
 
@@ -27,8 +29,8 @@ def test_only_an_edge_that_needs_a_site_is_labelled_so(browser, tmp_path):
         page.get_by_role("link", name="edges").click()
         page.get_by_label("Order").select_option("By name")
         cells = page.locator("tbody tr td:last-child")
-        expect(cells.nth(2)).to_have_text("stable")
-        expect(cells.nth(1)).to_contain_text("needs a particular site")
+        expect(cells.nth(2)).to_have_text("tests hold; search not repeated")
+        expect(cells.nth(1)).to_have_text(re.compile(r"^needs a (lost|$)"))
         expect(cells.nth(0)).to_have_text("")
 
 

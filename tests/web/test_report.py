@@ -40,7 +40,8 @@ def test_click_on_an_edge_shows_its_evidence(browser, tmp_path):
         expect(page.locator(".panel h2")).to_have_text(edge.source)
         page.get_by_role("link", name="edges").click()
         expect(page.locator("tbody tr")).to_have_count(len(search.graph.edges))
-        expect(page.locator("tbody")).to_contain_text("stable")
+        expect(page.locator("tbody")).to_contain_text("tests hold; search not repeated")
+        expect(page.locator("tbody")).not_to_contain_text("stable")
         page.get_by_role("link", name="sites").click()
         expect(page.locator("tbody tr")).to_have_count(len(search.roster.sites))
 

@@ -214,18 +214,18 @@ def show_stability(
         print_warning(
             f"not assessed: {format_count(concealed_count, 'edge')} of sites that withhold their evidence"
         )
-    site_count = len(source.document.sites)
-    if edges and site_count > 1 and edges[0].repeat_count < site_count:
+    is_complete = all(edge.is_complete for edge in edges)
+    if not is_complete:
         print_warning(
-            f"for {site_count - edges[0].repeat_count} of {site_count} sites only each edge's own tests were "
-            "checked, because repeating the search without a site needs every site's evidence"
+            "only each edge's own tests were checked, because repeating the search without a site needs "
+            "every site's evidence"
         )
     if as_json:
         return print_json(edges)
-    unstable = [edge for edge in edges if not edge.is_stable]
+    unstable = [edge for edge in edges if edge.has_failure]
     print_line(
-        f"{len(edges) - len(unstable)} of {len(edges)} edges hold without any one site "
-        "and under stricter thresholds",
+        f"{len(edges) - len(unstable)} of {len(edges)} edges {'' if is_complete else 'have tests that '}"
+        "hold without any one site and under stricter thresholds",
         style="bold",
     )
     if unstable:

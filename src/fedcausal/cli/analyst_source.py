@@ -95,7 +95,7 @@ class FileSource:
         )
 
     def get_stability(self) -> list[EdgeStability]:
-        return assess_edges(self.document, self._graph.inspector, is_bounded=False)
+        return assess_edges(self.document, self._graph.inspector)
 
     def decide_tests(self, keys: Sequence[TestKey], thresholds: Thresholds) -> list[TestSummary]:
         concealment = Concealment(self._graph.roster, self._graph.withheld_sites)

@@ -57,7 +57,9 @@ def create_evidence(explanation: Explanation, min_effect: float) -> Html:
         (effects, tests[:1]) if explanation.status == "adjacent" else (tests[:1], effects),
         create_section("Why each mark is there", marks, marks and _create_note(MARK_LEGEND)),
         create_section("Adjustment for a causal effect", map(_create_adjustment, explanation.adjustments)),
-        create_section("Stability", create_paragraphs(explanation.stability_sentences)),
+        create_section(
+            "Stability", create_paragraphs(explanation.stability_sentences), class_name="stability"
+        ),
         tests[1:],
         create_section("Conflicts between tests", create_bullets(explanation.conflicts)),
         class_="evidence",

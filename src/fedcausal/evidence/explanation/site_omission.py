@@ -14,19 +14,13 @@ from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.graph_document import GraphDocument, TestKey
 from fedcausal.protocol.roster import Roster
 
-# Together these bound the duration of a request to a cluster.
-MAX_REPEAT_COUNT = 8
-MAX_REPEATED_TEST_COUNT = 200_000
 
-
-def select_omitted_sites(graph: GraphDocument, roster: Roster, is_bounded: bool) -> list[str]:
-    """Return the sites to repeat the search without, largest first. A search needs every site's answers."""
+def list_omitted_sites(graph: GraphDocument, roster: Roster) -> list[str]:
+    """Return the sites to repeat the search without: all, or none if some site's answers are withheld."""
     is_concealed = any(CONCEALED_FLAG in edge.flags for edge in graph.edges)
     if is_concealed or len(roster.sites) < max(2, len(graph.sites)):
         return []
-    repeat_count = min(MAX_REPEAT_COUNT, MAX_REPEATED_TEST_COUNT // max(1, graph.test_count))
-    sites = sorted(roster.sites, key=lambda site: -site.noisy_record_count)
-    return [site.name for site in (sites[:repeat_count] if is_bounded else sites)]
+    return [site.name for site in roster.sites]
 
 
 def find_adjacent_pairs(

@@ -1,7 +1,8 @@
 """Whether an edge survives leaving out one site, or other thresholds.
 
 Each edge's weakest, adjusted and unadjusted tests are combined and judged again, by the search's own rules.
-`assess_edges` also repeats the search without each site, or the largest ones. Marks are not assessed.
+`assess_edges` also repeats the search without each site, and only it calls an edge stable. Marks are not
+assessed.
 """
 
 import math
@@ -44,14 +45,20 @@ class EdgeStability(msgspec.Struct, frozen=True):
     search_critical_sites: tuple[str, ...] = ()
     # The number of sites that the search was repeated without.
     repeat_count: int = 0
+    # False if only the edge's own tests were checked. They can show that it is unstable, but not the reverse.
+    is_complete: bool = False
 
     @property
     def failed_thresholds(self) -> list[ThresholdVerdict]:
         return [entry for entry in self.threshold_verdicts if entry.verdict != "dependent"]
 
     @property
+    def has_failure(self) -> bool:
+        return self.site_count == 0 or bool(self.critical_sites or self.failed_thresholds)
+
+    @property
     def is_stable(self) -> bool:
-        return self.site_count > 0 and not self.critical_sites and not self.failed_thresholds
+        return self.is_complete and not self.has_failure
 
 
 def list_stricter_thresholds(thresholds: Thresholds) -> list[Thresholds]:
@@ -70,17 +77,16 @@ def list_adjacency_keys(edges: Sequence[Edge]) -> list[TestKey]:
     return [test.key for test in tests if test and test.effect is not None]
 
 
-def assess_edges(
-    graph: GraphDocument, inspector: "Inspector", is_bounded: bool = True
-) -> list[EdgeStability]:
-    """A graph of another test code version has no entries. `is_bounded` limits the repeated searches."""
-    from fedcausal.evidence.explanation.site_omission import find_adjacent_pairs, select_omitted_sites
+def assess_edges(graph: GraphDocument, inspector: "Inspector") -> list[EdgeStability]:
+    """Return the verdict on each adjacent pair. A graph of another test code version has no entries."""
+    from fedcausal.evidence.explanation.site_omission import find_adjacent_pairs, list_omitted_sites
 
     edges = graph.edges if is_recomputable(inspector.roster) else ()
     entries = assess_adjacencies(edges, graph.settings.thresholds, inspector, {})
-    sites = select_omitted_sites(graph, inspector.roster, is_bounded) if entries else []
+    sites = list_omitted_sites(graph, inspector.roster) if entries else []
     adjacent_pairs = {site: find_adjacent_pairs(graph, inspector, site) for site in sites}
-    return [_add_search_results(entry, adjacent_pairs) for entry in entries]
+    is_complete = bool(sites) or len(graph.sites) == 1
+    return [replace(_add_search_results(entry, adjacent_pairs), is_complete=is_complete) for entry in entries]
 
 
 def _add_search_results(
@@ -196,4 +202,10 @@ def describe_stability(stability: EdgeStability) -> list[str]:
         if failed
         else "It holds with alpha 100 times smaller, and with the minimum effect doubled."
     )
+    if not stability.is_complete:
+        sentences.append(
+            "This covers only the edge's own tests, so the edge may need a site that is not named here. "
+            "`fedcausal graph stability` also repeats the search without each site, unless one withholds "
+            "its evidence."
+        )
     return sentences

@@ -1,5 +1,4 @@
 import {
-  createBadge,
   createButton,
   createCard,
   createElement,
@@ -20,6 +19,7 @@ import {
   describeLeaning,
   getPairKey,
 } from "../common/marks.js";
+import { createStabilityBadges, loadStabilities } from "./stability.js";
 
 const MAX_LISTED_GIVEN_COUNT = 3;
 const EDGE_ORDERS = {
@@ -29,16 +29,6 @@ const EDGE_ORDERS = {
   "Strongest first": (a, b) => b.effect - a.effect,
   "By name": (a, b) => a.source.localeCompare(b.source) || a.target.localeCompare(b.target),
 };
-
-function createStabilityBadges(stability) {
-  if (!stability) return "";
-  const badges = [];
-  if (stability.critical_sites.length) badges.push(createBadge("needs a particular site", "paused"));
-  if (stability.threshold_verdicts.some(({ verdict }) => verdict !== "dependent")) {
-    badges.push(createBadge("lost at stricter thresholds", "paused"));
-  }
-  return badges.length ? badges : createBadge("stable", "published");
-}
 
 function describeEnd(mark, leaning) {
   return leaning ? `${mark}, ${describeLeaning(mark, leaning)} ${formatShare(leaning.support)}` : mark;
@@ -79,7 +69,7 @@ export class EdgesPage {
     this.order = createSelect(options, null, { oninput, "aria-label": "Order" });
     const definitions = [
       "Strength: the partial correlation in the weakest test, without a sign; open an edge for its signed effect.",
-      "Stable: that test holds without any one of its sites, and under stricter thresholds.",
+      "Stable: a search without any one site finds the edge too, and its tests hold under stricter thresholds.",
       this.hasSupport && "Support: the share of replicates, with resampled sites and new noise, that agree.",
     ];
     this.element = createCard(
@@ -101,10 +91,9 @@ export class EdgesPage {
   }
 
   async loadStabilities() {
-    setChildren(this.message, createParagraph("Assessing stability…", "muted"));
+    setChildren(this.message, createParagraph("Repeating the search without each site…", "muted"));
     try {
-      const entries = await this.source.getStability();
-      this.stabilities = new Map(entries.map((entry) => [getPairKey(entry.test.x, entry.test.y), entry]));
+      this.stabilities = await loadStabilities(this.source);
       setChildren(this.message);
       this.render();
     } catch (error) {

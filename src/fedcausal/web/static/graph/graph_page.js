@@ -157,7 +157,7 @@ export class GraphPage {
       source.downloadDossier && createButton("Download dossier", () => source.downloadDossier(...selection)),
     ];
     const parts = await source.getDossier(...selection).then(
-      (dossier) => [createPairPanel(dossier, selection, edge, select, actions), dossier],
+      (dossier) => [createPairPanel(dossier, selection, edge, select, actions, source), dossier],
       (error) => [createError(error)],
     );
     if (this.selection === selection) this.showPanel(...parts);

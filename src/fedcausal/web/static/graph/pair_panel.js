@@ -1,6 +1,32 @@
 // The panel shows the evidence of a pair's dossier, which web/dossier.py renders.
-import { createButton, createElement, createName, createSection } from "../common/dom.js";
-import { createEdgeLabel, createStatusBadges, createSupportBar } from "../common/marks.js";
+import {
+  createButton,
+  createElement,
+  createError,
+  createName,
+  createSection,
+  setChildren,
+} from "../common/dom.js";
+import { createEdgeLabel, createStatusBadges, createSupportBar, getPairKey } from "../common/marks.js";
+import { createStabilityBadges, hasRequestedStabilities, loadStabilities } from "./stability.js";
+
+/** The dossier's section covers only the edge's own tests. A cluster's complete verdict replaces it. */
+function addStabilityVerdict(section, source, names) {
+  const verdict = createElement("div");
+  const showVerdict = async () => {
+    setChildren(verdict, "Repeating the search without each site…");
+    try {
+      const stability = (await loadStabilities(source)).get(getPairKey(...names));
+      setChildren(verdict, createStabilityBadges(stability));
+      if (stability?.is_complete) setChildren(section, section.firstChild, verdict);
+    } catch (error) {
+      setChildren(verdict, createError(error));
+    }
+  };
+  section.append(verdict);
+  if (hasRequestedStabilities(source)) showVerdict();
+  else setChildren(verdict, createButton("Repeat the search without each site", showVerdict));
+}
 
 function copyEvidence(dossier, select) {
   const evidence = dossier.querySelector(".evidence").cloneNode(true);
@@ -14,7 +40,10 @@ function copyEvidence(dossier, select) {
 }
 
 /** `edge` is undefined for a pair without one. `actions` are the buttons for the dossier. */
-export function createPairPanel(dossier, names, edge, select, actions) {
+export function createPairPanel(dossier, names, edge, select, actions, source) {
+  const evidence = copyEvidence(dossier, select);
+  const stabilitySection = evidence.querySelector(".stability");
+  if (stabilitySection && source.searchId) addStabilityVerdict(stabilitySection, source, names);
   const support = createSupportBar(edge?.support);
   const links = names.map((name) => createButton(createName(name), () => select([name])));
   return [
@@ -26,7 +55,7 @@ export function createPairPanel(dossier, names, edge, select, actions) {
       support && createElement("span", { class: "muted edge-support" }, "Support ", support),
     ),
     createElement("div", { class: "badges actions" }, actions),
-    copyEvidence(dossier, select),
+    evidence,
     createSection("Neighbourhoods", createElement("div", { class: "badges" }, links)),
   ];
 }
