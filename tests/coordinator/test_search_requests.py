@@ -1,10 +1,15 @@
 """Names, repeated submissions, lists, cancellation and the official graph."""
 
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from msgspec.structs import replace
 
 from fedcausal.api import endpoints as api
 from fedcausal.api.site_messages import STUDY_PATH
+from fedcausal.coordinator.http import admin_routes
 from fedcausal.protocol.dictionary import Derivation, Tier, build_dictionary
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.settings import Knowledge, SearchSettings, Thresholds
@@ -175,4 +180,27 @@ def test_dictionary_that_would_fail_a_schedule_is_refused(cluster):
         api.SET_DICTIONARY.call(cluster.admin, build_dictionary(DICTIONARY.variables[:-1]))
     finally:
         api.DELETE_SCHEDULE.call(cluster.analyst, name="tiers")
+        api.SET_DICTIONARY.call(cluster.admin, DICTIONARY)
+
+
+def test_schedule_is_refused_if_its_variable_is_being_dropped(cluster, monkeypatch):
+    settings = SearchSettings(kind="exploratory", knowledge=Knowledge(tiers=(DICTIONARY.names[:1],)))
+    check_schedules, is_checked = admin_routes._check_schedules, threading.Event()
+
+    def check_slowly(*arguments):
+        check_schedules(*arguments)
+        is_checked.set()
+        time.sleep(1)
+
+    monkeypatch.setattr(admin_routes, "_check_schedules", check_slowly)
+    try:
+        with ThreadPoolExecutor() as executor:
+            dictionary = build_dictionary(DICTIONARY.variables[1:])
+            change = executor.submit(api.SET_DICTIONARY.call, cluster.admin, dictionary)
+            assert is_checked.wait(60)
+            with pytest.raises(InputError, match=DICTIONARY.names[0]):
+                api.SET_SCHEDULE.call(cluster.analyst, api.ScheduleRequest("02:00", settings), name="race")
+            change.result()
+    finally:
+        api.DELETE_SCHEDULE.call(cluster.analyst, name="race")
         api.SET_DICTIONARY.call(cluster.admin, DICTIONARY)

@@ -8,7 +8,7 @@ from functools import partial
 
 import msgspec
 
-from fedcausal.api.endpoints import PairRequest, SearchStatus, TestRequest
+from fedcausal.api.endpoints import PairRequest, PublishedGraph, SearchStatus, TestRequest
 from fedcausal.coordinator.consent import conceal_graph, conceal_tests
 from fedcausal.coordinator.duties import log_failure
 from fedcausal.coordinator.searches.costs import select_skipped_queries
@@ -28,6 +28,7 @@ from fedcausal.protocol.settings import SettingsKind
 # Searches yield the processor to heartbeats and reads.
 _COMPUTE_NICENESS = 5
 # Concurrent tasks that read tests or answers. Reports and stability take minutes, so they leave one slot.
+# Stability repeats the search once for each site, so it also leaves one for reports.
 _EXPORT_TASK_COUNT = 3
 # Concurrent tasks that read only a graph and its roster.
 _GRAPH_TASK_COUNT = 2
@@ -65,9 +66,12 @@ class Services:
         self._pools = self.compute_pool, self._interactive_reader.pool, self._bulk_reader.pool
         # Serializes the commits of deletions and of ad-hoc tests, which depend on each other's result.
         self.deletion_lock = asyncio.Lock()
+        # Serializes the changes of the dictionary and of schedules, which are checked against each other.
+        self.settings_lock = asyncio.Lock()
         self._standby: Standby | None = None
         self._export_slots = asyncio.Semaphore(_EXPORT_TASK_COUNT)
         self._report_slots = asyncio.Semaphore(_EXPORT_TASK_COUNT - 1)
+        self._stability_lock = asyncio.Lock()
         self._graph_slots = asyncio.Semaphore(_GRAPH_TASK_COUNT)
         self._presentations: AsyncCache[Hashable, bytes] = AsyncCache(capacity=128 << 20, get_size=len)
         self._test_results: AsyncCache[str, bytes] = AsyncCache(
@@ -99,6 +103,7 @@ class Services:
         presentation = task.presentation if isinstance(task, messages.PresentGraph) else None
         is_graph_only = presentation in ("document", "view") or isinstance(task, messages.ExportGraph)
         async with (
+            self._stability_lock if presentation == "stability" else nullcontext(),
             self._report_slots if presentation in ("report", "stability") else nullcontext(),
             self._graph_slots if is_graph_only else self._export_slots,
         ):
@@ -109,6 +114,21 @@ class Services:
     ) -> bytes:
         """Published graphs never change, so each result is computed once."""
         return await self._presentations.get_value(task, lambda: self.run_export_task(task))
+
+    async def encode_published_graph(self, graph: messages.GraphReference, local_only: bool) -> bytes:
+        """Return the JSON of a `PublishedGraph`. All readers share one copy."""
+
+        async def encode_response() -> bytes:
+            document = msgspec.Raw(
+                await self.run_export_task(messages.PresentGraph(graph, "document"))
+                if graph.roster.withheld_sites
+                else await self.store.read_graph(graph.digest, local_only)
+            )
+            return msgspec.json.encode(
+                PublishedGraph(graph.search_id, graph.published_at, graph.possibly_not_latest, document)  # type: ignore[arg-type]
+            )
+
+        return await self._presentations.get_value((graph, local_only), encode_response)
 
     async def explain_pair(self, graph: messages.GraphReference, x: str, y: str) -> bytes:
         pair = PairRequest(*sorted((x, y)))

@@ -172,15 +172,16 @@ async def set_dictionary(context: Context, dictionary: Dictionary) -> None:
     _require_write_order(context.state)
     if dictionary.tiers and not context.state.is_upgraded:
         raise UnavailableError("the replicas are being upgraded; set the tiers when all run one release")
-    if not context.is_applied:
-        current = await context.node.store.read_dictionary(context.state.dictionary_digest)
-        settings = {name: entry.schedule.settings for name, entry in context.state.schedules.items()}
-        await asyncio.to_thread(_check_schedules, settings, current, dictionary)
-        for fallback in list_restorable_settings(context.state):
-            restored = {name: fallback for name, item in settings.items() if item.kind == "official"}
-            await asyncio.to_thread(_check_schedules, restored, current, dictionary)
-    content = encode_canonical(dictionary)
-    await context.commit(commands.SetDictionary(compute_digest(content)), content)
+    async with context.node.services.settings_lock:
+        if not context.is_applied:
+            current = await context.node.store.read_dictionary(context.state.dictionary_digest)
+            settings = {name: entry.schedule.settings for name, entry in context.state.schedules.items()}
+            await asyncio.to_thread(_check_schedules, settings, current, dictionary)
+            for fallback in list_restorable_settings(context.state):
+                restored = {name: fallback for name, item in settings.items() if item.kind == "official"}
+                await asyncio.to_thread(_check_schedules, restored, current, dictionary)
+        content = encode_canonical(dictionary)
+        await context.commit(commands.SetDictionary(compute_digest(content)), content)
     _log_action(context, "dictionary replaced")
 
 

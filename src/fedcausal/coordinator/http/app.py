@@ -13,6 +13,7 @@ from starlette.routing import Mount, Route
 
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.http import admin_routes, graph_routes, search_routes, site_routes, web_app
+from fedcausal.coordinator.http.large_responses import LargeResponses
 from fedcausal.coordinator.http.metrics import Metrics
 from fedcausal.coordinator.http.openapi import build_openapi_document
 from fedcausal.coordinator.http.routing import (
@@ -27,7 +28,7 @@ from fedcausal.coordinator.node import Node
 
 
 def create_app(node: Node) -> Starlette:
-    metrics, metrics_router = Metrics(node), Router()
+    metrics, metrics_router, large_responses = Metrics(node), Router(), LargeResponses()
 
     @metrics_router.serve(api.GET_METRICS, Consistency.LOCAL)
     async def get_metrics(context: Context) -> Response:
@@ -57,6 +58,8 @@ def create_app(node: Node) -> Starlette:
         started_at = time.perf_counter()
         try:
             response = await handle_request(node, operation, request)
+            if operation.endpoint.role != "site":
+                response = await large_responses.convert_response(request, response)
         except asyncio.CancelledError:
             # Only a shutdown cancels a request. uvicorn would log it as an error.
             return build_json_response({"detail": "the replica is stopping"}, 503)

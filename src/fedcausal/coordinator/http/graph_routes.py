@@ -8,7 +8,6 @@ from contextlib import asynccontextmanager
 from functools import partial
 from typing import IO
 
-import msgspec
 from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
@@ -29,15 +28,9 @@ _CHUNK_BYTES = 1 << 20
 
 
 @router.serve(api.GET_GRAPH, Consistency.PREFER_QUORUM)
-async def get_graph(context: Context) -> api.PublishedGraph:
-    graph = await _resolve_graph(context)
+async def get_graph(context: Context) -> bytes:
     is_local = not context.has_quorum and context.path["search_id"] == api.LATEST
-    content = msgspec.Raw(
-        await context.node.services.present_graph(messages.PresentGraph(graph, "document"))
-        if graph.roster.withheld_sites
-        else await context.node.store.read_graph(graph.digest, local_only=is_local)
-    )
-    return api.PublishedGraph(graph.search_id, graph.published_at, graph.possibly_not_latest, content)  # type: ignore[arg-type]
+    return await context.node.services.encode_published_graph(await _resolve_graph(context), is_local)
 
 
 @router.serve(api.GET_GRAPH_ROSTER, Consistency.PREFER_QUORUM)

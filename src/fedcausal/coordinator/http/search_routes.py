@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from contextlib import nullcontext
 from itertools import islice
 
 import msgspec
@@ -57,12 +58,14 @@ async def _check_settings(context: Context, settings: SearchSettings, changes_of
 @router.serve(api.SUBMIT_SEARCH, Consistency.LEADER)
 async def submit_search(context: Context, request: api.SearchRequest) -> api.SearchStatus:
     search_id, settings = context.path["search_id"], request.get_settings()
-    # The dictionary may have changed since the first submission. The command accepts only equal settings.
-    if not (search_id in context.state.searches or context.is_applied):
-        await _check_settings(context, settings, request.changes_official)
-    await context.commit(
-        commands.SubmitSearch(search_id, settings, context.caller, request.name, request.changes_official)
-    )
+    # Official schedules follow a change of the official settings.
+    async with context.node.services.settings_lock if request.changes_official else nullcontext():
+        # The dictionary may have changed since the first submission, whose settings a repeat must equal.
+        if not (search_id in context.state.searches or context.is_applied):
+            await _check_settings(context, settings, request.changes_official)
+        await context.commit(
+            commands.SubmitSearch(search_id, settings, context.caller, request.name, request.changes_official)
+        )
     return _get_status(context)
 
 
@@ -147,10 +150,11 @@ async def list_schedules(context: Context) -> dict[str, api.Schedule]:
 async def set_schedule(context: Context, request: api.ScheduleRequest) -> None:
     name, schedule = context.path["name"], api.Schedule(request.utc_time, request.settings)
     api.check_name(f"{name}-YYYY-MM-DD-HHMM")
-    if not context.is_applied:
-        await _check_settings(context, schedule.settings, request.changes_official)
-        await check_thresholds(context.node.store, _list_expected_sites(context.state), schedule.settings)
-    await context.commit(commands.SetSchedule(name, schedule, context.caller, request.changes_official))
+    async with context.node.services.settings_lock:
+        if not context.is_applied:
+            await _check_settings(context, schedule.settings, request.changes_official)
+            await check_thresholds(context.node.store, _list_expected_sites(context.state), schedule.settings)
+        await context.commit(commands.SetSchedule(name, schedule, context.caller, request.changes_official))
 
 
 def _list_expected_sites(state: State) -> list[str]:
