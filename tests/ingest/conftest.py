@@ -1,3 +1,0 @@
-from tests.site.conftest import coordinator, network
-
-__all__ = ["coordinator", "network"]
