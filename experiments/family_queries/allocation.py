@@ -42,7 +42,7 @@ class Tuning:
     # The most of a cell's permitted precision that may come through fitted values; under 1. None omits that
     # limit, which lowers the noise but lets a plan's coefficients evade the floor. It is for measurements
     # only.
-    fitted_value_share: float | None = 0.75
+    fitted_value_share: float | None = 0.65
 
 
 @dataclass(frozen=True)

@@ -12,7 +12,7 @@ product of their d_a and the largest n-th derivative of F. For each set W of reg
 - With fewer, the other variables follow their marginals, and the derivative is its mean over a normal
   predictor.
 
-That mean, and the deviation that stands for an information term outside W, are estimates rather than bounds.
+That mean, and the deviation that stands for a term outside W, are estimates rather than bounds.
 `measurements/aimed_plans.py` checks the result against the real sums of plans that aim at a cell.
 The powers of the predictor count as constants here. journal/family-queries.md has what that leaves open.
 """
@@ -43,6 +43,8 @@ _FULL_MASK = 2**_SET_SIZE - 1
 # The largest magnitudes of the logistic function's derivatives of order 0 to 4.
 _LOGISTIC_DERIVATIVES = np.array([1.0, 0.25, 0.0963, 0.125, 0.128])
 _LEVEL_STEP_COUNT = 12
+# The relative caps, at most 1, on the loads of scores, information and squared residuals in a full cell.
+_PRIORITIES = np.array([1.0, 0.5, 0.05])
 
 
 class _Loads(NamedTuple):
@@ -81,7 +83,9 @@ def limit_fitted_values(
     loads, cells = loads[:, is_full], cells[is_full]
     levels = limit / sum_cells((loads > 0).astype(np.float64))
     for _ in range(_LEVEL_STEP_COUNT):
-        levels *= limit / sum_cells(np.minimum(loads, levels))
+        levels *= limit / sum_cells(
+            np.minimum(loads, levels * np.repeat(_PRIORITIES, _FULL_MASK + 1)[:, None])
+        )
     caps[is_full] = levels
     factors, square_factors = [], []
     for part, own_caps in zip(
@@ -89,8 +93,8 @@ def limit_fitted_values(
     ):
         sets = np.flatnonzero(own_caps < np.inf)
         excess = part.values[:2, part.masks[sets], sets[:, None]] / own_caps[sets, None]
-        factors.append(1 / excess.max(axis=1, initial=1.0))
-        square_factors.append(1 / (part.values[2, 0] / own_caps).max(initial=1.0))
+        factors.append(1 / (excess / _PRIORITIES[:2, None, None]).max(axis=1, initial=1.0))
+        square_factors.append(1 / (part.values[2, 0] / _PRIORITIES[2] / own_caps).max(initial=1.0))
     score_factors, entry_factors = np.concatenate(factors, axis=1)
     limited = Precisions(
         precisions.scores * score_factors,
@@ -98,7 +102,7 @@ def limit_fitted_values(
         precisions.residual_squares * square_factors,
         precisions.record_counts,
     )
-    return limited, CellLoads(keys, np.minimum(totals[first_sets], limit))
+    return limited, CellLoads(keys, np.minimum(totals, limit)[first_sets])
 
 
 @cache
@@ -128,7 +132,7 @@ def _measure_sets(model: Model, own: Precisions, indices: dict[str, int]) -> _Lo
     for first, second in (variables.T, variables.T[::-1]):
         np.add.at(changes, (first, second), coefficients * jumps * (first > 0))
     sets = _list_sets(len(names))
-    is_triple, padding = sets[:, -1] > 0, ((sets == 0) << np.arange(_SET_SIZE)).sum(axis=1)
+    padding = ((sets == 0) << np.arange(_SET_SIZE)).sum(axis=1)
     fitted_contrasts, variance_contrasts = _bound_contrasts(model, sets, changes)
 
     has_variable = (variables.T[:, None] == np.arange(len(names) + 1)[:, None]).any(axis=0).astype(np.uint8)
@@ -149,7 +153,7 @@ def _measure_sets(model: Model, own: Precisions, indices: dict[str, int]) -> _Lo
     # A centered term outside the set correlates with a contrast of F only through its own coefficient.
     correlations = np.minimum(coefficients * deviations, 1.0) * (model.family.link != "identity")
     scores, information = (
-        sum_by_mask(own.scores, np.where(is_triple[:, None], jumps, deviations * correlations)),
+        sum_by_mask(own.scores, deviations * correlations),
         sum_by_mask(own.information, deviations),
     )
     loads = np.zeros((3, *scores.shape))

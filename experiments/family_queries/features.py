@@ -8,7 +8,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import pairwise
+from itertools import compress, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -41,6 +41,8 @@ CODE_COUNT = CELL_COUNT + 3
 _MIN_RANGE = 1e-9
 # The intervals between released quantiles under the 5% quantile.
 _TAIL_INTERVAL_COUNT = 2
+# In standard deviations; 0.8 for a normal variable. A wider interval may end at an isolated value.
+_MAX_SMOOTH_TAIL_WIDTH = 1.5
 
 
 @dataclass(frozen=True, eq=False)
@@ -147,7 +149,7 @@ class FeatureTables:
             case Missing():
                 return self._build_missing_table(name)
             case Spline(period=period) if period:
-                values = _evaluate_spline(feature, (np.arange(CELL_COUNT) + 0.5) * (period / CELL_COUNT))
+                values = evaluate_spline(feature, (np.arange(CELL_COUNT) + 0.5) * (period / CELL_COUNT))
                 probabilities = np.full(CELL_COUNT, 1 / CELL_COUNT)
                 # The marginal does not show which phases occur, so any two of them may be neighbors.
                 return _quantize_values(name, values, probabilities, float(np.ptp(values)), period)
@@ -157,7 +159,7 @@ class FeatureTables:
             for loading, curve in zip(feature.loadings, basis.curves, strict=False):
                 values += loading * curve
         else:
-            values = _evaluate_spline(feature, basis.values)
+            values = evaluate_spline(feature, basis.values)
         values[MISSING_CELL] = values[CELL_COUNT // 2]
         if not self.marginals[name].zero_count:
             values[ZERO_CELL] = values[CELL_COUNT // 2]
@@ -196,7 +198,9 @@ def _build_basis(marginal: Marginal, count_noise: float) -> _ContinuousBasis:
     curves = [row / math.sqrt(sum_in_order(probabilities * row * row)) for row in feature_map.table]
     quantile_codes = np.sort(np.searchsorted(values, marginal.quantiles).clip(0, CELL_COUNT - 1))
     intervals = [np.arange(max(low - 1, 0), high + 1) for low, high in pairwise(quantile_codes)]
-    central_intervals = intervals[_TAIL_INTERVAL_COUNT:-_TAIL_INTERVAL_COUNT]
+    is_kept = np.diff(np.sort(quantile_scores)) > _MAX_SMOOTH_TAIL_WIDTH
+    is_kept[_TAIL_INTERVAL_COUNT:-_TAIL_INTERVAL_COUNT] = True
+    central_intervals = list(compress(intervals, is_kept))
     intervals += [np.arange(quantile_codes[0] + 1), np.arange(quantile_codes[-1], CELL_COUNT)]
     if zero_share:
         intervals.append(np.array([ZERO_CELL, quantile_codes[np.abs(marginal.quantiles).argmin()]]))
@@ -217,7 +221,7 @@ def _build_level_table(feature: Levels, marginal: Marginal) -> FeatureTable | No
     return _quantize_values(feature.variable, values, counts / counts.sum(), jump)
 
 
-def _evaluate_spline(spline: Spline, arguments: Floats) -> Floats:
+def evaluate_spline(spline: Spline, arguments: Floats) -> Floats:
     """`np.interp` may fuse a multiplication and an addition, and so round differently on another CPU."""
     knots, values = np.array(spline.knots, np.float64), np.array(spline.values, np.float64)
     upper = np.searchsorted(knots, arguments).clip(1, len(knots) - 1)

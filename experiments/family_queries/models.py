@@ -21,6 +21,8 @@ _MIN_PREDICTOR_DEVIATION, _MAX_PREDICTOR_DEVIATION = 1e-6, 1e6
 _MAX_RESIDUAL_RATIO = 1000.0
 # Under the log link, the fitted value over the longest exposure is at most this many largest responses.
 _MAX_FITTED_RATIO = 4.0
+# Terms are centered, so the intercept needs less precision than a tested term.
+_INTERCEPT_WEIGHT = 1.0
 
 
 @dataclass(frozen=True)
@@ -171,7 +173,7 @@ def _build_model(index: int, family: Family, tables: FeatureTables) -> Model | N
 def _build_terms(family: Family, tables: FeatureTables, offset: float) -> list[ModelTerm]:
     coefficients = family.coefficients or (0.0,) * (1 + len(family.terms))
     weights = family.term_weights or (1.0,) * len(family.terms)
-    terms = [ModelTerm(0, (), 1 / MAX_INTEGER, 1.0, 1.0, coefficients[0] + offset)]
+    terms = [ModelTerm(0, (), 1 / MAX_INTEGER, 1.0, 1.0, coefficients[0] + offset, _INTERCEPT_WEIGHT)]
     for index, features in enumerate(family.terms, 1):
         factors = tuple(table for feature in features if (table := tables.get_table(feature)))
         if len(factors) == len(features):

@@ -112,6 +112,8 @@ def measure_bias(study: Study) -> dict[str, dict[str, float]]:
                 "mean": scores.mean(),
                 "root_mean_square": np.sqrt(np.square(scores).mean()),
                 "largest": scores.abs().max(),
+                "largest_correlation": (scores.abs() / np.sqrt(nulls.record_count)).max(),
+                "over_5_and_0.002": (scores.abs() > 5 + 0.002 * np.sqrt(nulls.record_count)).sum(),
                 "over_5": (scores.abs() > 5).sum(),
             }
     return rows

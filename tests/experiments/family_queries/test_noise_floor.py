@@ -8,9 +8,17 @@ from experiments.family_queries.measurements.aimed_plans import (
     draw_plan,
     measure_deviation,
 )
-from experiments.family_queries.records import Curve, Family, Levels
+from experiments.family_queries.records import Curve, Family, Levels, Spline
+from experiments.family_queries.release import remove_clipping
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
-from tests.experiments.family_queries.cohorts import compute_sums, get_default_site
+from tests.experiments.family_queries.cohorts import (
+    MAX_CELL_PRECISION,
+    RHO,
+    Site,
+    compute_sums,
+    create_table,
+    get_default_site,
+)
 
 # The kernel rounds the sums from which the deviation is measured.
 MIN_DEVIATION = 0.995 * REQUIRED_DEVIATION
@@ -41,3 +49,37 @@ def test_noise_falls_with_the_root_of_the_price():
         [sums] = compute_sums(site.table, design, DiscreteGaussianMechanism(bytes(32), rho, 10))
         deviations.append(sums.score_deviations)
     assert deviations[0] / deviations[1] == pytest.approx(4, rel=0.01)
+
+
+@pytest.mark.parametrize("seed", [None, 1])
+@pytest.mark.parametrize(
+    ("values", "shares"),
+    [
+        ((3.0, 7.0), (0.5, 0.5)),
+        ((3.0, 7.0), (0.97, 0.03)),
+        ((0.0, 5.0), (0.95, 0.05)),
+        ((1.0, 2.0, 3.0), (0.33, 0.34, 0.33)),
+        ((3.0, 9.0, 1.0, 2.0), (0.34, 0.02, 0.32, 0.32)),
+    ],
+)
+def test_continuous_variable_with_few_values_keeps_the_floor(values, shares, seed):
+    """The contrast is between the first two of `values`, which are neighbors."""
+    generator = np.random.default_rng(0)
+    site = Site(
+        {"lab": generator.choice(values, 100_000, p=shares), "event": generator.random(100_000) < 0.02},
+        seed=seed,
+    )
+    features = [
+        *(Curve("lab", (0.0,) * index + (1.0,)) for index in range(8)),
+        Spline("lab", (0.0, 9.0), (0.0, 1.0)),
+    ]
+    for chosen in (features[:1], features[:-1], features[-1:]):
+        design = site.build_design([Family(Levels("event"), tuple((item,) for item in chosen), "logit")])
+        [noisy] = compute_sums(site.table, design, DiscreteGaussianMechanism(bytes(32), RHO, 10))
+        tables = [
+            create_table({"lab": np.repeat(values[:2], 10), "event": np.repeat(flags, 10)})
+            for flags in ([0, 1], [1, 0])
+        ]
+        first, second = (compute_sums(table, remove_clipping(design))[0].scores / 10 for table in tables)
+        terms = noisy.is_released
+        assert np.square((first - second)[terms] / noisy.score_deviations[terms]).sum() <= MAX_CELL_PRECISION

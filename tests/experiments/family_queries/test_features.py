@@ -1,0 +1,159 @@
+"""Hub shapes, seasons, follow-up time and the moments' jump."""
+
+from datetime import date
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from experiments.family_queries.dates import convert_dates, list_date_variables
+from experiments.family_queries.measurements.feature_designs import (
+    draw_ages,
+    measure_misfit,
+    measure_moment_noise,
+)
+from experiments.family_queries.person_time import FollowUp, build_rate_family, truncate_follow_up
+from experiments.family_queries.records import Curve, Family, Levels
+from experiments.family_queries.shapes import DAYS_PER_YEAR, list_season_features
+from experiments.family_queries.subgroups import SubgroupTable, find_selectors
+from fedcausal.ingest.table import MISSING_CODE
+from fedcausal.protocol.dictionary import Subgroup, build_dictionary
+from fedcausal.protocol.errors import InputError
+from testbed.accuracy_harness import Case, search_case
+from tests.experiments.family_queries.cohorts import Site, create_binary_dictionary, create_table
+
+
+def compute_z_scores(sums):
+    inverse = np.linalg.inv(sums.information)
+    return (
+        inverse
+        @ sums.scores
+        / np.sqrt(inverse.diagonal() * sums.residual_square_sum / sums.information[0, 0])
+    )
+
+
+def test_common_splines_fit_a_hub_whose_distribution_differs_between_sites():
+    ages = draw_ages(0.3)
+    effects = [np.square(values - 50) for values in ages]
+    assert measure_misfit(ages, effects, 8, uses_splines=True) < 0.001
+    assert measure_misfit(ages, effects, 8, uses_splines=False) > 0.02
+
+
+def test_hub_in_other_units_at_one_site_keeps_its_curves():
+    ages = draw_ages(0.0)
+    assert measure_misfit([*ages[:-1], 12 * ages[-1]], ages, 5, uses_splines=True) < 0.001
+
+
+def test_season_features_remove_a_shared_season_of_20_years():
+    generator = np.random.default_rng(0)
+    days = generator.integers(12_400, 19_700, 100_000).astype(float)
+    season = 0.5 * np.cos(2 * np.pi * days / DAYS_PER_YEAR - 1)
+    site = Site({"days": days} | {name: generator.normal(season) for name in ("lab", "age")})
+    curves = [Curve("days", (0.0,) * index + (1.0,)) for index in range(8)]
+    with_curves, with_seasons = site.compute_exact_sums(
+        *(
+            Family(Curve("lab"), tuple((item,) for item in (Curve("age"), *features)))
+            for features in (curves, list_season_features("days"))
+        )
+    )
+    assert compute_z_scores(with_curves)[1] > 20 and abs(compute_z_scores(with_seasons)[1]) < 3
+
+
+@pytest.mark.parametrize(("amplitude", "year_count"), [(0.15, 12), (0.3, 20)])
+def test_month_of_a_date_separates_two_seasonal_variables_in_a_search(amplitude, year_count):
+    def generate_columns(generator, row_count, site_index):
+        days, months = convert_dates(
+            "admitted", pa.array(generator.integers(365 * year_count, size=row_count).astype("M8[D]"))
+        )
+        season = amplitude * np.cos(2 * np.pi * days / DAYS_PER_YEAR - 1)
+        return {"admitted": days, "admitted_month": months} | {
+            name: generator.normal(season) for name in "xy"
+        }
+
+    _, month = list_date_variables("admitted")
+    case = Case(
+        generate_columns, "admitted_month>x admitted_month>y", {month.name: (month.type, len(month.levels))}
+    )
+    edges = search_case(case, (100_000,) * 3, 2).graph.edges
+    pairs = {frozenset((edge.source, edge.target)) for edge in edges}
+    assert {"x", "y"} not in pairs and {month.name, "x"} in pairs and {month.name, "y"} in pairs
+
+
+@pytest.mark.parametrize(
+    "array",
+    [
+        pa.array([date(1969, 12, 31), None]),
+        pa.array(["1969-12-31", None]),
+        pa.array(["1969-12-31 23:30:00", None]),
+        pa.array([3600, None], pa.timestamp("s", "-05:00")),
+    ],
+)
+def test_each_form_of_a_date_gives_its_local_day_and_month(array):
+    np.testing.assert_array_equal(convert_dates("admitted", array), [[-1, np.nan], [11, MISSING_CODE]])
+
+
+@pytest.mark.parametrize("value", ["03/04/2021", 44_259])
+def test_ambiguous_date_is_refused_without_its_value(value):
+    with pytest.raises(InputError, match=r"'admitted'.*YYYY-MM-DD") as caught:
+        convert_dates("admitted", pa.array([value]))
+    assert str(value) not in str(caught.value)
+
+
+def test_noise_on_the_moments_of_common_variables_falls_with_the_root_of_rho():
+    generator = np.random.default_rng(0)
+    columns = {
+        f"v{index:02}": generator.random(100_000) < share
+        for index, share in enumerate(np.geomspace(0.01, 0.5, 30))
+    }
+    dictionary, table = create_binary_dictionary(columns), create_table(columns)
+
+    def measure_gain(limits_jump):
+        low, high = (measure_moment_noise(dictionary, table, rho, limits_jump)[0] for rho in (0.125, 2.0))
+        return low / high
+
+    assert measure_gain(limits_jump=False) < 2 and measure_gain(limits_jump=True) >= 3
+
+
+def test_shorter_follow_up_does_not_make_a_drug_protective():
+    generator, row_count = np.random.default_rng(0), 200_000
+    drug = generator.random(row_count) < 0.3
+    event_days, censoring_days = (
+        generator.exponential(20_000, row_count),
+        generator.uniform(0, np.where(drug, 1500, 3000)),
+    )
+    events, days = truncate_follow_up(
+        (event_days < censoring_days).astype(np.uint8),
+        np.minimum(event_days, censoring_days).astype(np.float32),
+        1825.0,
+    )
+    terms = ((Levels("drug"),),)
+    by_risk, by_rate = Site({"drug": drug, "stroke": events, "days": days}).compute_exact_sums(
+        Family(Levels("stroke"), terms, "logit"), build_rate_family(FollowUp("stroke", "days", 1825.0), terms)
+    )
+    assert compute_z_scores(by_risk)[1] < -15 and abs(compute_z_scores(by_rate)[1]) < 3
+
+
+def test_truncation_censors_late_events_and_keeps_the_rate_of_a_count():
+    times = np.array([50, 200, np.nan, -1, 50], np.float32)
+    events, event_times = truncate_follow_up(np.array([1, 1, 1, 1, MISSING_CODE], np.uint8), times, 100.0)
+    counts, _ = truncate_follow_up(np.array([4, 4, 4, 4, np.nan], np.float32), times, 100.0)
+    assert events.tolist() == [1, 0, *[MISSING_CODE] * 3]
+    np.testing.assert_array_equal([event_times, counts], [[50, 100, *[np.nan] * 3], [4, 2, *[np.nan] * 3]])
+    assert (events.dtype, counts.dtype, event_times.dtype) == (np.uint8, np.float32, np.float32)
+
+
+def test_nested_subgroup_applies_the_outer_selector_too():
+    variables = create_binary_dictionary(["female", "pill", "pregnant"]).variables
+    dictionary = build_dictionary(
+        variables, subgroups=[Subgroup("pregnant", "female", ("1",)), Subgroup("pill", "pregnant", ("0",))]
+    )
+    table = create_table(
+        {
+            "female": np.array([0, 1, 1, MISSING_CODE]),
+            "pregnant": np.array([0, 0, 1, 0]),
+            "pill": np.array([0, 1, 0, 0]),
+        }
+    )
+    [pill] = SubgroupTable(table, find_selectors(dictionary, dictionary.names)).read_block(0, ["pill"])
+    assert pill.tolist() == [MISSING_CODE, 1, MISSING_CODE, MISSING_CODE]
+    assert not find_selectors(dictionary, ("female", "pill"))
