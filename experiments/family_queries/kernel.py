@@ -1,6 +1,6 @@
 """Adds one block of records to the exact integer sums of all families.
 
-For a complete record with terms x, fitted value m, variance function h, clipped residual r = y - m and
+For a complete record with terms x, fitted value m, variance function h, residual r = y - m and
 weight w, a family adds
 
     w x r  to its scores,   u u' with u = sqrt(w h) x  to its information,   (w r)**2  and  w.
@@ -9,10 +9,11 @@ Weighted by the precisions s_i (scores), a_i (information), q and c, the squared
 
     w**2 N(r, h),   N(r, h) = r**2 sum(s_i x_i**2) + (h sum(a_i x_i**2))**2 / 2 + q r**4 + c.
 
-Sensitivity. A record starts each chain with that chain's bound as its `remaining` norm. Before the outcome is
-read, w <= 1 is chosen so that w**2 N is at most `remaining` for the worst outcome. The actual w**2 N is then
-subtracted. So `remaining` never becomes negative, and a record's squared norm over all families is at most
-the sum of the chains' bounds. Nothing here depends on another record. `release.py` adds the rounding errors.
+Sensitivity. A record starts each chain with a `remaining` norm of 0, to which each family adds its allowance.
+Before the outcome is read, w <= 1 is chosen so that w**2 N is at most `remaining` for the worst outcome. The
+actual w**2 N is then subtracted. So `remaining` never becomes negative, and a record's squared norm over all
+families is at most the sum of the allowances. Nothing here depends on another record. `release.py` adds the
+rounding errors.
 
 Predictability. w depends on the family's terms and on the variables of the chain's earlier families, which
 exclude the outcome. A correct model's score therefore keeps the mean 0, however many records are clipped.
@@ -123,6 +124,7 @@ def add_block(
     buffer = np.zeros((program.first_table_column + len(program.tables) + 1) * COLUMN_STRIDE, np.int16)
     norms = np.zeros(TILE_ROW_COUNT, np.float32)
     columns, remaining, own = borrow_arrays((align_columns(buffer), norms, program))
+    codes, complete_bits, sums = borrow_arrays((codes, complete_bits, sums))
     columns[INTERCEPT_COLUMN] = MAX_INTEGER
     for start in range(0, codes.shape[1], TILE_ROW_COUNT):
         _look_up_features(own, codes, start, columns)

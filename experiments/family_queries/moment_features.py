@@ -7,9 +7,9 @@ import numpy as np
 
 from fedcausal.queries.features import FEATURE_UNIT, FeatureMap
 
-# At this rho, with a whole floor and a `min_record_count` of 10, a squared jump of 0.3 times the expected
+# At this rho, with a whole floor and a `min_record_count` of 10, a squared jump of 0.22 times the expected
 # squared norm makes the floor's noise equal to that of rho.
-_REFERENCE_RHO, _REFERENCE_RECORD_COUNT, _JUMP_SHARE = 0.06125, 10, 0.3
+_REFERENCE_RHO, _REFERENCE_RECORD_COUNT, _JUMP_SHARE = 0.06125, 10, 0.22
 
 
 def compute_max_jump(squared_norm: float, rho: float, floor_share: float, min_record_count: int) -> float:

@@ -9,8 +9,8 @@ variable twice. It moves each by at most the product of the jumps of its factors
 the others. An empty V is one more record. If a required variable is "missing" in the cell, the family loses
 the record, and the bound for the remaining variables applies.
 
-The argument treats each sum as a product of features, which it is when the coefficients are 0. Coefficients
-add terms that this bound omits; see journal/family-queries.md.
+This module treats each sum as a product of features, which it is when the coefficients are 0.
+`coefficient_floor.py` bounds what coefficients add.
 """
 
 import math

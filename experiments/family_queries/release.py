@@ -1,7 +1,7 @@
 """Computes a cohort's answer to a family query: one pass, one noisy vector, and the count gate.
 
 Sensitivity. Multiply each sum by the root of its precision. `kernel.py` shows that a record's exact
-contribution to that vector has a squared norm of at most B, the sum of the chains' bounds. B and the
+contribution to that vector has a squared norm of at most B, the sum of the allowances. B and the
 precisions depend only on the query and on released answers. Three kinds of rounding add to the norm:
 
 1. The kernel computes norms in float32, from sums of positive numbers. With at most 4,096 families of 67

@@ -31,6 +31,7 @@ Integers = NDArray[np.int64]
 _UNLIMITED_BOUND = 1e30
 # A precision that underflowed in float32 would leave its sum out of the norm.
 _MIN_PRECISION = 1e-36
+_FIXED_COLUMNS = (kernel.HIGH_RESIDUAL_COLUMN, kernel.LOW_RESIDUAL_COLUMN, kernel.WEIGHT_COLUMN)
 
 
 @dataclass(frozen=True)
@@ -203,9 +204,6 @@ def _describe_model(record: np.void, model: Model, columns: Mapping[FeatureTable
         record["exposure_unit"] = exposure.unit / get_largest_value(exposure)
     record["max_residual"], record["max_variance"] = model.max_residual, model.max_variance
     record["inverse_predictor_deviation"] = 1 / model.predictor_deviation
-
-
-_FIXED_COLUMNS = (kernel.HIGH_RESIDUAL_COLUMN, kernel.LOW_RESIDUAL_COLUMN, kernel.WEIGHT_COLUMN)
 
 
 @cache

@@ -163,6 +163,10 @@ def main() -> None:
     print(
         f"The best of {len(plans)} random plans without powers, at the default share:", *results[:5], sep="\n"
     )
+    with_powers = [
+        plan._replace(predictor_degree=3, coefficient=0.01, intercept_shift=0.0) for plan in plans[:100]
+    ]
+    print("With powers:", min((measure_deviation(plan, Tuning()), plan) for plan in with_powers))
 
 
 if __name__ == "__main__":

@@ -1,3 +1,0 @@
-from tests.site.conftest import network
-
-__all__ = ["network"]
