@@ -22,3 +22,5 @@ A third test, by a model, found that `site ledger` states only an old copy's cha
 `test_ledger_report_of_an_old_copy_does_not_understate_the_spending_after_a_restore` is an expected failure.
 
 **Tests.** `test_incomplete_copy_is_not_trusted_after_a_restore` and the next two in `tests/site/test_restored_coordinator.py`.
+
+**Since 0.7.0,** [the site's history](../site-history.md) replaces this mechanism. The cases above are fixed, apart from the limits that it lists.

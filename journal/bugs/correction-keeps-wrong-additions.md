@@ -16,3 +16,5 @@ If the first export never had the column, it shows no correction: the corrected 
 **Cost.** If such a variable has changed, two passes over the first cohort for each unapproved variable.
 
 **Test.** `test_correction_of_an_unapproved_variable_removes_it_from_the_kept_additions` in `tests/site/test_kept_additions.py`.
+
+**Fixed in 0.7.0.** The additions lose every variable that the repeated first export loses, approved or not. Losing an approved one already changes the first cohort's id, so this costs no further refresh.

@@ -17,3 +17,5 @@ But when the coordinator hid a whole earlier snapshot, it was 0.153 of 0.08. And
 
 **Tests.** `test_hidden_entries_do_not_let_a_wiped_site_exceed_its_budget` is expected to fail, and so is `test_clone_at_a_restored_cluster_does_not_spend_again` if the clone has a copy of the checkpoint. With a checkpoint,
 `test_checkpoint_exposes_a_coordinator_that_hides_entries_from_a_wiped_site` passes.
+
+**Since 0.7.0,** [the site's history](../site-history.md) replaces this mechanism. The cases above are fixed, apart from the limits that it lists.

@@ -22,3 +22,5 @@ The steward avoids both by repeating the first export with the earlier `--dictio
 **Rejected.** The ids are keyed hashes, so no search is faster than trying each set. Storing the names in the ledger would [show an addition's columns](addition-columns-visible.md), and encrypted they would help no addition that is charged already.
 
 **Test.** `test_addition_from_before_a_new_variable_is_recovered_on_a_new_disk` in `tests/site/test_lost_cohorts.py`. With 8 new variables it is an expected failure.
+
+**Since 0.7.0,** [the site's history](../site-history.md) replaces this mechanism. The cases above are fixed, apart from the limits that it lists.

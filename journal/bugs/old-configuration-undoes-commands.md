@@ -19,3 +19,5 @@ A counter of writes caused a regression, which an independent test found: after 
 **Not covered.** A directory of an earlier release has no copy until its next command or start. If `cohorts/` is restored too, or lost, nothing newer exists.
 
 **Tests.** `tests/site/test_configuration_recovery.py`.
+
+**Since 0.7.0,** [the site's history](../site-history.md) replaces this mechanism. The cases above are fixed, apart from the limits that it lists.

@@ -20,3 +20,5 @@ Empty exports with columns that no other export has must still be repeated, and 
 **Open: a service that runs during the recovery.** Its offer listed 2 frozen cohorts after the first `--add`, and 4 after the second. Two designs were rejected without building them.
 Listing no addition until all have returned removes the paid ones from graphs meanwhile, for 14 nights after a `--replace`, and the number of confirmed commands still shows how many were empty.
 Requiring the empty exports is the bug above. `test_service_that_runs_during_a_recovery_does_not_show_the_empty_additions` is an expected failure.
+
+**Since 0.7.0,** [the site's history](../site-history.md) replaces this mechanism. The cases above are fixed, apart from the limits that it lists.

@@ -14,3 +14,5 @@ approved its columns or served its values. That is worse, so it is undone. Befor
 **Open.** The steward must approve before repeating a waiting refresh, or repeat the paid exports.
 
 **Tests.** In `tests/site/test_lost_cohorts.py`: `test_refresh_waits_on_a_new_disk_before_the_approval`, an expected failure, the next, and `test_wrong_first_export_can_be_replaced_on_a_new_disk`.
+
+**Since 0.7.0,** [the site's history](../site-history.md) replaces this mechanism. The cases above are fixed, apart from the limits that it lists.

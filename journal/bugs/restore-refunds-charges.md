@@ -27,3 +27,5 @@ Refusing every boot after a restore would also cover a rolled-back disk image. I
 **Still open.** A rolled-back disk image keeps inodes and times, and so equals the honest site of that time. So does a copy of a whole directory of release 0.4.0 or earlier, which has no marker. Only a checkpoint elsewhere shows either. Each has a test that is an expected failure.
 
 **Tests.** `tests/site/test_restored_coordinator.py`.
+
+**Since 0.7.0,** [the site's history](../site-history.md) replaces this mechanism. The cases above are fixed, apart from the limits that it lists.

@@ -1,4 +1,4 @@
-# An empty export that is written again during a recovery counts twice: open
+# An empty export that is written again during a recovery counts twice
 
 **Found by** an independent test of sites, by a model. It is a cost of [an earlier fix](recovery-needs-empty-exports.md).
 
@@ -10,3 +10,5 @@
 Taking it for a repeat would show whether a new night had a patient, which is the earlier bug and follows from the documented steps. The steward can avoid this one by omitting empty exports.
 
 **Test.** `test_empty_export_that_is_written_again_during_a_recovery_counts_once` in `tests/site/test_empty_additions.py`, an expected failure.
+
+**Since 0.7.0,** [the site's history](../site-history.md) replaces this mechanism. The cases above are fixed, apart from the limits that it lists.
