@@ -12,7 +12,16 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.discovery.order.stepwise import PARENT, USEFUL, Fits, Model, copy_fit, create_fits, fit_feature
+from fedcausal.discovery.order.stepwise import (
+    PARENT,
+    USEFUL,
+    Fits,
+    Model,
+    compute_pair_cost,
+    copy_fit,
+    create_fits,
+    fit_feature,
+)
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.parameters import MIN_PROPOSED_EFFECT, MIN_RESIDUAL_VARIANCE, PROPOSAL_Z
 from fedcausal.numerics.compilation import borrow_arrays, compile_shared_subroutine, compile_subroutine
@@ -76,7 +85,7 @@ def list_optima(
     model: Model, orders: Sequence[Indices], must_precede: NDArray[np.bool_], is_near_best: bool
 ) -> list[Optimum]:
     """Like `propose_order`, with the result of every order. The best is first."""
-    starts, matrix, penalties, _ = model
+    starts, matrix, penalties, *_ = model
     is_ordered = must_precede | must_precede.T
     owners = np.repeat(np.arange(len(starts) - 1), np.diff(starts))
     least_cost, optima = math.inf, list[Optimum]()
@@ -112,6 +121,11 @@ def _refit_variable(
             is_affected |= fits.roles[feature, index] == role
         if is_affected:
             change += fit_feature(model, feature, is_candidate, fits, is_trial)
+        elif model.is_pairwise:
+            for index in range(starts[other], starts[other + 1]):
+                cost = compute_pair_cost(model, fits, feature, feature, index) * (1 if role == USEFUL else -1)
+                change += cost
+                fits.costs[feature] += 0.0 if is_trial else cost
         is_candidate[feature] = True
     _set_candidate(starts, variable, is_candidate, False)
     return change
@@ -124,7 +138,7 @@ def _set_candidate(starts: Indices, variable: int, is_candidate: NDArray[np.bool
 
 
 @compile_shared_subroutine
-def _move_variable(
+def move_variable(
     model: Model,
     order: Indices,
     position: int,
@@ -133,10 +147,12 @@ def _move_variable(
     is_ordered: NDArray[np.bool_],
     fits: Fits,
     is_trial: bool,
+    changes: Floats,
 ) -> tuple[int, float]:
     """Swap the variable at `position` towards `stop`. Return the best position passed, and its cost change.
 
-    A trial changes neither `order` nor the other variables' fits.
+    A trial changes neither `order` nor the other variables' fits. `changes` receives the cost change of each
+    position passed.
     """
     model, order, is_ordered, fits = borrow_arrays((model, order, is_ordered, fits))
     starts, variable, step = model.starts, order[position], 1 if stop > position else -1
@@ -154,11 +170,21 @@ def _move_variable(
         _set_candidate(starts, variable, is_candidate, False)
         _set_candidate(starts, other, is_candidate, step > 0)
         change += _refit_variable(model, variable, other, is_candidate, fits, False)
+        changes[index] = change
         if change < best_change + 1e-7:
             best_position, best_change = index, min(change, best_change)
         if not is_trial:
             order[index - step], order[index] = other, variable
     return best_position, best_change
+
+
+@compile_subroutine
+def fit_order(model: Model, order: Indices, fits: Fits) -> None:
+    """Select the parents of every feature. `fits` must be new."""
+    for variable in order:
+        for feature in range(model.starts[variable], model.starts[variable + 1]):
+            fit_feature(model, feature, fits.is_candidate, fits, False)
+            fits.is_candidate[feature] = True
 
 
 @compile_cached(error_model="numpy")
@@ -173,11 +199,8 @@ def _search_order(
     """`is_ordered` marks the pairs that may not swap. `owners` has the variable of each feature."""
     model, order, is_ordered, fits = borrow_arrays((model, order, is_ordered, fits))
     starts, size = model.starts, len(model.matrix)
-    for variable in order:
-        for feature in range(starts[variable], starts[variable + 1]):
-            fit_feature(model, feature, fits.is_candidate, fits, False)
-            fits.is_candidate[feature] = True
-    least_gain, idle_count = MIN_PROPOSED_EFFECT**2 / 4, 0
+    fit_order(model, order, fits)
+    least_gain, idle_count, changes = MIN_PROPOSED_EFFECT**2 / 4, 0, np.empty(len(order))
     for sweep in range(_MAX_SWEEP_COUNT):
         gain = 0.0
         # Without a gain, a variable drifts as far as it can at no cost, which unblocks the moves of others.
@@ -195,8 +218,8 @@ def _search_order(
             best_position, best_change, best_rank = position, 0.0, np.inf
             for stop in (0, len(order) - 1):
                 if stop != position:
-                    found, change = _move_variable(
-                        model, order, position, stop, barrier, is_ordered, fits, True
+                    found, change = move_variable(
+                        model, order, position, stop, barrier, is_ordered, fits, True, changes
                     )
                     for feature in range(first, starts[variable + 1]):
                         copy_fit(fits, size + feature - first, feature, True)
@@ -205,7 +228,7 @@ def _search_order(
                         best_position, best_change, best_rank = found, change, rank
             gain -= best_change
             if best_position != position:
-                _move_variable(model, order, position, best_position, np.inf, is_ordered, fits, False)
+                move_variable(model, order, position, best_position, np.inf, is_ordered, fits, False, changes)
         idle_count = 0 if gain > MIN_PROPOSED_EFFECT**2 else idle_count + 1
         if idle_count >= max_idle_count:
             break

@@ -27,6 +27,10 @@ class Model(NamedTuple):
     penalties: Floats
     # A residual variance below this is noise.
     floors: Floats
+    # A partial covariance may be biased by this share of the covariance that the parents explain.
+    bias_share: float = 0.0
+    # The cost of a fit is the pairwise score of `sampling.py`, instead of the penalized log likelihood.
+    is_pairwise: bool = False
 
 
 class Fits(NamedTuple):
@@ -96,8 +100,10 @@ def fit_feature(
                     is_valid = (
                         variances[index] > model.floors[index] and residual - gain > model.floors[target]
                     )
-                    if is_valid and gain - penalties[index] * residual > best_excess:
-                        best, best_excess = index, gain - penalties[index] * residual
+                    bias = _compute_squared_bias(model, target, index, covariances[index])
+                    excess = gain - penalties[index] * residual - bias / variances[index]
+                    if is_valid and excess > best_excess:
+                        best, best_excess = index, excess
             if best < 0:
                 break
             _add_parent(model, fits, row, target, best)
@@ -105,8 +111,10 @@ def fit_feature(
         while True:
             least, least_excess = -1, 0.0
             for position in range(fits.counts[row]):
-                loss = slopes[position] ** 2 / fits.precisions[position, row, position]
-                excess = loss - penalties[parents[position]] * covariances[target]
+                precision = fits.precisions[position, row, position]
+                bias = _compute_squared_bias(model, target, parents[position], slopes[position] / precision)
+                loss = slopes[position] ** 2 / precision
+                excess = loss - penalties[parents[position]] * covariances[target] - bias * precision
                 if excess < least_excess:
                     least, least_excess = position, excess
             if least < 0:
@@ -116,14 +124,49 @@ def fit_feature(
             break
     residual = covariances[target]
     for index in range(0 if is_trial else len(roles)):
-        roles[index] = (
-            covariances[index] * covariances[index] > penalties[index] * residual * variances[index]
-        )
-    fits.costs[row] = compute_logarithm(residual)
+        limit = penalties[index] * residual * variances[index]
+        bias = _compute_squared_bias(model, target, index, covariances[index])
+        roles[index] = covariances[index] * covariances[index] > limit + bias
+    if model.is_pairwise:
+        fits.costs[row] = _sum_pair_costs(model, fits, row, target, is_candidate)
+    else:
+        fits.costs[row] = compute_logarithm(residual)
     for parent in parents[: fits.counts[row]]:
-        fits.costs[row] += penalties[parent]
+        fits.costs[row] += 1.0 if model.is_pairwise else penalties[parent]
         roles[parent] = PARENT
     return fits.costs[row] - cost
+
+
+@compile_subroutine
+def _compute_squared_bias(model: Model, target: int, feature: int, partial_covariance: float) -> float:
+    bias = model.bias_share * (model.matrix[target, feature] - partial_covariance)
+    return bias * bias
+
+
+@compile_subroutine
+def compute_pair_cost(model: Model, fits: Fits, row: int, target: int, feature: int) -> float:
+    """Return the squared partial correlation over its threshold, capped at 1, the cost of an edge."""
+    covariance, variance = fits.covariances[row, feature], fits.variances[row, feature]
+    variance = variance if variance > model.floors[feature] else model.floors[feature]
+    limit = model.penalties[target, feature] * fits.covariances[row, target] * variance
+    ratio = covariance * covariance / (limit + _compute_squared_bias(model, target, feature, covariance))
+    return ratio if ratio < 1.0 else 1.0
+
+
+@compile_subroutine
+def _sum_pair_costs(
+    model: Model, fits: Fits, row: int, target: int, is_candidate: NDArray[np.bool_]
+) -> float:
+    """Both loops are vectorized, which a running sum with a fixed order of additions would prevent."""
+    costs, count = fits.update, len(is_candidate)
+    for feature in range(count):
+        costs[feature] = compute_pair_cost(model, fits, row, target, feature) * is_candidate[feature]
+    while count > 1:
+        upper_half = costs[count - count // 2 : count]
+        for index in range(len(upper_half)):
+            costs[index] += upper_half[index]
+        count -= len(upper_half)
+    return costs[0]
 
 
 @compile_subroutine

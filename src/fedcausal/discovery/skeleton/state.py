@@ -72,6 +72,15 @@ class Problem:
     def word_count(self) -> int:
         return count_words(len(self.is_observed))
 
+    def find_determined(self, variables: Indices, sets: Sets) -> NDArray[np.bool_]:
+        """Return whether each set holds all the declared inputs of the variable of its row."""
+        is_determined = np.zeros(len(sets), np.bool_)
+        for variable, inputs in self.knowledge.inputs.items():
+            rows = np.flatnonzero(variables == variable)
+            words = np.bitwise_or.reduce(create_singletons(inputs, sets.shape[1]))
+            is_determined[rows] = (sets[rows] & words == words).all(axis=1)
+        return is_determined
+
 
 def request_tests(
     x: Indices,
@@ -260,13 +269,7 @@ class Skeleton:
         self.record_tests(x[rows], y[rows], sets[rows], outcomes.select_rows(rows))
 
     def find_determined(self, variables: Indices, sets: Sets) -> NDArray[np.bool_]:
-        """Return whether each set holds all the declared inputs of the variable of its row."""
-        is_determined = np.zeros(len(sets), np.bool_)
-        for variable, inputs in self.problem.knowledge.inputs.items():
-            rows = np.flatnonzero(variables == variable)
-            words = np.bitwise_or.reduce(create_singletons(inputs, sets.shape[1]))
-            is_determined[rows] = (sets[rows] & words == words).all(axis=1)
-        return is_determined
+        return self.problem.find_determined(variables, sets)
 
 
 def _rank_outcomes(outcomes: TestOutcomes) -> NDArray[np.float32]:
