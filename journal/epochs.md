@@ -78,14 +78,16 @@ steward, the site's machine and its secret are trusted. The site's clock is not 
 
 Neighbouring inputs differ by one patient, who is added to or removed from at most one entry of each export, in every study. The steward's commands
 are the same under both, except that a small `Add` may be absent altogether. Public are the variable names, the options, the times of all commands
-but `Add`, and **whether a full export equals an earlier one**. That last bit is the price of giving an unchanged export no fresh noise: a patient who is the
-only difference between two exports is not hidden.
+but `Add`, and **whether a full export of the main study equals an earlier one**. That last bit is the price of giving an unchanged export no fresh noise: a patient who is the
+only difference between two exports is not hidden. An analyst can define a population of one patient, so other studies reveal no such bit: their ids cover the
+reservation. Their unchanged exports get fresh noise if the steward buys them again, within the same floors.
 
 ### Claim 1: a patient's releases are `lifetime_rho`-zCDP, up to the gates' delta
 
 1. Every output that depends on records is post-processing of discrete Gaussian stages, with the noise keys, sensitivities and count gates of today.
    A cohort's id covers its content, variables, m and price, so an id and a query still name one answer.
-2. The cohorts under one ledger index are disjoint. `Add` requires identifiers that are in no entry of the export, retracted entries included.
+2. The cohorts under one ledger index are disjoint. `Add` requires identifiers that are in no entry of the export, retracted entries included. For a migrated addition without
+   identifiers, this rests on the steward's earlier `--assume-disjoint`, as it did before.
    A copy of the site cannot add a cohort to an index that has a charged cohort which its manifest lacks. So a patient pays at most the sum, over
    indices, of the largest cohort's total. That is `compose_charges`.
 3. `authorize_request` and `authorize_offers` are the only sources of charges. Both refuse if that sum would pass the lifetime rho. Each rho is fixed before
@@ -135,6 +137,7 @@ proportion, and `site approve` says so. The charges of earlier releases count ag
 | Case | Deviation at m = 10 |
 |---|---|
 | Families with powers of the linear predictor | 14 at the yearly price, where their share requires 17.9. **Remove the powers or bound them before landing** |
+| Families that repeat one cell under different keys, by a spline that is constant on the real records or by indicators of missing values | Down to 6.3 and 8.5 in the review, where their share requires 17.9. **Claim 3 holds for families only once these are closed** |
 | Copies of a variable under other names, to someone who knows that they are copies | With k copies, a cell's deviation falls by sqrt(k). From the yearly moments' 20, five copies reach 9 |
 | Stages whose sums are not released: the norm histogram, the gates' least counts and a continuous variable's bins | Not bounded. Only a norm bound, a decision or quantiles leave the site, as today |
 | A continuous variable with many values, or with a tie that its noisy quantiles do not show | Its `count_unit` is 0, as if a record could cross any boundary by an arbitrarily small change |
@@ -151,6 +154,9 @@ In every case, the deviation is at least 1 / sqrt(2 rho).
   with continuous variables that have few values. It also averages a lifetime of the mechanism's least noise, and gets 4.47 within 1.5%.
 - `test_authorization.py` runs random commands, clock jumps and hostile requests over three studies. A check that knows each patient's id recomputes all three limits.
 - Of 18 single changes that each disable a limit or a rule, the tests first missed three. They now detect all.
+
+A model that had written neither the code nor this argument reviewed both, and found three faults here, which are fixed and tested. A population's cohort id showed, without noise, whether it was empty
+or left out nobody. A repeated export kept the additions that the steward meant to delete. Additions still paid the old price after the steward had lowered `export_rho`; they now need a new export.
 
 ## Five simulated years
 
@@ -229,7 +235,7 @@ These were compared by arithmetic, and not built.
 - **A waiting export is current when it starts.** Its additions waited for a second epoch, 182 nights in all. An export now counts its additions when it starts.
 - **One floor share can cover totals too.** The marginals would have had an eighth of today's rho, and their gate would have nearly tripled. Step 5 of claim 3 leaves them two thirds.
 - **The new code would be a fraction of the old.** Dates, prices, quotes, accounting, additions, the floor and authorization take about 620 lines, against 1,635. With the
-  life cycle, the coordinator, the report and the migration, which also replace parts of other files, the cores have about 1,440.
+  life cycle, the coordinator, the report and the migration, which also replace parts of other files, the cores have about 1,470.
 
 ## The open bugs
 
@@ -297,6 +303,8 @@ family query, as it lists row-level queries today, so that a restored coordinato
 
 ### C. The steward's commands
 
+- `Approval` keeps `allows_evidence_bundles`, which the cores and `convert_config` do not touch.
+- Without `--replace`, a repeat of the export in service passes its additions in `Refresh`. With it, they are retracted.
 - `SiteState.table` and the size count join the history's section `approval`, and the exports join `records`. `Refresh` replaces `ReplaceSnapshot` and `DeferSnapshot`, `Add` extends `AddCohort`, and
   `Recover` is `RenewCohort`; `cohort_recovery.py` needs no command. The conflict fields stay, and still stop every release. `LowerBudget` lowers `table.options.lifetime_rho`.
 - A command that can start an export reads the caught-up ledger, and commits under its lock. Otherwise an export that counted as unreleased could still be charged.

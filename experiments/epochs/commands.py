@@ -24,7 +24,10 @@ class Withdraw:
 
 @dataclass(frozen=True)
 class Refresh:
-    """A new full export. It enters service as soon as the period has no released one."""
+    """A new full export. It enters service as soon as the period has no released one.
+
+    To repeat the export in service and keep its additions, list them in `snapshot`.
+    """
 
     snapshot: Snapshot
 

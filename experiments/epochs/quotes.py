@@ -27,7 +27,7 @@ def is_refresh_included(table: PriceTable, context: Context) -> bool:
 def quote_export(state: SiteState, study: str, context: Context, rho: float | None = None) -> Price | None:
     """Return the price of the next export of `study`, or None if the budget or the epoch's floor lacks room.
 
-    It is at most `rho`, by default the table's. It never takes what the main study's included refreshes need.
+    It is at most the table's price, or another study's `rho`. It takes nothing from an included refresh.
     """
     if (table := state.table) is None:
         return None

@@ -1,5 +1,7 @@
 """The transition function of a site's life cycle."""
 
+from functools import reduce
+
 from msgspec.structs import replace
 
 from experiments.epochs import additions, commands
@@ -47,18 +49,18 @@ def apply_command(
         case commands.Replace(price):
             if not _is_approved(study, study.waiting_snapshot):
                 raise InputError(f"study {study_name!r} has no waiting export under an approved dictionary")
-            if price != (quote := quote_export(state, study_name, context, price.rho)):
+            rho = None if study_name == MAIN_STUDY else price.rho
+            if price != (quote := quote_export(state, study_name, context, rho)):
                 raise InputError(f"{price} is no longer available; the current quote is {quote}")
         case commands.Add(entry):
-            study = _add_entry(study, entry, context)
+            study = _add_entry(study, _get_extensible_export(state, study), entry, context)
         case commands.Retract(directory_name):
             study = _retract_entry(study, _find_entry(study, directory_name))
         case commands.Recover(directory_name, entry):
             study = _recover_entry(study, _find_entry(study, directory_name), entry)
         case commands.AdvanceDate():
-            study = replace(
-                study, export=study.export and additions.process_count_date(study.export, context)
-            )
+            if export := _get_extensible_export(state, study):
+                study = replace(study, export=additions.process_count_date(export, context))
     # Other commands start no export, because the time of the start would show that they ran.
     if isinstance(command, commands.Approve | commands.Refresh | commands.Replace | commands.AdvanceDate):
         study = _start_waiting_export(state, study_name, study, price, context)
@@ -120,14 +122,19 @@ def _start_waiting_export(
     min_record_count = table.options.min_record_count
 
     def describe_cohort(reservation: Reservation) -> SealedCohort:
-        content = (projection.content_digest, variables, min_record_count, reservation.price)
+        # An analyst defines a population, so its id must not show whether its records equal any others.
+        scope = reservation.price if study_name == MAIN_STUDY else reservation
+        content = (projection.content_digest, variables, min_record_count, scope)
         return SealedCohort(
             additions.derive_cohort_id(context.keys, *content), (0,), context.today, reservation
         )
 
-    if current and current.cohorts[0].cohort_id == describe_cohort(current.cohorts[0].reservation).cohort_id:
-        snapshot = replace(snapshot, cohorts=(first_entry, *current.snapshot.cohorts[1:]))
-        return replace(study, waiting_snapshot=None, export=replace(current, snapshot=snapshot))
+    if (
+        current
+        and (study_name == MAIN_STUDY or first_entry == current.snapshot.cohorts[0])
+        and current.cohorts[0].cohort_id == describe_cohort(current.cohorts[0].reservation).cohort_id
+    ):
+        return _keep_unchanged_export(study, current, snapshot)
     if price is None and study_name == MAIN_STUDY and is_refresh_included(table, context):
         price = quote_export(state, study_name, context)
     if price is None:
@@ -138,7 +145,7 @@ def _start_waiting_export(
     # Records that were released before keep their price, and so their id, their answers and their noise.
     releases = ((item.cohort_id, item.reservation) for item in context.charges if item.purpose != "schedule")
     earlier = (item for cohort_id, item in releases if item and describe_cohort(item).cohort_id == cohort_id)
-    cohort = describe_cohort(next(earlier, reservation))
+    cohort = describe_cohort(next(earlier, reservation) if study_name == MAIN_STUDY else reservation)
     snapshot = replace(snapshot, cohorts=(first_entry,))
     export = Export(snapshot, variables, min_record_count, reservation, (cohort,))
     export = replace(export, noisy_record_count=additions.count_entries(export, (0,), "entry 0", context))
@@ -150,6 +157,14 @@ def _start_waiting_export(
     return replace(study, waiting_snapshot=None, export=export, previous_export=previous)
 
 
+def _keep_unchanged_export(study: StudyState, export: Export, snapshot: Snapshot) -> StudyState:
+    """Take the new copy of the same records, and retract the additions that `snapshot` lacks."""
+    added_entries = export.snapshot.cohorts[1:]
+    export = replace(export, snapshot=replace(snapshot, cohorts=(snapshot.cohorts[0], *added_entries)))
+    study = replace(study, waiting_snapshot=None, export=export)
+    return reduce(_retract_entry, (entry for entry in added_entries if entry not in snapshot.cohorts), study)
+
+
 def _choose_snapshot_index(state: SiteState, context: Context) -> int:
     charges = [*context.charges, *filter(None, [state.size_charge])]
     indices = [item.snapshot_index for item in charges] + [
@@ -158,11 +173,24 @@ def _choose_snapshot_index(state: SiteState, context: Context) -> int:
     return max(indices, default=-1) + 1
 
 
-def _add_entry(study: StudyState, entry: CohortEntry, context: Context) -> StudyState:
-    waiting, export = study.waiting_snapshot, study.export
+def _get_extensible_export(state: SiteState, study: StudyState) -> Export | None:
+    """Return the export in service, unless its additions would pay more than the approved `export_rho`."""
+    export, max_rho = study.export, state.table and state.table.options.export_rho
+    if (
+        export
+        and max_rho
+        and export.reservation.study == MAIN_STUDY
+        and export.reservation.price.rho > max_rho
+    ):
+        return None
+    return export
+
+
+def _add_entry(study: StudyState, export: Export | None, entry: CohortEntry, context: Context) -> StudyState:
+    waiting = study.waiting_snapshot
     if export is None and waiting is None:
-        raise InputError("the study has no export to add to; freeze a full export first")
-    export = export and additions.add_entry(export, entry, context)
+        raise InputError("the study has no export to add to at the approved price; freeze a full export")
+    export = additions.add_entry(export, entry, context) if export else study.export
     return replace(study, export=export, waiting_snapshot=waiting and additions.append_entry(waiting, entry))
 
 
@@ -188,9 +216,8 @@ def _retract_entry(study: StudyState, entry: CohortEntry) -> StudyState:
         # The previous export does not return to service: it has records that were corrected or deleted.
         export = previous = None
     elif export and entry in export.snapshot.cohorts:
-        export = replace(
-            export, retracted_indices=(*export.retracted_indices, export.snapshot.cohorts.index(entry))
-        )
+        indices = {*export.retracted_indices, export.snapshot.cohorts.index(entry)}
+        export = replace(export, retracted_indices=tuple(sorted(indices)))
     return replace(study, waiting_snapshot=waiting, export=export, previous_export=previous)
 
 

@@ -12,6 +12,7 @@ from experiments.epochs.quotes import quote_export
 from experiments.epochs.simulation.nodes import EXTENDED_DICTIONARY, SimulatedSite
 from experiments.epochs.state import SiteState
 from fedcausal.protocol.errors import InputError
+from fedcausal.site.lifecycle.state import Snapshot
 from tests.experiments.epochs.sites import (
     advance_date,
     get_refusal_reason,
@@ -54,16 +55,52 @@ def test_new_price_applies_to_an_export_only_until_it_has_answered():
 
 
 def test_unchanged_export_keeps_its_noise_and_additions_in_every_epoch(site):
-    site.add_patients(200_000)
+    addition = site.add_patients(200_000)
     release_offer(site)
     offer, charges = site.send_offer(), list(site.charges)
     for _ in range(19):
         advance_date(site, get_epoch_start(get_epoch(site.today) + 1))
-        site.refresh_export(0, patient_count=1_000_000)
+        entries = (site.freeze_records(range(1_000_000), 0), addition)
+        site.apply_command(commands.Refresh(Snapshot(site.dictionary, entries)))
         site.approve_study()
         release_offer(site)
         assert get_refusal_reason(site, list_cohort_ids(site)[0], "families", "new plan") == "invalid_query"
     assert (site.send_offer(), site.charges) == (offer, charges)
+
+
+def test_unchanged_export_without_its_additions_retracts_them(site):
+    site.add_patients(200_000)
+    first_id, added_id = list_cohort_ids(site)
+    site.refresh_export(0, patient_count=1_000_000)
+    assert list_cohort_ids(site) == [first_id]
+    assert get_refusal_reason(site, added_id, "fit", "a") == "unknown_cohort"
+
+
+@pytest.mark.parametrize("patient_count", [1, 1_000_000])
+def test_offers_do_not_show_that_a_population_equals_other_records(site, patient_count):
+    cohort_ids = list_cohort_ids(site)
+    for study in ("first", "second", "first"):
+        site.refresh_export(0, study, patient_count)
+        site.approve_study(study)
+        assert site.send_offer(study).has_waiting_refresh and site.replace_export(study)
+        cohort_ids += list_cohort_ids(site, study)
+        get_refusal_reason(site, cohort_ids[-1], "count", "count", study=study)
+    assert len(set(cohort_ids)) == 4
+    site.approve_study("first")
+    assert not site.send_offer("first").has_waiting_refresh
+
+
+def test_no_addition_is_sealed_above_a_lowered_price(site):
+    site.add_patients(5000)
+    site.options = BudgetOptions(export_rho=0.01)
+    site.approve_study()
+    advance_date(site, date(2027, 4, 1))
+    with pytest.raises(InputError, match="approved price"):
+        site.add_patients(200_000)
+    assert len(list_cohort_ids(site)) == 1
+    site.refresh_export(1)
+    site.add_patients(200_000)
+    assert [price.rho for price in site.send_offer().exports[0].cohort_prices.values()] == [0.01, 0.01]
 
 
 def test_earlier_export_that_returns_keeps_its_answers_and_price(site):
