@@ -34,8 +34,6 @@ class Tuning:
     max_spending_share: float = 0.8
     # The most of a chain's bound that an average record's worst case in one family may take.
     max_family_share: float = 0.4
-    # The part of a chain's bound that reaches a record family by family, so that early ones cannot use it.
-    reserved_share: float = 0.5
     # A term is standardized by its deviation, or by its jump divided by this, whichever is larger.
     max_score_jump: float = math.inf
     max_information_jump: float = 4.0
@@ -50,7 +48,7 @@ class Allocation:
     precisions: Precisions
     # For each model.
     chains: NDArray[np.int64]
-    # For each model: what it adds to a record's remaining squared norm. A chain's bound is the sum.
+    # For each model: what it adds to a record's remaining squared norm. A chain's first has its bound.
     allowances: Floats
     max_spending_share: float
     # The answer's contribution to the noise floor.
@@ -90,8 +88,8 @@ def allocate_noise(
     chain_bounds = np.bincount(chain_indices, shares)
     factors = tuning.max_family_share * chain_bounds[chain_indices] / norms.compute_worst_cases(precisions)
     precisions = norms.scale_models(precisions, np.minimum(factors, 1.0))
-    allowances = tuning.reserved_share * shares
-    allowances[np.unique(chain_indices, return_index=True)[1]] += (1 - tuning.reserved_share) * chain_bounds
+    allowances = np.zeros(len(models))
+    allowances[np.unique(chain_indices, return_index=True)[1]] = chain_bounds
     return Allocation(
         precisions, chain_indices, allowances, tuning.max_spending_share, cells.compute_maximum(precisions)
     )

@@ -14,7 +14,6 @@ product of their d_a and the largest n-th derivative of F. For each set W of reg
 
 That mean, and the deviation that stands for a term outside W, are estimates rather than bounds.
 `measurements/aimed_plans.py` checks the result against the real sums of plans that aim at a cell.
-The powers of the predictor count as constants here. journal/family-queries.md has what that leaves open.
 """
 
 import math
@@ -43,8 +42,10 @@ _FULL_MASK = 2**_SET_SIZE - 1
 # The largest magnitudes of the logistic function's derivatives of order 0 to 4.
 _LOGISTIC_DERIVATIVES = np.array([1.0, 0.25, 0.0963, 0.125, 0.128])
 _LEVEL_STEP_COUNT = 12
-# The relative caps, at most 1, on the loads of scores, information and squared residuals in a full cell.
-_PRIORITIES = np.array([1.0, 0.5, 0.05])
+# The classes of sums that are limited separately. The last has the intercept and terms that may act like it.
+_SCORES, _INFORMATION, _SQUARES, _UNCENTERED_SCORES = range(4)
+# By class: the relative cap, at most 1, on a load in a full cell.
+_PRIORITIES = np.array([1.0, 0.5, 0.05, 0.5])
 
 
 class _Loads(NamedTuple):
@@ -54,7 +55,10 @@ class _Loads(NamedTuple):
     keys: NDArray[np.int64]
     # For each set and term: the members that the term has.
     masks: NDArray[np.uint8]
-    # With the axes (scores, information or squared residuals, mask of the term, set).
+    # For each set and term: whether its score has a load. For each term: the class of that load.
+    is_loaded: NDArray[np.bool_]
+    score_classes: NDArray[np.intp]
+    # With the axes (class, mask of the term, set).
     values: Floats
 
 
@@ -92,9 +96,14 @@ def limit_fitted_values(
         parts, np.split(caps, np.cumsum([len(part.keys) for part in parts])[:-1]), strict=True
     ):
         sets = np.flatnonzero(own_caps < np.inf)
-        excess = part.values[:2, part.masks[sets], sets[:, None]] / own_caps[sets, None]
-        factors.append(1 / (excess / _PRIORITIES[:2, None, None]).max(axis=1, initial=1.0))
-        square_factors.append(1 / (part.values[2, 0] / _PRIORITIES[2] / own_caps).max(initial=1.0))
+        excess = part.values[:, :, sets] / (_PRIORITIES[:, None, None] * own_caps[sets])
+        masks, positions = part.masks[sets], np.arange(len(sets))[:, None]
+        by_term = [
+            excess[part.score_classes, masks, positions] * part.is_loaded[sets],
+            excess[_INFORMATION, masks, positions],
+        ]
+        factors.append(1 / np.max(by_term, axis=1, initial=1.0))
+        square_factors.append(1 / excess[_SQUARES].max(initial=1.0))
     score_factors, entry_factors = np.concatenate(factors, axis=1)
     limited = Precisions(
         precisions.scores * score_factors,
@@ -152,22 +161,29 @@ def _measure_sets(model: Model, own: Precisions, indices: dict[str, int]) -> _Lo
 
     # A centered term outside the set correlates with a contrast of F only through its own coefficient.
     correlations = np.minimum(coefficients * deviations, 1.0) * (model.family.link != "identity")
-    scores, information = (
-        sum_by_mask(own.scores, deviations * correlations),
-        sum_by_mask(own.information, deviations),
-    )
-    loads = np.zeros((3, *scores.shape))
-    # Reversing the masks complements them: the fitted value supplies the members that the terms lack.
-    loads[0] = scores * np.square(fitted_contrasts[::-1])
+    means = jumps * [
+        max((item.max_mean / item.jump for item in term.factors), default=1.0) for term in model.terms
+    ]
+    free_values = np.maximum(deviations * correlations, means)
+    score_classes = np.where(means > 0, _UNCENTERED_SCORES, _SCORES)
+    information = sum_by_mask(own.information, deviations)
+    loads = np.zeros((len(_PRIORITIES), *information.shape))
+    for index in (_SCORES, _UNCENTERED_SCORES):
+        # Reversing the masks complements them: the fitted value supplies the members that the terms lack.
+        loads[index] = sum_by_mask(own.scores * (score_classes == index), free_values) * np.square(
+            fitted_contrasts[::-1]
+        )
     squared_contrasts, all_masks = np.square(variance_contrasts[::-1]) / 2, np.arange(_FULL_MASK + 1)
     for mask in all_masks:
-        loads[1] += information * information[mask] * squared_contrasts[all_masks | mask]
+        loads[_INFORMATION] += information * information[mask] * squared_contrasts[all_masks | mask]
     # The product rule gives the contrast of the squared residual, whose level includes the response's jump.
     fitted_contrasts[0] += model.response.jump
     complements = np.take_along_axis(fitted_contrasts, (_FULL_MASK ^ padding) & ~all_masks[:, None], axis=0)
-    loads[2, 0] = own.residual_squares * np.square(np.cumsum(fitted_contrasts * complements, axis=0)[-1])
+    loads[_SQUARES, 0] = own.residual_squares * np.square(
+        np.cumsum(fitted_contrasts * complements, axis=0)[-1]
+    )
     keys = encode_sets(np.array([ABSENT, *(indices[name] for name in names)], np.int64)[sets])
-    return _Loads(keys, masks, loads)
+    return _Loads(keys, masks, is_inside | (free_values > 0), score_classes, loads)
 
 
 def _bound_contrasts(model: Model, sets: NDArray[np.intp], changes: Floats) -> tuple[Floats, Floats]:

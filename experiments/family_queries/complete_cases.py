@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from experiments.family_queries.answer import get_triangle_indices
-from experiments.family_queries.features import OUTSIDE_CODE, FeatureTables
+from experiments.family_queries.features import OUTSIDE_CODE, UNKNOWN_CODE, FeatureTables
 from experiments.family_queries.models import Model
 from fedcausal.numerics.compilation import compile_kernel, compile_subroutine
 from fedcausal.privacy.interface import Mechanism
@@ -151,9 +151,9 @@ def _build_bitmaps(codes: NDArray[np.uint16], missing_codes: NDArray[np.uint16],
     flag_words = flags.view(np.uint64)
     for index in range(len(bitmaps)):
         column, missing_code, target = codes[index // 2], missing_codes[index // 2], bitmaps[index]
-        excluded_code = missing_code if index % 2 else np.uint16(OUTSIDE_CODE)
+        code_limit = np.uint16(UNKNOWN_CODE if index % 2 else OUTSIDE_CODE)
         for row in range(len(column)):
-            flags[row] = (column[row] != missing_code) & (column[row] != excluded_code)
+            flags[row] = (column[row] != missing_code) & (column[row] < code_limit)
         for byte in range(len(target)):
             # The product gathers the lowest bits of eight bytes in its highest byte.
             target[byte] = (flag_words[byte] * np.uint64(0x0102040810204080)) >> np.uint64(56)

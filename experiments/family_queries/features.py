@@ -24,6 +24,7 @@ from fedcausal.queries.features import (
 )
 from fedcausal.queries.marginal.answer import (
     MAX_UNMASKED_SHARE,
+    QUANTILE_PROBABILITIES,
     Grid,
     Marginal,
     fit_feature_grid,
@@ -34,11 +35,15 @@ from fedcausal.queries.regression.products import MAX_MAGNITUDE as MAX_INTEGER
 Floats = NDArray[np.float64]
 
 CELL_COUNT = 1024
-# The codes that follow a continuous variable's cells. The last marks a record outside the subgroup.
-MISSING_CELL, ZERO_CELL, OUTSIDE_CODE = CELL_COUNT, CELL_COUNT + 1, CELL_COUNT + 2
-CODE_COUNT = CELL_COUNT + 3
+# The codes that follow a continuous variable's cells.
+MISSING_CELL, ZERO_CELL = CELL_COUNT, CELL_COUNT + 1
+# For any variable: the record is outside its subgroup, or lacks its selector. Every feature is 0 on both.
+OUTSIDE_CODE, UNKNOWN_CODE = CELL_COUNT + 2, CELL_COUNT + 3
+CODE_COUNT = CELL_COUNT + 4
 # A feature with a smaller range is constant.
 _MIN_RANGE = 1e-9
+# Of `_ContinuousBasis.intervals`: those between the quantiles, and then the two beyond them.
+_INTERVAL_PROBABILITIES = np.append(np.diff(QUANTILE_PROBABILITIES), [QUANTILE_PROBABILITIES[0]] * 2)
 # The intervals between released quantiles under the 5% quantile.
 _TAIL_INTERVAL_COUNT = 2
 # In standard deviations; 0.8 for a normal variable. A wider interval may end at an isolated value.
@@ -59,6 +64,9 @@ class FeatureTable:
     deviation: float
     # The most that the feature changes if a record moves to a neighboring value; at least `deviation`.
     jump: float
+    # The most that the centered feature's mean over the records of a cell may differ from 0 by design. A
+    # coordinator can draw a spline that is constant on every value that really occurs.
+    max_mean: float = 0.0
 
     @cached_property
     def magnitude(self) -> float:
@@ -152,7 +160,7 @@ class FeatureTables:
                 values = evaluate_spline(feature, (np.arange(CELL_COUNT) + 0.5) * (period / CELL_COUNT))
                 probabilities = np.full(CELL_COUNT, 1 / CELL_COUNT)
                 # The marginal does not show which phases occur, so any two of them may be neighbors.
-                return _quantize_values(name, values, probabilities, float(np.ptp(values)), period)
+                return _quantize_values(name, values, probabilities, float(np.ptp(values)), math.inf, period)
         basis = self._get_basis(name)
         if isinstance(feature, Curve):
             values = np.zeros(len(basis.values))
@@ -165,15 +173,34 @@ class FeatureTables:
             values[ZERO_CELL] = values[CELL_COUNT // 2]
         intervals = basis.curve_intervals if isinstance(feature, Curve) else basis.intervals
         jump = max(float(np.ptp(values[codes])) for codes in intervals)
-        return _quantize_values(name, values, basis.probabilities, jump)
+        max_mean = 0.0
+        if isinstance(feature, Spline):
+            ranges = np.array([np.ptp(values[codes]) for codes in intervals[: len(_INTERVAL_PROBABILITIES)]])
+            max_mean = sum_in_order(_INTERVAL_PROBABILITIES * ranges) * (1 - basis.probabilities[ZERO_CELL])
+        return _quantize_values(name, values, basis.probabilities, jump, max_mean)
 
     def _build_missing_table(self, name: str) -> FeatureTable | None:
-        share, code = self.get_missing_share(name), self.get_missing_code(name)
+        share = self.get_missing_share(name)
         if share <= MAX_UNMASKED_SHARE:
             return None
+        share /= share + self.get_observed_share(name)
         offset, deviation = round(share * MAX_INTEGER), math.sqrt(share * (1 - share))
-        integers = ((np.arange(CODE_COUNT) == code) * MAX_INTEGER - offset).astype(np.int16)
-        return FeatureTable(name, 0.0, integers, 1 / MAX_INTEGER, offset / MAX_INTEGER, share, deviation, 1.0)
+        integers = np.zeros(CODE_COUNT, np.int16)
+        integers[:OUTSIDE_CODE] = (
+            np.arange(OUTSIDE_CODE) == self.get_missing_code(name)
+        ) * MAX_INTEGER - offset
+        # A family that requires the variable selects the same records without this feature.
+        return FeatureTable(
+            name,
+            0.0,
+            integers,
+            1 / MAX_INTEGER,
+            offset / MAX_INTEGER,
+            share,
+            deviation,
+            jump=1.0,
+            max_mean=1.0,
+        )
 
     def _get_basis(self, name: str) -> _ContinuousBasis:
         if name not in self._bases:
@@ -230,7 +257,7 @@ def evaluate_spline(spline: Spline, arguments: Floats) -> Floats:
 
 
 def _quantize_values(
-    name: str, values: Floats, probabilities: Floats, jump: float, period: float = 0.0
+    name: str, values: Floats, probabilities: Floats, jump: float, max_mean: float = 0.0, period: float = 0.0
 ) -> FeatureTable | None:
     """The least and the greatest value are represented exactly, and so is every indicator."""
     least, value_range = float(values.min()), float(np.ptp(values))
@@ -245,7 +272,15 @@ def _quantize_values(
     integers[MISSING_CELL] = 0
     center = least + unit * round(mean)
     return FeatureTable(
-        name, period, integers, unit, center, least + unit * mean, deviation, max(jump, deviation)
+        name,
+        period,
+        integers,
+        unit,
+        center,
+        least + unit * mean,
+        deviation,
+        max(jump, deviation),
+        min(max_mean, unit * int(np.abs(integers).max())),
     )
 
 

@@ -28,7 +28,6 @@ from numpy.typing import NDArray
 
 from experiments.family_queries.features import MAX_INTEGER
 from experiments.family_queries.lanes import multiply_add, unpack_bits
-from experiments.family_queries.models import MAX_PREDICTOR_SCORE, PREDICTOR_POWER_RANGES
 from fedcausal.numerics.compilation import (
     borrow_arrays,
     compile_kernel,
@@ -67,9 +66,8 @@ _IDENTITY, _LOGIT = 0, 1
 
 # The first columns of a tile. The intercept holds MAX_INTEGER, and the others are rewritten for each family.
 INTERCEPT_COLUMN, WEIGHT_COLUMN, HIGH_RESIDUAL_COLUMN, LOW_RESIDUAL_COLUMN, _ROOT_COLUMN = range(5)
-FIRST_POWER_COLUMN = 5
 # Column FIRST_WEIGHTED_COLUMN + i holds u_i.
-FIRST_WEIGHTED_COLUMN = FIRST_POWER_COLUMN + len(PREDICTOR_POWER_RANGES)
+FIRST_WEIGHTED_COLUMN = 5
 # The weighted residual is `high + low / LOW_RESIDUAL_DIVISOR`. One column would round a risk of 0.1% by 25%.
 LOW_RESIDUAL_DIVISOR = 64
 # The integer that stands for sqrt(w h / max_variance) = 1.
@@ -77,15 +75,12 @@ ROOT_UNIT = 16384
 
 MODEL_DTYPE = np.dtype(
     [
-        *((name, "i8") for name in ("link", "first_term", "term_count", "power_count", "mask_row")),
+        *((name, "i8") for name in ("link", "first_term", "term_count", "mask_row")),
         *((name, "i8") for name in ("first_block", "block_count", "response_column", "exposure_column")),
         # The response is `(integer + response_offset) * response_unit`, and likewise the exposure's share
         # of its largest value.
         *((name, "f4") for name in ("response_offset", "response_unit", "exposure_offset", "exposure_unit")),
-        *(
-            (name, "f4")
-            for name in ("max_response", "max_residual", "max_variance", "inverse_predictor_deviation")
-        ),
+        *((name, "f4") for name in ("max_response", "max_residual", "max_variance")),
         *((name, "f4") for name in ("square_precision", "count_precision", "max_spending_share")),
         ("allowance", "f4"),
         ("starts_chain", "?"),
@@ -208,19 +203,10 @@ def _exponentiate(values: Lanes) -> Lanes:
 
 
 @compile_subroutine
-def _evaluate_terms(
-    model: Any, terms: NDArray[np.void], columns: Codes, row: int
-) -> tuple[Lanes, Lanes, Lanes]:
-    """Return the linear predictor, sum(s_i x_i**2) and sum(a_i x_i**2). Write the predictor's powers."""
+def _evaluate_terms(terms: NDArray[np.void], columns: Codes, row: int) -> tuple[Lanes, Lanes, Lanes]:
+    """Return the linear predictor, sum(s_i x_i**2) and sum(a_i x_i**2)."""
     predictor = score_norm = information_norm = broadcast_float(0.0)
     for index in range(len(terms)):
-        if index == len(terms) - model.power_count:
-            centered = predictor - terms[0].coefficient * np.float32(MAX_INTEGER)
-            score = _clip_lanes(centered * model.inverse_predictor_deviation, MAX_PREDICTOR_SCORE)
-            square = (score * score - 1) * (MAX_INTEGER / PREDICTOR_POWER_RANGES[0])
-            cube = (score * score - 3) * score * (MAX_INTEGER / PREDICTOR_POWER_RANGES[1])
-            store_lanes(columns, (FIRST_POWER_COLUMN, row), round_lanes(square))
-            store_lanes(columns, (FIRST_POWER_COLUMN + 1, row), round_lanes(cube))
         term = terms[index]
         values = load_lanes(columns, (term.column, row))
         squares = values * values
@@ -251,7 +237,7 @@ def _weigh_records(
     remaining: NDArray[np.float32],
 ) -> None:
     """Write the columns of w, w r and sqrt(w h) for LANE_COUNT records, and charge their norm."""
-    predictor, score_norm, information_norm = _evaluate_terms(model, terms, columns, row)
+    predictor, score_norm, information_norm = _evaluate_terms(terms, columns, row)
     if model.link == _IDENTITY:
         fitted, variance = predictor, broadcast_float(1.0)
         worst_residual = select_smaller(

@@ -10,13 +10,6 @@ from fedcausal.numerics.arithmetic import compute_logarithm
 
 # The product of two integer features is divided by this, so that it has their range.
 PRODUCT_DIVISOR = MAX_INTEGER + 1
-# The standardized linear predictor z is clipped here before its powers are taken.
-MAX_PREDICTOR_SCORE = 4.0
-# The largest magnitudes of z**2 - 1 and of z**3 - 3 z, and their deviations for a typical skewed predictor.
-PREDICTOR_POWER_RANGES = (15.0, 52.0)
-_PREDICTOR_POWER_DEVIATIONS = (2.5, 7.0)
-# A predictor outside this range gets no powers.
-_MIN_PREDICTOR_DEVIATION, _MAX_PREDICTOR_DEVIATION = 1e-6, 1e6
 # Coefficients that can predict this many times the largest response leave no integer precision for it.
 _MAX_RESIDUAL_RATIO = 1000.0
 # Under the log link, the fitted value over the longest exposure is at most this many largest responses.
@@ -31,7 +24,7 @@ class ModelTerm:
 
     # In the family's score vector.
     index: int
-    # Empty for the intercept and for a power of the predictor.
+    # Empty for the intercept.
     factors: tuple[FeatureTable, ...]
     unit: float
     # Where the factors have values, and if they are independent.
@@ -50,7 +43,7 @@ class Model:
     family: Family
     response: FeatureTable
     exposure: FeatureTable | None
-    # The intercept is first, and the powers of the predictor are last.
+    # The intercept is first.
     terms: tuple[ModelTerm, ...]
     required_names: tuple[str, ...]
     optional_names: tuple[str, ...]
@@ -139,8 +132,6 @@ def _build_model(index: int, family: Family, tables: FeatureTables) -> Model | N
         typical_max_residual = get_largest_value(response)
     effects = [(term.coefficient * term.deviation, term.observed_share) for term in terms[1:]]
     predictor_deviation = math.sqrt(math.fsum(effect * effect * share for effect, share in effects))
-    if _MIN_PREDICTOR_DEVIATION < predictor_deviation < _MAX_PREDICTOR_DEVIATION:
-        terms += _build_predictor_powers(family, predictor_deviation)
     shares = [family.complete_share, tables.get_observed_share(response.variable)]
     shares += [1 - tables.get_missing_share(name) for name in required_names]
     used_names = {factor.variable for term in terms for factor in term.factors}
@@ -160,7 +151,7 @@ def _build_model(index: int, family: Family, tables: FeatureTables) -> Model | N
         selector_names=frozenset(
             name for feature in family.features for name in tables.list_selectors(feature.variable)
         ),
-        predictor_deviation=max(predictor_deviation, _MIN_PREDICTOR_DEVIATION),
+        predictor_deviation=predictor_deviation,
         residual_deviation=family.residual_deviation * response.deviation,
         typical_max_residual=typical_max_residual,
         max_residual=max_residual,
@@ -198,16 +189,3 @@ def _estimate_observed_share(family: Family, feature: Feature, tables: FeatureTa
     return tables.get_observed_share(name) / (
         1 if name in family.optional else 1 - tables.get_missing_share(name)
     )
-
-
-def _build_predictor_powers(family: Family, predictor_deviation: float) -> list[ModelTerm]:
-    """Return Hermite polynomials of the centered predictor, scaled to a leading coefficient of 1."""
-    terms, scale = [], predictor_deviation
-    for power in range(family.predictor_degree - 1):
-        scale *= predictor_deviation
-        unit, deviation = (
-            scale * PREDICTOR_POWER_RANGES[power] / MAX_INTEGER,
-            scale * _PREDICTOR_POWER_DEVIATIONS[power],
-        )
-        terms.append(ModelTerm(len(family.terms) + 1 + power, (), unit, deviation, deviation, weight=0.5))
-    return terms

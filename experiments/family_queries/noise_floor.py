@@ -7,7 +7,8 @@ between the cell's value and a neighboring one, with all other variables drawn i
 marginals. Features are centered, so this moves only the sums that have every variable of V, and any other
 variable twice. It moves each by at most the product of the jumps of its factors in V and the deviations of
 the others. An empty V is one more record. If a required variable is "missing" in the cell, the family loses
-the record, and the bound for the remaining variables applies.
+the record, and the bound for the remaining variables applies. A feature that may not be centered
+counts also against the cells without its variable, at `FeatureTable.max_mean`.
 
 This module treats each sum as a product of features, which it is when the coefficients are 0.
 `coefficient_floor.py` bounds what coefficients add.
@@ -15,7 +16,8 @@ This module treats each sum as a product of features, which it is when the coeff
 
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
+from itertools import combinations
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -30,6 +32,8 @@ Indices = NDArray[np.intp]
 _SCORE_SHARE = 0.85
 # The most for one information entry, one record count or one sum of squared residuals.
 _ENTRY_SHARE = 0.2
+# Of the information's part: the target for what enters through means, and the steps that approach it.
+_MEAN_SHARE, _MEAN_STEP_COUNT = 0.5, 3
 # Pads a set of variables.
 ABSENT = 2**15 - 1
 
@@ -90,9 +94,10 @@ class CellPrecision:
         residuals = len(owners) + np.arange(len(models))
         left = np.concatenate([np.arange(len(owners)), residuals, starts, self._first])
         right = np.concatenate([residuals[owners], residuals, starts, self._second])
-        variables, jumps, deviations = _describe_operands(models)
-        sums, keys, changes = _list_cells(
-            *(np.hstack([item[left], item[right]]) for item in (variables, jumps, deviations))
+        operands = _describe_operands(models)
+        _, jumps, _, means = operands
+        sums, keys, changes, uses_mean = _list_cells(
+            np.concatenate([operands[:, left], operands[:, right]], axis=2)
         )
         self._keys, cells = np.unique(keys, return_inverse=True)
         self._cell_count, direct_count = len(self._keys), len(left) - len(self._first)
@@ -106,6 +111,8 @@ class CellPrecision:
         self._entries = _Incidence(
             entries, cells[~is_direct], squared_changes / (1 + (self._first == self._second)[entries])
         )
+        self._mean_entries = _Incidence(*(item[uses_mean[~is_direct]] for item in self._entries))
+        self._has_mean = means[: len(owners)].any(axis=1)
 
         # Capping each sum first keeps one with a rare factor from lowering the other sums of its cells.
         squared_jumps = np.square(jumps[:, 0] * jumps[:, 1])
@@ -134,14 +141,25 @@ class CellPrecision:
         direct *= _find_least_factors(self._direct, totals, _SCORE_SHARE * limits, len(direct))
         remaining = limits - self._sum_cells(self._direct, direct)
         information = np.minimum(precisions.information, math.sqrt(limit) * self._information_caps)
-        totals, factors = self._sum_information(information), np.ones(len(information))
-        entry_factors = _find_least_factors(self._entries, totals, remaining, len(self._first))
-        for terms in (self._first, self._second):
-            np.minimum.at(factors, terms, entry_factors)
+        # Terms that may not be centered make room first, so that they do not lower all others.
+        for _ in range(_MEAN_STEP_COUNT):
+            factors = self._find_term_factors(self._mean_entries, information, _MEAN_SHARE * remaining)
+            information = np.where(self._has_mean, information * np.sqrt(factors), information)
+        factors = self._find_term_factors(self._entries, information, remaining)
         scores, residual_squares, record_counts = np.split(
             direct, [len(information), -len(precisions.record_counts)]
         )
         return Precisions(scores, information * np.sqrt(factors), residual_squares, record_counts)
+
+    def _find_term_factors(self, entries: _Incidence, information: Floats, limits: Floats) -> Floats:
+        totals = self._sum_cells(entries, information[self._first] * information[self._second])
+        entry_factors, factors = (
+            _find_least_factors(entries, totals, limits, len(self._first)),
+            np.ones(len(information)),
+        )
+        for terms in (self._first, self._second):
+            np.minimum.at(factors, terms, entry_factors)
+        return factors
 
     def _sum_information(self, information: Floats) -> Floats:
         return self._sum_cells(self._entries, information[self._first] * information[self._second])
@@ -175,39 +193,45 @@ def _find_least_factors(
     return factors
 
 
-def _describe_operands(models: Sequence[Model]) -> tuple[NDArray[np.int64], Floats, Floats]:
-    """Return the variables, jumps and deviations of the two factors of each term, then of each residual."""
+def _describe_operands(models: Sequence[Model]) -> Floats:
+    """Return the variable, jump, deviation and `max_mean` of two factors for each term and residual."""
     indices = index_variables(models)
     operands = [
-        [(indices[item.variable], item.jump, item.deviation) for item in term.factors]
-        or [(ABSENT, term.jump, term.deviation)]
-        for model in models
-        for term in model.terms
+        *(term.factors for model in models for term in model.terms),
+        *((model.response,) for model in models),
     ]
-    for model in models:
-        index = indices[model.response.variable]
-        operands.append([(index, model.response.jump, model.response.deviation)])
-    values = np.array([[*factors, (ABSENT, 1.0, 1.0)][:2] for factors in operands])
-    return values[:, :, 0].astype(np.int64), values[:, :, 1], values[:, :, 2]
+    padding = [(ABSENT, 1.0, 1.0, 0.0)] * 2
+    return np.array(
+        [
+            [
+                *((indices[item.variable], item.jump, item.deviation, item.max_mean) for item in factors),
+                *padding,
+            ][:2]
+            for factors in operands
+        ]
+    ).transpose(2, 0, 1)
 
 
-def _list_cells(
-    variables: NDArray[np.int64], jumps: Floats, deviations: Floats
-) -> tuple[NDArray[np.int64], ...]:
-    """Return the sums, keys of cells and changes, given four factors for each sum.
+def _list_cells(factors: Floats) -> tuple[NDArray[Any], ...]:
+    """Return each sum and cell that moves it: the sum, the cell's key, the change, and whether by a mean.
 
-    A variable that occurs once in a sum is in each of its cells. One that occurs twice may be left out.
+    `factors` describes four factors for each sum. A cell may omit a variable that occurs twice in the sum, or
+    whose feature may not be centered.
     """
-    is_repeated = (variables[:, :2, None] == variables[:, None, 2:]).any(axis=2) & (
-        variables[:, :2] != ABSENT
-    )
+    variables, (jumps, deviations, means) = factors[0].astype(np.int64), factors[1:]
+    is_equal = variables[:, :, None] == variables[:, None, :]
+    is_repeated = is_equal.sum(axis=2) > 1
+    may_omit = (variables != ABSENT) & (is_equal.argmax(axis=2) == np.arange(4)) & (is_repeated | (means > 0))
+    omitted_values = np.maximum(means, deviations * is_repeated)
     parts = []
-    for omitted in ([], [0], [1], [0, 1]):
-        sums = np.flatnonzero(is_repeated[:, omitted].all(axis=1))
-        is_omitted = (variables[sums][:, :, None] == variables[sums][:, None, omitted]).any(axis=2)
+    for omitted in (list(subset) for size in range(5) for subset in combinations(range(4), size)):
+        sums = np.flatnonzero(may_omit[:, omitted].all(axis=1))
+        is_omitted = is_equal[sums][:, :, omitted].any(axis=2)
         members = np.sort(np.where(is_omitted, ABSENT, variables[sums]), axis=1)
         members[:, 1:][members[:, 1:] == members[:, :-1]] = ABSENT
-        keys = encode_sets(members)
-        factors = np.where(is_omitted, deviations[sums], jumps[sums]).T
-        parts.append((sums, keys, (factors[0] * factors[1]) * (factors[2] * factors[3])))
+        values = np.where(is_omitted, omitted_values[sums], jumps[sums]).T
+        uses_mean = (is_omitted & (omitted_values == means)[sums]).any(axis=1)
+        parts.append(
+            (sums, encode_sets(members), (values[0] * values[1]) * (values[2] * values[3]), uses_mean)
+        )
     return tuple(map(np.concatenate, zip(*parts, strict=True)))

@@ -85,8 +85,6 @@ class Family(_Record, frozen=True):
     coefficients: _Numbers = ()
     # Variables of `terms` that a record or a site may lack. All others define the complete cases.
     optional: Annotated[tuple[_Name, ...], Meta(max_length=2 * MAX_TERM_COUNT)] = ()
-    # 2 or 3 appends the square, or the square and the cube, of the linear predictor to the terms.
-    predictor_degree: Literal[1, 2, 3] = 1
     # For the log link: the person-time that multiplies the fitted rate. It is not centered.
     exposure: Spline | None = None
 
@@ -102,7 +100,7 @@ class Family(_Record, frozen=True):
     @property
     def size(self) -> int:
         """The length of the score vector."""
-        return len(self.terms) + self.predictor_degree
+        return 1 + len(self.terms)
 
     @property
     def outcome_features(self) -> tuple[Feature, ...]:

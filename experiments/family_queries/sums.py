@@ -14,6 +14,7 @@ from experiments.family_queries.features import (
     CELL_COUNT,
     MISSING_CELL,
     OUTSIDE_CODE,
+    UNKNOWN_CODE,
     FeatureTable,
     FeatureTables,
 )
@@ -64,7 +65,7 @@ def compute_exact_sums(
         for name, period in periodic_sources:
             codes[code_rows[name, period]] = _encode_phases(table.read_block(block_index, [name])[0], period)
         for name, states in table.read_states(block_index, cases.variable_names).items():
-            _mark_states(codes[code_rows[name, 0.0]], states, tables.get_missing_code(name))
+            _mark_states(codes[code_rows[name, 0.0]], states)
         return codes
 
     def sum_blocks(block_indices: Iterator[int]) -> Integers:
@@ -83,9 +84,9 @@ def compute_exact_sums(
 
 
 @compile_kernel
-def _mark_states(codes: NDArray[np.uint16], states: NDArray[np.uint8], missing_code: int) -> None:
+def _mark_states(codes: NDArray[np.uint16], states: NDArray[np.uint8]) -> None:
     for row in range(len(codes)):
-        code = np.uint16(missing_code) if states[row] == UNKNOWN else codes[row]
+        code = np.uint16(UNKNOWN_CODE) if states[row] == UNKNOWN else codes[row]
         codes[row] = np.uint16(OUTSIDE_CODE) if states[row] == OUTSIDE else code
 
 
@@ -177,8 +178,6 @@ def _describe_terms(
             )
         elif term.factors:
             column = columns[term.factors[0]]
-        elif term.index:
-            column = kernel.FIRST_POWER_COLUMN + term.index - 1 - len(model.family.terms)
         else:
             column = kernel.INTERCEPT_COLUMN
         yield column, left, right, term.coefficient * term.unit, 0.0, 0.0
@@ -187,7 +186,6 @@ def _describe_terms(
 def _describe_model(record: np.void, model: Model, columns: Mapping[FeatureTable, int]) -> None:
     response, exposure = model.response, model.exposure
     record["link"], record["term_count"] = kernel.LINKS.index(model.family.link), len(model.terms)
-    record["power_count"] = sum(term.index > len(model.family.terms) for term in model.terms)
     record["response_column"], record["exposure_column"] = (
         columns[response],
         columns[exposure] if exposure else -1,
@@ -203,7 +201,6 @@ def _describe_model(record: np.void, model: Model, columns: Mapping[FeatureTable
         record["exposure_offset"] = exposure.center / exposure.unit
         record["exposure_unit"] = exposure.unit / get_largest_value(exposure)
     record["max_residual"], record["max_variance"] = model.max_residual, model.max_variance
-    record["inverse_predictor_deviation"] = 1 / model.predictor_deviation
 
 
 @cache

@@ -42,7 +42,6 @@ class AimedPlan(NamedTuple):
     is_logistic: bool = True
     response_prevalence: float = 0.5
     term_weight: float = 1.0
-    predictor_degree: int = 1
     has_product: bool = False
     intercept_shift: float = 0.0
 
@@ -61,7 +60,6 @@ class AimedPlan(NamedTuple):
         terms += [(Levels("a"), Levels("b"))] * self.has_product
         options = {
             "link": "logit" if self.is_logistic else "identity",
-            "predictor_degree": self.predictor_degree,
         }
         weights = (self.term_weight,) * len(terms)
         return FamilyQuery(
@@ -83,9 +81,6 @@ PLANS = {
     "five variables through a mild logit": AimedPlan(5, 3.0),
     "five variables through a steep logit": AimedPlan(5, 40.0, term_weight=0.001),
     "five variables through the information": AimedPlan(5, 40.0, response_prevalence=0.01),
-    "a triple through the predictor's powers": AimedPlan(
-        3, 0.01, False, term_weight=0.001, predictor_degree=3
-    ),
 }
 
 
@@ -160,13 +155,7 @@ def main() -> None:
     generator = np.random.default_rng(0)
     plans = [draw_plan(generator) for _ in range(400)]
     results = sorted((measure_deviation(plan, Tuning()), plan) for plan in plans)
-    print(
-        f"The best of {len(plans)} random plans without powers, at the default share:", *results[:5], sep="\n"
-    )
-    with_powers = [
-        plan._replace(predictor_degree=3, coefficient=0.01, intercept_shift=0.0) for plan in plans[:100]
-    ]
-    print("With powers:", min((measure_deviation(plan, Tuning()), plan) for plan in with_powers))
+    print(f"The best of {len(plans)} random plans, at the default share:", *results[:5], sep="\n")
 
 
 if __name__ == "__main__":

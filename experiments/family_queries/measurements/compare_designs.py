@@ -33,7 +33,6 @@ def compare_designs(study: Study) -> dict[str, dict[str, float]]:
         "plain Gram matrix": (scale_coefficients(linear, 0), Tuning(information_ratio=1.0)),
         "rare features not scaled": (query, Tuning(max_score_jump=2.0, max_information_jump=2.0)),
         "information as precise as scores": (query, Tuning(information_ratio=1.0)),
-        "no reserve": (query, Tuning(reserved_share=0.0)),
         "no floor on fitted values": (query, Tuning(fitted_value_share=None)),
     }
     effects = {

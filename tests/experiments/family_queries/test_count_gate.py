@@ -1,10 +1,17 @@
 import numpy as np
 import pytest
 
-from experiments.family_queries.records import Family, Levels
+from experiments.family_queries.records import Family, Levels, Missing
 from fedcausal.ingest.table import MISSING_CODE
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
-from tests.experiments.family_queries.cohorts import RHO, Site, compute_sums, create_binary_dictionary
+from tests.experiments.family_queries.cohorts import (
+    RHO,
+    Site,
+    compute_sums,
+    create_binary_dictionary,
+    create_table,
+    get_default_site,
+)
 
 ROW_COUNT = 30_000
 
@@ -39,3 +46,14 @@ def test_only_the_sums_over_too_few_records_are_withheld(seed):
     assert np.argwhere(~both_optional.is_pair_released).tolist() == [[1, 2], [2, 1]]
     assert both_optional.information[1, 2] == 0
     assert with_rare_level.is_released.tolist() == [True, False, True]
+
+
+@pytest.mark.parametrize("rare_sex", [0, MISSING_CODE])
+def test_ungated_terms_of_disjoint_subgroups_are_zero_for_every_record(rare_sex):
+    site = get_default_site()
+    terms = ((Levels("pregnant"), Missing("psa")), (Missing("pregnant"), Missing("psa")))
+    design = site.build_design([Family(Levels("event"), terms, optional=("pregnant", "psa"))])
+    columns = {name: column[:1000] for name, column in site.table.columns.items()}
+    table = create_table(columns | {"male": np.where(np.arange(1000) < 3, rare_sex, 1)})
+    [sums] = compute_sums(table, design)
+    assert sums.is_released.all() and not sums.scores[1:].any() and not sums.information[1:].any()

@@ -24,7 +24,7 @@ from tests.experiments.family_queries.cohorts import (
 MIN_DEVIATION = 0.995 * REQUIRED_DEVIATION
 
 
-@pytest.mark.parametrize("name", [name for name, plan in PLANS.items() if plan.predictor_degree == 1])
+@pytest.mark.parametrize("name", PLANS)
 def test_plan_that_aims_at_a_cell_keeps_the_floor(name):
     assert measure_deviation(PLANS[name], Tuning()) >= MIN_DEVIATION
     if PLANS[name].coefficient:
@@ -34,11 +34,6 @@ def test_plan_that_aims_at_a_cell_keeps_the_floor(name):
 def test_random_aimed_plans_keep_the_floor():
     generator = np.random.default_rng(1)
     assert min(measure_deviation(draw_plan(generator), Tuning()) for _ in range(40)) >= MIN_DEVIATION
-
-
-@pytest.mark.xfail(strict=True, reason="the floor treats the powers of the predictor as constants")
-def test_powers_of_the_predictor_keep_the_floor():
-    assert measure_deviation(PLANS["a triple through the predictor's powers"], Tuning()) >= MIN_DEVIATION
 
 
 def test_noise_falls_with_the_root_of_the_price():

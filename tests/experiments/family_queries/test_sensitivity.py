@@ -55,7 +55,6 @@ def draw_family(generator):
         link,
         tuple((coefficient_scale * generator.uniform(-1, 1, len(terms) + 2)).tolist()),
         (optional,),
-        int(generator.integers(1, 4)),
         DAYS if link == "log" else None,
         *generator.choice([0.001, 0.5, 1.0, 1.0], 3).tolist(),
     )

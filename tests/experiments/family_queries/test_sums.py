@@ -65,18 +65,16 @@ def test_odds_ratio_of_a_very_rare_outcome_is_not_rounded():
     assert np.exp(coefficients[1]) == pytest.approx(2.5, rel=0.02)
 
 
-def test_products_optional_terms_and_predictor_powers_equal_numpy():
+def test_products_and_optional_terms_equal_numpy():
     columns = generate_columns()
     age, drug, lab = (
         values - np.nanmean(values) for values in (columns["age"] / 12, 1.0 * columns["drug"], columns["lab"])
     )
     terms = (*TERMS, (AGE, Levels("drug")), (LAB,), (Missing("lab"),))
-    family = Family(Levels("event"), terms, "logit", (-0.3, 0.7, 0.5, 0, 0, 0), ("lab",), predictor_degree=3)
+    family = Family(Levels("event"), terms, "logit", (-0.3, 0.7, 0.5, 0, 0, 0), ("lab",))
     [sums] = get_default_site().compute_exact_sums(family)
 
-    predictor, variance = 0.7 * age + 0.5 * drug, 0.49 * age.var() + 0.25 * drug.var()
-    clipped = predictor.clip(-4 * variance**0.5, 4 * variance**0.5)
-    powers = [clipped**2 - variance, clipped**3 - 3 * variance * clipped]
+    predictor = 0.7 * age + 0.5 * drug
     is_missing = np.isnan(lab)
     design = np.array(
         [
@@ -86,7 +84,6 @@ def test_products_optional_terms_and_predictor_powers_equal_numpy():
             age * drug,
             np.nan_to_num(lab),
             is_missing - is_missing.mean(),
-            *powers,
         ]
     )
     odds = np.exp(predictor - 0.3) * columns["event"].mean() / (1 - columns["event"].mean())
