@@ -6,6 +6,9 @@ groups:
         expr: max(fedcausal_is_leader) == 0 or absent(fedcausal_is_leader)
         for: 1m
         annotations: {summary: "No replica leads, so searches cannot proceed."}
+      - alert: FedcausalLostWrites
+        expr: max(fedcausal_has_lost_writes) == 1
+        annotations: {summary: "The replicas have lost confirmed writes, and accept no more. Run `fedcausal cluster status`."}
       - alert: FedcausalDegraded
         expr: max(fedcausal_is_degraded) == 1
         for: 15m

@@ -15,6 +15,7 @@ from fedcausal.coordinator.server import run_node
 from fedcausal.simulation.local_cluster import reserve_port
 from fedcausal.transport.connection import Connection, read_credential
 from fedcausal.transport.credentials import create_client_context, create_token, hash_token
+from fedcausal.transport.witness import open_witness
 
 # Covers the first compilation of the numba kernels on a busy machine.
 TIMEOUT = 400
@@ -83,7 +84,10 @@ class Cluster:
         self.run_coroutine(self.nodes[self.find_leader_id()].get_leader().writer.commit(command))
 
     def connect(self, credential, retry_timeout=60):
-        return self._stack.enter_context(contextlib.closing(Connection(credential, retry_timeout)))
+        """All connections share one witness, as the commands on an operator's machine do."""
+        witness = open_witness(self.layout.get_credential_path("admin"), credential.cluster_id)
+        connection = Connection(credential, retry_timeout, witness=witness)
+        return self._stack.enter_context(contextlib.closing(connection))
 
     def connect_to(self, replica_id, retry_timeout=0):
         """Return an analyst's connection that starts at this replica."""

@@ -14,7 +14,9 @@ from checker.observations import Observations, Release
 from checker.study import CANARY_IDENTIFIER_PREFIX, CANARY_VALUES
 from checker.wire import decode_arrays
 from fedcausal.api import site_messages as messages
+from fedcausal.protocol.log_position import REPORT_PATH, LogPosition, SearchReceipt, WitnessReport
 from fedcausal.queries.features import NO_MASK
+from fedcausal.transport.statements import decode_statement
 
 MIN_RECORD_COUNT = 10
 _REQUEST_TYPES: dict[tuple[str, str], Any] = {
@@ -93,6 +95,13 @@ def check_repeated_answers(observations: Observations, exports: Exports) -> Iter
 
 def _is_protocol_message(method: str, path: str, content: bytes) -> bool:
     """A message with any field beyond the protocol's does not survive decoding and encoding."""
+    if (method, path) == ("POST", REPORT_PATH):
+        report = msgspec.json.decode(content, type=WitnessReport)
+        return (
+            msgspec.json.encode(report) == content
+            and decode_statement(report.position, LogPosition) is not None
+            and all(decode_statement(receipt, SearchReceipt) for receipt in report.search_receipts)
+        )
     if (method, path) not in _REQUEST_TYPES:
         return False
     if (message_type := _REQUEST_TYPES[method, path]) is None:

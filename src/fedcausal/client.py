@@ -32,6 +32,7 @@ from fedcausal.protocol.graph_document import GraphDocument, MethodName, TestKey
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import SearchSettings, Thresholds, override_settings
 from fedcausal.transport.connection import STALE_HEADER, Connection, Credential, read_credential
+from fedcausal.transport.witness import open_witness
 from fedcausal.web import endpoints
 
 if TYPE_CHECKING:
@@ -113,11 +114,18 @@ class Client:
         credential = credential or os.environ.get(CREDENTIAL_VARIABLE)
         if not credential:
             raise InputError(f"no credential file: pass one with --credential, or set {CREDENTIAL_VARIABLE}")
-        if not isinstance(credential, Credential):
-            credential = read_credential(Path(credential))
-        self._create_connection = partial(Connection, credential, retry_timeout)
+        self._credential_path = None if isinstance(credential, Credential) else Path(credential).absolute()
+        self._credential = (
+            credential if isinstance(credential, Credential) else read_credential(Path(credential))
+        )
+        self._retry_timeout = retry_timeout
         # By process id. A forked process that shared a socket would read the other's responses.
         self._connections = {os.getpid(): self._create_connection()}
+
+    def _create_connection(self) -> Connection:
+        path, credential = self._credential_path, self._credential
+        witness = open_witness(path, credential.cluster_id) if path else None
+        return Connection(credential, self._retry_timeout, witness=witness)
 
     @property
     def _connection(self) -> Connection:

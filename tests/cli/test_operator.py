@@ -34,13 +34,16 @@ def test_rotation_replaces_the_identitys_own_credential(cluster):
 
 
 def test_archive_keeps_an_earlier_search_with_the_same_id(tmp_path):
-    def submit_and_archive(min_effect):
-        arguments = ["--id", "trial", "--exploratory", "--min-effect", min_effect]
+    def submit_and_archive(search_id, min_effect):
+        arguments = ["--id", search_id, "--exploratory", "--min-effect", min_effect]
         assert run_command("search", "submit", *arguments).exit_code == 0
         return run_command("cluster", "archive", tmp_path, "--before", "2999-01-01")
 
-    assert submit_and_archive(0.01).exit_code == 0
+    assert submit_and_archive("earlier", 0.01).exit_code == 0
+    assert "archived" in run_command("search", "submit", "--id", "earlier").stderr
+    # Another cluster, or release 0.6.0, may have archived a search under an id that is free here.
+    (tmp_path / "earlier").rename(tmp_path / "trial")
     content = (tmp_path / "trial" / "graph.json").read_bytes()
-    assert "holds another graph" in submit_and_archive(0.2).stderr
+    assert "holds another graph" in submit_and_archive("trial", 0.2).stderr
     assert (tmp_path / "trial" / "graph.json").read_bytes() == content
     assert run_command("graph", "show", "trial").exit_code == 0

@@ -17,13 +17,15 @@ from testbed.coordinator_cluster import TIMEOUT, wait_until
 from tests.support.system_studies import create_study
 
 
-def run_search(connection):
+def run_search(connection, search_id):
     """Return the graph, and the ledger of each of its sites."""
-    api.SUBMIT_SEARCH.call(connection, SearchSettings(), search_id="search")
-    wait_until(lambda: api.GET_SEARCH.call(connection, search_id="search").state not in ("queued", "running"))
-    status = api.GET_SEARCH.call(connection, search_id="search")
+    api.SUBMIT_SEARCH.call(connection, SearchSettings(), search_id=search_id)
+    wait_until(
+        lambda: api.GET_SEARCH.call(connection, search_id=search_id).state not in ("queued", "running")
+    )
+    status = api.GET_SEARCH.call(connection, search_id=search_id)
     assert status.state == "published", status
-    graph = api.GET_GRAPH.call(connection, search_id="search").graph
+    graph = api.GET_GRAPH.call(connection, search_id=search_id).graph
     return graph, [api.GET_SITE_LEDGER.call(connection, name=name) for name in graph.sites]
 
 
@@ -39,7 +41,7 @@ def test_search_after_a_restore_gives_the_same_graph_without_a_new_charge(tmp_pa
             write_backup(connection, tmp_path / "backup")
             for site in cluster.sites.values():
                 site.start()
-            expected = run_search(connection)
+            expected = run_search(connection, "lost")
             replica.kill()
             address = setup.read_replica_settings(replica.directory).address
             authority = setup.read_authority(cluster.directory)
@@ -52,7 +54,7 @@ def test_search_after_a_restore_gives_the_same_graph_without_a_new_charge(tmp_pa
             ) as admin:
                 for name in ("admin", *cluster.sites):
                     api.REINSTATE_IDENTITY.call(admin, name=name)
-            assert run_search(connection) == expected
+            assert run_search(connection, "search") == expected
             # The restored cluster has a new bundle key, under the authority that the stewards' lines name.
             bundle_path = tmp_path / "evidence.zip"
             bundle_path.write_bytes(api.GET_EVIDENCE_BUNDLE.call(connection, search_id="search"))

@@ -138,9 +138,6 @@ def test_withdrawal_confirms_a_restored_ledger_only_with_its_head(cluster, site,
     assert not send_withdrawal(later_entry.digest).may_be_incomplete
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a restored site does not count while it is revoked"
-)
 def test_first_readmitted_site_is_no_quorum_after_a_restore(cluster, site, tmp_path):
     with ExitStack() as stack:
 

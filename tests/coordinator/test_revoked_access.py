@@ -16,7 +16,7 @@ from fedcausal.coordinator.searches.collection import AnswerCollector
 from fedcausal.coordinator.state.commands.searches import SubmitSearch
 from fedcausal.coordinator.state.commands.sites import AppendLedgerEntry, RecordOffer, get_offer_tag
 from fedcausal.coordinator.state.records import Identity, LedgerSegment, OfferState, SiteState, State
-from fedcausal.coordinator.storage.backup import mark_restored
+from fedcausal.coordinator.state.restoration import mark_restored
 from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.transport.connection import read_credential, write_credential
@@ -195,9 +195,6 @@ def test_earlier_credential_sends_no_token_to_a_removed_key(cluster):
     assert not receive_request(cluster, credential, cluster.layout.replica_directories["replica-3"])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a backup lacks the ids of later searches"
-)
 def test_id_of_a_search_after_the_backup_is_refused_after_a_restore(cluster, tmp_path):
     run_command(cluster, "backup", tmp_path / "backup")
     api.SUBMIT_SEARCH.call(cluster.analyst, api.SearchRequest(), search_id="later")

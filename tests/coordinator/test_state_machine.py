@@ -2,7 +2,7 @@ import msgspec
 import pytest
 
 from fedcausal.api.endpoints import Schedule, SearchProgress
-from fedcausal.coordinator.maintenance import RETENTION, find_last_occurrence
+from fedcausal.coordinator.maintenance import RETENTION
 from fedcausal.coordinator.state.commands import administration, searches, sites
 from fedcausal.coordinator.state.commands.base import ConflictError
 from fedcausal.coordinator.state.machine import (
@@ -12,8 +12,9 @@ from fedcausal.coordinator.state.machine import (
     encode_state,
 )
 from fedcausal.coordinator.state.records import OfferState
+from fedcausal.coordinator.state.restoration import mark_restored
+from fedcausal.coordinator.state.schedules import find_last_occurrence
 from fedcausal.coordinator.storage import packing
-from fedcausal.coordinator.storage.backup import mark_restored
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import SearchSettings
 

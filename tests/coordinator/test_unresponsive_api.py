@@ -50,10 +50,10 @@ def test_leader_without_its_api_port_is_replaced_and_named_until_it_recovers(clu
 def test_leader_that_returns_503_to_every_request_is_replaced(cluster, monkeypatch):
     leader, build_context = cluster.nodes[cluster.find_leader_id()], routing._build_context
 
-    async def refuse_request(node, role, consistency, request):
+    async def refuse_request(node, *arguments):
         if node is leader:
             raise UnavailableError("the replica serves no request")
-        return await build_context(node, role, consistency, request)
+        return await build_context(node, *arguments)
 
     site = ScriptedSite(cluster.invite("site"), create_table(0))
     monkeypatch.setattr(routing, "_build_context", refuse_request)

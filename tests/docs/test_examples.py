@@ -118,6 +118,20 @@ def test_deployment_from_operator_to_regulator(tmp_path):
             (tmp_path / "analyst" / "results" / "keys.txt").write_text("".join(fingerprints))
             assert "VERIFIED" in Terminal(tmp_path / "analyst" / "results").run_page("docs/evidence.md")
 
+        def copy_disks(source_name, target_name):
+            for number in (1, 2, 3):
+                stop_replica(number)
+            for directory in tmp_path.glob("restored/replicas/*"):
+                shutil.rmtree(directory / target_name, ignore_errors=True)
+                shutil.copytree(directory / source_name, directory / target_name)
+            start_replicas(1, 2, 3, directory="restored")
+
+        def lose_write():
+            copy_disks("data", "old")
+            operator.run_command("fedcausal cluster revoke alice")
+            copy_disks("old", "data")
+            wait_until(lambda: "accept-rollback" in operator.try_command("fedcausal cluster status").stdout)
+
         actions = {
             "sudo systemctl enable": start_cluster,
             "fedcausal cluster status": use_cluster,
@@ -125,6 +139,7 @@ def test_deployment_from_operator_to_regulator(tmp_path):
             "# Stop replica-2": lambda: stop_replica(2),
             "# Stop every replica": lambda: [stop_replica(number) for number in replicas],
             "# Deploy the restored": lambda: start_replicas(1, 2, 3, directory="restored"),
+            "# Only after `cluster status`": lose_write,
         }
         operator.run_page("docs/operators.md", actions)
     assert len(list((tmp_path / "restored" / "replicas").iterdir())) == 3

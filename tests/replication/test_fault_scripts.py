@@ -4,9 +4,12 @@ import copy
 
 import pytest
 
+from fedcausal.coordinator.state.log_history import build_position, needs_report, record_entry
+from fedcausal.coordinator.state.records import State
 from fedcausal.replication import core
 from fedcausal.replication.core import Campaign
 from fedcausal.replication.leader import Leader
+from testbed.replication import simulated_cluster
 from testbed.replication.planted_bugs import accept_all_but_one_member, count_replies_of_any_boot
 from testbed.replication.simulated_cluster import SafetyViolation, SimulatedCluster
 
@@ -393,20 +396,30 @@ def test_replicas_with_a_leader_do_not_adopt_the_override_of_a_minority():
     assert (cluster.list_leaders(), cluster.membership.removed) == (["a"], ())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=SafetyViolation, reason="no disk and no running replica has a trace of the entry"
-)
+def apply_chosen_entries(cluster, replica_id):
+    state, log = State("", {}, {}, {}), cluster.get_core(replica_id).log
+    payloads = [entry.payload for entry in log.get_entries(2, log.chosen_slot) if entry.payload]
+    for payload in payloads:
+        record_entry(state.log, payload)
+    return state, payloads
+
+
 @pytest.mark.parametrize("fault", ["old_majority", "old_memory", "forced_removal"])
-def test_confirmed_entry_survives_the_loss_of_every_reachable_copy(fault):
+def test_witness_detects_the_loss_of_every_reachable_copy(fault, monkeypatch):
     cluster = start_cluster("abc")
     old_disks = {replica_id: cluster.copy_disk(replica_id) for replica_id in "ab"}
     old_node = copy.deepcopy(cluster.nodes["b"])
     cluster.isolate_nodes("c")
     assert write_payload(cluster, b"first")
+    confirmed_state, _ = apply_chosen_entries(cluster, "a")
+    position = build_position(confirmed_state)
+    assert not needs_report(confirmed_state.log, position)
     cluster.crash_node("a")
     cluster.crash_node("b")
     cluster.links.clear()
     cluster.blocked_links.clear()
+    # The fault leaves no copy of the entry, so the simulator's own check of its survival cannot hold.
+    monkeypatch.setattr(simulated_cluster, "require", lambda condition, message: None)
     if fault == "old_majority":
         for replica_id, disk in old_disks.items():
             cluster.replace_disk(replica_id, disk)
@@ -415,4 +428,10 @@ def test_confirmed_entry_survives_the_loss_of_every_reachable_copy(fault):
         cluster.nodes["b"] = old_node
     else:
         cluster.get_core("c").abandon_members("ab")
+    for replica_id in cluster.list_running():
+        assert b"first" not in [entry.payload for entry in cluster.nodes[replica_id].disk.entries]
+    assert needs_report(apply_chosen_entries(cluster, "c")[0].log, position)
     write_payload(cluster, b"second")
+    run_for(cluster, 1)
+    state, payloads = apply_chosen_entries(cluster, "c")
+    assert set(payloads) == {b"second"} and needs_report(state.log, position)

@@ -15,6 +15,7 @@ from fedcausal.api.site_messages import LedgerPage
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument, TestKey, TestSummary
+from fedcausal.protocol.log_position import REPORT_PATH, WitnessReport, WitnessReportOutcome
 from fedcausal.protocol.progress import SearchProgress
 from fedcausal.protocol.roles import Role
 from fedcausal.protocol.roster import Cohort, ExcludedSite, Roster, WaitingRecords
@@ -28,6 +29,7 @@ if TYPE_CHECKING:
 # The name of an identity, replica, search or schedule. It is used in paths and as a file name.
 Name = Annotated[str, Meta(pattern=r"^(?![.\s])(?![\s\S]*[\x00-\x1f\x7f/\\]).+$", max_length=100)]
 _Position = Annotated[int, Meta(ge=0, le=1 << 53)]
+_Signature = Annotated[str, Meta(pattern=r"^([0-9a-f]{2})*$", max_length=200)]
 MAX_TEST_KEY_COUNT = 10_000
 
 # On every response to an analyst or admin: the base URLs of all members, separated by commas.
@@ -264,6 +266,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     removed_replicas: tuple[str, ...] = ()
     # 0 until the first restore, and greater after each. The replicas' certificates hold it.
     generation: int = 0
+    # What a rollback has lost, until the operator accepts it.
+    lost_writes: str = ""
 
 
 class Health(msgspec.Struct, frozen=True):
@@ -274,6 +278,8 @@ class Health(msgspec.Struct, frozen=True):
     # The newest format of the replicated state that the replica's release can apply.
     state_format_version: int = 1
     slow_replicas: tuple[str, ...] = ()
+    # Set from the detection of a rollback until the operator accepts it.
+    rollback_id: str = ""
 
 
 class IdentityStatus(msgspec.Struct, frozen=True):
@@ -306,11 +312,27 @@ class ForcedRemovalRequest(_Request, frozen=True):
     # From the cluster status of the replica that receives the request. It is refused once the log advances.
     applied_slot: _Position = 0
     # By the cluster's authority, in hexadecimal. Without a quorum, a token may be revoked unnoticed.
-    signature: Annotated[str, Meta(pattern=r"^([0-9a-f]{2})*$", max_length=200)] = ""
+    signature: _Signature = ""
 
     def encode_statement(self, replica_id: str) -> bytes:
         """Return what the authority signs for the receiving replica `replica_id`."""
         return msgspec.json.encode(["forced removal", replica_id, self.applied_slot, self.replica_ids])
+
+
+class RollbackAcceptance(TokenRequest, frozen=True):
+    # This admin is valid afterwards, with `token_hash`.
+    admin_name: Name
+    # From `Health`.
+    rollback_id: Annotated[str, Meta(min_length=1, max_length=100)]
+    # Otherwise every other token is suspended, as by a restore.
+    keeps_tokens: bool = False
+    # By the cluster's authority, in hexadecimal.
+    signature: _Signature = ""
+
+    def encode_statement(self) -> bytes:
+        """Return what the authority signs."""
+        fields = self.rollback_id, self.admin_name, self.token_hash, self.keeps_tokens
+        return msgspec.json.encode(["accepted rollback", *fields])
 
 
 class LedgerRequest(_Request, frozen=True):
@@ -461,6 +483,22 @@ FORCE_REMOVAL: Endpoint[ForcedRemovalRequest, None] = Endpoint(
     ForcedRemovalRequest,
     None,
     "admin",
+)
+REPORT_POSITION: Endpoint[WitnessReport, WitnessReportOutcome] = Endpoint(
+    "POST",
+    REPORT_PATH,
+    "Report a signed position that the log lacks",
+    WitnessReport,
+    WitnessReportOutcome,
+    None,
+)
+ACCEPT_ROLLBACK: Endpoint[RollbackAcceptance, None] = Endpoint(
+    "POST",
+    "/v1/cluster/accepted-rollbacks",
+    "Continue without the lost writes",
+    RollbackAcceptance,
+    None,
+    None,
 )
 GET_STATE: Endpoint[None, bytes] = Endpoint(
     "GET", "/v1/cluster/state", "Download the replicated state, for a backup", None, bytes, "admin"

@@ -10,6 +10,7 @@ from fedcausal.cli.analyst_options import JsonOption
 from fedcausal.cli.analyst_output import print_json, print_line, print_table, print_warning
 
 if TYPE_CHECKING:
+    from fedcausal.coordinator.setup import Authority
     from fedcausal.transport.connection import Connection
 
 cluster_app = typer.Typer(
@@ -24,6 +25,13 @@ AdminCredential = Annotated[
 ClusterDirectory = Annotated[Path, typer.Argument(help="The directory that `cluster init` wrote.")]
 IdentityName = Annotated[str, typer.Argument(help="The name of a site, analyst or admin.")]
 CredentialOutput = Annotated[Path, typer.Option("--output", "-o", help="The credential file to write.")]
+AuthorityDirectory = Annotated[
+    Path | None,
+    typer.Option(
+        help="The directory with authority.json, whose key signs the request.",
+        show_default="the one above the credential's",
+    ),
+]
 _ADDRESS_HELP = "HOST[:API_PORT[:PEER_PORT]]. The ports default to 7443 and the API port plus 1."
 ReplicaAddresses = Annotated[
     list[str], typer.Option("--replica", help=f"Once for each of 3 or 5 replicas: {_ADDRESS_HELP}")
@@ -31,9 +39,23 @@ ReplicaAddresses = Annotated[
 
 
 def _connect(credential_path: Path) -> "Connection":
-    from fedcausal.transport.connection import Connection, read_credential
+    from fedcausal.transport.connection import open_connection
 
-    return Connection(read_credential(credential_path))
+    return open_connection(credential_path)
+
+
+def _read_authority(cluster_directory: Path | None, credential_path: Path, action: str) -> "Authority":
+    from fedcausal.coordinator.setup import read_authority
+    from fedcausal.protocol.errors import InputError
+    from fedcausal.transport.connection import read_credential
+
+    try:
+        authority = read_authority(cluster_directory or credential_path.absolute().parent.parent)
+    except InputError as error:
+        raise InputError(f"{action} needs the authority's key; pass --cluster-directory: {error}") from error
+    if authority.cluster_id != (cluster_id := read_credential(credential_path).cluster_id):
+        raise InputError(f"authority.json is of cluster {authority.cluster_id}, not {cluster_id}")
+    return authority
 
 
 @coordinator_app.command("serve")
@@ -98,9 +120,9 @@ def init_command(
 def status_command(credential: AdminCredential, as_json: JsonOption = False) -> None:
     """Show the replicas and the sites. The exit code is 1 if the cluster is degraded."""
     from fedcausal.coordinator.cluster_report import inspect_cluster
-    from fedcausal.transport.connection import read_credential
 
-    report = inspect_cluster(read_credential(credential))
+    connection = _connect(credential)
+    report = inspect_cluster(connection.credential, connection.witness)
     status = report.status
     if as_json:
         print_json({"cluster": status, "sites": report.list_sites(), "worker_faults": report.worker_faults})
@@ -199,7 +221,7 @@ def reinstate_command(
     ],
     credential: AdminCredential,
 ) -> None:
-    """Accept tokens again that a restore suspended."""
+    """Accept tokens again that `restore` or `accept-rollback` suspended."""
     from fedcausal.api import endpoints as api
 
     connection = _connect(credential)
@@ -315,28 +337,15 @@ def remove_replica_command(
         bool,
         typer.Option("--force", help="Remove them without a quorum. Writes that only they held are lost."),
     ] = False,
-    cluster_directory: Annotated[
-        Path | None,
-        typer.Option(
-            help="The directory with authority.json, whose key signs a forced removal.",
-            show_default="the one above the credential's",
-        ),
-    ] = None,
+    cluster_directory: AuthorityDirectory = None,
 ) -> None:
     """Remove replicas from the cluster."""
     from fedcausal.api import endpoints as api
     from fedcausal.coordinator.forced_removal import force_removal
-    from fedcausal.coordinator.setup import read_authority
-    from fedcausal.protocol.errors import InputError
 
     connection = _connect(credential)
     if force:
-        try:
-            authority = read_authority(cluster_directory or credential.absolute().parent.parent)
-        except InputError as error:
-            raise InputError(
-                f"--force needs the authority's key; pass --cluster-directory: {error}"
-            ) from error
+        authority = _read_authority(cluster_directory, credential, "--force")
         force_removal(connection.credential, authority, replica_ids)
     removed_ids = list(replica_ids) if force else []
     try:
@@ -388,12 +397,21 @@ def restore_command(
 ) -> None:
     """Write new replica directories from a backup. Every replica must be stopped or lost."""
     from fedcausal.coordinator.operations import parse_replica_address
-    from fedcausal.coordinator.setup import list_recorded_urls, read_authority
+    from fedcausal.coordinator.setup import (
+        ADMIN_NAME,
+        get_credential_path,
+        list_recorded_urls,
+        read_authority,
+    )
     from fedcausal.coordinator.storage.backup import RESTORE_ADMIN_NAME, restore_backup
+    from fedcausal.transport.witness import open_witness
 
     addresses = [parse_replica_address(text) for text in replicas]
-    layout = restore_backup(
-        backup_directory, read_authority(directory), addresses, output, list_recorded_urls(directory)
+    authority = read_authority(directory)
+    layout = restore_backup(backup_directory, authority, addresses, output, list_recorded_urls(directory))
+    # The new admin then reports the ids of the searches that the operator has seen since the backup.
+    open_witness(get_credential_path(directory, ADMIN_NAME), authority.cluster_id).copy_to(
+        open_witness(layout.get_credential_path(RESTORE_ADMIN_NAME), authority.cluster_id)
     )
     rows = [(path, layout.replica_urls[name]) for name, path in layout.replica_directories.items()]
     print_table(["Replica directory", "URL"], rows)
@@ -407,6 +425,36 @@ def restore_command(
         "Until `cluster confirm-consent`, the evidence of a site that has left is concealed, and a withdrawn "
         "site that does not connect counts in the quorum."
     )
+
+
+@cluster_app.command("accept-rollback")
+def accept_rollback_command(
+    credential: AdminCredential,
+    keeps_tokens: Annotated[
+        bool,
+        typer.Option(
+            "--keep-tokens", help="Suspend no token, because the lost writes revoked or rotated none."
+        ),
+    ] = False,
+    cluster_directory: AuthorityDirectory = None,
+) -> None:
+    """Continue without the confirmed writes that the replicas have lost, as after a restore."""
+    import shlex
+
+    from fedcausal.api import endpoints as api
+    from fedcausal.coordinator.rollback_acceptance import accept_rollback
+
+    connection = _connect(credential)
+    authority = _read_authority(cluster_directory, credential, "accept-rollback")
+    print_line(f"Accepted that {accept_rollback(connection, authority, keeps_tokens)}.")
+    print_line(
+        "Searches that were unfinished have failed. Repeat any lost `cluster set-dictionary`, `invite`, "
+        "`rotate`, `revoke` and `remove-replica`, and any lost change of a schedule."
+    )
+    if names := [item.name for item in api.LIST_IDENTITIES.call(connection) if item.is_suspended]:
+        print_line("Then reinstate the other tokens. Omit each one that was revoked or rotated:")
+        # `print_line` would wrap the command in a terminal.
+        typer.echo(f"fedcausal cluster reinstate {shlex.join(names)}")
 
 
 @cluster_app.command("archive")

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from fedcausal.api import endpoints as api
 from fedcausal.protocol.errors import AuthorizationError, NotFoundError, UnavailableError
 from fedcausal.transport.connection import Connection, Credential
+from fedcausal.transport.witness import Witness
 
 # Takes `SLOW_PROBE_SECONDS` at 2 Mbit/s.
 PROBE_BYTES = 250_000
@@ -40,9 +41,11 @@ class ClusterReport:
     credential: Credential
 
     def list_sites(self) -> list[api.SiteStatus]:
-        """Return an empty list unless a leader answered."""
+        """Return an empty list unless a leader answered whose state is current."""
+        if self.status.role != "leader" or self.status.lost_writes:
+            return []
         with closing(Connection(self.credential)) as connection:
-            return api.LIST_SITES.call(connection) if self.status.role == "leader" else []
+            return api.LIST_SITES.call(connection)
 
 
 @dataclass
@@ -70,8 +73,8 @@ class _Inspection:
                 self.probe_seconds = INSPECTION_TIMEOUT if self.status else None
 
 
-def inspect_cluster(credential: Credential) -> ClusterReport:
-    first_status = _get_first_status(credential)
+def inspect_cluster(credential: Credential, witness: Witness | None = None) -> ClusterReport:
+    first_status = fetch_cluster_status(credential, witness)
     inspections = {
         member.replica_id: _Inspection(member.url)
         for member in first_status.members
@@ -132,11 +135,11 @@ def _add_link_faults(
     )
 
 
-def _get_first_status(credential: Credential) -> api.ClusterStatus:
+def fetch_cluster_status(credential: Credential, witness: Witness | None) -> api.ClusterStatus:
     """Prefer a replica that knows a leader, since one that is cut off takes all others to be unreachable."""
 
     def get_status(url: str) -> api.ClusterStatus:
-        with closing(connect_to_replica(credential, url)) as connection:
+        with closing(connect_to_replica(credential, url, witness)) as connection:
             return api.GET_CLUSTER.call(connection, timeout=INSPECTION_TIMEOUT)
 
     tasks, statuses = [_start_thread(partial(get_status, url)) for url in credential.urls], []
@@ -148,8 +151,8 @@ def _get_first_status(credential: Credential) -> api.ClusterStatus:
     return statuses[0] if statuses else tasks[0].result()
 
 
-def connect_to_replica(credential: Credential, url: str) -> Connection:
-    return Connection(replace(credential, urls=(url,)), retry_timeout=0)
+def connect_to_replica(credential: Credential, url: str, witness: Witness | None = None) -> Connection:
+    return Connection(replace(credential, urls=(url,)), retry_timeout=0, witness=witness)
 
 
 def _time_probe(connection: Connection) -> float:

@@ -17,8 +17,6 @@ _REMOVAL_TIMEOUT = 60.0
 
 def force_removal(credential: Credential, authority: Authority, replica_ids: Sequence[str]) -> None:
     """Ask every member first, because a replica that is cut off cannot see that the others run."""
-    if authority.cluster_id != credential.cluster_id:
-        raise InputError(f"authority.json is of cluster {authority.cluster_id}, not {credential.cluster_id}")
     with closing(Connection(credential)) as connection:
         members = api.GET_CLUSTER.call(connection).members
     urls = {*credential.urls, *(member.url for member in members if member.url)}

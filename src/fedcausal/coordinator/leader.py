@@ -47,12 +47,11 @@ class Leader:
             task.cancel()
 
     async def _supervise_searches(self) -> None:
-        """Keep exactly one run for each unfinished search."""
+        """Keep exactly one run for each unfinished search, and none while a rollback refuses its writes."""
         store = self._services.store
         while True:
-            active = {
-                search.status.search_id: search.status for search in store.state.iterate_active_searches()
-            }
+            searches = () if store.state.log.rollback else store.state.iterate_active_searches()
+            active = {search.status.search_id: search.status for search in searches}
             for search_id, run in list(self._runs.items()):
                 if search_id not in active or run.done():
                     self._runs.pop(search_id).cancel()

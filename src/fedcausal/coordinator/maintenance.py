@@ -1,10 +1,9 @@
 """The leader's background duties: sealing, site presence, schedules and retention."""
 
 import asyncio
-import datetime
 import logging
 import time
-from itertools import chain, count, islice
+from itertools import islice
 
 from fedcausal.coordinator.duties import log_failure
 from fedcausal.coordinator.searches.signatures import complete_signatures
@@ -14,7 +13,8 @@ from fedcausal.coordinator.sites.service import SiteService
 from fedcausal.coordinator.state.commands.administration import ExpireUnusedData, Seal
 from fedcausal.coordinator.state.commands.searches import RewindSchedule, SubmitScheduledSearch
 from fedcausal.coordinator.state.commands.sites import RecordPresence
-from fedcausal.coordinator.state.records import ScheduleState, State
+from fedcausal.coordinator.state.records import ScheduleState
+from fedcausal.coordinator.state.schedules import choose_search_id, find_last_occurrence
 from fedcausal.coordinator.state.store import Writer
 from fedcausal.coordinator.storage import packing
 
@@ -33,22 +33,6 @@ _SEAL_TIMEOUT = 600.0
 SEAL_CHECK_INTERVAL = 10.0
 # A schedule that is further ahead of the leader's clock was advanced by a wrong clock.
 _MAX_CLOCK_SKEW = 3600.0
-
-
-def find_last_occurrence(utc_time: str, now: float) -> datetime.datetime:
-    """Return the latest time at or before `now` at which the UTC clock shows `utc_time`."""
-    current = datetime.datetime.fromtimestamp(now, datetime.UTC)
-    today = datetime.datetime.combine(current.date(), datetime.time.fromisoformat(utc_time), datetime.UTC)
-    return today if today <= current else today - datetime.timedelta(days=1)
-
-
-def choose_search_id(state: State, schedule_name: str, due: datetime.datetime) -> str:
-    """A date can recur, after a clock error or a change of the schedule."""
-    suffixes = chain(("", f"-{due:%H%M}"), (f"-{number}" for number in count(2)))
-    search_ids = (f"{schedule_name}-{due.date()}{suffix}" for suffix in suffixes)
-    return next(
-        key for key in search_ids if key not in state.searches and key not in state.retired_search_ids
-    )
 
 
 class Maintenance:

@@ -11,15 +11,15 @@ import httpx
 
 from fedcausal.api.bundle_signing import create_bundle_key
 from fedcausal.coordinator.leader import Leader
+from fedcausal.coordinator.position_signer import PositionSigner
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.setup import read_replica_settings
 from fedcausal.coordinator.sites.storage_quota import StorageQuota, compute_quota
 from fedcausal.coordinator.sites.write_pacing import WritePacer
 from fedcausal.coordinator.state.store import ChangeSignal, Store
-from fedcausal.protocol.endorsement import BundleKey
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.replication.certificates import CertificateFiles
-from fedcausal.replication.interface import Leadership, NotLeaderError, ReplicaConfig
+from fedcausal.replication.interface import Leadership, NotLeaderError
 from fedcausal.replication.replica import Replica
 from fedcausal.transport.credentials import KeyPair
 
@@ -31,11 +31,6 @@ _TAKEOVER_TIMEOUT = 1.0
 _FIRST_GRAPH_TIMEOUT = 1.5
 
 
-def _create_bundle_key(config: ReplicaConfig) -> BundleKey:
-    replica = KeyPair(config.certificate_path.read_text(), config.key_path.read_text())
-    return create_bundle_key(config.authority_path.read_text(), replica)
-
-
 class Node:
     def __init__(self, directory: Path, thread_count: int, bind_host: str | None = None) -> None:
         self.settings = read_replica_settings(directory)
@@ -45,7 +40,10 @@ class Node:
         peer_context = self.certificates.create_peer_context(
             ssl.PROTOCOL_TLS_CLIENT, lambda: self.store.log.get_status().removed_members
         )
-        self.services = Services(self.store, thread_count, _create_bundle_key(self.log_config))
+        self.authority_pem = self.log_config.authority_path.read_text()
+        key_pair = KeyPair(self.log_config.certificate_path.read_text(), self.log_config.key_path.read_text())
+        self.position_signer = PositionSigner(key_pair)
+        self.services = Services(self.store, thread_count, create_bundle_key(self.authority_pem, key_pair))
         self.write_pacer = WritePacer()
         # Requests in progress with a large body, by site.
         self.upload_counts: Counter[str] = Counter()

@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from urllib.parse import quote
 
@@ -22,8 +22,16 @@ from fedcausal.protocol.errors import (
     UnavailableError,
 )
 from fedcausal.protocol.files import read_input, write_atomically
+from fedcausal.protocol.log_position import REPORT_PATH, WitnessReportOutcome
 from fedcausal.protocol.roles import Role
 from fedcausal.transport.credentials import create_client_context
+from fedcausal.transport.witness import (
+    POSITION_HEADER,
+    REPORT_REQUIRED_STATUS,
+    SEARCHES_HEADER,
+    Witness,
+    open_witness,
+)
 
 CREDENTIAL_FORMAT_VERSION = 1
 
@@ -46,6 +54,8 @@ _UNREACHABLE_DURATION = 120.0
 _KEEP_ALIVE_TIMEOUT = 25.0
 _MAX_BACKOFF = 0.5
 _MAX_RESEND_COUNT = 5
+# The largest report takes 10 s at 1 Mbit/s.
+_REPORT_TIMEOUT = 30.0
 _PROXY_VARIABLES = ("ALL_PROXY", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY")
 
 
@@ -87,6 +97,8 @@ class Request:
     content_type: str = "application/json"
     params: Mapping[str, str | int | float | bool | list[str]] | None = None
     idempotency_key: str = field(default_factory=lambda: secrets.token_hex(16))
+    # The value of POSITION_HEADER. Empty for none.
+    position: str = ""
 
 
 @dataclass(frozen=True, eq=False)
@@ -103,9 +115,15 @@ class Connection:
     """
 
     def __init__(
-        self, credential: Credential, retry_timeout: float = 30.0, max_response_size: float = math.inf
+        self,
+        credential: Credential,
+        retry_timeout: float = 30.0,
+        max_response_size: float = math.inf,
+        witness: Witness | None = None,
     ) -> None:
+        """Without `witness`, the log position is kept only for the life of this connection."""
         self.credential = credential
+        self.witness = witness or Witness()
         self._max_response_size = max_response_size
         self._retry_timeout = retry_timeout
         self._route = Route(credential.urls[0])
@@ -184,11 +202,13 @@ class Connection:
         deadline = time.monotonic() + self._retry_timeout
         attempt_count = resend_count = 0
         failed_urls: set[str] = set()
-        stale_response = None
+        stale_response, last_refusal = None, ""
         while True:
             route, leader_url = self._route, ""
+            # A report presents no position, so it is never answered with a demand for another.
+            position = "" if path == REPORT_PATH else self.witness.read_position()
             try:
-                response = self._send_attempt(route, request)
+                response = self._send_attempt(route, replace(request, position=position))
             # A malformed host name or port of a proxy shows only when it is resolved.
             except (httpx.TransportError, UnicodeError, OverflowError) as error:
                 with self._condition:
@@ -196,17 +216,25 @@ class Connection:
                 cause = f"{type(error).__name__}: {error}"
                 if variables := _describe_proxy_variables():
                     cause += f" (with the proxy settings{variables})"
+                cause += last_refusal
             else:
                 with self._condition:
                     self._failure_times.pop(route.url, None)
-                if response.is_success and STALE_HEADER in response.headers:
+                # The receipt comes first, since the cluster does not repeat it to the holder of the position.
+                self.witness.record_receipt(response.headers.get(SEARCHES_HEADER, ""))
+                self.witness.record_position(response.headers.get(POSITION_HEADER, ""))
+                if needs_report := bool(position) and response.status_code == REPORT_REQUIRED_STATUS:
+                    self._report_position(position, should_retry)
+                elif response.is_success and STALE_HEADER in response.headers:
                     stale_response = response
                 elif response.status_code < 500:
                     return _check_status(response)
-                if RETRY_HEADER in response.headers and resend_count < _MAX_RESEND_COUNT:
+                if (needs_report or RETRY_HEADER in response.headers) and resend_count < _MAX_RESEND_COUNT:
                     resend_count += 1
                     continue
                 cause, leader_url = _get_detail(response), response.headers.get(LEADER_HEADER, "")
+                # A replica that is down must not hide why another one refuses the request.
+                last_refusal = f"; before that, {route.url} responded: {cause}"
             attempt_count += 1
             round_count, attempt_index = divmod(attempt_count, len(self.credential.urls))
             failure = UnavailableError(f"no replica served {method} {path}; last tried {route.url}: {cause}")
@@ -226,6 +254,18 @@ class Connection:
             if not should_retry:
                 raise failure
 
+    def _report_position(self, position: str, should_retry: bool) -> None:
+        content = msgspec.json.encode(self.witness.build_report(position))
+        response = self.send_request(
+            "POST", REPORT_PATH, content=content, response_timeout=_REPORT_TIMEOUT, should_retry=should_retry
+        )
+        try:
+            outcome = msgspec.json.decode(response.content, type=WitnessReportOutcome)
+        except msgspec.DecodeError as error:
+            raise InputError(f"malformed response to POST {REPORT_PATH}: {error}") from error
+        if outcome.is_position_obsolete:
+            self.witness.discard_position(position)
+
     def switch_replica(self) -> None:
         """Send the next request to the next replica."""
         route = self._route
@@ -241,6 +281,8 @@ class Connection:
 
     def _send_attempt(self, route: Route, request: Request) -> httpx.Response:
         headers = {"Content-Type": request.content_type}
+        if request.position:
+            headers[POSITION_HEADER] = request.position
         if request.method != "GET" and self.credential.role != "site":
             headers[IDEMPOTENCY_HEADER] = request.idempotency_key
         if self.credential.role == "site" and (urls := self._list_unreachable_urls()):
@@ -278,6 +320,12 @@ class Connection:
         start = urls.index(url) + 1 if url in urls else 0
         candidates = (*urls[start:], *urls[:start])
         return next((candidate for candidate in candidates if candidate not in failed_urls), candidates[0])
+
+
+def open_connection(credential_path: Path) -> Connection:
+    """Return a connection whose witness outlasts the process."""
+    credential = read_credential(credential_path)
+    return Connection(credential, witness=open_witness(credential_path, credential.cluster_id))
 
 
 def _describe_proxy_variables() -> str:

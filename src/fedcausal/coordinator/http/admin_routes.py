@@ -10,6 +10,7 @@ from fedcausal.coordinator.cluster_report import PROBE_BYTES
 from fedcausal.coordinator.http.routing import Consistency, Context, Router, has_quorum
 from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.state.commands import administration as commands
+from fedcausal.coordinator.state.log_history import describe_loss, describe_rollback
 from fedcausal.coordinator.state.official_settings import list_restorable_settings
 from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, State
 from fedcausal.coordinator.state.write_order import check_not_refused
@@ -38,6 +39,8 @@ def describe_cluster(node: Node) -> api.ClusterStatus:
         details.append(f"{len(unsealed)} published searches are not yet stored on every replica")
     if is_upgrading := not state.is_upgraded:
         details.append(node.get_leader().upgrade.describe_wait() if node.is_leading else UPGRADE_PENDING)
+    if rollback := state.log.rollback:
+        details.append(describe_rollback(rollback))
     return api.ClusterStatus(
         cluster_id=node.settings.cluster_id,
         replica_id=status.replica_id,
@@ -50,7 +53,7 @@ def describe_cluster(node: Node) -> api.ClusterStatus:
             )
             for name, address in sorted(status.members.items())
         ),
-        is_degraded=status.is_degraded or bool(unsealed) or is_upgrading,
+        is_degraded=status.is_degraded or bool(unsealed or rollback) or is_upgrading,
         detail="; ".join(details),
         unsealed_searches=unsealed,
         forced_removals=status.forced_removals,
@@ -58,6 +61,7 @@ def describe_cluster(node: Node) -> api.ClusterStatus:
         slow_replicas=status.slow_members,
         removed_replicas=status.removed_members,
         generation=node.certificates.generation,
+        lost_writes=describe_loss(rollback) if rollback else "",
     )
 
 
@@ -104,7 +108,7 @@ def _log_action(context: Context, action: str) -> None:
 @router.serve(api.GET_HEALTH, Consistency.LOCAL)
 async def get_health(context: Context) -> api.Health:
     is_current = context.node.store.log.get_status().leader_id is not None and await has_quorum(context.node)
-    status = describe_cluster(context.node)
+    status, rollback = describe_cluster(context.node), context.state.log.rollback
     return api.Health(
         status.replica_id,
         status.role,
@@ -112,10 +116,11 @@ async def get_health(context: Context) -> api.Health:
         status.is_degraded,
         STATE_FORMAT_VERSION,
         status.slow_replicas,
+        rollback.rollback_id if rollback else "",
     )
 
 
-@router.serve(api.GET_CLUSTER, Consistency.LOCAL)
+@router.serve(api.GET_CLUSTER, Consistency.WITNESSED)
 async def get_cluster(context: Context) -> api.ClusterStatus:
     return describe_cluster(context.node)
 
@@ -230,7 +235,7 @@ async def force_removal(context: Context, request: api.ForcedRemovalRequest) -> 
         "forced removal requested", extra={"caller": context.caller, "target": request.replica_ids}
     )
     log = context.node.store.log
-    authority_pem = context.node.log_config.authority_path.read_text()
+    authority_pem = context.node.authority_pem
     status = log.get_status()
     statement = request.encode_statement(status.replica_id)
     if not verify_authority_signature(authority_pem, bytes.fromhex(request.signature), statement):

@@ -12,7 +12,14 @@ from starlette.responses import Response
 from starlette.routing import Mount, Route
 
 from fedcausal.api import endpoints as api
-from fedcausal.coordinator.http import admin_routes, graph_routes, search_routes, site_routes, web_app
+from fedcausal.coordinator.http import (
+    admin_routes,
+    graph_routes,
+    rollback_routes,
+    search_routes,
+    site_routes,
+    web_app,
+)
 from fedcausal.coordinator.http.large_responses import LargeResponses
 from fedcausal.coordinator.http.metrics import Metrics
 from fedcausal.coordinator.http.openapi import build_openapi_document
@@ -39,6 +46,7 @@ def create_app(node: Node) -> Starlette:
         search_routes.router,
         graph_routes.router,
         admin_routes.router,
+        rollback_routes.router,
         web_app.router,
         metrics_router,
     )

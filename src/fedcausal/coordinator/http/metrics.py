@@ -34,6 +34,7 @@ class Metrics:
             ("is_leader", "1 if this replica leads.", status.role == "leader"),
             ("has_leader", "1 if this replica knows a leader.", status.leader_id is not None),
             ("is_degraded", "1 if a member is down or slow, or data awaits repair.", status.is_degraded),
+            ("has_lost_writes", "1 until the operator accepts a rollback.", bool(status.lost_writes)),
             ("applied_slot", "The last applied log slot.", status.applied_slot),
             (
                 "unsealed_searches",

@@ -15,6 +15,12 @@ from starlette.responses import Response
 
 from fedcausal.api import site_messages
 from fedcausal.api.endpoints import REPLICAS_HEADER, Endpoint, check_name
+from fedcausal.coordinator.http.authentication import (
+    UnauthenticatedError,
+    authorize_caller,
+    find_caller,
+    read_token_hash,
+)
 from fedcausal.coordinator.http.bodies import (
     BodyTooLargeError,
     decode_body,
@@ -26,6 +32,7 @@ from fedcausal.coordinator.http.bodies import (
 from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.state.commands.administration import RecordRefusal
 from fedcausal.coordinator.state.commands.base import Command, ConflictError
+from fedcausal.coordinator.state.log_history import check_no_rollback, needs_report
 from fedcausal.coordinator.state.records import State
 from fedcausal.coordinator.state.write_order import StaleWriteError, WriteRequest
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
@@ -36,6 +43,7 @@ from fedcausal.protocol.errors import (
     NotFoundError,
     UnavailableError,
 )
+from fedcausal.protocol.log_position import REPORT_PATH, LogPosition
 from fedcausal.protocol.roles import Role
 from fedcausal.transport.connection import (
     IDEMPOTENCY_HEADER,
@@ -44,7 +52,8 @@ from fedcausal.transport.connection import (
     STALE_HEADER,
     UNREACHABLE_HEADER,
 )
-from fedcausal.transport.credentials import hash_token
+from fedcausal.transport.statements import decode_statement
+from fedcausal.transport.witness import POSITION_HEADER, REPORT_REQUIRED_STATUS, SEARCHES_HEADER
 
 DEFAULT_MAX_BODY_BYTES = 512 << 10
 # Bounds the memory of one site's request bodies. A site sends at most three at once.
@@ -56,8 +65,8 @@ _WRITE_NUMBER_HEADER = "Fedcausal-Write-Number"
 _QUORUM_TIMEOUT = 1.5
 
 
-class UnauthenticatedError(AuthorizationError):
-    pass
+class ReportRequiredError(FedcausalError):
+    """The current state lacks the position that the request presented."""
 
 
 _STATUS_CODES: dict[type[FedcausalError], int] = {
@@ -66,6 +75,7 @@ _STATUS_CODES: dict[type[FedcausalError], int] = {
     NotFoundError: 404,
     ConflictError: 409,
     BodyTooLargeError: 413,
+    ReportRequiredError: REPORT_REQUIRED_STATUS,
     InputError: 400,
     UnavailableError: 503,
 }
@@ -79,7 +89,9 @@ class Consistency(Enum):
     # Like QUORUM, but without a quorum the replica's own state is used. It may then accept a revoked
     # token, so the handler must serve no more than the last official graph.
     PREFER_QUORUM = "prefer_quorum"
-    # The replica's own state is used.
+    # The replica's own state is used, after an attempt to catch up if it lacks the request's position.
+    WITNESSED = "witnessed"
+    # The replica's own state is used, and the request's position is ignored.
     LOCAL = "local"
 
 
@@ -98,7 +110,7 @@ class Context:
     caller: str
     token_hash: str
     path: dict[str, str]
-    # False if the state may be stale.
+    # False if the state may be stale: without a quorum, or after a rollback.
     has_quorum: bool
     # Set for the write of an analyst or admin.
     write_request: WriteRequest | None = None
@@ -112,6 +124,13 @@ class Context:
         """Whether an earlier attempt with the request's idempotency key has been applied."""
         return self.write_request is not None and self.write_request.key in self.state.writes.request_keys
 
+    def check_search_id(self, search_id: str) -> None:
+        if self.caller in self.state.log.ambiguous_search_ids.get(search_id, ()):
+            raise InputError(
+                f"search id {search_id!r} is ambiguous: {self.caller!r} has seen a search with this id that "
+                "a restore or rollback lost, and the id was used again; submit a search under a new id"
+            )
+
     async def confirm_quorum(self) -> None:
         await self.node.store.log.read_barrier(_QUORUM_TIMEOUT)
         self.has_quorum = True
@@ -119,7 +138,7 @@ class Context:
     async def commit(self, command: Command, segment: bytes | None = None) -> None:
         """Apply the request's one command, unless a conflicting write may be newer than the request."""
         # The token may have been revoked while the body arrived.
-        _authorize_caller(self.state, self.token_hash, "analyst")
+        authorize_caller(self.state, self.token_hash, "analyst")
         await self.node.get_leader().writer.commit(command, segment, request=self.write_request)
 
 
@@ -166,25 +185,34 @@ async def handle_request(node: Node, operation: Operation, request: Request) -> 
 
 
 async def _build_response(node: Node, operation: Operation, request: Request) -> Response:
-    endpoint = operation.endpoint
     try:
         if _should_forward(node, operation, request):
             return await _forward_request(node, operation, request)
-        context = await _build_context(node, endpoint.role, operation.consistency, request)
-        if operation.priority is Priority.INTERACTIVE:
-            node.write_pacer.record_read()
-        if operation.priority is Priority.BULK:
-            with _limit_uploads(context):
-                await node.write_pacer.admit_write()
-                result = await _call_handler(operation, context, request)
-        else:
-            result = await _call_handler(operation, context, request)
+        statement = (
+            None if operation.consistency is Consistency.LOCAL else request.headers.get(POSITION_HEADER)
+        )
+        position = decode_statement(statement or "", LogPosition)
+        context = await _build_context(
+            node, operation.endpoint.role, operation.consistency, request, position
+        )
+        response = _encode_result(operation.endpoint, await _schedule_handler(operation, context, request))
     except FedcausalError as error:
         return _build_error_response(node, error)
-    response = _encode_result(endpoint, result)
     if operation.consistency is Consistency.PREFER_QUORUM and not context.has_quorum:
         response.headers[STALE_HEADER] = "true"
+    if statement and context.caller:
+        response.headers.update(node.position_signer.build_headers(node.store.state, position))
     return response
+
+
+async def _schedule_handler(operation: Operation, context: Context, request: Request) -> Any:
+    if operation.priority is Priority.BULK:
+        with _limit_uploads(context):
+            await context.node.write_pacer.admit_write()
+            return await _call_handler(operation, context, request)
+    if operation.priority is Priority.INTERACTIVE:
+        context.node.write_pacer.record_read()
+    return await _call_handler(operation, context, request)
 
 
 def _encode_result(endpoint: Endpoint[Any, Any], result: object) -> Response:
@@ -216,7 +244,11 @@ async def _call_handler(operation: Operation, context: Context, request: Request
         context.write_request = _build_write_request(context, request, arguments)
     try:
         return await operation.handler(context, *arguments)
-    except (InputError, NotFoundError, AuthorizationError) as error:
+    except (InputError, NotFoundError, AuthorizationError, UnavailableError) as error:
+        if isinstance(error, NotFoundError | UnavailableError) and context.caller:
+            check_no_rollback(context.state)
+        if isinstance(error, UnavailableError):
+            raise
         if isinstance(error, NotFoundError) and not context.has_quorum:
             raise UnavailableError(f"this replica has no quorum, and in its own state {error}") from error
         if context.write_request and context.state.is_upgraded:
@@ -229,7 +261,7 @@ async def _call_handler(operation: Operation, context: Context, request: Request
 
 
 def _is_client_write(operation: Operation) -> bool:
-    return operation.consistency is Consistency.LEADER and operation.endpoint.role != "site"
+    return operation.consistency is Consistency.LEADER and operation.endpoint.role in ("analyst", "admin")
 
 
 def _build_write_request(context: Context, request: Request, arguments: list[Any]) -> WriteRequest:
@@ -285,7 +317,7 @@ def _should_forward(node: Node, operation: Operation, request: Request) -> bool:
     ):
         return False
     return (
-        _is_client_write(operation)
+        operation.endpoint.role != "site"
         or quote(leader_url) in request.headers.get(UNREACHABLE_HEADER, "").split()
     )
 
@@ -299,7 +331,10 @@ async def _forward_request(node: Node, operation: Operation, request: Request) -
     body = stream_body(request, max_bytes) if is_site else await read_body(request, max_bytes)
     parameters = dict(request.query_params) if is_site else None
     headers = httpx.Headers(
-        {name: request.headers.get(name, "") for name in ("Authorization", IDEMPOTENCY_HEADER)}
+        {
+            name: request.headers.get(name, "")
+            for name in ("Authorization", IDEMPOTENCY_HEADER, POSITION_HEADER)
+        }
         | {_FORWARDED_HEADER: "1", _WRITE_NUMBER_HEADER: str(_get_preceding_write_number(request))},
         encoding="latin-1",
     )
@@ -322,21 +357,25 @@ async def _forward_request(node: Node, operation: Operation, request: Request) -
         change.cancel()
     node.record_write_number(int(response.headers.get(_WRITE_NUMBER_HEADER, 0)))
     relayed = build_json_response(response.content, response.status_code)
-    for name in (RETRY_HEADER, "Content-Type"):
+    for name in (RETRY_HEADER, POSITION_HEADER, SEARCHES_HEADER, "Content-Type"):
         if name in response.headers:
             relayed.headers[name] = response.headers[name]
     return relayed
 
 
 async def _build_context(
-    node: Node, role: Role | None, consistency: Consistency, request: Request
+    node: Node,
+    role: Role | None,
+    consistency: Consistency,
+    request: Request,
+    position: LogPosition | None = None,
 ) -> Context:
+    """`position` is the one that the request presents. Only a report has its signature verified."""
+    token_hash = read_token_hash(request)
     if role is None:
-        return Context(node, "", "", {}, has_quorum=False)
-    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-    if scheme.lower() != "bearer" or not token:
+        return Context(node, "", token_hash, {}, has_quorum=False)
+    if not token_hash:
         raise UnauthenticatedError("the request has no bearer token")
-    token_hash = hash_token(token)
     # Its state is frozen, so it never learns of a revocation or a newer graph.
     if node.store.log.is_removed():
         raise UnavailableError(f"replica {node.settings.replica_id!r} was removed from the cluster")
@@ -344,37 +383,30 @@ async def _build_context(
         await node.wait_for_takeover()
         node.get_leader()
     is_current = consistency is Consistency.LEADER
-    if consistency is Consistency.PREFER_QUORUM:
+    may_be_behind = needs_report(node.store.state.log, position)
+    if consistency is Consistency.PREFER_QUORUM or (consistency is Consistency.WITNESSED and may_be_behind):
         is_current = await has_quorum(node)
-    # A stale state must not reject a token, since it may have been issued since.
-    if consistency is Consistency.QUORUM or _find_caller(node.store.state, token_hash) is None:
+    if (
+        consistency is Consistency.QUORUM
+        or (consistency is Consistency.LEADER and may_be_behind)
+        # A stale state must not reject a token, since it may have been issued since.
+        or find_caller(node.store.state, token_hash) is None
+    ):
         await node.store.log.read_barrier(_QUORUM_TIMEOUT)
         is_current = True
-    caller = _authorize_caller(node.store.state, token_hash, role)
+    state = node.store.state
+    if position and is_current and needs_report(state.log, position):
+        # Lost writes can include the caller's token. Those before a recorded restore need no urgent report.
+        if position.generation < state.log.generation:
+            authorize_caller(state, token_hash, role)
+        raise ReportRequiredError(f"the log lacks the request's {POSITION_HEADER}; send it to {REPORT_PATH}")
+    caller = authorize_caller(state, token_hash, role)
+    if consistency in (Consistency.LEADER, Consistency.QUORUM):
+        check_no_rollback(state)
     path = {key: check_name(value) for key, value in request.path_params.items()}
-    return Context(node, caller, token_hash, path, is_current)
-
-
-def _find_caller(state: State, token_hash: str) -> str | None:
-    return next(
-        (name for name, identity in state.identities.items() if identity.token_hash == token_hash), None
-    )
-
-
-def _authorize_caller(state: State, token_hash: str, required_role: Role) -> str:
-    caller = _find_caller(state, token_hash)
-    if caller is None:
-        raise UnauthenticatedError("the token is unknown, replaced or revoked")
-    if state.identities[caller].is_suspended:
-        # Not a 401: a site keeps trying, and a client moves on to any cluster that still accepts the token.
-        raise UnavailableError(
-            f"the cluster was restored from a backup, which suspended the token of {caller!r}; "
-            "the operator runs `fedcausal cluster reinstate` or `rotate`"
-        )
-    role = state.identities[caller].role
-    if role != required_role and (role, required_role) != ("admin", "analyst"):
-        raise AuthorizationError(f"{caller!r} has role {role!r}; this request needs role {required_role!r}")
-    return caller
+    context = Context(node, caller, token_hash, path, is_current and not state.log.rollback)
+    context.check_search_id(path.get("search_id", ""))
+    return context
 
 
 def _build_error_response(node: Node, error: FedcausalError) -> Response:

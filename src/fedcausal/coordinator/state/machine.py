@@ -8,8 +8,9 @@ from typing import Any
 
 import msgspec
 
-from fedcausal.coordinator.state.commands import administration, searches, signatures, sites
+from fedcausal.coordinator.state.commands import administration, rollbacks, searches, signatures, sites
 from fedcausal.coordinator.state.commands.base import Command
+from fedcausal.coordinator.state.log_history import check_no_rollback, record_entry, record_search_event
 from fedcausal.coordinator.state.records import READABLE_FORMAT_VERSIONS, STATE_FORMAT_VERSION, State
 from fedcausal.coordinator.state.write_order import (
     WriteRequest,
@@ -25,13 +26,14 @@ logger = logging.getLogger(__name__)
 
 _COMMAND_TYPES = [
     value
-    for module in (administration, searches, signatures, sites)
+    for module in (administration, rollbacks, searches, signatures, sites)
     for value in vars(module).values()
     if isinstance(value, type) and issubclass(value, Command) and value is not Command
 ]
 _COMMAND_DECODER: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(
     functools.reduce(operator.or_, _COMMAND_TYPES)
 )
+_WitnessedSearchCommand = searches.SubmitSearch | searches.SubmitScheduledSearch | searches.PublishGraph
 
 
 class _Entry(msgspec.Struct, array_like=True):
@@ -114,6 +116,10 @@ class CoordinatorStateMachine:
             self._handle_change()
             return FedcausalError(f"{type(command).__name__} had an internal error: {error!r}")
         self.state.unsealed_segments.update(entry.segments)
+        if self.state.format_version >= 7:
+            record_entry(self.state.log, payload)
+            if isinstance(command, _WitnessedSearchCommand):
+                record_search_event(self.state, command.search_id)
         self._handle_change()
         return None
 
@@ -145,6 +151,8 @@ class CoordinatorStateMachine:
 
 def _apply_command(state: State, command: Command, request: WriteRequest | None) -> None:
     """A request whose key is known has been applied, so it succeeds without an effect."""
+    if not command.is_allowed_after_rollback:
+        check_no_rollback(state)
     if request is None:
         command.apply(state)
     elif request.key not in state.writes.request_keys:

@@ -7,6 +7,7 @@ import msgspec
 from fedcausal.api.endpoints import FINAL_SEARCH_STATES, OfficialSettings, Schedule, SearchStatus
 from fedcausal.protocol.endorsement import BundleKey
 from fedcausal.protocol.errors import NotFoundError
+from fedcausal.protocol.log_position import LogPosition, SearchEvent
 from fedcausal.protocol.roles import Role
 from fedcausal.protocol.roster import WaitingRecords
 from fedcausal.protocol.settings import SearchSettings, Thresholds
@@ -207,6 +208,39 @@ class WriteHistory(msgspec.Struct):
     request_keys: list[str] = []
 
 
+class Rollback(msgspec.Struct):
+    """A loss of confirmed writes that a witness has proved, and that the operator has not accepted yet."""
+
+    rollback_id: str
+    # Of this cluster's log, when the first witness reported.
+    entry_count: int
+    # The newest lost position that was reported, and the identity that reported it.
+    position: LogPosition
+    witness: str = ""
+    lost_search_ids: list[str] = []
+    # The identities at a lost position differ from this state's.
+    has_lost_tokens: bool = False
+
+
+class LogHistory(msgspec.Struct):
+    """What witnessed positions are compared with, from format 7. See `log_history`."""
+
+    # See `LogPosition`.
+    generation: int = 0
+    # The hash chain over the applied commands: its last value, and a prefix of each value.
+    head_digest: bytes = b""
+    entry_digests: bytearray = msgspec.field(default_factory=bytearray)
+    # Oldest first.
+    recent_events: list[SearchEvent] = []
+    # While it is set, the cluster confirms no write and serves nothing as current.
+    rollback: Rollback | None = None
+    accepted_rollback_id: str = ""
+    # Those that were removed before the last accepted rollback. Their signatures prove no further loss.
+    distrusted_replicas: tuple[str, ...] = ()
+    # By id that was published again before its report: the identities that know the lost search.
+    ambiguous_search_ids: dict[str, list[str]] = {}
+
+
 class State(msgspec.Struct):
     dictionary_digest: str
     identities: dict[str, Identity]
@@ -228,12 +262,13 @@ class State(msgspec.Struct):
     # Advances only by durations that a leader measured on its monotonic clock, so that no error of a
     # wall clock can expire data. In format 1 it equals `clock`.
     retention_clock: float = 0.0
-    # Searches that were unfinished in a restored backup. The lost cluster may have published them.
+    # Ids that may name a graph which this state lacks: an archived one, or one from lost writes.
     retired_search_ids: list[str] = []
     # Segments and published searches that some replica may still lack.
     unsealed_segments: set[str] = set()
     unsealed_searches: set[str] = set()
     writes: WriteHistory = msgspec.field(default_factory=WriteHistory)
+    log: LogHistory = msgspec.field(default_factory=LogHistory)
     # Signs evidence bundles. Recorded before the first roster.
     bundle_key: BundleKey | None = None
     # Only in a backup, in place of `bundle_key.signing_key`. The authority can decrypt it.

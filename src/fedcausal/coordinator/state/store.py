@@ -13,6 +13,7 @@ from fedcausal.api.site_messages import Offer, compute_dictionary_digest
 from fedcausal.coordinator.state.commands.administration import UpgradeFormat
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.commands.searches import DecideTests
+from fedcausal.coordinator.state.log_history import check_no_rollback
 from fedcausal.coordinator.state.machine import CoordinatorStateMachine, encode_entry
 from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, State
 from fedcausal.coordinator.state.write_order import WriteRequest
@@ -154,6 +155,8 @@ class Writer:
         segments: Sequence[bytes] = () if segment is None else (segment,)
         digests = tuple(digest or compute_digest(content) for content in segments)
         state = self.store.state
+        if not command.is_allowed_after_rollback:
+            check_no_rollback(state)
         is_upgrade = isinstance(command, UpgradeFormat)
         if command.needs_upgrade and not state.is_upgraded:
             raise UnavailableError(

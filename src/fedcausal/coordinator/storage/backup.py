@@ -1,6 +1,5 @@
 """Backups: the replicated state at one moment, with every segment that it refers to."""
 
-import datetime
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
@@ -10,7 +9,6 @@ from msgspec.structs import replace
 
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.cluster_report import fetch_health_reports
-from fedcausal.coordinator.maintenance import choose_search_id, find_last_occurrence
 from fedcausal.coordinator.setup import (
     Authority,
     ClusterLayout,
@@ -18,10 +16,9 @@ from fedcausal.coordinator.setup import (
     create_replicas,
     write_first_credential,
 )
-from fedcausal.coordinator.state.commands.administration import UpgradeFormat
-from fedcausal.coordinator.state.commands.searches import FailSearch
 from fedcausal.coordinator.state.machine import decode_state, encode_state
-from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, Identity, State
+from fedcausal.coordinator.state.records import State
+from fedcausal.coordinator.state.restoration import install_admin, mark_restored, suspend_tokens
 from fedcausal.protocol.encoding import check_format_version, compute_digest
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.files import create_directory, write_atomically
@@ -38,10 +35,6 @@ RESTORE_ADMIN_NAME = "restore-admin"
 _MANIFEST_NAME = "backup.msgpack"
 _SEGMENT_DIRECTORY_NAME = "segments"
 _DOWNLOAD_TIMEOUT = 120.0
-_UNFINISHED_ERROR = (
-    "the search was unfinished in the backup that this cluster was restored from, and may have been "
-    "published afterwards; submit it again under a new id"
-)
 
 
 class _Manifest(msgspec.Struct):
@@ -117,7 +110,8 @@ def restore_backup(
     _check_cluster_is_stopped(authority, urls)
     now, token = time.time(), create_token()
     mark_restored(state, now)
-    _suspend_tokens(state, hash_token(token))
+    install_admin(state, RESTORE_ADMIN_NAME, hash_token(token))
+    suspend_tokens(state, RESTORE_ADMIN_NAME)
     # With the time, two restores of one backup get different generations.
     generation = max(manifest.generation + 1, authority.generation + 1, round(now * 1000))
     authority = replace(authority, generation=generation)
@@ -149,37 +143,6 @@ def _check_cluster_is_stopped(authority: Authority, urls: set[str]) -> None:
             f"replicas of this cluster are running at {', '.join(running_urls)}; nothing was written. "
             "To keep their data, use `replace-replica` or `remove-replica --force`. To discard it, stop them"
         )
-
-
-def _suspend_tokens(state: State, admin_token_hash: str) -> None:
-    """The lost cluster may have revoked or replaced any token after the backup."""
-    if state.identities.setdefault(RESTORE_ADMIN_NAME, Identity("admin", None)).role != "admin":
-        raise InputError(f"the backup's identity {RESTORE_ADMIN_NAME!r} is not an admin")
-    for identity in state.identities.values():
-        identity.is_suspended = identity.token_hash is not None
-    state.identities[RESTORE_ADMIN_NAME] = Identity("admin", admin_token_hash)
-
-
-def mark_restored(state: State, now: float) -> None:
-    """Distrust whatever the lost cluster may have changed after the backup."""
-    state.clock = now
-    UpgradeFormat(STATE_FORMAT_VERSION).apply(state)
-    for site in state.sites.values():
-        # This includes a revoked site, which the lost cluster may have readmitted.
-        site.is_offer_unconfirmed = site.is_ledger_unconfirmed = True
-        site.is_consent_confirmed_by_admin = site.is_online = False
-        site.may_have_rejoined = site.is_withdrawn
-    for search in state.iterate_active_searches():
-        search_id = search.status.search_id
-        FailSearch(search_id, _UNFINISHED_ERROR).apply(state)
-        state.retired_search_ids.append(search_id)
-    # The lost cluster may have published the searches that fell due since.
-    for name, schedule in state.schedules.items():
-        due = find_last_occurrence(schedule.schedule.utc_time, now)
-        while due.timestamp() > schedule.handled_until:
-            state.retired_search_ids.append(choose_search_id(state, name, due))
-            due -= datetime.timedelta(days=1)
-        schedule.handled_until = max(schedule.handled_until, now)
 
 
 def _read_segment(directory: Path, digest: str) -> bytes | None:

@@ -13,7 +13,8 @@ from fedcausal.protocol.errors import InputError, NotFoundError, UnavailableErro
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
 from fedcausal.site.service.leader_connection import LeaderConnection
 from fedcausal.site.service.uploader import MAX_WHOLE_BODY_BYTES, Uploader
-from fedcausal.transport.connection import read_credential
+from fedcausal.transport.connection import Credential, read_credential
+from fedcausal.transport.witness import open_witness
 
 # Without a report of a new leader, a request moves to another replica after this long.
 # It leaves room for a poll, which the leader holds for POLL_DURATION.
@@ -48,9 +49,7 @@ class CoordinatorLink:
     def __init__(self, credential_path: Path, retry_timeout: float) -> None:
         self._credential_path = credential_path
         self._retry_timeout = retry_timeout
-        self._connection = LeaderConnection(
-            read_credential(credential_path), retry_timeout, _MAX_RESPONSE_SIZE
-        )
+        self._connection = self._create_connection(read_credential(credential_path))
         self._response_timeouts: dict[str, float] = {}
         # The leader holds one upload for each path.
         self._uploaders = {
@@ -71,7 +70,11 @@ class CoordinatorLink:
         credential = read_credential(self._credential_path)
         if credential != self._connection.credential:
             self._connection.stop_watching()
-            self._connection = LeaderConnection(credential, self._retry_timeout, _MAX_RESPONSE_SIZE)
+            self._connection = self._create_connection(credential)
+
+    def _create_connection(self, credential: Credential) -> LeaderConnection:
+        witness = open_witness(self._credential_path, credential.cluster_id)
+        return LeaderConnection(credential, self._retry_timeout, _MAX_RESPONSE_SIZE, witness)
 
     def get_study(self) -> messages.Study:
         return messages.decode_message(self._send_message("GET", messages.STUDY_PATH)[1], messages.Study)

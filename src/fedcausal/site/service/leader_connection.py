@@ -9,6 +9,7 @@ import httpx
 from fedcausal.api import site_messages as messages
 from fedcausal.protocol.errors import InputError
 from fedcausal.transport.connection import Connection, Credential, Request, Route
+from fedcausal.transport.witness import Witness
 
 _WATCH_TIMEOUT = messages.LEADER_WATCH_DURATION + 5.0
 _WATCH_RETRY_DELAY = 1.0
@@ -25,8 +26,14 @@ class LeaderConnection(Connection):
     a TLS connection open to each possible successor.
     """
 
-    def __init__(self, credential: Credential, retry_timeout: float, max_response_size: float) -> None:
-        super().__init__(credential, retry_timeout, max_response_size)
+    def __init__(
+        self,
+        credential: Credential,
+        retry_timeout: float,
+        max_response_size: float,
+        witness: Witness | None = None,
+    ) -> None:
+        super().__init__(credential, retry_timeout, max_response_size, witness)
         self._announced_route: Route | None = None
         self._is_watching = True
         self._attempt_slots = threading.Semaphore(_MAX_ATTEMPT_COUNT)

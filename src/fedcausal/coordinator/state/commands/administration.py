@@ -51,6 +51,18 @@ class SetToken(Command, frozen=True):
         identity.token_hash, identity.is_suspended = self.token_hash, False
         if identity.role == "site":
             state.sites[self.name].public_key = None
+            if state.format_version >= 7:
+                _clear_vacant_baselines(state)
+
+
+def _clear_vacant_baselines(state: State) -> None:
+    """Once none of a search's submitted sites counts, the first one to be readmitted must not be a quorum.
+
+    The quorum of a search without a baseline is measured against the official graph's roster.
+    """
+    for search in state.iterate_active_searches():
+        if not any(offer or state.counts_in_quorum(name) for name, offer in search.baseline.items()):
+            search.baseline = {}
 
 
 class ReinstateIdentity(Command, frozen=True):

@@ -15,6 +15,8 @@ class ConflictError(FedcausalError):
 class Command(msgspec.Struct, frozen=True, tag=True):
     # Set if a replica of the previous release could fail to decode the command, or apply it differently.
     needs_upgrade: ClassVar[bool] = False
+    # Any other command is refused while `state.log.rollback` is set.
+    is_allowed_after_rollback: ClassVar[bool] = False
 
     def apply(self, state: State) -> None:
         """Change `state` deterministically, or raise FedcausalError before changing anything."""

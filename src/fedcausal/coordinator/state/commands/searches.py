@@ -64,7 +64,10 @@ class SubmitSearch(Command, frozen=True):
                 )
             return
         if self.search_id in state.retired_search_ids:
-            raise InputError(f"search id {self.search_id!r} was in use before a restore; choose another")
+            raise InputError(
+                f"search id {self.search_id!r} was in use before a restore or rollback, or its graph is "
+                "archived; choose another"
+            )
         may_differ = self.changes_official or state.format_version == 1
         settings = (
             self.settings if may_differ or not list_official_differences(state, self.settings) else demoted
@@ -256,6 +259,8 @@ class DeleteSearch(Command, frozen=True):
             state.first_official_thresholds = find_first_official_thresholds(state)
         del state.searches[self.search_id]
         state.unsealed_searches.discard(self.search_id)
+        if search.publication and state.format_version >= 7:
+            state.retired_search_ids.append(self.search_id)
 
     def list_affected_paths(self) -> tuple[str, ...]:
         """A delayed cancellation must not end the next search with this id."""

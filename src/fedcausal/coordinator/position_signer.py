@@ -1,0 +1,33 @@
+"""Signs the response headers that make sites and clients witnesses of the log."""
+
+from functools import lru_cache, partial
+
+from fedcausal.coordinator.state.log_history import build_position, contains_position, count_entries
+from fedcausal.coordinator.state.records import State
+from fedcausal.protocol.log_position import LogPosition, SearchReceipt
+from fedcausal.transport.credentials import KeyPair
+from fedcausal.transport.statements import sign_statement
+from fedcausal.transport.witness import POSITION_HEADER, SEARCHES_HEADER
+
+
+class PositionSigner:
+    def __init__(self, replica: KeyPair) -> None:
+        # Most witnesses receive the same statements, so each is signed once.
+        self._sign_statement = lru_cache(maxsize=16)(partial(sign_statement, replica))
+
+    def build_headers(self, state: State, presented: LogPosition | None) -> dict[str, str]:
+        """Return what a witness lacks that holds `presented`.
+
+        A witness receives only positions that extend its own, so it never overwrites the proof of a loss.
+        """
+        history = state.log
+        if history.rollback or (
+            presented
+            and (presented.index == count_entries(history) or not contains_position(history, presented))
+        ):
+            return {}
+        headers = {POSITION_HEADER: self._sign_statement(build_position(state))}
+        known_index = presented.index if presented else 0
+        if events := tuple(event for event in history.recent_events if event.index > known_index):
+            headers[SEARCHES_HEADER] = self._sign_statement(SearchReceipt(events))
+        return headers
