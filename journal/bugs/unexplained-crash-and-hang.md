@@ -9,3 +9,6 @@ repeated, so the cause is still unknown. A replica now prints each thread's Pyth
 repeatedly during the work on replication in 0.4.0, without a hang.
 
 Neither has a test, because neither has a known trigger.
+
+**Stacks.** Sites and workers now write their stacks on a fatal signal, as replicas did, and all three do so on `SIGUSR1`. A replica sends that signal to a stalled worker before it kills it.
+A test that runs for 14 minutes writes its stacks too. Neither fault is explained. Test: `tests/runtime/test_stack_dumps.py`.

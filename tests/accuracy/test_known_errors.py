@@ -1,4 +1,4 @@
-"""Open bugs of the method. The README's known issues describe each."""
+"""Open bugs of the method. docs/known-issues.md describes each."""
 
 import numpy as np
 import pytest

@@ -1,4 +1,4 @@
-"""Open limits of the method's support and power. The README's known issues describe each."""
+"""Open limits of the method's support and power. docs/known-issues.md describes each."""
 
 import numpy as np
 import pytest
