@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 import pytest
 
+from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.checks.withdrawals import withdraw_claims
 from fedcausal.discovery.driver import Driver
 from fedcausal.discovery.engine import define_problem
@@ -13,7 +14,7 @@ from fedcausal.discovery.row_level.allowance import Allowance
 from fedcausal.discovery.row_level.outcomes import RowLevelKey, apply_row_level_tests, pack_sets
 from fedcausal.discovery.row_level.refinement import refine_draft
 from fedcausal.discovery.run import draft_graph, finish_graph, search_orders
-from fedcausal.discovery.skeleton.state import Doubt, create_outcomes
+from fedcausal.discovery.skeleton.state import create_outcomes
 from fedcausal.independence.records import RECORD_DTYPE
 from fedcausal.independence.verdicts import VerdictRule
 from fedcausal.protocol.dictionary import Dictionary, Variable
@@ -100,13 +101,13 @@ def test_table_without_a_common_cause_yields_to_a_larger_effect_of_moments():
     """The intervals of the two tests overlap."""
     driver, draft = separate_by_table("abz", {"ab": 0.05, "za": 0.5, "zb": 0.5}, "", error=0.01)
 
-    assert driver.run_steps(finish_graph(draft, [])).skeleton.doubts[0, 1] == Doubt.PARENTS
+    assert driver.run_steps(finish_graph(draft, [])).skeleton.first_reasons[0, 1] == UnresolvedReason.PARENTS
 
 
 def test_table_with_a_common_effect_separates_no_pair_that_its_causes_leave_dependent():
     driver, draft = separate_by_table("abcd", {"ab": 0.2, "ac": 0.5, "bc": 0.5, "dc": 0.5}, "c", error=0.01)
 
-    assert driver.run_steps(finish_graph(draft, [])).skeleton.doubts[0, 1] == Doubt.PARENTS
+    assert driver.run_steps(finish_graph(draft, [])).skeleton.first_reasons[0, 1] == UnresolvedReason.PARENTS
 
 
 @pytest.mark.parametrize(("error", "is_decided"), [(0.01, False), (0.001, True)])
@@ -173,7 +174,7 @@ def test_fact_whose_separation_leaves_an_effect_needs_higher_odds(effect, is_kep
     assert (facts.strengths > 0).tolist() == [is_kept]
 
 
-@pytest.mark.parametrize(("effect", "doubt"), [(0.03, Doubt.NONE), (0.06, Doubt.BOUND)])
+@pytest.mark.parametrize(("effect", "doubt"), [(0.03, UnresolvedReason.NONE), (0.06, UnresolvedReason.BOUND)])
 def test_wide_bias_bound_excuses_no_large_share_of_the_unconditional_effect(effect, doubt):
     tester = create_gaussian_tester(create_weights("abc", {"ac": 0.6, "cb": 0.6}))
     driver, draft = create_draft(tester, Dictionary(tuple(Variable(name, "continuous") for name in "abc")))
@@ -183,4 +184,18 @@ def test_wide_bias_bound_excuses_no_large_share_of_the_unconditional_effect(effe
 
     driver.run_steps(withdraw_claims(draft.skeleton, draft.is_parent, draft.graph, []))
 
-    assert draft.skeleton.doubts[0, 1] == doubt
+    assert draft.skeleton.first_reasons[0, 1] == doubt
+
+
+def test_skeleton_keeps_every_finding_of_a_pair_with_its_test():
+    _, draft = separate_by_table("abz", {"za": 0.5, "zb": 0.5}, "z", error=0.01)
+    skeleton, tests = draft.skeleton, ((0, 1, frozenset({2})),)
+
+    skeleton.add_findings(np.array([1]), np.array([0]), UnresolvedReason.BOUND)
+    skeleton.add_findings(np.array([0]), np.array([1]), UnresolvedReason.INCOMPLETE, 2)
+
+    assert skeleton.findings[0, 1] == [
+        ((0, 1), UnresolvedReason.BOUND, tests, None),
+        ((0, 1), UnresolvedReason.INCOMPLETE, tests, 2),
+    ]
+    assert skeleton.first_reasons[0, 1] == UnresolvedReason.BOUND

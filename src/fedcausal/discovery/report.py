@@ -6,6 +6,7 @@ from itertools import groupby, islice
 import numpy as np
 
 from fedcausal.discovery.checks.determinism import list_determined_groups
+from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.driver import Driver
 from fedcausal.discovery.orientation.facts import plan_comparisons
 from fedcausal.discovery.orientation.marks import (
@@ -25,7 +26,7 @@ from fedcausal.discovery.result import SearchResult
 from fedcausal.discovery.run import Run
 from fedcausal.discovery.sets import Sets, convert_to_rows
 from fedcausal.discovery.skeleton.separators import DEPTH_OBSTACLE, NO_OBSTACLE
-from fedcausal.discovery.skeleton.state import Doubt, PairTests, list_pairs
+from fedcausal.discovery.skeleton.state import PairTests, list_pairs
 from fedcausal.discovery.support import Support, select_marks
 from fedcausal.independence.moment.covariances import Indices
 from fedcausal.independence.parameters import MIN_SUPPORT
@@ -41,23 +42,39 @@ _DOUBT_TEMPLATES = {
     Verdict.UNTESTABLE: "the test given {} is undefined or has too few records",
 }
 _WITHDRAWAL_TEMPLATES = {
-    Doubt.ONE_SITE: "one site shows a dependence, and the others may have too few cases to show it",
-    Doubt.SUBSTITUTE: "the tests cannot tell this edge from one at {}",
-    Doubt.LOST_SITES: "the sites that hold the separating set cannot show the dependence that the others do",
-    Doubt.PARENTS: "a test separates the pair, but an effect remains given the likely causes of both",
-    Doubt.IRREGULAR: "both depend on {} in a shape that no test can adjust for",
-    Doubt.INCOMPLETE: "the missing, clipped or suppressed values of {} could explain the dependence",
-    Doubt.INTERACTION: "a row-level test refutes a similar dependence between two other effects of {}",
-    Doubt.COLLIDER: "an interaction of two causes of {} could explain the dependence that remains given it",
-    Doubt.CURVATURE: "a curved dependence of both on {} and their other common causes could explain it",
-    Doubt.POLYNOMIALS: "a test separates the pair, but higher polynomials show a dependence",
-    Doubt.SPARSE: "too few records have {}, which could explain the dependence",
-    Doubt.SUBGROUP: "an end seems to occur at only one level of {}, which applies_if could declare",
-    Doubt.SUBGROUP_VARIANCE: "no row-level test within the pair's subgroup adjusts for {}",
-    Doubt.DERIVED_PATH: "the tests cannot tell this edge from a path through {}, which is derived",
-    Doubt.DETERMINED: "only a set that fixes {} separates the pair, so no test bounds its effect",
-    Doubt.RIVAL: "another causal order that fits the data gives the opposite answer",
-    Doubt.BOUND: "a test separates the pair, but its bound allows a notable effect",
+    UnresolvedReason.ONE_SITE: (
+        "one site shows a dependence, and the others may have too few cases to show it"
+    ),
+    UnresolvedReason.SUBSTITUTE: "the tests cannot tell this edge from one at {}",
+    UnresolvedReason.LOST_SITES: (
+        "the sites that hold the separating set cannot show the dependence that the others do"
+    ),
+    UnresolvedReason.PARENTS: (
+        "a test separates the pair, but an effect remains given the likely causes of both"
+    ),
+    UnresolvedReason.IRREGULAR: "both depend on {} in a shape that no test can adjust for",
+    UnresolvedReason.INCOMPLETE: (
+        "the missing, clipped or suppressed values of {} could explain the dependence"
+    ),
+    UnresolvedReason.INTERACTION: (
+        "a row-level test refutes a similar dependence between two other effects of {}"
+    ),
+    UnresolvedReason.COLLIDER: (
+        "an interaction of two causes of {} could explain the dependence that remains given it"
+    ),
+    UnresolvedReason.CURVATURE: (
+        "a curved dependence of both on {} and their other common causes could explain it"
+    ),
+    UnresolvedReason.POLYNOMIALS: "a test separates the pair, but higher polynomials show a dependence",
+    UnresolvedReason.SPARSE: "too few records have {}, which could explain the dependence",
+    UnresolvedReason.SUBGROUP: (
+        "an end seems to occur at only one level of {}, which applies_if could declare"
+    ),
+    UnresolvedReason.SUBGROUP_VARIANCE: "no row-level test within the pair's subgroup adjusts for {}",
+    UnresolvedReason.DERIVED_PATH: "the tests cannot tell this edge from a path through {}, which is derived",
+    UnresolvedReason.DETERMINED: "only a set that fixes {} separates the pair, so no test bounds its effect",
+    UnresolvedReason.RIVAL: "another causal order that fits the data gives the opposite answer",
+    UnresolvedReason.BOUND: "a test separates the pair, but its bound allows a notable effect",
 }
 
 
@@ -150,8 +167,8 @@ class Reporter:
         skeleton, support, reason = self._skeleton, float(self._support.dependent[x, y]), ""
         if skeleton.is_required[x, y]:
             doubtful_test = None
-        elif doubt := Doubt(skeleton.doubts[x, y]):
-            reason = _WITHDRAWAL_TEMPLATES[doubt].format(self._names[skeleton.doubt_variables[x, y]])
+        elif findings := skeleton.findings.get((x, y)):
+            reason = _WITHDRAWAL_TEMPLATES[findings[0].code].format(self._names[findings[0].variable or 0])
             doubtful_test = doubtful_test or weakest_test
         elif not skeleton.is_edge[x, y]:
             reason, doubtful_test = (
@@ -174,7 +191,7 @@ class Reporter:
         # A replicate without a verdict is no evidence against the edge.
         is_refuted = 1 - self._support.listed[x, y] >= MIN_SUPPORT
         grade: Grade = "probable" if support >= MIN_SUPPORT else "doubtful" if is_refuted else "possible"
-        if skeleton.doubts[x, y]:
+        if skeleton.first_reasons[x, y]:
             # Replicates repeat the mistake that the pair's other tests revealed.
             grade = "possible"
         source_mark, source_reason, source_leaning, source_support = self._describe_end(y, x)

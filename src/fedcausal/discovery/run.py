@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.discovery.checks.colliders import check_colliders
+from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.checks.withdrawals import replace_imprecise_separators, withdraw_claims
 from fedcausal.discovery.order.recombination import list_proposals, refine_order
 from fedcausal.discovery.order.search import Proposal, propose_order
@@ -24,7 +25,7 @@ from fedcausal.discovery.orientation.marks import CIRCLE, FACT, Graph
 from fedcausal.discovery.row_level.outcomes import repeat_row_level_tests
 from fedcausal.discovery.skeleton.parents import repeat_precise_separations, repeat_separations, test_parents
 from fedcausal.discovery.skeleton.separators import NO_OBSTACLE, find_obstacles, remove_edges
-from fedcausal.discovery.skeleton.state import Doubt, Problem, Skeleton, Steps
+from fedcausal.discovery.skeleton.state import Problem, Skeleton, Steps
 from fedcausal.independence.moment.covariances import Indices
 from fedcausal.numerics.randomness import draw_keys
 from fedcausal.protocol.tester import Correlations
@@ -133,14 +134,14 @@ def finish_graph(draft: Draft, rivals: Sequence[Draft] | None = None) -> Steps[R
         )
         yield from check_colliders(skeleton, draft.is_parent, draft.graph)
         facts = facts.select_rows(skeleton.is_separated[facts.triples[:, 0], facts.triples[:, 2]])
-        doubts, (x, middle, y) = skeleton.doubts + skeleton.doubts.T, facts.triples.T
+        doubts, (x, middle, y) = skeleton.first_reasons + skeleton.first_reasons.T, facts.triples.T
         # The middle of a triple may only stand in for a variable, or a shape, that the ends depend on.
         legs, is_irregular = np.array([doubts[x, middle], doubts[middle, y]]), skeleton.problem.is_irregular
         is_affected = is_irregular | np.diag(is_irregular.any(axis=1))
         is_affected = is_affected[is_affected.any(axis=1)]
         is_proxy = (is_affected[:, x] & is_affected[:, middle] & is_affected[:, y]).any(axis=0)
-        facts = facts.select_rows(~is_proxy & (legs != Doubt.SUBSTITUTE).all(axis=0))
-        is_certain &= doubts == Doubt.NONE
+        facts = facts.select_rows(~is_proxy & (legs != UnresolvedReason.SUBSTITUTE).all(axis=0))
+        is_certain &= doubts == UnresolvedReason.NONE
         facts = discount_facts(skeleton, facts, [rival.skeleton for rival in rivals])
     orientation = yield from complete_orientation(skeleton, facts, is_certain)
     if rivals is not None:

@@ -10,12 +10,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.checks.omissions import convert_to_slopes
 from fedcausal.discovery.orientation.marks import ARROW, Graph
 from fedcausal.discovery.row_level.outcomes import RowLevelKey, list_set_members, pack_sets
 from fedcausal.discovery.sets import Sets, count_members, create_singletons
 from fedcausal.discovery.skeleton.state import (
-    Doubt,
     Skeleton,
     Steps,
     order_pairs,
@@ -85,7 +85,7 @@ def check_colliders(skeleton: Skeleton, is_parent: NDArray[np.bool_], graph: Gra
     """Doubt the edges of the plausible probes that the regressions have left undecided."""
     for key, collider, _, is_plausible in (yield from list_collider_probes(skeleton, is_parent, graph)):
         if is_plausible:
-            skeleton.add_doubts(np.array([key.x]), np.array([key.y]), Doubt.COLLIDER, collider)
+            skeleton.add_findings(np.array([key.x]), np.array([key.y]), UnresolvedReason.COLLIDER, collider)
 
 
 def _list_paths(skeleton: Skeleton, graph: Graph) -> Indices:

@@ -10,10 +10,11 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.checks.omissions import check_proxy_separators, compute_slopes
 from fedcausal.discovery.row_level.outcomes import RowLevelKey, request_keys
 from fedcausal.discovery.sets import find_members
-from fedcausal.discovery.skeleton.state import Doubt, Skeleton, Steps, list_pairs
+from fedcausal.discovery.skeleton.state import Skeleton, Steps, list_pairs
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.parameters import MAX_PATH_SHARE, MIN_SUBSTITUTE_CORRELATION, REFUTED_BIAS_RATIO
 from fedcausal.protocol.tester import Method, Verdict
@@ -86,7 +87,7 @@ def check_interactions(skeleton: Skeleton) -> Steps[None]:
             frozenset(key[:2]) for key in skeleton.row_level_effects if key[2] >= {a, b} and len(key[2]) <= 3
         }
         rows |= np.array([frozenset(pair) not in tested for pair in np.column_stack([x, y]).tolist()], bool)
-        skeleton.add_doubts(x[rows], y[rows], Doubt.INTERACTION, a)
+        skeleton.add_findings(x[rows], y[rows], UnresolvedReason.INTERACTION, a)
         is_irregular[a, [b, *x[rows], *y[rows]]] |= rows.any()
         is_affected = np.zeros_like(is_irregular)
         is_affected[[a, b]] = (loadings > 0) & rows.any()
@@ -138,4 +139,4 @@ def _check_refuted_causes(skeleton: Skeleton, slopes: Floats) -> Steps[None]:
                 & ~find_members(skeleton.confirming_sets[x, y], causes),
                 (outcomes.effect_upper < 2 * biases) & find_members(sets, causes),
             )
-            skeleton.add_doubts(x[rows], y[rows], Doubt.INCOMPLETE, cause)
+            skeleton.add_findings(x[rows], y[rows], UnresolvedReason.INCOMPLETE, cause)

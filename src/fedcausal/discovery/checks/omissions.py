@@ -3,9 +3,10 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.orientation.marks import ARROW, Graph
 from fedcausal.discovery.sets import convert_to_rows, count_members, find_members
-from fedcausal.discovery.skeleton.state import Doubt, Skeleton, list_pairs
+from fedcausal.discovery.skeleton.state import Skeleton, list_pairs
 from fedcausal.graph.bitsets import pack_words
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.moments import MAX_TARGET_DEGREE
@@ -56,7 +57,7 @@ def check_proxy_separators(skeleton: Skeleton, is_affected: NDArray[np.bool_]) -
     proxies = pack_words(skeleton.is_edge & is_strong)[x]
     rows = (count_members(proxies & sets) > 0) & (count_members(proxies) > 2)
     rows &= outcomes.effect_upper > _MIN_PROXY_BOUND * marginals.effect[x, y]
-    skeleton.add_doubts(x[rows], y[rows], Doubt.BOUND)
+    skeleton.add_findings(x[rows], y[rows], UnresolvedReason.BOUND)
 
 
 def compute_slopes(skeleton: Skeleton) -> Floats:
@@ -77,7 +78,7 @@ def _check_polynomials(skeleton: Skeleton) -> None:
     # A test that misses a season without conditioners also misses it with any.
     is_irregular = problem.is_irregular[x, y] | problem.is_irregular[y, x]
     rows |= is_irregular & (problem.marginals.verdict[x, y] != Verdict.DEPENDENT)
-    skeleton.add_doubts(x[rows], y[rows], Doubt.POLYNOMIALS)
+    skeleton.add_findings(x[rows], y[rows], UnresolvedReason.POLYNOMIALS)
 
 
 def _check_shared_shapes(skeleton: Skeleton) -> None:
@@ -106,14 +107,14 @@ def _check_shared_shapes(skeleton: Skeleton) -> None:
         # A shape that only one end has gives the same result for both signs.
         is_shared &= chi_squares > 2 * chi_squares[::-1]
         for cause in np.flatnonzero(is_shared.any(axis=0)).tolist():
-            skeleton.add_doubts(ends[:1], ends[1:], Doubt.IRREGULAR, cause)
+            skeleton.add_findings(ends[:1], ends[1:], UnresolvedReason.IRREGULAR, cause)
             # Otherwise one end, or a known effect of that shape, may pass it on.
             is_unexplained = (
                 skeleton.is_separated[cause, ends].all() and not problem.is_irregular[cause].any()
             )
             # A chance result would add two pairs to the graph, so this limit allows for the edge count.
             if is_unexplained and scores[:, cause].max() > limit + 2 * (len(edges) - 1).bit_length():
-                skeleton.add_doubts(np.full_like(ends, cause), ends, Doubt.POLYNOMIALS)
+                skeleton.add_findings(np.full_like(ends, cause), ends, UnresolvedReason.POLYNOMIALS)
 
 
 def _find_truncated_pairs(skeleton: Skeleton) -> NDArray[np.bool_]:
@@ -124,7 +125,9 @@ def _find_truncated_pairs(skeleton: Skeleton) -> NDArray[np.bool_]:
 
 def _check_truncated_pairs(skeleton: Skeleton) -> None:
     """The joint records of such a pair lack most of one variable's variance, so a test has no power."""
-    skeleton.add_doubts(*list_pairs(skeleton.is_separated & _find_truncated_pairs(skeleton)), Doubt.BOUND)
+    skeleton.add_findings(
+        *list_pairs(skeleton.is_separated & _find_truncated_pairs(skeleton)), UnresolvedReason.BOUND
+    )
 
 
 def _check_incomplete_causes(skeleton: Skeleton, graph: Graph) -> None:
@@ -138,7 +141,7 @@ def _check_incomplete_causes(skeleton: Skeleton, graph: Graph) -> None:
     slopes = np.maximum(slopes, _MIN_TRUNCATED_SLOPE * is_truncated)
     # The draft can take a cause with a wrong variance for a collider of its effects.
     may_cause = (graph.marks != ARROW) | is_truncated | (shares.T == MAX_PATH_SHARE)
-    is_withdrawn = (skeleton.doubts + skeleton.doubts.T) != Doubt.NONE
+    is_withdrawn = (skeleton.first_reasons + skeleton.first_reasons.T) != UnresolvedReason.NONE
     is_withdrawn &= skeleton.problem.marginals.effect > _MIN_PROXY_CORRELATION
     is_linked = (skeleton.is_edge | is_withdrawn | is_truncated) & (shares.T > 0)
     rows, members = np.nonzero(is_linked[x] & is_linked[y] & (may_cause[x] | may_cause[y]))
@@ -149,7 +152,7 @@ def _check_incomplete_causes(skeleton: Skeleton, graph: Graph) -> None:
     is_exact = (shares[members, members] == 0) | is_discrete[x] & is_discrete[y] & is_discrete[members]
     is_confirmed = is_exact & find_members(skeleton.confirming_sets[x, y], members)
     is_open = (skeleton.weakest.outcomes.effect[x, y] < bounds) & ~is_confirmed
-    skeleton.add_doubts(x[is_open], y[is_open], Doubt.INCOMPLETE, members[is_open])
+    skeleton.add_findings(x[is_open], y[is_open], UnresolvedReason.INCOMPLETE, members[is_open])
 
 
 def _check_curvatures(skeleton: Skeleton) -> None:
@@ -171,7 +174,7 @@ def _check_curvatures(skeleton: Skeleton) -> None:
         bound = factors[row] * _measure_shared_products(matrix, x[row], y[row], given)
         is_open[row] = outcomes.effect[row] < _MAX_CURVATURE_RATIO * bound
         members[row] = given[np.abs(matrix[x[row], given] * matrix[y[row], given]).argmax()]
-    skeleton.add_doubts(x[is_open], y[is_open], Doubt.CURVATURE, members[is_open])
+    skeleton.add_findings(x[is_open], y[is_open], UnresolvedReason.CURVATURE, members[is_open])
 
 
 def _measure_shared_products(matrix: Floats, x: int, y: int, given: Indices) -> float:

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.discovery.checks.determinism import measure_residual_variance
+from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.checks.interactions import check_interactions
 from fedcausal.discovery.checks.omissions import check_omissions
 from fedcausal.discovery.orientation.facts import find_rival_edges
@@ -22,7 +23,6 @@ from fedcausal.discovery.sets import (
     find_members,
 )
 from fedcausal.discovery.skeleton.state import (
-    Doubt,
     Problem,
     Request,
     Skeleton,
@@ -95,8 +95,8 @@ def replace_imprecise_separators(
     yield from _check_lost_sites(skeleton, x, y)
     _check_bounds(skeleton, x, y)
     _check_determined_ends(skeleton)
-    x, y = np.nonzero(skeleton.is_separated & (skeleton.doubts != Doubt.NONE))
-    skeleton.doubts[:] = Doubt.NONE
+    x, y = np.nonzero(skeleton.is_separated & (skeleton.first_reasons != UnresolvedReason.NONE))
+    skeleton.clear_findings()
     parents, is_replaced = pack_words(is_parent), np.zeros_like(skeleton.is_edge)
     # A derived variable's parents fix it, so the parents of its main input replace that input.
     for variable in skeleton.problem.knowledge.inputs:
@@ -150,7 +150,7 @@ def _check_left_out_sites(skeleton: Skeleton, x: Indices, y: Indices) -> None:
     """Correlations shrink with prevalence, so other sites can seem to contradict a shared effect."""
     outcomes, is_discrete = skeleton.weakest.get_tests(x, y)[1], skeleton.problem.is_discrete
     rows = outcomes.site_specific & (is_discrete[x] | is_discrete[y] | outcomes.is_significant)
-    skeleton.add_doubts(x[rows], y[rows], Doubt.ONE_SITE)
+    skeleton.add_findings(x[rows], y[rows], UnresolvedReason.ONE_SITE)
 
 
 def _check_selectors(skeleton: Skeleton, graph: Graph) -> None:
@@ -162,7 +162,7 @@ def _check_selectors(skeleton: Skeleton, graph: Graph) -> None:
             y = np.flatnonzero(is_effect & skeleton.is_separated[selector])
             x = np.full_like(y, selector)
             rows = find_members(skeleton.weakest.get_tests(x, y)[0], np.full_like(y, member))
-            skeleton.add_doubts(x[rows], y[rows], Doubt.SUBSTITUTE, member)
+            skeleton.add_findings(x[rows], y[rows], UnresolvedReason.SUBSTITUTE, member)
 
 
 def _list_main_inputs(skeleton: Skeleton, variable: int) -> list[int]:
@@ -198,13 +198,13 @@ def _check_derived_variables(skeleton: Skeleton, parents: Sets) -> Steps[None]:
             is_imprecise = reverse.effect_upper > MAX_CHANCE_CANCELLATION / 2 * outcomes.effect[rows]
             rows = rows[is_imprecise | reverse.is_significant]
         x, y, sets = x[rows], y[rows], sets[rows] | singletons[0]
-        skeleton.add_doubts(x, y, Doubt.SUBSTITUTE, chain[1])
+        skeleton.add_findings(x, y, UnresolvedReason.SUBSTITUTE, chain[1])
         for member in chain[1:]:
             rows = np.flatnonzero(skeleton.is_edge[member, y])
             members = np.full_like(rows, member)
             exchanged = yield from _run_tests(skeleton, members, y[rows], sets[rows])
             rows = rows[exchanged.verdict != Verdict.DEPENDENT]
-            skeleton.add_doubts(members[: len(rows)], y[rows], Doubt.SUBSTITUTE, variable)
+            skeleton.add_findings(members[: len(rows)], y[rows], UnresolvedReason.SUBSTITUTE, variable)
         yield from _check_derived_copy(skeleton, variable, chain[1])
 
 
@@ -216,7 +216,7 @@ def _check_derived_copy(skeleton: Skeleton, variable: int, main_input: int) -> S
         skeleton, x, y, create_singletons(variables, skeleton.problem.word_count)
     )
     rows = outcomes.verdict >= Verdict.INCONCLUSIVE
-    skeleton.add_doubts(variables[rows], y[rows], Doubt.SUBSTITUTE, main_input)
+    skeleton.add_findings(variables[rows], y[rows], UnresolvedReason.SUBSTITUTE, main_input)
 
 
 def _is_invertible(problem: Problem, variable: int) -> bool:
@@ -239,7 +239,10 @@ def _check_exchangeable_inputs(skeleton: Skeleton) -> None:
     Among an invertible one and its inputs, all but any one explain an effect equally well. So none of their
     pairs is decided by a separation of an input that its separator and the effect's neighbours fix.
     """
-    problem, is_doubted = skeleton.problem, (skeleton.doubts + skeleton.doubts.T) != Doubt.NONE
+    problem, is_doubted = (
+        skeleton.problem,
+        (skeleton.first_reasons + skeleton.first_reasons.T) != UnresolvedReason.NONE,
+    )
     for variable, inputs in problem.knowledge.inputs.items():
         if len(inputs) < 2:
             continue
@@ -251,10 +254,10 @@ def _check_exchangeable_inputs(skeleton: Skeleton) -> None:
             is_given = unpack_words(sets, len(is_doubted))
             is_fixed = (is_given | skeleton.is_edge[y])[:, members].sum(axis=1) == len(inputs)
             y = y[is_open[index, y] | is_invertible & is_fixed & is_given[:, variable]]
-        skeleton.add_doubts(np.full_like(y, variable), y, Doubt.SUBSTITUTE, int(inputs[0]))
+        skeleton.add_findings(np.full_like(y, variable), y, UnresolvedReason.SUBSTITUTE, int(inputs[0]))
         # An input is an ancestor of the effect on either path, so its facts stay valid.
         for member in inputs.tolist() if is_invertible else ():
-            skeleton.add_doubts(np.full_like(y, member), y, Doubt.DERIVED_PATH, variable)
+            skeleton.add_findings(np.full_like(y, member), y, UnresolvedReason.DERIVED_PATH, variable)
 
 
 def _check_determined_ends(skeleton: Skeleton) -> None:
@@ -264,7 +267,7 @@ def _check_determined_ends(skeleton: Skeleton) -> None:
     may_cause = knowledge.may_precede & ~compute_closure(knowledge.is_required).T
     x, y = np.nonzero(skeleton.is_separated & may_cause & np.outer(is_derived, ~is_derived))
     rows = skeleton.find_determined(x, skeleton.weakest.get_tests(x, y)[0])
-    skeleton.add_doubts(x[rows], y[rows], Doubt.DETERMINED, x[rows])
+    skeleton.add_findings(x[rows], y[rows], UnresolvedReason.DETERMINED, x[rows])
 
 
 def _check_substitutes(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None]:
@@ -300,9 +303,9 @@ def _check_substitutes(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None
     is_flag = problem.is_discrete[members] & skeleton.find_determined(members, sets)
     rows &= ~is_flag | (uppers > effects / 4)
     rows |= is_derived
-    skeleton.add_doubts(x[rows], y[rows], Doubt.SUBSTITUTE, members[rows])
+    skeleton.add_findings(x[rows], y[rows], UnresolvedReason.SUBSTITUTE, members[rows])
     rows &= skeleton.is_edge[members, y]
-    skeleton.add_doubts(members[rows], y[rows], Doubt.SUBSTITUTE, x[rows])
+    skeleton.add_findings(members[rows], y[rows], UnresolvedReason.SUBSTITUTE, x[rows])
 
 
 def _check_lost_sites(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None]:
@@ -322,7 +325,7 @@ def _check_lost_sites(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None]
     rows = (restricted.verdict != Verdict.DEPENDENT) & (
         restricted.effect < separations.effect + 2 * separations.error
     )
-    skeleton.add_doubts(x[rows], y[rows], Doubt.LOST_SITES)
+    skeleton.add_findings(x[rows], y[rows], UnresolvedReason.LOST_SITES)
 
 
 def _check_parents(skeleton: Skeleton, parents: Sets) -> Steps[None]:
@@ -345,9 +348,9 @@ def _check_parents(skeleton: Skeleton, parents: Sets) -> Steps[None]:
     may_cancel = ~is_moment & ~(is_table[:, 0] & (has_several[x] | has_several[y]))
     is_disputed[may_cancel] |= _find_later_members(skeleton, x[may_cancel], y[may_cancel])
     rows &= is_moment | is_disputed
-    skeleton.add_doubts(x[rows], y[rows], Doubt.PARENTS)
+    skeleton.add_findings(x[rows], y[rows], UnresolvedReason.PARENTS)
     rows = is_moment & _find_notable_remainders(skeleton, x, y, outcomes)
-    skeleton.add_doubts(x[rows], y[rows], Doubt.PARENTS)
+    skeleton.add_findings(x[rows], y[rows], UnresolvedReason.PARENTS)
 
 
 def _find_later_members(skeleton: Skeleton, x: Indices, y: Indices) -> NDArray[np.bool_]:
@@ -403,7 +406,7 @@ def _check_bounds(skeleton: Skeleton, x: Indices, y: Indices) -> None:
     # A set with a common effect can shrink an edge into the bias bound.
     limits = np.maximum(problem.marginals.effect[x, y] / 10, MAX_EXCUSED_LOG_ODDS * first * second)
     rows |= is_dependent & outcomes.is_significant & (outcomes.effect > limits)
-    skeleton.add_doubts(x[rows], y[rows], Doubt.BOUND)
+    skeleton.add_findings(x[rows], y[rows], UnresolvedReason.BOUND)
 
 
 def _check_rivals(skeleton: Skeleton, graph: Graph, rivals: Sequence[Skeleton]) -> Steps[None]:
@@ -431,7 +434,7 @@ def _check_rivals(skeleton: Skeleton, graph: Graph, rivals: Sequence[Skeleton]) 
             & ((own.effect < MAX_PROPOSED_BOUND) | is_tied & ~rival.is_proposed)
         )
     is_lost = skeleton.is_separated & np.any(objections, axis=0)
-    skeleton.add_doubts(*list_pairs(is_lost | is_gained), Doubt.RIVAL)
+    skeleton.add_findings(*list_pairs(is_lost | is_gained), UnresolvedReason.RIVAL)
 
 
 def _check_sparse_causes(skeleton: Skeleton, graph: Graph) -> Steps[None]:
@@ -448,7 +451,7 @@ def _check_sparse_causes(skeleton: Skeleton, graph: Graph) -> Steps[None]:
     x, y, sets = x[rows], y[rows], sets[rows] | create_singletons(members, problem.word_count)
     outcomes = yield from _run_tests(skeleton, x, y, sets)
     rows = np.flatnonzero((outcomes.verdict != Verdict.DEPENDENT) & ~outcomes.is_significant)
-    skeleton.add_doubts(x[rows], y[rows], Doubt.SPARSE, members[rows])
+    skeleton.add_findings(x[rows], y[rows], UnresolvedReason.SPARSE, members[rows])
 
 
 def _check_irregular_causes(skeleton: Skeleton) -> None:
@@ -456,7 +459,7 @@ def _check_irregular_causes(skeleton: Skeleton) -> None:
     for variable in np.flatnonzero(skeleton.problem.is_irregular.any(axis=1)).tolist():
         is_affected = skeleton.problem.is_irregular[variable]
         x, y = list_pairs(skeleton.is_edge & np.outer(is_affected, is_affected))
-        skeleton.add_doubts(x, y, Doubt.IRREGULAR, variable)
+        skeleton.add_findings(x, y, UnresolvedReason.IRREGULAR, variable)
         # Its other effects show more of its shape than its polynomials do, so they can stand in for it.
         y = np.flatnonzero(is_affected & skeleton.is_separated[variable])
         x = np.full_like(y, variable)
@@ -467,7 +470,7 @@ def _check_irregular_causes(skeleton: Skeleton) -> None:
         rows |= (
             skeleton.weakest.methods[order_pairs(x, y)] == Method.ROW_LEVEL
         ) & ~skeleton.problem.is_discrete[x]
-        skeleton.add_doubts(x[rows], y[rows], Doubt.BOUND)
+        skeleton.add_findings(x[rows], y[rows], UnresolvedReason.BOUND)
 
 
 def _check_undeclared_subgroups(skeleton: Skeleton) -> None:
@@ -497,7 +500,9 @@ def _check_undeclared_subgroups(skeleton: Skeleton) -> None:
             is_pair |= np.outer(
                 is_undeclared & skeleton.is_edge[other], is_inside & skeleton.is_edge[selector]
             )
-        skeleton.add_doubts(*list_pairs(is_weak & (is_pair | is_pair.T)), Doubt.SUBGROUP, selector)
+        skeleton.add_findings(
+            *list_pairs(is_weak & (is_pair | is_pair.T)), UnresolvedReason.SUBGROUP, selector
+        )
 
 
 def _check_subgroup_conditioners(skeleton: Skeleton, graph: Graph) -> None:
@@ -514,4 +519,4 @@ def _check_subgroup_conditioners(skeleton: Skeleton, graph: Graph) -> None:
         rows, causes = np.nonzero(may_cause[y] & is_dependent[x] & is_dependent[y] & is_outside)
         x, y = x[rows], y[rows]
         rows = np.flatnonzero(~find_members(skeleton.confirming_sets[order_pairs(x, y)], causes))
-        skeleton.add_doubts(x[rows], y[rows], Doubt.SUBGROUP_VARIANCE, causes[rows])
+        skeleton.add_findings(x[rows], y[rows], UnresolvedReason.SUBGROUP_VARIANCE, causes[rows])

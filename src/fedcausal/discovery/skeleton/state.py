@@ -3,12 +3,12 @@
 from collections import defaultdict
 from collections.abc import Generator
 from dataclasses import dataclass
-from enum import IntEnum
 from typing import NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.order.search import Proposal
 from fedcausal.discovery.sets import Sets, SiteCoverage, convert_to_rows, create_singletons
@@ -22,6 +22,7 @@ from fedcausal.independence.parameters import (
     POWER_LOSS_RATIO,
 )
 from fedcausal.protocol.tester import (
+    NO_VARIABLE,
     Correlations,
     Method,
     Omissions,
@@ -151,29 +152,6 @@ def select_least_in_groups(groups: Indices, values: NDArray[np.floating]) -> Ind
     return rows[np.diff(groups[rows], prepend=-1) > 0]
 
 
-class Doubt(IntEnum):
-    """Why a claim is withdrawn. See `withdrawals.py`."""
-
-    NONE = 0
-    ONE_SITE = 1
-    SUBSTITUTE = 2
-    LOST_SITES = 3
-    PARENTS = 4
-    IRREGULAR = 5
-    BOUND = 6
-    RIVAL = 7
-    SPARSE = 8
-    SUBGROUP = 9
-    SUBGROUP_VARIANCE = 10
-    INCOMPLETE = 11
-    INTERACTION = 12
-    POLYNOMIALS = 13
-    CURVATURE = 14
-    DERIVED_PATH = 15
-    DETERMINED = 16
-    COLLIDER = 17
-
-
 class Skeleton:
     def __init__(self, problem: Problem, proposal: Proposal) -> None:
         self.problem, self.is_proposed = problem, proposal.is_parent | proposal.is_parent.T
@@ -194,8 +172,10 @@ class Skeleton:
         self.is_restored = np.zeros_like(self.is_edge)
         # A row-level test that could have separated the pair was skipped for lack of quota.
         self.has_skipped_test = np.zeros_like(self.is_edge)
-        # For x < y: the first reason to withdraw the pair's claim, and the variable that it names.
-        self.doubts, self.doubt_variables = np.zeros((2, *self.is_edge.shape), np.int16)
+        # For x < y: every finding of the checks. Each cites the pair's weakest test, by x, y and its set.
+        self.findings = defaultdict[tuple[int, int], list[Finding[tuple[int, int, frozenset[int]]]]](list)
+        # The code of each pair's first finding, which the graph publishes.
+        self.first_reasons = np.zeros(self.is_edge.shape, np.int16)
         # For x < y: the members of the sets given which a row-level test shows a dependence.
         self.confirming_sets = np.zeros_like(self.weakest.sets)
         # Those sets, by x and y.
@@ -209,13 +189,26 @@ class Skeleton:
     def is_separated(self) -> NDArray[np.bool_]:
         return self.problem.is_observed & ~self.is_edge
 
-    def add_doubts(self, x: Indices, y: Indices, doubt: Doubt, variables: Indices | int = 0) -> None:
-        rows = (self.doubts[order_pairs(x, y)] == Doubt.NONE) & ~self.is_required[x, y]
+    def add_findings(
+        self, x: Indices, y: Indices, code: UnresolvedReason, variables: Indices | int = NO_VARIABLE
+    ) -> None:
+        """Record a finding for each pair that is not a required edge."""
+        rows = ~self.is_required[x, y]
         pairs = order_pairs(x[rows], y[rows])
-        self.doubts[pairs], self.doubt_variables[pairs] = doubt, np.broadcast_to(variables, x.shape)[rows]
+        columns = *pairs, np.broadcast_to(variables, x.shape)[rows], convert_to_rows(self.weakest.sets[pairs])
+        # Of the rows of one pair, the last has priority.
+        for low, high, variable, given in zip(*(column[::-1].tolist() for column in columns), strict=True):
+            key = low, high, frozenset(given) - {NO_VARIABLE}
+            finding = Finding((low, high), code, (key,), None if variable == NO_VARIABLE else variable)
+            self.findings[low, high].append(finding)
+            self.first_reasons[low, high] = self.findings[low, high][0].code
+
+    def clear_findings(self) -> None:
+        self.findings.clear()
+        self.first_reasons[:] = UnresolvedReason.NONE
 
     def restore_doubted_pairs(self) -> None:
-        self.is_edge |= (self.doubts + self.doubts.T) != Doubt.NONE
+        self.is_edge |= (self.first_reasons + self.first_reasons.T) != UnresolvedReason.NONE
 
     def find_remainders(self, x: Indices, y: Indices, outcomes: TestOutcomes) -> NDArray[np.bool_]:
         """Return which tests of a proposed edge leave an effect that only their margin excuses."""
