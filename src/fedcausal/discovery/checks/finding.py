@@ -7,7 +7,7 @@ Key = TypeVar("Key")
 
 
 class UnresolvedReason(IntEnum):
-    """Why a check withdraws a pair's claim. `report.py` has the sentence for each."""
+    """Why a check withdraws a pair's claim."""
 
     NONE = 0
     ONE_SITE = 1
@@ -27,6 +27,8 @@ class UnresolvedReason(IntEnum):
     DERIVED_PATH = 15
     DETERMINED = 16
     COLLIDER = 17
+    # The pair's deciding test has no verdict. Only the family skeleton records this as a finding.
+    INCONCLUSIVE = 18
 
 
 class Finding(NamedTuple, Generic[Key]):

@@ -1,0 +1,158 @@
+"""Finds the conditioning sets that are most likely to separate a pair that is dependent given the parents."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from experiments.family_method import parameters
+from experiments.family_method.orders import Orders
+from experiments.family_method.summary import Summary
+from experiments.family_method.surrogate import compute_covariances, compute_shifts
+from experiments.family_method.verdicts import Test
+from fedcausal.independence.moment.covariances import Floats
+
+# A set differs from the parents by some of this many variables, each of which removes this share of the
+# effect.
+_MAX_TOGGLE_COUNT, _MIN_SHIFT = 6, 0.05
+# Sets rank by the share of the effect that they leave, plus this for each variable by which they differ.
+_TOGGLE_COST = 0.1
+# A variable that correlates this much with one end may replace it without a link to the other.
+_MIN_COPY_CORRELATION = 0.6
+
+
+class Neighbourhoods(NamedTuple):
+    # Symmetric: the parents do not separate the pair, or some sampled graphs have its edge.
+    is_linked: NDArray[np.bool_]
+    # [a, b], by the background knowledge alone: a is an ancestor of b; a is none.
+    is_ancestor: NDArray[np.bool_]
+    is_excluded: NDArray[np.bool_]
+
+
+def list_alternative_sets(
+    summary: Summary, test: Test, neighbourhoods: Neighbourhoods, orders: Orders
+) -> list[frozenset[int]]:
+    """Return the sets that could be the ancestors of the pair of `test`, and may separate it."""
+    x, y, given, _ = test.key
+    is_linked, is_ancestor, is_excluded = neighbourhoods
+    starts, matrix, _ = summary.correlations
+    is_similar = (np.abs(matrix[np.ix_(starts[[x, y]], starts[:-1])]) > _MIN_COPY_CORRELATION).any(axis=0)
+    # A derived variable is only as close to a third variable as its inputs are.
+    is_similar[list(summary.inputs)] = False
+    is_added = (is_linked[x] & is_linked[y] | is_similar) & ~(is_excluded[:, x] & is_excluded[:, y])
+    is_added[[item for item in summary.list_block_rivals(y) if not is_excluded[item, x]]] = True
+    optional = [item for item in np.flatnonzero(is_added).tolist() if item not in given | {x, y}]
+    optional += [item for item in sorted(given) if not (is_ancestor[item, x] or is_ancestor[item, y])]
+    sampled = [
+        item
+        for item, count in Counter(orders.list_separating_sets(x, y)).most_common(
+            parameters.MAX_SAMPLED_SET_COUNT
+        )
+        if count > parameters.MIN_PLAUSIBLE_SHARE * len(orders.positions)
+        or not _is_determined(summary, x, item)
+    ]
+    sets = [
+        summary.add_selectors(item) - {x, y} for item in _search_subsets(summary, test, optional, sampled)
+    ]
+    sets = [item for item in dict.fromkeys(sets) if item != given and not _is_determined(summary, y, item)]
+    return list(
+        dict.fromkeys(
+            [
+                *_list_block_sets(summary, x, y, given, neighbourhoods),
+                *sets[: parameters.MAX_ALTERNATIVE_COUNT],
+            ]
+        )
+    )
+
+
+def _list_block_sets(
+    summary: Summary, x: int, y: int, given: frozenset[int], neighbourhoods: Neighbourhoods
+) -> Iterator[frozenset[int]]:
+    """Yield the sets in which a derived variable and its inputs replace each other, if `x` is one of them."""
+    for derived, inputs in summary.inputs.items():
+        main_input = summary.main_inputs[derived]
+        others = (inputs | {derived}) - {x}
+        if (
+            x in (derived, main_input)
+            and given & others
+            and y not in others
+            and not summary.is_binary(derived)
+        ):
+            yield given | others
+        if y == main_input and x not in inputs and not neighbourhoods.is_excluded[derived, x]:
+            yield given - inputs | {derived}
+        elif y in inputs or y == derived or neighbourhoods.is_excluded[derived, y]:
+            continue
+        elif x == derived:
+            yield from (given | {item} for item in sorted(inputs - given))
+        elif x == main_input and derived not in given:
+            yield given | {derived}
+        elif x in inputs and x != main_input and derived in given:
+            yield (given | inputs) - {x, derived}
+        elif x in inputs and x != main_input and main_input in given:
+            yield given - {main_input} | {derived}
+        elif (
+            x in inputs and derived not in given and neighbourhoods.is_linked[y, [derived, main_input]].any()
+        ):
+            yield given | {derived}
+
+
+def _search_subsets(
+    summary: Summary, test: Test, optional: Iterable[int], sampled: Iterable[frozenset[int]]
+) -> list[frozenset[int]]:
+    """Return the sets that differ from that of `test` by some of `optional`, and whose predicted effect
+    may be 0.
+    """
+    (x, y, given, _), starts = test.key, summary.correlations.starts
+    matrix, sizes = summary.get_matrix(y, x), np.diff(starts)
+    positions = test.positions if test.positions[0] < sizes[x] else (0, test.positions[1])
+    rows, effect = (starts[[x, y]] + positions).tolist(), test.effect or 1e-9
+    base = compute_covariances(matrix, rows, summary.list_rows(sorted(given)))
+    # A shift of -1 removes the effect.
+    shifts = compute_shifts(summary, x, y, given, positions) / effect
+    toggles = sorted(
+        (item for item in optional if shifts[item] < -_MIN_SHIFT), key=lambda item: shifts[item]
+    )[:_MAX_TOGGLE_COUNT]
+    kept = given.difference(toggles)
+    covariances = compute_covariances(
+        matrix, [*summary.list_rows(toggles), *rows], summary.list_rows(sorted(kept))
+    )
+    margin, costs = min(parameters.INDEPENDENT_Z * test.error / max(abs(test.effect), 1e-9), 0.7), {}
+    blocks = {
+        kept | included: block
+        for included, block in _enumerate_subsets(covariances, toggles, sizes[toggles].tolist())
+    }
+    blocks |= {item: compute_covariances(matrix, rows, summary.list_rows(sorted(item))) for item in sampled}
+    for item, block in blocks.items():
+        shift = (block[0, 1] - base[0, 1]) / (effect * (base[0, 0] * base[1, 1]) ** 0.5)
+        if abs(1 + shift) < parameters.SHIFT_TOLERANCE * abs(shift) + margin:
+            costs[item] = abs(1 + shift) + _TOGGLE_COST * min(len(item ^ given), 3)
+    return sorted(costs, key=costs.__getitem__)
+
+
+def _is_determined(summary: Summary, variable: int, given: frozenset[int]) -> bool:
+    return any(
+        variable in (block := inputs | {derived})
+        and block - {variable} <= given
+        and (variable == derived or not summary.is_binary(derived))
+        for derived, inputs in summary.inputs.items()
+    )
+
+
+def _enumerate_subsets(
+    covariances: Floats, variables: Sequence[int], sizes: Sequence[int]
+) -> Iterator[tuple[frozenset[int], Floats]]:
+    """Yield each subset of `variables`, whose features come first, and the other features' covariances
+    given it.
+    """
+    if not variables:
+        yield frozenset(), covariances
+        return
+    size = sizes[0]
+    rest, cross = covariances[size:, size:], covariances[:size, size:]
+    yield from _enumerate_subsets(rest, variables[1:], sizes[1:])
+    slopes = cross / covariances[0, 0] if size == 1 else np.linalg.solve(covariances[:size, :size], cross)
+    for subset, block in _enumerate_subsets(rest - cross.T @ slopes, variables[1:], sizes[1:]):
+        yield subset | {variables[0]}, block

@@ -1,0 +1,57 @@
+"""The features through which a variable enters a family."""
+
+from typing import NamedTuple
+
+import numpy as np
+from scipy.linalg import null_space
+
+from experiments.family_method.profiles import LearnedShapes
+from experiments.family_queries.records import CURVE_BASIS_SIZE, Curve, Feature, Levels
+from fedcausal.independence.moment.covariances import Floats
+from fedcausal.protocol.dictionary import Variable
+
+# A test of an ordered variable examines its polynomials up to this degree.
+TESTED_DEGREE = 3
+# A categorical variable with more contrasts than this enters a family through its pooled directions only.
+_MAX_CONTRAST_COUNT = 16
+
+
+class Basis(NamedTuple):
+    """Each feature has a variance of about 1. The first ones are the variable's rows of the pooled matrix."""
+
+    features: tuple[Feature, ...]
+    # The first feature and the learned shapes, or all contrasts. Polynomials follow them.
+    main_count: int
+    # A test of the variable examines this many features. The others only adjust for it.
+    tested_count: int
+    # Whether `features` span only some of the variable's functions.
+    is_truncated: bool
+
+
+def build_basis(
+    variable: Variable, level_shares: Floats, directions: Floats, learned: LearnedShapes | None
+) -> Basis:
+    """`directions` has the loadings of the variable's pooled features on the slots of the moment answer."""
+    name, level_count = variable.name, len(variable.levels)
+    if not level_count:
+        score, *polynomials = (Curve(name, (0.0,) * slot + (1.0,)) for slot in range(CURVE_BASIS_SIZE))
+        shapes = learned.shapes.create_splines(name) if learned else []
+        return Basis((score, *shapes, *polynomials), 1 + len(shapes), TESTED_DEGREE + len(shapes), True)
+    if variable.type == "categorical" and level_count > 2:
+        if level_count - 1 <= _MAX_CONTRAST_COUNT:
+            directions = np.vstack([directions, null_space(directions).T])
+        rows = directions[:_MAX_CONTRAST_COUNT] @ _orthonormalize(np.eye(level_count)[:-1], level_shares)
+        main_count = tested_count = len(rows)
+    else:
+        degrees = np.arange(1, min(level_count, CURVE_BASIS_SIZE + 1))
+        rows = _orthonormalize(np.linspace(-1, 1, level_count) ** degrees[:, None], level_shares)
+        main_count, tested_count = 1, min(len(rows), TESTED_DEGREE)
+    features = tuple(Levels(name, tuple(row)) for row in rows.round(6).tolist())
+    return Basis(features, main_count, tested_count, len(rows) < level_count - 1)
+
+
+def _orthonormalize(rows: Floats, level_shares: Floats) -> Floats:
+    """Apply Gram-Schmidt to the centered `rows`, with `level_shares` as weights."""
+    roots = np.sqrt(level_shares)
+    vectors, triangle = np.linalg.qr((np.vstack([np.ones(len(roots)), rows]) * roots).T)
+    return (vectors * np.sign(triangle.diagonal())).T[1:] / roots

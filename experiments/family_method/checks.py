@@ -1,0 +1,167 @@
+"""The reasons to leave a pair unresolved. Each check is a pure function of the evidence, and of no
+other check.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+
+import numpy as np
+
+from experiments.family_method import parameters
+from experiments.family_method.evidence import Evidence
+from experiments.family_method.surrogate import compute_correlations
+from experiments.family_method.verdicts import Pair, Test, TestKey, compute_notable_effect
+from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
+from fedcausal.protocol.tester import Verdict
+
+
+def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
+    """Return a test that separates `pair` although its parents do not, if a cancellation is unlikely or
+    harmless.
+    """
+    first = evidence.tests[pair]
+    is_small = first.upper < parameters.SMALL_SHARE * compute_notable_effect(evidence.summary, *pair)
+    tests = [
+        test
+        for test in evidence.open_challenges.get(pair, ())
+        if test.verdict == Verdict.INDEPENDENT
+        and (
+            (
+                test.upper < parameters.MAX_CANCELLATION * abs(first.effect)
+                and test.key.given < first.key.given
+            )
+            or (
+                is_small
+                and first.key.regression is not None
+                and 2 * abs(test.effect) + test.lack_of_fit < abs(first.effect)
+            )
+        )
+    ]
+    return min(tests, key=lambda test: test.upper, default=None)
+
+
+def check_verdicts(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """The test given the parents shows neither a dependence nor its absence."""
+    for pair, test in evidence.tests.items():
+        if test.verdict in (Verdict.INCONCLUSIVE, Verdict.UNTESTABLE) and not find_separating_challenge(
+            evidence, pair
+        ):
+            yield Finding(pair, UnresolvedReason.INCONCLUSIVE, (test.key,))
+
+
+def check_other_sets(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """The pair is dependent given the parents, but not given another set that could be its ancestors."""
+    for pair, tests in evidence.open_challenges.items():
+        if evidence.tests[pair].verdict == Verdict.DEPENDENT and not find_separating_challenge(
+            evidence, pair
+        ):
+            yield Finding(pair, UnresolvedReason.PARENTS, tuple(test.key for test in tests))
+
+
+def check_precision(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """A separation cannot exclude a notable effect, and other evidence suggests one."""
+    summary, z_scores = evidence.summary, defaultdict[Pair, float](float)
+    for test in evidence.tester.run_tests(evidence.parent_keys):
+        z_scores[test.key.pair] = max(z_scores[test.key.pair], test.net_z)
+    is_hub = evidence.neighbourhoods.is_linked.sum(axis=0) > max(
+        parameters.MIN_HUB_SHARE * len(evidence.order), parameters.MIN_HUB_DEGREE
+    )
+    for pair, test in evidence.tests.items():
+        notable_effect = compute_notable_effect(summary, *pair)
+        if (
+            test.verdict == Verdict.INDEPENDENT
+            and abs(test.effect) + parameters.PRECISION_Z * test.error > notable_effect
+            and (
+                evidence.orders.edge_shares[pair] > parameters.MIN_PLAUSIBLE_SHARE
+                or (
+                    max(z_scores[pair], test.net_z) > parameters.CANDIDATE_Z
+                    and 2 * abs(test.effect) > notable_effect
+                )
+                or is_hub[list(pair)].any()
+            )
+        ):
+            yield Finding(pair, UnresolvedReason.BOUND, (test.key,))
+
+
+def check_substitutes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """A separation given a close correlate of one end is too imprecise to show which of the two has the
+    edge.
+    """
+    summary = evidence.summary
+    for pair, challenges in evidence.open_challenges.items():
+        edge = evidence.tests[pair]
+        added = {
+            item: test.key
+            for test in challenges
+            for item in sorted(test.key.given - edge.key.given)
+            if item not in summary.inputs or test.key.given - edge.key.given <= summary.inputs[item] | {item}
+        }
+        for rival, challenge_key in added.items() if edge.verdict == Verdict.DEPENDENT else ():
+            for end, other in (pair, pair[::-1]):
+                separation = evidence.tests[evidence.sort_pair(rival, other)]
+                if separation.verdict == Verdict.INDEPENDENT and end in separation.key.given:
+                    similarity = min(
+                        float(np.linalg.norm(compute_correlations(summary, end, rival, edge.key.given)[0])),
+                        1.0,
+                    )
+                    # Its inputs separate a derived variable without any measurement.
+                    bound = (
+                        1.5 * abs(edge.effect)
+                        if separation.key.y in summary.inputs and end == pair[1]
+                        else abs(separation.effect) + 2 * separation.error
+                    )
+                    # If only `rival` had the edge, this much of its effect would remain given `end`.
+                    if bound * similarity > abs(edge.effect) * np.sqrt(1 - similarity**2):
+                        yield Finding(
+                            separation.key.pair, UnresolvedReason.SUBSTITUTE, (separation.key, challenge_key)
+                        )
+
+
+def check_derived_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """An earlier neighbour of a main input may be an effect of the derived variable, which no family
+    tests.
+    """
+    summary = evidence.summary
+    for derived, main_input in summary.main_inputs.items():
+        for x in (
+            ()
+            if summary.is_binary(derived)
+            else sorted(evidence.parents[main_input] - summary.inputs[derived])
+        ):
+            if (
+                evidence.knowledge.may_precede[main_input, x]
+                and (evidence.orders.positions[:, main_input] < evidence.orders.positions[:, x]).any()
+            ):
+                for y in (main_input, derived):
+                    yield Finding((x, y), UnresolvedReason.DERIVED_PATH, (evidence.tests[x, main_input].key,))
+
+
+def check_selectors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """A selector's effect depends on the value that its subgroup's variables count as outside the
+    subgroup.
+    """
+    summary, margins, keys = evidence.summary, defaultdict[Pair, float](float), defaultdict(list)
+    for y, parents in evidence.parents.items():
+        for x in sorted(parents & summary.selectors.keys()) if y not in summary.inputs else ():
+            test = evidence.tests[x, y]
+            # From the subgroup's mean, in standard deviations: a little beyond level 0, or to an
+            # extreme value.
+            distance = 1.2 * summary.prevalences[x] / summary.deviations[x] if summary.is_binary(x) else 2.0
+            margins[summary.selectors[x], y] += abs(test.effect) * test.slope_ratio * distance
+            keys[summary.selectors[x], y].append(test.key)
+    for pair, margin in margins.items():
+        test = evidence.tests[pair]
+        if (
+            test.net_z - parameters.INDEPENDENT_Z
+        ) * test.error * test.slope_ratio < margin * summary.deviations[pair[0]]:
+            yield Finding(pair, UnresolvedReason.SUBGROUP, (test.key, *keys[pair]))
+
+
+CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
+    check_verdicts,
+    check_other_sets,
+    check_precision,
+    check_substitutes,
+    check_derived_variables,
+    check_selectors,
+)

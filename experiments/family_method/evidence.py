@@ -1,0 +1,102 @@
+"""The tests that a search has gathered for each pair."""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from experiments.family_method import parameters
+from experiments.family_method.alternatives import Neighbourhoods, list_alternative_sets
+from experiments.family_method.orders import Orders
+from experiments.family_method.parents import Parents, list_moment_keys
+from experiments.family_method.summary import Summary
+from experiments.family_method.tester import Tester
+from experiments.family_method.verdicts import Pair, Test, TestKey, choose_test
+from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+from fedcausal.graph.bitsets import compute_closure
+from fedcausal.protocol.tester import Verdict
+
+
+@dataclass(frozen=True)
+class Evidence:
+    """A pair is (earlier, later) in `order`. Every attribute is a function of the plan and its answers."""
+
+    tester: Tester
+    knowledge: IndexedKnowledge
+    orders: Orders
+    parents: Parents
+    # The family tests given the parents, the oldest first, and those given other sets.
+    parent_keys: Sequence[TestKey] = ()
+    challenge_keys: Sequence[TestKey] = ()
+
+    @property
+    def summary(self) -> Summary:
+        return self.tester.summary
+
+    @property
+    def order(self) -> list[int]:
+        return self.orders.consensus
+
+    def sort_pair(self, first: int, second: int) -> Pair:
+        return (first, second) if (first, second) in self.tests else (second, first)
+
+    @cached_property
+    def tests(self) -> Mapping[Pair, Test]:
+        """The deciding test of each pair given the parents of its later variable."""
+        keys = [
+            key
+            for index, y in enumerate(self.order)
+            for key in list_moment_keys(self.summary, self.order[:index], y, self.parents[y])
+        ]
+        tests = {test.key.pair: test for test in self.tester.run_tests(keys)}
+        family_tests: dict[Pair, Test] = {}
+        for test in self.tester.run_tests(self.parent_keys):
+            family_tests[test.key.pair] = choose_test(family_tests.get(test.key.pair, test), test)
+        return tests | {pair: choose_test(tests[pair], test) for pair, test in family_tests.items()}
+
+    @cached_property
+    def neighbourhoods(self) -> Neighbourhoods:
+        is_linked = np.zeros_like(self.knowledge.is_required)
+        for (x, y), test in self.tests.items():
+            if x in self.parents[y] or test.verdict != Verdict.INDEPENDENT:
+                is_linked[x, y] = True
+        is_linked |= self.orders.edge_shares > parameters.MIN_LINK_SHARE
+        is_ancestor = compute_closure(self.knowledge.is_required)
+        return Neighbourhoods(
+            is_linked | is_linked.T, is_ancestor, compute_closure(self.knowledge.must_precede).T
+        )
+
+    @cached_property
+    def open_challenges(self) -> Mapping[Pair, list[Test]]:
+        """For each pair that the parents do not separate, the tests of other sets that show no dependence."""
+        keys = [
+            TestKey(x, y, given)
+            for (x, y), test in self.tests.items()
+            if test.verdict in (Verdict.DEPENDENT, Verdict.INCONCLUSIVE)
+            and not self.knowledge.is_required[x, y]
+            for given in list_alternative_sets(self.summary, test, self.neighbourhoods, self.orders)
+        ]
+        family_tests, challenges = defaultdict(list), defaultdict(list)
+        for test in self.tester.run_tests(self.challenge_keys):
+            family_tests[test.key.pair].append(test)
+        for test in self.tester.run_tests(keys):
+            pair, given = test.key.pair, test.key.given
+            changed = given ^ self.tests[pair].key.given
+            # The repair round may have changed the parents, after it fixed the sets.
+            matches = [item for item in family_tests[pair] if item.key.given & changed == given & changed]
+            if matches:
+                test = choose_test(test, min(matches, key=lambda item: len(item.key.given ^ given)))
+            if not _shows_dependence(test):
+                challenges[pair].append(test)
+        return dict(challenges)
+
+
+def _shows_dependence(test: Test) -> bool:
+    """Few challenges are tested, so they need a lower z-score than the pair's first test."""
+    if test.key.regression is None and abs(test.effect) < parameters.CHALLENGE_BIAS_RATIO * test.lack_of_fit:
+        return False
+    return test.verdict == Verdict.DEPENDENT or (
+        test.verdict == Verdict.INCONCLUSIVE and test.net_z > parameters.PARENT_Z
+    )

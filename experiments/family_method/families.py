@@ -1,0 +1,139 @@
+"""Builds the families of a regression: their terms, their coefficients and their shares of the noise."""
+
+from collections.abc import Mapping, Sequence
+from itertools import combinations
+
+import numpy as np
+
+from experiments.family_method import parameters
+from experiments.family_method.plan import Regression
+from experiments.family_method.start_values import estimate_coefficients
+from experiments.family_method.statistic import FamilyFit
+from experiments.family_method.summary import Summary
+from experiments.family_method.surrogate import compute_covariances
+from experiments.family_method.terms import MASK_POSITION, FeatureId, IndexedFamily, Term
+from experiments.family_queries.records import MAX_TERM_COUNT, Family, Feature, Missing
+
+# The relative precision of a quadratic, of a cubic, and of any higher polynomial or product.
+_ADJUSTING_WEIGHTS = (0.6, 0.45, 0.4)
+
+
+def list_responses(summary: Summary, child: int) -> list[FeatureId]:
+    """A categorical child has one family for each of its first pooled directions."""
+    count = len(summary.list_rows([child])) if summary.is_categorical(child) else 1
+    return [FeatureId(child, position) for position in range(min(count, parameters.MAX_RESPONSE_COUNT))]
+
+
+def build_family(
+    summary: Summary,
+    regression: Regression,
+    response: FeatureId,
+    earlier_fits: Sequence[FamilyFit],
+    expected_noise: float,
+) -> IndexedFamily:
+    """`expected_noise` is about the deviation of the noise on a site's standardized score in this round."""
+    child, names, shares = regression.child, summary.dictionary.names, summary.subgroup_shares
+    # A binary selector is constant in its subgroup.
+    members = frozenset(
+        item
+        for item in regression.members
+        if item != summary.selectors.get(child) or not summary.is_binary(item)
+    )
+    coefficients = estimate_coefficients(summary, response, members, earlier_fits)
+
+    is_holder = summary.is_held[:, [child, *regression.required]].all(axis=1)
+    row_count = max(summary.estimate_row_count({child, *regression.required}) * shares[child, child], 1.0)
+    complete_share = float(np.clip(row_count / max(summary.row_counts @ is_holder, 1), 0.05, 1))
+    noise_error = expected_noise * np.sqrt(is_holder.sum() * complete_share) / row_count
+    weight = float(np.clip(noise_error / regression.target_error, parameters.MIN_FAMILY_WEIGHT, 1))
+
+    strengths = dict.fromkeys(sorted(members), 0.0)
+    for term, value in coefficients.items():
+        if len(term) == 1:
+            strengths[term[0].variable] += value**2 * shares[child, term[0].variable]
+    weights = _choose_terms(
+        summary, regression.tested, strengths, noise_error < parameters.MAX_DETAILED_ERROR * weight
+    )
+    masks = _choose_masks(summary, regression)
+    mask_terms = [(FeatureId(variable, MASK_POSITION),) for variable in sorted(set(masks.values()))]
+    kept = set(
+        sorted(weights, key=lambda term: (len(term), term[0].position))[: MAX_TERM_COUNT - len(mask_terms)]
+    )
+    weights = {term: value for term, value in weights.items() if term in kept} | dict.fromkeys(
+        mask_terms, _ADJUSTING_WEIGHTS[0]
+    )
+
+    def get_feature(variable: int, position: int) -> Feature:
+        return (
+            Missing(names[variable])
+            if position == MASK_POSITION
+            else summary.bases[variable].features[position]
+        )
+
+    variance = compute_covariances(
+        summary.get_matrix(child),
+        [summary.correlations.starts[child] + response.position],
+        summary.list_rows(sorted(members)),
+    )[0, 0]
+    query = Family(
+        response=summary.get_response(response),
+        terms=tuple(tuple(get_feature(*feature) for feature in term) for term in weights),
+        link="logit" if summary.is_binary(child) else "identity",
+        coefficients=tuple(round(float(coefficients.get(term, 0.0)), 5) for term in ((), *weights)),
+        optional=tuple(
+            names[item]
+            for item in sorted((members | regression.tested) - regression.required)
+            if summary.observed_shares[[child, *regression.required], item].max() < 0.98
+        ),
+        residual_deviation=round(float(np.clip(np.sqrt(variance), 0.2, 1)), 3),
+        complete_share=round(complete_share, 3),
+        weight=round(weight, 3),
+        term_weights=tuple(weights.values()),
+    )
+    terms = ((), *weights)
+    mask_indices = {
+        variable: terms.index((FeatureId(owner, MASK_POSITION),)) for variable, owner in masks.items()
+    }
+    return IndexedFamily(query, response, regression.required, terms, mask_indices)
+
+
+def _choose_terms(
+    summary: Summary, tested: frozenset[int], strengths: Mapping[int, float], is_detailed: bool
+) -> dict[Term, float]:
+    """Return each term's weight. `strengths` has the variance that each member adds to the predictor."""
+    weights: dict[Term, float] = {}
+    for variable in sorted(tested | strengths.keys()):
+        basis, count = summary.bases[variable], len(summary.list_rows([variable]))
+        if variable in strengths and is_detailed:
+            count = len(basis.features) if count > 1 else basis.tested_count + 1
+        elif variable in strengths or summary.is_categorical(variable):
+            count = basis.tested_count
+        for position in range(min(count, len(basis.features), basis.main_count + parameters.MAX_DEGREE - 1)):
+            weights[FeatureId(variable, position),] = (
+                min(1.0, 2 / basis.main_count**0.5)
+                if position < basis.main_count
+                else _ADJUSTING_WEIGHTS[min(position - basis.main_count, 2)]
+            )
+    pairs = [
+        (first, second)
+        for first, second in combinations(strengths, 2)
+        if summary.selectors.get(first) != second and summary.selectors.get(second) != first
+    ]
+    pairs.sort(key=lambda pair: -strengths[pair[0]] * strengths[pair[1]])
+    for first, second in pairs[: parameters.PRODUCT_COUNT // (1 if is_detailed else 2)]:
+        weights[FeatureId(first, 0), FeatureId(second, 0)] = _ADJUSTING_WEIGHTS[2]
+    return weights
+
+
+def _choose_masks(summary: Summary, regression: Regression) -> dict[int, int]:
+    """Return, for each optional variable that complete cases can lack, the variable whose mask it shares."""
+    counts, masks = summary.pair_counts, dict[int, int]()
+    others = [regression.child, *regression.required]
+    for variable in sorted((regression.members | regression.tested) - regression.required):
+        own_counts = summary.is_held[:, variable] @ counts[:, others, others]
+        if (counts[:, others, variable].sum(axis=0) < 0.98 * own_counts).all():
+            is_equal = (
+                np.minimum(summary.observed_shares[variable], summary.observed_shares[:, variable]) > 0.98
+            )
+            masks[variable] = next((owner for owner in masks.values() if is_equal[owner]), variable)
+    return masks

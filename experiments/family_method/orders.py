@@ -1,0 +1,97 @@
+"""Reduces sampled causal orders to one order for the plan, and to the graphs that compete with it."""
+
+from concurrent.futures import Executor
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from experiments.family_method import parameters
+from experiments.family_method.summary import Summary
+from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+from fedcausal.discovery.order.sampling import create_pairwise_model, sample_orders
+from fedcausal.discovery.order.search import fit_parents
+from fedcausal.graph.bitsets import compute_closure
+from fedcausal.numerics.randomness import draw_keys
+
+# The number of samples whose parents are fitted.
+_GRAPH_COUNT = 48
+_SWEEP_COUNT = 5
+_CHAIN_COUNT = 8
+
+
+@dataclass(frozen=True)
+class Orders:
+    # Every variable, the likely causes first.
+    consensus: list[int]
+    # Shape (sample, variable), and (sample, effect, cause).
+    positions: NDArray[np.int16]
+    is_parent: NDArray[np.bool_]
+
+    @cached_property
+    def edge_shares(self) -> NDArray[np.float64]:
+        """Symmetric: the share of the sampled graphs that have each edge."""
+        shares = self.is_parent.mean(axis=0)
+        return shares + shares.T
+
+    def list_separating_sets(self, x: int, y: int) -> list[frozenset[int]]:
+        """Return the other parents of the later variable, for each sample without the pair's edge."""
+        samples = np.flatnonzero(~(self.is_parent[:, y, x] | self.is_parent[:, x, y]))
+        children = np.where(self.positions[samples, x] < self.positions[samples, y], y, x)
+        return [frozenset(np.flatnonzero(row).tolist()) - {x, y} for row in self.is_parent[samples, children]]
+
+
+def sample_positions(
+    summary: Summary, knowledge: IndexedKnowledge, pool: Executor | None = None
+) -> NDArray[np.int16]:
+    """Return [sample, variable]: the position of each variable in each sampled order."""
+    model, must_precede = (
+        create_pairwise_model(summary.order_correlations),
+        find_precedence(summary, knowledge),
+    )
+    depths = compute_closure(must_precede).sum(axis=0)
+
+    def run_chain(seed: int) -> NDArray[np.int16]:
+        start = np.lexsort((draw_keys(seed, np.arange(len(depths))), depths))
+        return sample_orders(model, start, must_precede, seed)
+
+    return np.vstack(list((pool.map if pool else map)(run_chain, range(_CHAIN_COUNT))))
+
+
+def find_precedence(summary: Summary, knowledge: IndexedKnowledge) -> NDArray[np.bool_]:
+    """A variable also precedes those that follow its learned shape: no family models it as their effect."""
+    (starts, matrix, errors), must_precede = summary.correlations, knowledge.must_precede.copy()
+    for variable in filter(summary.has_shapes, range(len(must_precede))):
+        cells = starts[variable] + 1, starts[:-1]
+        is_affected = np.abs(matrix[cells]) > parameters.DEPENDENT_Z * errors[cells]
+        is_affected[variable] = False
+        must_precede[variable] |= is_affected & ~compute_closure(must_precede)[:, variable]
+    return must_precede
+
+
+def summarize_orders(
+    summary: Summary, positions: NDArray[np.int16], must_precede: NDArray[np.bool_]
+) -> Orders:
+    """`positions` has the position of each variable in each sampled order."""
+    model, selected = (
+        create_pairwise_model(summary.order_correlations),
+        positions[:: -(-len(positions) // _GRAPH_COUNT)],
+    )
+    is_parent = np.array([fit_parents(model, np.argsort(row), must_precede).is_parent for row in selected])
+    for derived, inputs in summary.inputs.items():
+        is_parent[:, derived] = np.isin(np.arange(len(must_precede)), list(inputs))
+    # [a, b]: the votes for a before b, less those against.
+    votes = is_parent.sum(axis=0).T + must_precede * is_parent.size
+    votes = votes - votes.T
+    order = np.argsort(positions.sum(axis=0), kind="stable").tolist()
+    for variable in order * _SWEEP_COUNT:
+        previous = order.index(variable)
+        order.remove(variable)
+        gains = np.append(0, np.cumsum(votes[order, variable]))
+        order.insert(previous if gains[previous] == gains.max() else int(gains.argmax()), variable)
+    for derived in [variable for variable in order if variable in summary.inputs]:
+        # Its inputs separate a derived variable from all earlier ones, so it must be as early as it can.
+        order.remove(derived)
+        order.insert(1 + max(map(order.index, np.flatnonzero(must_precede[:, derived]))), derived)
+    return Orders(order, selected, is_parent)

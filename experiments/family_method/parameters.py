@@ -1,0 +1,100 @@
+"""The tuned constants of the method. Effects are partial correlations, and z-scores are in standard
+errors.
+"""
+
+# Verdicts
+
+# A dependence needs this z-score beyond its lack of fit. It has a level of 0.03 over 45,000 pairs.
+DEPENDENT_Z = 5.0
+# An effect within this z-score counts as independence. It is also the half-width of a separation's bound.
+INDEPENDENT_Z = 3.5
+# A dependence is this many deviations of the noise from independence, so another draw rarely reverses it.
+NOISE_MARGIN = 2.5
+# A smaller effect is no edge, unless it is near a notable odds ratio.
+MIN_EFFECT = 0.002
+# The lack of fit excuses a significant effect up to this share of a notable one.
+EXCUSED_SHARE = 0.6
+# A test with a wider bound shows no independence.
+MAX_UNDETECTED_EFFECT = 0.3
+
+# The lack of fit of a family test, as multiples of what a group of terms changes in the estimate.
+
+# The products; the polynomials from degree 3 on; the directions of a variable with many levels.
+HELD_OUT_RATIO = 0.5
+# The last two polynomials. If they still matter, the series converges slowly, as that of a step does.
+LAST_CURVE_RATIO = 2.0
+# All conditioners, for their clipped tails, their rounding and the noise in a learned shape.
+ADJUSTMENT_RATIO = 0.02
+# An optional conditioner, times the odds that it is missing. Selective missingness can exceed a ratio of 1.
+IMPUTATION_RATIO = 1.5
+
+# Moment tests, whose lack of fit is a calibrated bound and not a measurement
+
+# The effect of a dependence is this many times that bound: given the parents, and given another set.
+MOMENT_BIAS_RATIO = 3.0
+CHALLENGE_BIAS_RATIO = 1.5
+# Pairwise deletion may leave this share of the path through a conditioner, times its missing share.
+MOMENT_PATH_RATIO = 0.5
+# The share of the bound that a typical bias reaches.
+BIAS_SHARE = 0.5
+# The joint records of a pair lack most of one end's range if they move its mean by this many deviations.
+MAX_MEAN_SHIFT = 0.7
+
+# The plan
+
+# A variable is tested in a family from this z-score on, unless its bound is under this share of a
+# notable effect.
+CANDIDATE_Z = 2.5
+CANDIDATE_SHARE = 0.7
+# Its moment test's bias bound counts towards that z-score if it exceeds this share of a notable effect.
+CANDIDATE_BIAS_SHARE = 0.5
+# A variable becomes a parent, and an edge passes a challenge, from this z-score on.
+PARENT_Z = 4.0
+# For each child.
+MAX_PARENT_COUNT = 24
+MAX_CANDIDATE_COUNT = 12
+MAX_RESPONSE_COUNT = 3
+PRODUCT_COUNT = 6
+MAX_DEGREE = 8
+# With more noise than this on an effect, a family has only cubics and half of the products.
+MAX_DETAILED_ERROR = 0.004
+# The share of the price that the first family round takes.
+FIRST_ROUND_SHARE = 0.4
+# A moment test omits the parents that some sites lack, while their paths add up to less than this z-score.
+MAX_OMITTED_Z = 0.7
+# A family test needs the complete cases of a conditioner if the paths through missing values exceed this
+# share of the effect.
+MAX_IMPUTED_SHARE = 0.12
+# A test shares a regression that keeps this share of the rows that it could have, or gives it this z-score.
+MIN_ROW_SHARE = 0.6
+SUFFICIENT_Z = 20.0
+# A family gets less of the price, down to this weight, if all its tests would exceed this z-score.
+TARGET_Z = 15.0
+MIN_FAMILY_WEIGHT = 0.35
+
+# Other sets
+
+# The relative error of a shift that the pooled matrix predicts.
+SHIFT_TOLERANCE = 0.4
+# For each pair: the sets of sampled graphs that are predicted, the moment tests, and the family tests.
+MAX_SAMPLED_SET_COUNT = 6
+MAX_ALTERNATIVE_COUNT = 4
+MAX_CHALLENGE_COUNT = 2
+# A family repeats a moment test only if the pair's effect has this z-score at that test's precision.
+MIN_CHALLENGE_Z = 5.0
+# Another set separates a pair if its bound is under this share of the effect given the parents, which is
+# about the probability of a cancellation. It also does if that effect is under SMALL_SHARE of a notable one.
+MAX_CANCELLATION = 0.1
+SMALL_SHARE = 0.8
+
+# Sampled graphs
+
+# An edge of this share of the samples may lie on a path, and one of the second share may be real.
+MIN_LINK_SHARE = 0.1
+MIN_PLAUSIBLE_SHARE = 0.3
+
+# A separation of a plausible edge must exclude a notable effect by this z-score.
+PRECISION_Z = 2.0
+# Every edge is plausible at a hub: a variable that is linked to this share of the others, and to this many.
+MIN_HUB_SHARE = 0.4
+MIN_HUB_DEGREE = 10

@@ -1,0 +1,169 @@
+"""Selects each variable's parents among the earlier ones: first by moment tests, then within its families."""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from functools import cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from experiments.family_method import parameters
+from experiments.family_method.orders import Orders
+from experiments.family_method.summary import Summary
+from experiments.family_method.surrogate import compute_correlations, measure_adjustments
+from experiments.family_method.tester import Tester
+from experiments.family_method.verdicts import Test, TestKey, choose_test
+from fedcausal.independence.moment.covariances import Indices
+from fedcausal.protocol.tester import Verdict
+
+Parents = dict[int, frozenset[int]]
+
+_MAX_SWEEP_COUNT = 8
+
+
+def list_moment_keys(
+    summary: Summary, tested: Sequence[int], y: int, parents: frozenset[int]
+) -> list[TestKey]:
+    """Return the test of each of `tested` given the other `parents`, without those that only cost sites."""
+    is_costly = summary.row_counts @ (summary.is_held[:, [y]] & ~summary.is_held) > 0
+    if y in summary.inputs or not is_costly[list(parents)].any():
+        return [TestKey(x, y, parents - {x}) for x in tested]
+    starts, _, errors = summary.correlations
+    limits = parameters.MAX_OMITTED_Z * errors[starts[y], starts[:-1]]
+
+    @cache
+    def find_omitted(given: frozenset[int]) -> tuple[Indices, NDArray[np.bool_]]:
+        members = np.array(sorted(given))
+        adjustments = np.where(
+            is_costly[members, None], measure_adjustments(summary, y, members.tolist()), np.inf
+        )
+        ranks = adjustments.argsort(axis=0, kind="stable")
+        return members[ranks].T, (np.take_along_axis(adjustments, ranks, 0).cumsum(axis=0) < limits).T
+
+    keys = []
+    for x in tested:
+        if given := parents - {x}:
+            members, is_omitted = find_omitted(given)
+            given = summary.add_selectors(given.difference(members[x, is_omitted[x]].tolist())) - {x}
+        keys.append(TestKey(x, y, given))
+    return keys
+
+
+def propose_parents(tester: Tester, orders: Orders, declared: Parents) -> Parents:
+    """Grow and shrink the edges of most sampled graphs by moment tests, which fit each site by itself."""
+    summary = tester.summary
+    order = orders.consensus
+    positions = np.argsort(order)
+    is_parent = (orders.edge_shares > 0.5) & (positions[:, None] > positions)
+    parents, active = dict(declared), [y for y in order if y not in summary.inputs]
+    for y in active:
+        parents[y] = _trim_parents(
+            summary, y, declared[y].union(np.flatnonzero(is_parent[y]).tolist()), declared[y]
+        )
+    for _ in range(_MAX_SWEEP_COUNT):
+        tests = defaultdict(list)
+        for test in tester.run_tests(
+            [key for y in active for key in list_moment_keys(summary, order[: order.index(y)], y, parents[y])]
+        ):
+            tests[test.key.y].append(test)
+        revised = {
+            y: _revise_parents(summary, own_tests, parents[y], declared[y]) for y, own_tests in tests.items()
+        }
+        active = [y for y in revised if revised[y] != parents[y]]
+        parents |= revised
+    for derived, inputs in summary.inputs.items():
+        # With all its inputs among the parents, no test could show that `derived` alone suffices.
+        if len(inputs) > 1 and not summary.is_binary(derived):
+            for y in order[order.index(derived) + 1 :]:
+                if y not in summary.inputs and inputs <= parents[y]:
+                    parents[y] = parents[y] - {summary.main_inputs[derived]} | {derived} | declared[y]
+    return parents
+
+
+def select_parents(
+    tester: Tester,
+    child: int,
+    regression_indices: Mapping[int, int],
+    parents: frozenset[int],
+    declared: frozenset[int],
+) -> tuple[frozenset[int], list[Test]]:
+    """Select stepwise from `parents`. `regression_indices` has the regression that tests each variable."""
+    summary, visited = tester.summary, set()
+    while True:
+        keys = [
+            TestKey(x, child, (parents & tester.regressions[index].variables) - {x}, index)
+            for x, index in sorted(regression_indices.items())
+        ]
+        tests = tester.run_tests(keys)
+        if parents in visited:
+            return parents, tests
+        visited.add(parents)
+        added = [
+            test
+            for test in tests
+            if test.key.x not in parents
+            and test.verdict != Verdict.INDEPENDENT
+            and (test.net_z > parameters.PARENT_Z or test.verdict == Verdict.DEPENDENT)
+        ]
+        dropped = [
+            test
+            for test in tests
+            if test.key.x in parents - summary.add_selectors(parents - {test.key.x} | declared)
+            and test.verdict == Verdict.INDEPENDENT
+        ]
+        moment_tests = tester.run_tests(
+            list_moment_keys(summary, [test.key.x for test in dropped], child, parents)
+        )
+        dropped = [
+            test
+            for test, moment_test in zip(dropped, moment_tests, strict=True)
+            if choose_test(moment_test, test).verdict == Verdict.INDEPENDENT
+        ]
+        if added:
+            parents = summary.add_selectors(parents | {max(added, key=lambda test: test.net_z).key.x})
+        elif dropped:
+            parents -= {min(dropped, key=lambda test: abs(test.effect) / test.error).key.x}
+
+
+def _measure_pooled_effect(summary: Summary, x: int, y: int, parents: frozenset[int]) -> float:
+    return float(np.linalg.norm(compute_correlations(summary, x, y, parents - {x})))
+
+
+def _trim_parents(
+    summary: Summary, y: int, parents: frozenset[int], declared: frozenset[int]
+) -> frozenset[int]:
+    """Drop the weakest of `parents` until they fit in a family, and one site holds them all."""
+    while parents > declared and (
+        len(parents) > parameters.MAX_PARENT_COUNT or not summary.is_held[:, [y, *parents]].all(axis=1).any()
+    ):
+        effects = {x: _measure_pooled_effect(summary, x, y, parents) for x in sorted(parents - declared)}
+        count = max((len(parents) - parameters.MAX_PARENT_COUNT) // 2, 1)
+        parents -= set(sorted(effects, key=effects.__getitem__)[:count])
+    return summary.add_selectors(parents)
+
+
+def _revise_parents(
+    summary: Summary, tests: Sequence[Test], parents: frozenset[int], declared: frozenset[int]
+) -> frozenset[int]:
+    """Drop the weaker half of the needless parents, and add up to two. Near copies must not go together."""
+    z_scores = {
+        test.key.x: (abs(test.effect) - parameters.BIAS_SHARE * test.lack_of_fit) / test.error
+        for test in tests
+    }
+    tests = sorted(tests, key=lambda test: z_scores[test.key.x])
+    # Moment tests lack the learned shapes, which the pooled matrix has.
+    dropped = [
+        x
+        for x in (test.key.x for test in tests)
+        if x in parents - declared and z_scores[x] < parameters.INDEPENDENT_Z and not summary.has_shapes(x)
+    ]
+    added = [
+        test.key.x
+        for test in reversed(tests[-len(parents) - 10 :])
+        if test.key.x not in parents
+        and z_scores[test.key.x] > parameters.DEPENDENT_Z
+        and test.verdict != Verdict.INDEPENDENT
+        and 2 * _measure_pooled_effect(summary, test.key.x, test.key.y, parents) > abs(test.effect)
+    ]
+    room = min(2, max(parameters.MAX_PARENT_COUNT - len(parents), 0))
+    return summary.add_selectors(parents.difference(dropped[: (len(dropped) + 1) // 2]).union(added[:room]))

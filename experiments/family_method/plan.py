@@ -1,0 +1,74 @@
+"""Groups the tests that a round needs into regressions."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import numpy as np
+
+from experiments.family_method import parameters
+from experiments.family_method.summary import Summary
+from experiments.family_method.surrogate import compute_shifts
+from experiments.family_method.verdicts import Test, compute_notable_effect
+
+
+@dataclass(frozen=True)
+class Regression:
+    """Tests each of `tested` against `child`, given the other `members`."""
+
+    child: int
+    members: frozenset[int]
+    tested: frozenset[int]
+    required: frozenset[int]
+    # The standard error, of a partial correlation, that suffices for all of its tests.
+    target_error: float
+
+    @property
+    def variables(self) -> frozenset[int]:
+        return self.members | self.tested
+
+
+def plan_regressions(
+    summary: Summary, child: int, members: frozenset[int], tests: Mapping[int, Test]
+) -> list[Regression]:
+    """Group `tests`, the best so far of each tested variable, into regressions that keep enough rows.
+
+    A test needs the complete cases of only those members that lie on a notable path between its ends.
+    """
+    needs = {x: _select_required(summary, child, members - {x}, x, test) for x, test in sorted(tests.items())}
+
+    def has_power(x: int, required: frozenset[int]) -> bool:
+        row_count = summary.estimate_row_count({child, x, *required})
+        if row_count >= parameters.MIN_ROW_SHARE * summary.estimate_row_count({child, x, *needs[x]}):
+            return True
+        share = row_count / max(summary.estimate_row_count({child, x}), 1)
+        return abs(tests[x].effect) * np.sqrt(share) > parameters.SUFFICIENT_Z * tests[x].error
+
+    groups: list[tuple[frozenset[int], list[int]]] = [(members, [])]
+    for x in sorted(needs, key=lambda variable: -len(needs[variable])):
+        for index, (required, tested) in enumerate(groups):
+            affected = [x] if needs[x] <= required else [x, *tested]
+            if all(has_power(variable, required | needs[x]) for variable in affected):
+                groups[index] = required | needs[x], [*tested, x]
+                break
+        else:
+            groups.append((needs[x], [x]))
+    errors = {
+        x: max(abs(test.effect), compute_notable_effect(summary, x, child) / 2) / parameters.TARGET_Z
+        for x, test in tests.items()
+    }
+    return [
+        Regression(child, members, frozenset(tested), required, min(errors[x] for x in tested))
+        for required, tested in groups
+        if tested
+    ]
+
+
+def _select_required(
+    summary: Summary, child: int, given: frozenset[int], x: int, test: Test
+) -> frozenset[int]:
+    biases = np.abs(compute_shifts(summary, x, child, given)) * (1 - summary.observed_shares[child])
+    variables = sorted(given, key=lambda variable: (biases[variable], variable))
+    is_required = np.cumsum(biases[variables]) > parameters.MAX_IMPUTED_SHARE * max(
+        abs(test.effect), 3 * min(test.error, 0.01)
+    )
+    return frozenset(variable for variable, flag in zip(variables, is_required, strict=True) if flag)

@@ -1,0 +1,119 @@
+"""Learns the shape of a season, or of any other effect of a variable with a flat distribution.
+
+Polynomials cannot follow many periods. A record is in one bin of a profile, so bins do not add sensitivity.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from experiments.family_queries.records import Spline
+from fedcausal.independence.moment.covariances import Floats
+from fedcausal.queries.marginal.answer import LOWER_INDEX, UPPER_INDEX, Marginal
+
+BIN_COUNT = 128
+_FREQUENCY_COUNT = 64
+_MAX_SHAPE_COUNT = 3
+# The central 98% of a uniform distribution are 1.44 times as wide as the central 68%; of a normal one, 2.34.
+_MAX_WIDTH_RATIO = 1.7
+# Pure noise exceeds a singular value of its expected maximum plus this with a probability under 1e-4.
+_SINGULAR_VALUE_MARGIN = 3.0
+
+
+class Shapes(NamedTuple):
+    """Functions of one variable, as cosine series over the range from `lower` to `upper`."""
+
+    lower: float
+    upper: float
+    # Shape (function, frequency).
+    coefficients: Floats
+
+    def evaluate(self, values: Floats) -> Floats:
+        positions = ((values - self.lower) / (self.upper - self.lower)).clip(0, 1)
+        frequencies = np.arange(1, self.coefficients.shape[1] + 1)
+        return self.coefficients @ (np.sqrt(2) * np.cos(np.pi * np.outer(frequencies, positions)))
+
+    def create_splines(self, variable_name: str) -> list[Spline]:
+        knots = np.linspace(self.lower, self.upper, 4 * BIN_COUNT)
+        return [
+            Spline(variable_name, tuple(knots.tolist()), tuple(row))
+            for row in self.evaluate(knots).round(4).tolist()
+        ]
+
+
+class Profile(NamedTuple):
+    """One site's noisy sums over the bins of one variable."""
+
+    bin_centers: Floats
+    row_counts: Floats
+    # Shape (bin, variable): the sum of each variable's first slot, which has variance 1.
+    sums: Floats
+    # By variable: the deviation of the noise on a sum, and the share of the rows that have the variable.
+    noises: Floats
+    observed_shares: Floats
+
+
+class LearnedShapes(NamedTuple):
+    shapes: Shapes
+    # Shape (function, variable): the correlation with each variable's first slot. `errors` is by variable.
+    correlations: Floats
+    errors: Floats
+
+
+def has_profile(marginal: Marginal) -> bool:
+    """Return whether the released quantiles are nearly uniform, as those of a calendar time are."""
+    if marginal.variable.is_discrete or marginal.zero_count:
+        return False
+    quantiles = marginal.quantiles
+    return bool(
+        quantiles[-2] - quantiles[1] < _MAX_WIDTH_RATIO * (quantiles[UPPER_INDEX] - quantiles[LOWER_INDEX])
+    )
+
+
+def learn_shapes(profiles: Sequence[Profile]) -> LearnedShapes | None:
+    """Return the principal components of the profiles beyond a cubic, or None if all are within the noise."""
+    lower, upper = np.median([profile.bin_centers[[0, -1]] for profile in profiles], axis=0)
+    cosines = Shapes(float(lower), float(upper), np.eye(_FREQUENCY_COUNT))
+    weighted_sums, precisions = np.zeros((_FREQUENCY_COUNT, 1)), np.full(1, 1e-12)
+    for profile in profiles:
+        values, row_count = cosines.evaluate(profile.bin_centers), max(profile.row_counts.sum(), 1.0)
+        powers = np.vander(np.linspace(-1, 1, BIN_COUNT), 4)
+        weighted = powers * profile.row_counts.clip(1)[:, None]
+        values -= values @ weighted @ np.linalg.solve(powers.T @ weighted, powers.T)
+        counts = row_count * profile.observed_shares
+        weights = counts / (counts + BIN_COUNT * profile.noises**2 + 1)
+        weighted_sums = weighted_sums + weights * (values @ profile.sums)
+        precisions = precisions + weights * counts
+    z_scores = weighted_sums / np.sqrt(precisions)
+
+    whitening = _find_residual_basis(cosines, profiles)
+    z_scores = whitening @ z_scores
+    noise_norm = np.sqrt(len(whitening))
+    is_affected = np.linalg.norm(z_scores, axis=0) > noise_norm + _SINGULAR_VALUE_MARGIN
+    if not is_affected.any():
+        return None
+    vectors, singular_values, _ = np.linalg.svd(z_scores[:, is_affected], full_matrices=False)
+    limit = noise_norm + np.sqrt(is_affected.sum() - 1) + _SINGULAR_VALUE_MARGIN
+    coefficients = vectors.T[singular_values > limit][:_MAX_SHAPE_COUNT]
+    if not len(coefficients):
+        return None
+    errors = 1 / np.sqrt(precisions)
+    return LearnedShapes(
+        cosines._replace(coefficients=coefficients @ whitening), coefficients @ z_scores * errors, errors
+    )
+
+
+def _find_residual_basis(cosines: Shapes, profiles: Sequence[Profile]) -> Floats:
+    """Return combinations of `cosines` that are orthonormal over the records, and orthogonal to cubics."""
+    centers = np.concatenate([profile.bin_centers for profile in profiles]).clip(cosines.lower, cosines.upper)
+    counts = np.concatenate([profile.row_counts for profile in profiles]).clip(0)
+    roots = np.sqrt(counts / counts.sum())[:, None]
+    cubics = np.linalg.qr(roots * np.vander((centers - cosines.lower) / (cosines.upper - cosines.lower), 4))[
+        0
+    ]
+    values = roots * cosines.evaluate(centers).T
+    _, deviations, combinations = np.linalg.svd(values - cubics @ (cubics.T @ values), full_matrices=False)
+    # Scaling a combination up would amplify its noise, and its overlap with the cubics.
+    is_kept = deviations > 0.8
+    return combinations[is_kept] / deviations[is_kept, None]

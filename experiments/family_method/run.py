@@ -1,0 +1,71 @@
+"""One search of the pooled reference's sites, from their first answers to the skeleton."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from experiments.family_method.evidence import Evidence
+from experiments.family_method.orders import find_precedence, sample_positions, summarize_orders
+from experiments.family_method.profile_release import release_profiles
+from experiments.family_method.profiles import LearnedShapes, Profile, learn_shapes
+from experiments.family_method.search import gather_evidence
+from experiments.family_method.summary import build_summary, read_marginals
+from experiments.family_method.tester import Tester
+from experiments.family_queries.answer import FamilySums
+from experiments.family_queries.pooled import collect_family_sums
+from experiments.family_queries.records import FamilyQuery
+from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+from fedcausal.independence.engine import TestEngine
+from fedcausal.protocol.settings import Knowledge
+from fedcausal.simulation.reference import PooledSites
+
+
+class Price(NamedTuple):
+    """What the profiles and both family rounds cost together. The default is that of today's row-level
+    tests.
+    """
+
+    rho: float = 0.05
+    floor_share: float = 0.45
+
+
+# The profiles' share of the price.
+_PROFILE_SHARE = 0.1
+
+
+def search_sites(sites: PooledSites, knowledge: Knowledge = Knowledge(), price: Price = Price()) -> Evidence:  # noqa: B008
+    """Ask every round. `decide_skeleton` turns the result into statuses."""
+    engine = TestEngine(sites.build_roster()[0], sites, thread_count=sites.thread_count)
+    summary = build_summary(engine, _learn_all_shapes(sites, engine, price))
+    constraints = IndexedKnowledge(knowledge, sites.dictionary)
+    positions = sample_positions(summary, constraints, engine.pool)
+    orders = summarize_orders(summary, positions, find_precedence(summary, constraints))
+
+    def ask_sites(query: FamilyQuery, rho: float) -> list[list[FamilySums | None]]:
+        answers = collect_family_sums(sites, query, rho, price.floor_share * rho / price.rho)
+        return [answers[stratum.site_name] for stratum in engine.strata]
+
+    return gather_evidence(
+        Tester(engine, summary, ask_sites), constraints, orders, price.rho * (1 - _PROFILE_SHARE)
+    )
+
+
+def _learn_all_shapes(sites: PooledSites, engine: TestEngine, price: Price) -> dict[int, LearnedShapes]:
+    def ask_stratum(index: int) -> dict[int, Profile]:
+        stratum, has_noise = engine.strata[index], engine.moments[index].noise_deviation > 0
+        return release_profiles(
+            sites.dictionary,
+            sites._answerers[stratum.site_name].table,
+            read_marginals(engine, index),
+            float(engine.marginal_answers[index]["noise_factor"][0]),
+            price.rho * _PROFILE_SHARE,
+            price.floor_share * _PROFILE_SHARE,
+            np.random.default_rng(list(stratum.cohort.cohort_id.encode())) if has_noise else None,
+        )
+
+    answers = list(engine.pool.map(ask_stratum, range(len(engine.strata))))
+    return {
+        variable: shapes
+        for variable in sorted(set().union(*answers))
+        if (shapes := learn_shapes([answer[variable] for answer in answers if variable in answer]))
+    }

@@ -1,0 +1,67 @@
+"""The status of each pair: its test given the parents decides, unless a check has a finding."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from experiments.family_method.checks import CHECKS, Finding, find_separating_challenge
+from experiments.family_method.evidence import Evidence
+from experiments.family_method.parents import Parents
+from experiments.family_method.verdicts import Pair, Test, TestKey
+from fedcausal.protocol.tester import Verdict
+
+Status = Literal["adjacent", "separated", "unresolved", "never_observed"]
+
+
+@dataclass(frozen=True)
+class Skeleton:
+    """A pair is (earlier, later) in `order`."""
+
+    order: Sequence[int]
+    # Shape (sample, variable): the sampled orders behind `order`.
+    positions: NDArray[np.int16]
+    parents: Parents
+    statuses: Mapping[Pair, Status]
+    # The separating test of a separated pair, and for any other the test given the parents.
+    tests: Mapping[Pair, Test]
+    # For each separated pair, a bound on its effect given the separating set and given the parents.
+    bounds: Mapping[Pair, float]
+    # For each unresolved pair.
+    findings: Mapping[Pair, Sequence[Finding[TestKey]]]
+
+
+def decide_skeleton(
+    evidence: Evidence, checks: Iterable[Callable[[Evidence], Iterator[Finding[TestKey]]]] = CHECKS
+) -> Skeleton:
+    findings = defaultdict[Pair, list[Finding[TestKey]]](list)
+    for check in checks:
+        for finding in check(evidence):
+            findings[finding.pair].append(finding)
+    statuses, tests, bounds = dict[Pair, Status](), dict(evidence.tests), dict[Pair, float]()
+    for pair, test in evidence.tests.items():
+        if evidence.knowledge.is_required[pair]:
+            statuses[pair] = "adjacent"
+        elif not evidence.summary.observed_shares[pair]:
+            statuses[pair] = "never_observed"
+        elif pair in findings:
+            statuses[pair] = "unresolved"
+        elif (
+            separation := test
+            if test.verdict == Verdict.INDEPENDENT
+            else find_separating_challenge(evidence, pair)
+        ):
+            statuses[pair], tests[pair], bounds[pair] = (
+                "separated",
+                separation,
+                max(separation.upper, test.upper),
+            )
+        else:
+            statuses[pair] = "adjacent"
+    unresolved = {pair: items for pair, items in findings.items() if statuses[pair] == "unresolved"}
+    return Skeleton(
+        evidence.order, evidence.orders.positions, evidence.parents, statuses, tests, bounds, unresolved
+    )

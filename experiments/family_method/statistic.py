@@ -1,0 +1,347 @@
+"""The family test: a pure function of a family, its stored answers, a variable and a conditioning set."""
+
+from collections.abc import Iterable, Sequence
+from itertools import combinations
+from typing import NamedTuple
+
+import numpy as np
+
+from experiments.family_method import parameters
+from experiments.family_method.summary import Summary
+from experiments.family_method.surrogate import compute_covariances
+from experiments.family_method.terms import MASK_POSITION, IndexedFamily
+from experiments.family_queries.answer import FamilySums
+from fedcausal.independence.moment.covariances import Floats, Indices
+
+# A feature with a smaller share of its variance left is a function of the conditioners.
+_MIN_RESIDUAL_SHARE = 0.01
+# A site damps more than the pool does, because its slopes are already near the pooled ones.
+_SITE_DAMPING = 1.5
+# Bounds the factor by which the products of a family are extrapolated to those that it omits.
+_MAX_OMITTED_PRODUCT_RATIO = 10.0
+
+
+class Estimate(NamedTuple):
+    """The effect of one feature, on the scale of a partial correlation."""
+
+    position: int
+    effect: float
+    # The standard error from sampling, noise and differences between sites, and that from the noise alone.
+    error: float
+    noise_error: float
+    lack_of_fit: float
+    # The regression coefficient for each unit of `effect`.
+    slope_ratio: float
+    site_effects: Floats
+    site_errors: Floats
+
+
+class _Pool(NamedTuple):
+    """The weighted sums of some sites."""
+
+    information: Floats
+    scores: Floats
+    # The noise on entry (i, j) of `information` has about the deviation `factors[i] * factors[j]`.
+    factors: Floats
+
+
+def solve_filtered(matrices: Floats, targets: Floats, factors: Floats) -> Floats:
+    """Solve symmetric noisy systems by Tikhonov's method, which damps the eigenvalues within the noise."""
+    size, columns = matrices.shape[-1], factors[..., None]
+    # The noise is now standard normal, so its largest eigenvalue is about 2 * sqrt(size).
+    scaled = matrices / (columns * factors[..., None, :])
+    return np.linalg.solve(scaled @ scaled + 4 * size * np.eye(size), scaled @ (targets / columns)) / columns
+
+
+class FamilyFit:
+    """The answers of all sites to one family. Arrays have one row for each site with an answer."""
+
+    def __init__(self, summary: Summary, family: IndexedFamily, answers: Sequence[FamilySums | None]) -> None:
+        self.family, self._summary, size = family, summary, len(family.terms)
+        used = [
+            item for item in answers if item and item.information[0, 0] > 5 * item.information_factors[0] ** 2
+        ]
+        self._is_released = np.array([item.is_pair_released for item in used], np.bool_).reshape(
+            -1, size, size
+        )
+        self._term_variables = [
+            frozenset(item.variable for item in term if item.position != MASK_POSITION)
+            for term in family.terms
+        ]
+        if not used:
+            return
+        self._scores = np.array([item.scores for item in used])
+        self._information = np.array([item.information for item in used])
+        self._score_noises = np.array([item.score_deviations for item in used])
+        self._factors = np.array([item.information_factors for item in used])
+        totals, sums, sum_noises = self._information[:, 0, 0], self._scores[:, 0], self._score_noises[:, 0]
+        if family.is_logistic:
+            # With more events than the intercept predicts, the rows have proportionally more information.
+            steps = sums * totals / (totals**2 + 10 * (totals + sum_noises**2))
+            ratios = (1 + (1 - 2 * summary.prevalences[family.response.variable]) * steps).clip(0.3, 3)
+            self._information *= ratios[:, None, None]
+            self._factors *= np.sqrt(ratios)[:, None]
+            self._dispersions = np.ones(len(used))
+            row_count = max(sum(item.record_count for item in used), 4 * totals.sum())
+        else:
+            square_sums = np.array([item.residual_square_sum for item in used]) - sums**2 / totals
+            noises, row_count = np.array([item.residual_square_deviation for item in used]), totals.sum()
+            pooled = max(square_sums.sum(), np.linalg.norm(noises), 1e-4 * row_count) / row_count
+            reliabilities = 1 / (1 + (10 * (noises / pooled + self._factors[:, 0] ** 2) / totals) ** 2)
+            self._dispersions = np.maximum(
+                pooled + reliabilities * (square_sums / totals - pooled), pooled / 10
+            )
+        self._weights = 1 / (self._dispersions + sum_noises**2 / totals)
+        # The squared correlation that a coefficient of 1 gives a feature with variance 1.
+        self._correlation_scale = float(totals.sum() ** 2 / row_count / (self._dispersions @ totals))
+        # A site rounds its features, so even an answer without noise has a least eigenvalue that counts.
+        self._filter_factors = np.sqrt(
+            self._factors**2
+            + 2e-5 * np.abs(self._information.diagonal(axis1=1, axis2=2))
+            + 1e-8 * totals[:, None]
+        )
+
+    def list_terms(self, given: frozenset[int], tested: int | None = None) -> list[int]:
+        """Return the indices of the terms that adjust for `given` in a test of the variable `tested`."""
+        family = self.family
+        masks = {
+            index
+            for variable, index in family.mask_indices.items()
+            if variable in given or variable == tested
+        }
+        return sorted(
+            {
+                0,
+                *masks,
+                *(
+                    index
+                    for index, variables in enumerate(self._term_variables)
+                    if variables and variables <= given
+                ),
+            }
+        )
+
+    def fit_coefficients(self, indices: list[int]) -> tuple[Floats, Floats] | None:
+        """Return the pooled Newton step of the terms at `indices` when all others are dropped, and its
+        errors.
+        """
+        if not len(self._is_released):
+            return None
+        pool = self._pool_sites(np.arange(len(self._is_released)))
+        inverse = solve_filtered(
+            pool.information[np.ix_(indices, indices)], np.eye(len(indices)), pool.factors[indices]
+        )
+        variances = np.abs(inverse.diagonal()) + inverse**2 @ (
+            self._weights**2 @ self._score_noises[:, indices] ** 2
+        )
+        return -self._residualize(pool, [], indices)[indices, -1], np.sqrt(variances)
+
+    def estimate_effects(self, variable: int, given: frozenset[int]) -> list[Estimate]:
+        """Estimate the effect of each tested feature of `variable`, given `given` and its earlier
+        features.
+        """
+        tested_count = self._summary.bases[variable].tested_count
+        tested = [
+            index
+            for index, term in enumerate(self.family.terms)
+            if len(term) == 1 and term[0].variable == variable and 0 <= term[0].position < tested_count
+        ]
+        adjusted, is_released = self.list_terms(given, variable), self._is_released
+        is_gated = is_released[:, tested[0]] < is_released[:, 0] & is_released[:, 0, tested[:1]]
+        adjusted = [
+            index for index in adjusted if len(self.family.terms[index]) < 2 or not is_gated[:, index].any()
+        ]
+        is_complete = is_released[:, 0, tested[0]] & ~is_gated[:, adjusted].any(axis=1)
+        if not len(sites := np.flatnonzero(is_complete)):
+            return []
+        pool = self._pool_sites(sites)
+        weights = self._residualize(pool, tested, adjusted)
+        kept, transform = _orthogonalize(pool, tested, weights[:, :-1])
+        if not kept or (kept[0] and not self._summary.is_categorical(variable)):
+            return []
+
+        def compute_scores(columns: Floats) -> Floats:
+            return (pool.scores + pool.information @ columns[:, -1]) @ columns[:, :-1] @ transform
+
+        scores, misfits = compute_scores(weights), np.zeros(len(kept))
+        for ratio, omitted in self._list_uncertain_groups(given, adjusted):
+            reduced = self._residualize(pool, tested, [index for index in adjusted if index not in omitted])
+            misfits += ratio * np.abs(compute_scores(reduced) - scores)
+        residuals = weights[:, :-1] @ transform
+        variances = (residuals * (pool.information @ residuals)).sum(axis=0)
+        site_values = self._evaluate_sites(sites, adjusted, np.column_stack([residuals, weights[:, -1]]))
+        # Clipping weighs down the rows with a rare level, so the answers understate a feature's variance.
+        summary = self._summary
+        [[pooled_variance]] = compute_covariances(
+            summary.get_matrix(variable),
+            [summary.correlations.starts[variable]],
+            summary.list_rows(sorted(given)),
+        )
+        scale = self._correlation_scale * max(1, pooled_variance * pool.information[0, 0] / variances[0])
+        return [
+            self._combine_sites(
+                sites,
+                tested[index],
+                variances[column] / pool.information[0, 0],
+                misfits[column] / variances[column],
+                scale,
+                site_values[:, :, column],
+            )
+            for column, index in enumerate(kept)
+        ]
+
+    def _pool_sites(self, sites: Indices) -> _Pool:
+        weights = self._weights[sites]
+        factors = (weights**2 @ self._filter_factors[sites] ** 4) ** 0.25
+        return _Pool(
+            np.tensordot(weights, self._information[sites], 1), weights @ self._scores[sites], factors
+        )
+
+    def _residualize(self, pool: _Pool, tested: list[int], adjusted: list[int]) -> Floats:
+        """Return as columns the weights of each tested term's residual, then the coefficients less the
+        null fit's.
+        """
+        weights = np.zeros((len(pool.scores), len(tested) + 1))
+        weights[tested, range(len(tested))], weights[:, -1] = 1, self.family.coefficients
+        weights[adjusted] = 0
+        rows = pool.information[adjusted]
+        targets = rows @ weights
+        targets[:, -1] += pool.scores[adjusted]
+        weights[adjusted] = -solve_filtered(rows[:, adjusted], targets, pool.factors[adjusted])
+        return weights
+
+    def _list_uncertain_groups(
+        self, given: frozenset[int], adjusted: Sequence[int]
+    ) -> Iterable[tuple[float, set[int]]]:
+        """Yield groups of terms, each with the multiple of its adjustment that may remain as bias."""
+        family, bases = self.family, self._summary.bases
+        curves, last_curves, interactions, directions = set(), set(), set(), set()
+        for index in adjusted[1:]:
+            variable, position = family.terms[index][0]
+            if len(family.terms[index]) > 1:
+                interactions.add(index)
+            elif bases[variable].is_truncated and position > bases[variable].main_count:
+                curves.add(index)
+                if position >= len(bases[variable].features) - 2:
+                    last_curves.add(index)
+            elif bases[variable].is_truncated and self._summary.is_categorical(variable):
+                directions.add(index)
+        # A product's weight is about that of its factors' effects, and a family has the largest few.
+        strengths = {
+            term[0]: value**2
+            for term, value in zip(family.terms, family.coefficients, strict=True)
+            if len(term) == 1 and term[0].position == 0 and term[0].variable in given
+        }
+        total = sum(first * second for first, second in combinations(strengths.values(), 2))
+        included = sum(
+            strengths[family.terms[index][0]] * strengths[family.terms[index][1]]
+            for index in sorted(interactions)
+        )
+        groups = (
+            (
+                parameters.HELD_OUT_RATIO
+                + min((total - included) / (included + 1e-12), _MAX_OMITTED_PRODUCT_RATIO),
+                interactions,
+            ),
+            (parameters.HELD_OUT_RATIO, curves),
+            (parameters.LAST_CURVE_RATIO, last_curves),
+            (parameters.HELD_OUT_RATIO, directions),
+        )
+        yield from ((ratio, group) for ratio, group in groups if group)
+        yield parameters.ADJUSTMENT_RATIO, set(adjusted[1:])
+        for variable in sorted(given - family.required):
+            share = max(
+                self._summary.observed_shares[[family.response.variable, *family.required], variable].max(),
+                0.02,
+            )
+            if share < 0.99:
+                yield (
+                    parameters.IMPUTATION_RATIO * (1 - share) / share,
+                    {index for index in adjusted if variable in self._term_variables[index]},
+                )
+
+    def _evaluate_sites(self, sites: Indices, adjusted: list[int], pooled_weights: Floats) -> Floats:
+        """Return the efficient score, the information and the noise variance of each, by site and feature.
+
+        Each site refits the conditioners as far as its noise allows, so their slopes may differ by site.
+        """
+        information, scores = self._information[sites], self._scores[sites]
+        weights, rows = np.tile(pooled_weights, (len(sites), 1, 1)), information[:, adjusted]
+        targets = rows @ weights
+        targets[:, :, -1] += scores[:, adjusted]
+        weights[:, adjusted] -= solve_filtered(
+            rows[:, :, adjusted], targets, _SITE_DAMPING * self._filter_factors[sites][:, adjusted]
+        )
+        # Sites differ most in their means, so the intercept is fitted without damping.
+        targets = (information[:, :1] @ weights)[:, 0]
+        targets[:, -1] += scores[:, 0]
+        weights[:, 0] -= targets / information[:, :1, 0]
+        residuals, products, factors = (
+            weights[:, :, :-1],
+            information @ weights,
+            self._factors[sites, :, None],
+        )
+        squares = ((factors * weights) ** 2).sum(axis=1)
+        overlaps = (factors**2 * residuals * weights[:, :, -1:]).sum(axis=1)
+        score_noises = ((self._score_noises[sites, :, None] * residuals) ** 2).sum(axis=1)
+        return np.array(
+            [
+                (residuals * (scores[:, :, None] + products[:, :, -1:])).sum(axis=1),
+                (residuals * products[:, :, :-1]).sum(axis=1),
+                score_noises + squares[:, :-1] * squares[:, -1:] + overlaps**2,
+                2 * squares[:, :-1] ** 2,
+            ]
+        )
+
+    def _combine_sites(
+        self,
+        sites: Indices,
+        term_index: int,
+        variance: float,
+        misfit: float,
+        scale: float,
+        site_values: Floats,
+    ) -> Estimate:
+        """Take the precision-weighted mean. Its error includes the DerSimonian-Laird variance between
+        sites.
+        """
+        scores, information, score_noises, information_noises = site_values
+        # A site's weight must not follow the noise in its own information.
+        expected = variance * self._information[sites, 0, 0]
+        smoothed = np.maximum(
+            expected + (information - expected) / (1 + 10 * information_noises / expected**2), expected / 1000
+        )
+        precisions = smoothed**2 / (self._dispersions[sites] * smoothed + score_noises)
+        shares = precisions / precisions.sum()
+        slope, concentration = shares @ (scores / smoothed), shares @ shares
+        differences = (scores - slope * information) / smoothed
+        differences -= shares @ differences
+        excess = max(precisions @ differences**2 - (len(sites) - 1), 0)
+        between_variance = excess / (precisions.sum() * max(1 - concentration, 0.1))
+        factor = float(np.sqrt(variance * scale / (1 + variance * scale * slope**2)))
+        return Estimate(
+            self.family.terms[term_index][0].position,
+            factor * float(slope),
+            factor * float(np.sqrt(1 / precisions.sum() + concentration * between_variance)),
+            factor * float(np.sqrt(shares**2 @ (score_noises / smoothed**2))),
+            factor * float(misfit),
+            1 / factor,
+            factor * scores / smoothed,
+            factor / np.sqrt(precisions),
+        )
+
+
+def _orthogonalize(pool: _Pool, tested: Sequence[int], residuals: Floats) -> tuple[list[int], Floats]:
+    """Apply Gram-Schmidt to `residuals`. Return the columns that keep some variance, and their
+    combinations.
+    """
+    transform, kept = np.eye(len(tested)), []
+    covariances = residuals.T @ pool.information @ residuals
+    for index, column in enumerate(transform.T):
+        variance, noise = column @ covariances @ column, np.sum((pool.factors * (residuals @ column)) ** 2)
+        if variance > max(_MIN_RESIDUAL_SHARE * pool.information[tested[index], tested[index]], 3 * noise):
+            kept.append(index)
+            transform[:, index + 1 :] -= np.outer(
+                column, column @ covariances @ transform[:, index + 1 :] / variance
+            )
+    return kept, transform[:, kept]

@@ -1,0 +1,276 @@
+"""What the plan uses of the first round: pooled correlations, feature bases, and who has which variables."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from experiments.family_method import parameters
+from experiments.family_method.bases import TESTED_DEGREE, Basis, build_basis
+from experiments.family_method.profiles import LearnedShapes
+from experiments.family_method.terms import FeatureId
+from experiments.family_queries.records import Feature, Levels
+from fedcausal.independence.engine import TestEngine
+from fedcausal.independence.moment.covariances import Floats
+from fedcausal.independence.moment.moments import ABSENT
+from fedcausal.independence.moment.pooling import CorrelationPool
+from fedcausal.independence.parameters import MIN_RESIDUAL_VARIANCE
+from fedcausal.numerics.matrices import find_ridges
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.tester import Correlations
+from fedcausal.queries.marginal.answer import Marginal, decode_marginals
+
+# A polynomial is in the pooled matrix if its correlation with a first feature exceeds this by 5 errors.
+_MIN_CURVE_CORRELATION = 0.02
+
+
+@dataclass(frozen=True)
+class Summary:
+    dictionary: Dictionary
+    bases: Sequence[Basis]
+    # Of the first features of each basis. A variable is 0 outside its subgroup, and has variance 1 overall.
+    correlations: Correlations
+    # Today's input of the order search, with the learned shapes.
+    order_correlations: Correlations
+    # The share of level 1 of a variable with two levels, and NaN for any other.
+    prevalences: Floats
+    # Shape (stratum, variable, variable): the rows in which each of two variables is observed or does
+    # not apply.
+    pair_counts: NDArray[np.float32]
+    # Shape (variable, variable): the share of the rows to which both variables apply.
+    subgroup_shares: Floats
+    # Shape (variable, variable): by how many deviations either's mean moves where the other is observed.
+    mean_shifts: Floats
+    # By stratum.
+    row_counts: Floats
+
+    @cached_property
+    def deviations(self) -> Floats:
+        """The standard deviation of each variable with two levels, and 1 for any other."""
+        return np.nan_to_num(np.sqrt(self.prevalences * (1 - self.prevalences)), nan=1.0)
+
+    @cached_property
+    def observed_shares(self) -> Floats:
+        """[a, b]: the share of the rows with a that also have b."""
+        counts = self.pair_counts.sum(axis=0, dtype=np.float64)
+        return np.minimum(counts / np.maximum(counts.diagonal(), 1)[:, None], 1)
+
+    @cached_property
+    def selectors(self) -> dict[int, int]:
+        get_index = self.dictionary.get_index
+        return {get_index(item.name): get_index(item.selector) for item in self.dictionary.subgroups}
+
+    @cached_property
+    def inputs(self) -> dict[int, frozenset[int]]:
+        get_index = self.dictionary.get_index
+        return {
+            get_index(item.name): frozenset(map(get_index, item.inputs))
+            for item in self.dictionary.derivations
+        }
+
+    @cached_property
+    def main_inputs(self) -> dict[int, int]:
+        """The input that correlates most with each derived variable."""
+        starts, matrix, _ = self.correlations
+        return {
+            derived: max((abs(matrix[starts[item], starts[derived]]), item) for item in inputs)[1]
+            for derived, inputs in self.inputs.items()
+        }
+
+    @cached_property
+    def is_held(self) -> NDArray[np.bool_]:
+        """Shape (stratum, variable)."""
+        return self.pair_counts.diagonal(axis1=1, axis2=2) > 0
+
+    @cached_property
+    def unadjusted_shares(self) -> Floats:
+        """By variable: the share of a path through it that a moment test given it may leave."""
+        counts = self.pair_counts.diagonal(axis1=1, axis2=2).sum(axis=0)
+        missing_shares = (1 - counts / np.maximum(self.row_counts @ self.is_held, 1)).clip(0, 1)
+        has_shapes = list(map(self.has_shapes, range(len(self.bases))))
+        return np.maximum(parameters.MOMENT_PATH_RATIO * missing_shares, has_shapes)
+
+    @cached_property
+    def _subgroup_matrices(self) -> dict[int, Floats]:
+        starts, matrix, _ = self.correlations
+        members = defaultdict(list)
+        for item in self.dictionary.subgroups:
+            members[item.selector, item.levels].append(self.dictionary.get_index(item.name))
+        matrices = {}
+        for variables in members.values():
+            scales = np.ones(len(self.bases))
+            scales[variables] = self.subgroup_shares[variables, variables] ** -0.5
+            factors = np.outer(scales, scales)
+            factors[np.ix_(variables, variables)] = 1
+            scaled = matrix * factors.repeat(np.diff(starts), axis=0).repeat(np.diff(starts), axis=1)
+            matrices |= dict.fromkeys(variables, scaled + np.diag(find_ridges(scaled, MIN_RESIDUAL_VARIANCE)))
+        return matrices
+
+    def get_matrix(self, *variables: int) -> Floats:
+        """Return the pooled correlations, within the subgroup of the first of `variables` that has one."""
+        matrices = self._subgroup_matrices
+        return next((matrices[item] for item in variables if item in matrices), self.correlations.matrix)
+
+    def has_shapes(self, variable: int) -> bool:
+        return self.bases[variable].main_count > 1 and not self.is_categorical(variable)
+
+    def is_categorical(self, variable: int) -> bool:
+        return self.dictionary.variables[variable].type == "categorical" and not self.is_binary(variable)
+
+    def is_fixed(self, variable: int, given: frozenset[int]) -> bool:
+        return variable in self.inputs and self.inputs[variable] <= given
+
+    def list_block_rivals(self, variable: int) -> set[int]:
+        """Return the inputs of `variable`, and the derived variables whose main input it is."""
+        return {derived for derived, item in self.main_inputs.items() if item == variable}.union(
+            self.inputs.get(variable, ())
+        )
+
+    def add_selectors(self, variables: frozenset[int]) -> frozenset[int]:
+        """A subgroup's variable reveals its selector, so a set that has one has the other."""
+        while added := {self.selectors[item] for item in variables if item in self.selectors} - variables:
+            variables |= added
+        return variables
+
+    def get_response(self, response: FeatureId) -> Feature:
+        if self.is_binary(response.variable):
+            return Levels(self.dictionary.names[response.variable])
+        return self.bases[response.variable].features[response.position]
+
+    def is_binary(self, variable: int) -> bool:
+        return len(self.dictionary.variables[variable].levels) == 2
+
+    def list_rows(self, variables: Iterable[int]) -> list[int]:
+        """Return the rows of `correlations` that belong to `variables`."""
+        starts = self.correlations.starts
+        return [row for variable in variables for row in range(starts[variable], starts[variable + 1])]
+
+    def estimate_row_count(self, variables: Iterable[int]) -> float:
+        """Estimate the complete cases: each variable is observed as often as with its best predecessor."""
+        members = sorted(
+            variables, key=lambda variable: (self.pair_counts[:, variable, variable].sum(), variable)
+        )
+        counts = self.pair_counts[:, np.array(members)[:, None], members]
+        shares = np.minimum(counts / np.maximum(counts.diagonal(axis1=1, axis2=2), 1)[:, :, None], 1)
+        return float(counts[:, 0, 0] @ np.triu(shares, 1).max(axis=1)[:, 1:].prod(axis=1))
+
+
+class _DirectionPool(CorrelationPool):
+    """Exposes the loadings of the pooled features, and pools others."""
+
+    def _project_strata(self, strata, directions):
+        self.directions = list(directions)
+        super()._project_strata(strata, directions)
+
+
+def read_marginals(engine: TestEngine, stratum_index: int) -> dict[int, Marginal]:
+    """Return the marginals of the stratum's usable variables, by variable index."""
+    dictionary, cohort = engine.roster.dictionary, engine.strata[stratum_index].cohort
+    variables = list(map(dictionary.get_variable, cohort.variable_names))
+    marginals = {
+        dictionary.get_index(item.variable.name): item
+        for item in decode_marginals(variables, engine.marginal_answers[stratum_index])
+    }
+    return {
+        index: item for index, item in marginals.items() if engine.stratum_variables[stratum_index, index]
+    }
+
+
+def build_summary(engine: TestEngine, learned: Mapping[int, LearnedShapes]) -> Summary:
+    dictionary, size = engine.roster.dictionary, len(engine.roster.dictionary.names)
+    pair_counts = np.zeros((len(engine.moments), size, size), np.float32)
+    applicable_counts, level_counts = (
+        np.zeros((size, size)),
+        [np.ones(len(item.levels)) for item in dictionary.variables],
+    )
+    shift_sums = np.zeros((size, size))
+    for index, moments in enumerate(engine.moments):
+        held = np.flatnonzero(moments.positions != ABSENT)
+        cells = np.ix_(moments.positions[held], moments.positions[held])
+        counts = (moments.inverse_counts[cells] > 0) / np.maximum(moments.inverse_counts[cells], 1e-30)
+        pair_counts[index][np.ix_(held, held)] = counts
+        applicable_counts[np.ix_(held, held)] += counts * moments.pair_shares[cells]
+        shift_sums[np.ix_(held, held)] += counts * moments.pair_shifts[cells]
+        for variable, marginal in read_marginals(engine, index).items():
+            level_counts[variable] += marginal.level_counts
+    subgroup_shares = (applicable_counts + 1) / (pair_counts.sum(axis=0) + 1)
+
+    pool = _DirectionPool(engine.moments, np.arange(len(engine.moments)), engine.slot_counts)
+    order_correlations = _insert_shapes(pool._average_strata(0), pool.directions, learned, subgroup_shares)
+    # The slot of a categorical variable with two levels is its level 0. One with more keeps its directions.
+    signs = [1 if item.type != "categorical" else -(len(item.levels) == 2) for item in dictionary.variables]
+
+    def pool_degrees(degrees: Sequence[int]) -> Correlations:
+        rows = zip(signs, degrees, pool.directions, strict=True)
+        pool._project_strata(
+            engine.moments, [sign * np.eye(degree) if sign else found for sign, degree, found in rows]
+        )
+        return pool._average_strata(0)
+
+    degrees = _select_degrees(pool_degrees(np.minimum(engine.slot_counts.target, TESTED_DEGREE).tolist()))
+    correlations = _insert_shapes(pool_degrees(degrees), pool.directions, learned, subgroup_shares)
+    level_shares = [counts / counts.sum() for counts in level_counts]
+    prevalences = np.array([shares[1] if len(shares) == 2 else np.nan for shares in level_shares])
+    return Summary(
+        dictionary,
+        [
+            build_basis(item, level_shares[index], pool.directions[index], learned.get(index))
+            for index, item in enumerate(dictionary.variables)
+        ],
+        correlations,
+        order_correlations,
+        prevalences,
+        pair_counts,
+        subgroup_shares,
+        shift_sums / (pair_counts.sum(axis=0) + 1),
+        np.array([moments.record_count for moments in engine.moments]),
+    )
+
+
+def _select_degrees(correlations: Correlations) -> list[int]:
+    starts, matrix, errors = correlations
+    is_curved = (np.abs(matrix) - 5 * errors)[:, starts[:-1]].max(axis=1) > _MIN_CURVE_CORRELATION
+    return [1 + int(np.flatnonzero(flags).max(initial=0)) for flags in np.split(is_curved, starts[1:-1])]
+
+
+def _insert_shapes(
+    correlations: Correlations,
+    directions: Sequence[Floats],
+    learned: Mapping[int, LearnedShapes],
+    subgroup_shares: Floats,
+) -> Correlations:
+    """Insert each variable's shapes after its first feature, and make the matrix positive definite."""
+    starts, matrix, errors = correlations
+    first_slots = np.concatenate([rows[:, 0] for rows in directions])
+    for variable, (_, values, value_errors) in learned.items():
+        owners = np.repeat(np.arange(len(directions)), np.diff(starts))
+        indices = [starts[variable] + 1] * len(values)
+        rows = (values * np.sqrt(subgroup_shares.diagonal()))[:, owners] * first_slots
+        # A profile has first slots only. Other features are taken to be independent of a shape given those.
+        known = np.flatnonzero((np.abs(rows).max(axis=0) > 4 * value_errors[owners]) | (owners == variable))
+        implied = rows[:, known] @ np.linalg.solve(
+            matrix[np.ix_(known, known)] + 0.02 * np.eye(len(known)), matrix[known]
+        )
+        rows = np.where((first_slots == 1) | (owners == variable), rows, implied)
+        row_errors = np.tile(
+            np.where(owners == variable, 0, np.minimum(value_errors[owners], 1)), (len(values), 1)
+        )
+        matrix = np.insert(
+            np.insert(matrix, indices, rows, axis=0),
+            indices,
+            np.insert(rows, indices, np.eye(len(rows)), axis=1).T,
+            axis=1,
+        )
+        errors = np.insert(
+            np.insert(errors, indices, row_errors, axis=0),
+            indices,
+            np.insert(row_errors, indices, 0, axis=1).T,
+            axis=1,
+        )
+        first_slots = np.insert(first_slots, indices, 0)
+        starts = starts + len(values) * (np.arange(len(starts)) > variable)
+    matrix, errors = np.ascontiguousarray(matrix), np.ascontiguousarray(errors)
+    return Correlations(starts, matrix + np.diag(find_ridges(matrix, MIN_RESIDUAL_VARIANCE)), errors)

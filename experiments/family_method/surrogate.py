@@ -1,0 +1,65 @@
+"""Predicts from the pooled correlations how a test changes with its conditioning set. It decides nothing."""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from experiments.family_method.summary import Summary
+from fedcausal.independence.moment.covariances import Floats
+
+
+def compute_covariances(matrix: Floats, rows: Sequence[int], conditioners: Sequence[int]) -> Floats:
+    """Return the covariances of the features at `rows`, given those at `conditioners`."""
+    indices, count = [*conditioners, *rows], len(conditioners)
+    block = matrix.take(indices, axis=0).take(indices, axis=1)
+    return block[count:, count:] - block[count:, :count] @ np.linalg.solve(
+        block[:count, :count], block[:count, count:]
+    )
+
+
+def compute_correlations(summary: Summary, x: int, y: int, given: Iterable[int]) -> Floats:
+    """Return the partial correlation of each pooled feature of `x` with each of `y`."""
+    count = len(summary.list_rows([x]))
+    covariances = compute_covariances(
+        summary.get_matrix(y, x), summary.list_rows([x, y]), summary.list_rows(sorted(given))
+    )
+    deviations = np.sqrt(covariances.diagonal())
+    return (covariances / np.outer(deviations, deviations))[:count, count:]
+
+
+def compute_shifts(
+    summary: Summary, x: int, y: int, given: frozenset[int], positions: tuple[int, int] = (0, 0)
+) -> Floats:
+    """Return, by variable, how the pair's partial correlation changes if the variable joins or leaves
+    `given`.
+
+    The residual variances are held fixed. The shift of a variable with several features is the sum of theirs.
+    """
+    starts, matrix = summary.correlations.starts, summary.get_matrix(y, x)
+    rows, conditioners = starts[[x, y]] + positions, summary.list_rows(sorted(given))
+    cross = matrix[conditioners]
+    precision = np.linalg.inv(cross[:, conditioners])
+    slopes = precision @ cross
+    first, second = matrix[rows] - slopes[:, rows].T @ cross
+    shifts = -first * second / np.maximum(matrix.diagonal() - np.einsum("ij,ij->j", slopes, cross), 1e-6)
+    shifts[conditioners] = slopes[:, rows[0]] * slopes[:, rows[1]] / precision.diagonal()
+    return np.add.reduceat(shifts, starts[:-1]) / np.sqrt(first[rows[0]] * second[rows[1]])
+
+
+def measure_adjustments(summary: Summary, y: int, given: Sequence[int]) -> Floats:
+    """Return [member, x]: about how much each member of `given` adjusts the correlation of any x with `y`."""
+    starts, matrix, conditioners = (
+        summary.correlations.starts,
+        summary.get_matrix(y),
+        summary.list_rows(given),
+    )
+    cross = matrix[conditioners]
+    precision = np.linalg.inv(cross[:, conditioners])
+    slopes = precision @ cross
+    slopes /= np.sqrt(np.maximum(matrix.diagonal() - np.einsum("ij,ij->j", slopes, cross), 1e-6))
+    shifts = (
+        np.abs(slopes)
+        * (np.abs(slopes[:, summary.list_rows([y])]).max(axis=1) / precision.diagonal())[:, None]
+    )
+    member_starts = np.cumsum([0, *np.diff(starts)[list(given)]])[:-1]
+    return np.maximum.reduceat(np.add.reduceat(shifts, member_starts), starts[:-1], axis=1)

@@ -1,0 +1,50 @@
+"""A family as the coordinator reads it: by variable index, where the query has names and tables."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from experiments.family_queries.records import Family
+from fedcausal.independence.moment.covariances import Floats
+
+# The `FeatureId.position` of the indicator that a variable is missing.
+MASK_POSITION = -1
+
+
+class FeatureId(NamedTuple):
+    variable: int
+    # In the variable's `Basis.features`.
+    position: int
+
+
+# The product of the features. The empty tuple is the intercept.
+Term = tuple[FeatureId, ...]
+
+
+@dataclass(frozen=True)
+class IndexedFamily:
+    query: Family
+    response: FeatureId
+    # A row counts if it has these variables and the response. Any other variable is 0 where it is missing.
+    required: frozenset[int]
+    # One for each element of the answer's score vector.
+    terms: tuple[Term, ...]
+    # For each optional variable with missing values, the index of its mask in `terms`.
+    mask_indices: Mapping[int, int]
+
+    @property
+    def is_logistic(self) -> bool:
+        return self.query.link == "logit"
+
+    @cached_property
+    def coefficients(self) -> Floats:
+        """One for each of `terms`."""
+        return np.array(self.query.coefficients)
+
+    @cached_property
+    def variables(self) -> frozenset[int]:
+        """The regressors."""
+        return frozenset(feature.variable for term in self.terms for feature in term)

@@ -1,0 +1,140 @@
+"""A test's record, and the verdict that its interval gives."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from experiments.family_method import parameters
+from experiments.family_method.statistic import Estimate
+from experiments.family_method.summary import Summary
+from fedcausal.protocol.tester import Verdict
+
+_NOTABLE_LOG_ODDS = 0.26
+_NOTABLE_CORRELATION = 0.05
+# A sum of many squared z-scores exposes any error in their variances, which may be this factor too low.
+_VARIANCE_TOLERANCE = 1.25
+
+
+Pair = tuple[int, int]
+
+
+class TestKey(NamedTuple):
+    """With a roster version, this determines a test. `y` is the response of a family test."""
+
+    x: int
+    y: int
+    given: frozenset[int]
+    # The index of the regression in the plan, or None for a moment test.
+    regression: int | None = None
+
+    @property
+    def pair(self) -> Pair:
+        return self.x, self.y
+
+
+class Test(NamedTuple):
+    """Effects are on the scale of a partial correlation. That of a moment test has no sign."""
+
+    key: TestKey
+    verdict: Verdict
+    effect: float = 0.0
+    error: float = 1.0
+    noise_error: float = 0.0
+    lack_of_fit: float = 0.0
+    # The features of x and of y that `effect` belongs to.
+    positions: tuple[int, int] = (0, 0)
+    # The regression coefficient for each unit of `effect`.
+    slope_ratio: float = 1.0
+    # A moment test's effect is that of a polynomial, which may be one of y.
+    is_nonlinear: bool = False
+
+    @property
+    def net_z(self) -> float:
+        """The z-score of the effect beyond the lack of fit."""
+        return (abs(self.effect) - self.lack_of_fit) / self.error
+
+    @property
+    def upper(self) -> float:
+        return min(abs(self.effect) + self.lack_of_fit + parameters.INDEPENDENT_Z * self.error, 1.0)
+
+
+def compute_notable_effect(summary: Summary, x: int, y: int) -> float:
+    """Return the partial correlation of an odds ratio of 1.3, or 0.05 if that is less."""
+    return min(_NOTABLE_CORRELATION, _NOTABLE_LOG_ODDS * float(summary.deviations[x] * summary.deviations[y]))
+
+
+def judge_interval(
+    effect: float, error: float, noise_error: float, misfit: float, notable_effect: float
+) -> Verdict:
+    effect, small_effect = abs(effect), parameters.EXCUSED_SHARE * notable_effect
+    min_effect = min(parameters.MIN_EFFECT, small_effect)
+    null_limit = max(parameters.INDEPENDENT_Z * error, min_effect)
+    if effect - misfit > max(
+        parameters.DEPENDENT_Z * error, null_limit + parameters.NOISE_MARGIN * noise_error, 2 * min_effect
+    ):
+        return Verdict.DEPENDENT
+    is_null = effect <= null_limit or effect <= min(null_limit + misfit, small_effect)
+    is_precise = effect + parameters.INDEPENDENT_Z * error < parameters.MAX_UNDETECTED_EFFECT
+    return Verdict.INDEPENDENT if is_null and is_precise else Verdict.INCONCLUSIVE
+
+
+def judge_estimate(estimate: Estimate, notable_effect: float) -> Verdict:
+    """Judge the mean effect, and then the sites' own effects, which may cancel in it."""
+    verdict = judge_interval(
+        estimate.effect, estimate.error, estimate.noise_error, estimate.lack_of_fit, notable_effect
+    )
+    excesses = np.maximum(np.abs(estimate.site_effects) - max(estimate.lack_of_fit, parameters.MIN_EFFECT), 0)
+    squares = np.sort((excesses / estimate.site_errors) ** 2) / _VARIANCE_TOLERANCE
+    if verdict == Verdict.DEPENDENT or _convert_chi_square(squares) < parameters.DEPENDENT_Z:
+        return verdict
+    # A partial conjunction test (Benjamini and Heller, Biometrics 2008): most sites show an effect of
+    # any sign.
+    is_replicated = _convert_chi_square(squares[: (len(squares) + 1) // 2]) > parameters.INDEPENDENT_Z
+    return Verdict.DEPENDENT if is_replicated else Verdict.INCONCLUSIVE
+
+
+def choose_test(older: Test, newer: Test) -> Test:
+    """`newer` has the better model. It decides, unless it cannot see the effect that `older` shows."""
+    if newer.verdict == Verdict.DEPENDENT or older.verdict == Verdict.UNTESTABLE:
+        return newer
+    # A family has no polynomials of its response.
+    is_unmodelled = (
+        older.is_nonlinear and older.verdict == Verdict.DEPENDENT and abs(older.effect) > _NOTABLE_CORRELATION
+    )
+    is_wider = 3 * newer.error + newer.lack_of_fit > 3 * older.error + older.lack_of_fit
+    is_compatible = (
+        abs(abs(newer.effect) - abs(older.effect))
+        < 2.5 * newer.error + newer.lack_of_fit + abs(newer.effect) / 3
+    )
+    if newer.verdict == Verdict.UNTESTABLE:
+        return older
+    if not is_unmodelled and not (is_wider and is_compatible):
+        return newer
+    # A dependence needs the better model to show at least half of it.
+    is_confirmed = (
+        older.verdict != Verdict.DEPENDENT
+        or 2 * abs(newer.effect) > abs(older.effect)
+        or newer.error > abs(older.effect)
+    )
+    return older if is_confirmed else older._replace(verdict=Verdict.INCONCLUSIVE)
+
+
+def select_deciding_test(tests: Sequence[Test]) -> Test:
+    """Of the tests of a pair's features, return the most dependent, or the first if all are independent."""
+    for verdict in (Verdict.DEPENDENT, Verdict.INCONCLUSIVE):
+        # Only the first feature has to be precise.
+        matches = [
+            test
+            for test in tests
+            if test.verdict == verdict
+            and (test is tests[0] or abs(test.effect) > parameters.INDEPENDENT_Z * test.error)
+        ]
+        if matches:
+            return max(matches, key=lambda test: test.net_z)
+    return tests[0]
+
+
+def _convert_chi_square(squares: np.ndarray) -> float:
+    """Return the z-score of a sum of squared z-scores, by Fisher's approximation."""
+    return float(np.sqrt(2 * squares.sum()) - np.sqrt(2 * len(squares) - 1))

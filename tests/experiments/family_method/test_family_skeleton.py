@@ -1,0 +1,151 @@
+"""The family skeleton, with privacy noise, on small generators with known graphs."""
+
+import pickle
+
+import numpy as np
+import pytest
+
+from experiments.family_method import checks
+from experiments.family_method.graph import build_document
+from experiments.family_method.run import search_sites
+from experiments.family_method.skeleton import decide_skeleton
+from fedcausal.protocol.dictionary import Derivation, Subgroup
+from fedcausal.protocol.graph_document import encode_graph
+from fedcausal.protocol.settings import Knowledge, SearchSettings
+from fedcausal.protocol.tester import Verdict
+from fedcausal.simulation.reference import PooledSites
+from testbed.accuracy_cases import CASES, add_noise, draw_binary, hide_values
+from testbed.accuracy_harness import Case, build_study, find_errors
+
+ROW_COUNTS = (100_000, 20_000, 50_000)
+
+
+class Search:
+    def __init__(self, case, row_counts=ROW_COUNTS, seed=1, tiers=(), thread_count=1):
+        sites = PooledSites(*build_study(case, row_counts, seed), seed, thread_count=thread_count)
+        self.case, self.roster = case, sites.build_roster()[0]
+        self.evidence = search_sites(sites, Knowledge(tiers=tiers))
+        self.skeleton = decide_skeleton(self.evidence)
+        self.graph = build_document(self.roster, SearchSettings(), self.skeleton)
+
+    def get_pair(self, *names):
+        return self.evidence.sort_pair(*map(self.roster.dictionary.get_index, names))
+
+    def get_status(self, *names, omitted_check=None):
+        remaining = [check for check in checks.CHECKS if check is not omitted_check]
+        return decide_skeleton(self.evidence, remaining).statuses[self.get_pair(*names)]
+
+
+@pytest.mark.parametrize("name", ["chain", "diamond", "independent", "sign_reversal", "triangle_u_shaped"])
+def test_plain_study_has_no_error(name):
+    assert find_errors(CASES[name], Search(CASES[name]).graph) == {}
+
+
+@pytest.mark.parametrize(
+    "name", ["clinic", "latent_confounder", "missing_by_own_value", "overlap_y_structure", "site_shifts"]
+)
+def test_hard_study_has_no_false_claim(name):
+    assert find_errors(CASES[name], Search(CASES[name], (200_000,) * 3).graph).keys() <= {"unresolved"}
+
+
+@pytest.mark.parametrize(("odds_ratio", "expected"), [(1.0, "separated"), (0.6, "adjacent")])
+def test_logistic_family_decides_a_pair_of_rare_effects_of_shared_causes(odds_ratio, expected):
+    def generate_columns(rng, row_count, site_index):
+        age, severity = rng.normal(size=(2, row_count))
+        drug = draw_binary(rng, -3 + severity + 0.7 * age)
+        death = draw_binary(rng, -3.5 + severity + age + np.log(odds_ratio) * drug)
+        return {"age": age, "severity": severity, "drug": drug, "death": death}
+
+    tiers = (("age", "severity"), ("drug",), ("death",))
+    search = Search(Case(generate_columns, ""), (250_000,) * 3, tiers=tiers)
+    test = search.skeleton.tests[search.get_pair("drug", "death")]
+
+    assert search.get_status("drug", "death") == expected
+    assert test.key.regression is not None
+    log_odds_ratio = test.effect * test.slope_ratio / search.evidence.summary.deviations[test.key.x]
+    assert log_odds_ratio == pytest.approx(np.log(odds_ratio), abs=0.08)
+
+
+def test_learned_shape_separates_the_effects_of_a_season_of_20_years():
+    def generate_columns(rng, row_count, site_index):
+        time = rng.uniform(2004, 2024, row_count)
+        return {"time": time} | {name: add_noise(rng, 0.4 * np.cos(2 * np.pi * time)) for name in "xy"}
+
+    case = Case(generate_columns, "time>x time>y")
+    assert find_errors(case, Search(case, (100_000,) * 3).graph) == {}
+
+
+def test_pair_that_another_set_cancels_is_unresolved():
+    def generate_columns(rng, row_count, site_index):
+        a, hidden, d = rng.normal(size=(3, row_count))
+        return {
+            "a": a,
+            "b": add_noise(rng, 0.6 * a + 0.7 * hidden),
+            "c": add_noise(rng, 0.7 * hidden + 0.6 * d),
+            "d": d,
+        }
+
+    search = Search(Case(generate_columns, ""), (10_000,) * 3, tiers=(("a", "d"), ("b",), ("c",)))
+
+    assert search.get_status("a", "c") == "unresolved"
+    assert search.get_status("a", "c", omitted_check=checks.check_other_sets) == "adjacent"
+
+
+def test_bound_of_a_separation_by_another_set_covers_the_effect_given_the_parents():
+    search = Search(CASES["latent_confounder"], (400_000,) * 3, tiers=(("a", "d"), ("b",), ("c",)))
+    pair = search.get_pair("a", "c")
+    parent_test = search.evidence.tests[pair]
+
+    assert parent_test.verdict == Verdict.DEPENDENT and search.get_status("a", "c") == "separated"
+    assert search.skeleton.bounds[pair] > abs(parent_test.effect) > 10 * search.skeleton.tests[pair].upper
+
+
+def test_near_copy_does_not_separate_a_cause_from_its_weak_effect():
+    def generate_columns(rng, row_count, site_index):
+        x = rng.normal(size=row_count)
+        return {"x": x, "copy": add_noise(rng, x, 0.15), "y": add_noise(rng, 0.05 * x)}
+
+    search = Search(Case(generate_columns, ""), tiers=(("x", "copy"), ("y",)))
+
+    assert {search.get_status(name, "y") for name in ("x", "copy")} == {"unresolved"}
+
+
+def test_derived_variable_does_not_replace_two_inputs_with_effects():
+    def generate_columns(rng, row_count, site_index):
+        a, b = rng.normal(size=(2, row_count))
+        return {"a": a, "b": b, "total": a + 0.7 * b, "y": add_noise(rng, 0.3 * a + 0.1 * b)}
+
+    search = Search(Case(generate_columns, "", derivations=(Derivation("total", ("a", "b")),)))
+
+    assert search.get_status("total", "y") == "unresolved"
+    assert "separated" not in {search.get_status(name, "y") for name in "ab"}
+
+
+def test_selector_gets_no_edge_from_the_effect_of_its_subgroups_variable():
+    def generate_columns(rng, row_count, site_index):
+        is_male = rng.random(row_count) < 0.5
+        has_disease = is_male & (rng.random(row_count) < 0.3)
+        disease = hide_values(has_disease.astype(float), ~is_male)
+        return {"male": is_male, "disease": disease, "y": add_noise(rng, 0.8 * has_disease)}
+
+    search = Search(
+        Case(
+            generate_columns, "", {"disease": ("binary", 2)}, subgroups=(Subgroup("disease", "male", ("1",)),)
+        ),
+        tiers=(("male", "disease"), ("y",)),
+    )
+
+    assert [search.get_status(name, "y") for name in ("disease", "male")] == ["adjacent", "unresolved"]
+    assert search.get_status("male", "y", omitted_check=checks.check_selectors) == "adjacent"
+
+
+def test_graph_and_tests_depend_on_the_answers_alone():
+    first, second = (Search(CASES["clinic"], thread_count=count) for count in (1, 3))
+    keys = [key for findings in first.skeleton.findings.values() for item in findings for key in item.tests]
+    keys += first.evidence.parent_keys
+    second.evidence.tester._tests.clear()
+
+    assert encode_graph(first.graph) == encode_graph(second.graph)
+    assert first.evidence.tester.run_tests(keys) == second.evidence.tester.run_tests(keys[::-1])[::-1]
+    assert decide_skeleton(first.evidence, checks.CHECKS[::-1]).statuses == first.skeleton.statuses
+    assert pickle.loads(pickle.dumps(first.skeleton)).tests == first.skeleton.tests
