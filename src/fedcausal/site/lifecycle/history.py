@@ -7,8 +7,6 @@ from fedcausal.site.lifecycle.commands import Command, list_decided_sections
 from fedcausal.site.lifecycle.state import Section, SiteConfig
 from fedcausal.site.lifecycle.transitions import apply_command
 
-# Of site.json and of a sealed history. Versions 1 and 2 held only a configuration.
-SITE_FORMAT_VERSION = 3
 MERGE_NAME = "Merge"
 IMPORT_NAME = "Import"
 
@@ -28,7 +26,6 @@ class History(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     config: SiteConfig
     entries: tuple[HistoryEntry, ...] = ()
-    format_version: int = SITE_FORMAT_VERSION
 
     @property
     def has_merge(self) -> bool:

@@ -25,7 +25,13 @@ from fedcausal.site.lifecycle.recovery import merge_histories
 from fedcausal.site.lifecycle.state import CohortEntry, SiteConfig, Snapshot
 from fedcausal.site.storage import earlier_formats
 from fedcausal.site.storage.checkpoint import Checkpoint, read_checkpoint, write_checkpoint
-from fedcausal.site.storage.sealed_history import VersionedFile, decode_history, seal_history, unseal_history
+from fedcausal.site.storage.sealed_history import (
+    VersionedFile,
+    decode_history,
+    encode_history,
+    seal_history,
+    unseal_history,
+)
 from fedcausal.transport.connection import Credential, read_credential
 from fedcausal.transport.credentials import compute_authority_fingerprint, get_public_key
 
@@ -201,7 +207,7 @@ class SiteDirectory:
 
     def write_history(self, history: History) -> None:
         """The caller holds the lock "config", and `history` includes the result of `read_history`."""
-        content = msgspec.json.format(msgspec.json.encode(history))
+        content = msgspec.json.format(encode_history(history))
         if not self.config_path.exists() or content != self.read_config_content():
             write_atomically(self.config_path, content, mode=0o600)
         self._copy_to_checkpoints(history)

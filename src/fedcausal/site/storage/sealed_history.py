@@ -1,15 +1,20 @@
-"""The form in which a history leaves the site directory: compressed, padded, encrypted and signed."""
+"""The encodings of a history: plain in site.json, and elsewhere compressed, padded, encrypted and signed."""
 
 import zlib
 
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+from msgspec.structs import asdict
 
 from fedcausal.api.site_messages import SealedHistory, encode_signed_history
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.encoding import check_format_version
-from fedcausal.site.lifecycle.history import SITE_FORMAT_VERSION, History
+from fedcausal.site.lifecycle.history import History, HistoryEntry
+from fedcausal.site.lifecycle.state import SiteConfig
+
+# Of site.json and of a sealed history. Versions 1 and 2 held only a configuration.
+SITE_FORMAT_VERSION = 3
 from fedcausal.transport.credentials import get_public_key, sign_content
 
 # Upper estimates of compressed sizes, in bytes.
@@ -22,15 +27,28 @@ class VersionedFile(msgspec.Struct):
     format_version: int
 
 
+class _HistoryFile(SiteConfig, frozen=True):
+    """The configuration's fields are at the top level, as in the earlier formats."""
+
+    entries: tuple[HistoryEntry, ...] = ()
+    format_version: int = SITE_FORMAT_VERSION
+
+
+def encode_history(history: History) -> bytes:
+    return msgspec.json.encode(_HistoryFile(**asdict(history.config), entries=history.entries))
+
+
 def decode_history(content: bytes, description: str) -> History:
     version = msgspec.json.decode(content, type=VersionedFile).format_version
     check_format_version(description, version, SITE_FORMAT_VERSION)
-    return msgspec.json.decode(content, type=History)
+    stored = msgspec.json.decode(content, type=_HistoryFile)
+    config = SiteConfig(**{name: getattr(stored, name) for name in SiteConfig.__struct_fields__})
+    return History(config, stored.entries)
 
 
 def seal_history(history: History, keys: SiteKeys) -> SealedHistory:
     """AES-SIV is deterministic, so two processes that upload one history send the same bytes."""
-    compressed, size = zlib.compress(msgspec.json.encode(history)), _compute_padded_size(history)
+    compressed, size = zlib.compress(encode_history(history)), _compute_padded_size(history)
     # Only paths with hundreds of random characters each exceed the estimate.
     while size < len(compressed):
         size *= 2
