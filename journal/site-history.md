@@ -46,7 +46,7 @@ records that confirmation and no file does, so no backup can replay it.
 
 It sees when a command ran, which it mostly saw before through the offer. A command appends one entry whatever the records are: a repeated `--add` with fewer
 columns, which changes nothing, is recorded like any repeat. The copy is encrypted, and padded to a size computed from the dictionary and the numbers of commands
-and cohorts. Only `site recover` recreates an empty addition without its export. If the service did, its return without the steward would show that the addition was empty.
+and cohorts. Without the steward, an addition returns only from its own, unmodified export, so whether the site returns by itself does not depend on the records.
 
 Sizes and times for a dictionary of 300 variables, of which the site has 120 (median of 7, on a loaded machine):
 
@@ -87,6 +87,10 @@ The last two rows show why compression needs the padding.
 - A site that could not charge the count of a new addition retried for ever, and left its earlier offer in place. It now sends an empty offer with the reason.
 - The service checked a restored ledger in a request of its own, so a restore could fall between that check and the offer that confirms the ledger. It now checks
   the page that carries the offer's tag, which a restore changes.
+- The service first recovered an addition from any export with its digest. A review, by a model, showed that with a nightly export that is overwritten, the site then
+  returned by itself exactly if every lost night was empty. Likewise, the next empty `--add` took the place of a lost one.
+- A `site.json` of release 0.4.0 shares no entry with any history, and so was merged like a new directory that repeats its exports. The same review showed that this
+  put a replaced snapshot back into service. It is now a conflict.
 - `site/` was expected to shrink. It grew from 4,886 to about 5,900 lines: the inference is gone, but merging, sealing, recovery and the readers of earlier formats are new.
 
 ## Limits
@@ -95,6 +99,8 @@ The last two rows show why compression needs the padding.
   equal. `site recover` reports that it found nothing. `test_coordinator_that_hides_everything_gets_no_charge_from_a_wiped_site` is an expected failure.
 - If the directory, the checkpoint and the cluster all go back, no copy of the later commands exists. `site confirm-spending` shows the last known ones.
 - A running process is trusted after a restore even if it is a clone that missed the other copy's last charges, unless they share a checkpoint or it saw those charges at the coordinator.
+- An empty export that is written and added again still counts twice, with or without a recovery: its inputs equal those of the next night.
+  `test_repeated_export_and_addition_do_not_show_that_the_night_was_empty` is an expected failure.
 - The history starts at the upgrade. A backup from release 0.4.0 or earlier has no write ids, so it conflicts with later commands instead of catching up.
 
 ## Tests

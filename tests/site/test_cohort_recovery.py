@@ -1,7 +1,9 @@
 """Missing cohorts return from their exports, and only with the recorded patients and values."""
 
+import os
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -93,3 +95,18 @@ def test_service_does_not_show_that_a_missing_addition_was_empty(
     assert coordinator.wait_for_offer(lambda offer: True).recovery_reason == "missing_records"
     run_command("recover", backup.path)
     assert len(coordinator.wait_for_offer().frozen_cohorts) == 2
+
+
+@pytest.mark.parametrize("row_counts", [(0, 0), (0, 1), (1, 0)])
+def test_overwritten_export_does_not_show_whether_a_night_was_empty(
+    network, approved_site, coordinator, tmp_path, row_counts
+):
+    backup, export = network.copy_site(approved_site), tmp_path / "night.csv"
+    run_command("snapshot", approved_site.path, write_export(export, 10_000, row_counts[0]), "--add")
+    os.utime(write_export(export, 10_001, row_counts[1]), (time.time() + 100,) * 2)
+    expected_history = coordinator.history
+    with pytest.raises(InputError, match="site recover"):
+        run_command("snapshot", backup.path, export, "--add")
+    backup.start()
+    assert coordinator.wait_for_offer(lambda offer: True).recovery_reason == "missing_records"
+    assert coordinator.history == expected_history

@@ -3,9 +3,11 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle.enrolment import enrol_site
+from fedcausal.site.lifecycle.snapshots import take_snapshot
 from tests.site import test_steward_commands
 from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
 from tests.site.test_steward_commands import run_command, write_export
@@ -97,7 +99,7 @@ def test_files_of_unknown_order_drop_no_addition_silently(approved_site, coordin
     write_earlier_files(approved_site, coordinator, *contents)
     config = approved_site.directory.read_config()
     assert config.list_directory_names() == configs[1].list_directory_names()
-    assert (len(config.snapshot.cohorts), config.has_conflict) == ((2, False) if step == 1 else (1, True))
+    assert config.has_conflict
 
 
 def test_approvals_without_a_shared_variable_approve_none_by_default(network, coordinator):
@@ -136,3 +138,42 @@ def test_ledger_marker_still_exposes_hidden_entries(network, coordinator):
         run_command("confirm-spending", site.path, "--yes")
     run_command("confirm-spending", site.path, "--yes", "--missing-rho", 0.25)
     assert restart_site(site, coordinator).lifetime_rho == 0.75
+
+
+def test_snapshot_that_an_earlier_release_replaced_does_not_return_to_service(network, coordinator):
+    site = network.create_site(lifetime_rho=0.13)
+    pay_for_offer(site, coordinator)
+    take_snapshot(site.path, generate_table(1), coordinator.dictionary, is_trial=False)
+    waiting = site.directory.read_config()
+    installed = replace(waiting, snapshot=waiting.waiting_snapshot, waiting_snapshot=None)
+    contents = encode_earlier_config(installed), encode_earlier_config(waiting, write_count=3)
+    write_earlier_files(site, coordinator, *contents)
+    site.start()
+    assert coordinator.wait_for_offer(lambda offer: True).recovery_reason == "conflict"
+    assert (
+        site.directory.read_config().conflicting_snapshot.cohorts[0].directory_name
+        in installed.list_directory_names()
+    )
+
+
+def test_old_configuration_undoes_no_withdrawal_from_before_the_upgrade(approved_site, coordinator):
+    earlier, _ = run_and_get_configs(approved_site, "withdraw")
+    convert_to_earlier_format(approved_site)
+    coordinator.history = None
+    for _ in range(2):
+        coordinator.offer = None
+        approved_site.start()
+        assert coordinator.wait_for_offer(lambda offer: True).status == "withdrawn"
+        approved_site.stop()
+        approved_site.directory.config_path.write_bytes(encode_earlier_config(earlier))
+
+
+@pytest.mark.parametrize("step", [1, -1], ids=["old_file", "downgrade"])
+def test_evidence_stays_withheld_if_only_one_file_has_an_approval(approved_site, coordinator, step):
+    approved = approved_site.directory.read_config()
+    unordered, copied = (approved, replace(approved, approval=None, approved_variables=()))[::step]
+    contents = encode_earlier_config(unordered), encode_earlier_config(copied, write_count=3)
+    write_earlier_files(approved_site, coordinator, *contents)
+    approved_site.start()
+    offer = coordinator.wait_for_offer(lambda offer: True)
+    assert not (offer.cohorts or offer.allows_evidence_bundles)

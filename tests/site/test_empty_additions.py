@@ -22,7 +22,7 @@ from tests.site.test_cohort_identity import (
     set_addition_ages,
 )
 from tests.site.test_lost_cohorts import replace_disk
-from tests.site.test_open_privacy_limits import PrivacyLimitError
+from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
 from tests.site.test_steward_commands import run_command, write_export
 from tests.support.earlier_sites import convert_to_earlier_format, create_site_without_history
 from tests.support.site_harness import DICTIONARY, generate_columns, generate_table
@@ -172,6 +172,21 @@ def test_service_that_runs_during_a_recovery_does_not_show_the_empty_additions(n
     site, cohort_id, offers = network.create_site(), coordinator.offer.cohorts[0].cohort_id, []
     for table in tables[::2]:
         offers.append(check_site_waits_for_records(site, coordinator, cohort_id))
-        recover_cohorts(site.directory, creates_empty_cohorts=True)
+        recover_cohorts(site.directory, is_attended=True)
         add_tables(site, table)
     assert offers[0] == offers[1] and len(restart_site(site, coordinator).frozen_cohorts) == 4
+
+
+@mark_open_limit("an empty export that was written again cannot be told from the next night's")
+def test_repeated_export_and_addition_do_not_show_that_the_night_was_empty(
+    approved_site, coordinator, tmp_path
+):
+    export = write_export(tmp_path / "night.csv", 10_000, 0)
+    run_command("snapshot", approved_site.path, export, "--add")
+    expected = pay_for_offer(approved_site, coordinator)
+    os.utime(export, (time.time() + 100,) * 2)
+    run_command("snapshot", approved_site.path, export, "--add")
+    if restart_site(approved_site, coordinator) != expected:
+        raise PrivacyLimitError(
+            "the offer has a second addition, which an export with a patient would not give"
+        )

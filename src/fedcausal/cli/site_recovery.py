@@ -52,7 +52,7 @@ def recover_site(
             "`fedcausal site ledger` with your records. Otherwise run `fedcausal site snapshot`"
         )
     site_output.print_decisions(directory.read_history())
-    result = recover_cohorts(directory, list(map(locate_export, exports or ())), creates_empty_cohorts=True)
+    result = recover_cohorts(directory, list(map(locate_export, exports or ())), is_attended=True)
     print_line(f"Cohorts recovered: {result.recovered_count}. Still missing: {len(result.lost)}.")
     if result.lost:
         for failure in result.failures:

@@ -26,7 +26,12 @@ from fedcausal.ingest.validation.identifiers import (
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import sync_directory
-from fedcausal.site.lifecycle.equal_cohorts import IDENTIFIERS_FILE_NAME, is_lost_cohort
+from fedcausal.site.lifecycle.equal_cohorts import (
+    IDENTIFIERS_FILE_NAME,
+    has_other_identifiers,
+    is_lost_cohort,
+    was_rewritten,
+)
 from fedcausal.site.lifecycle.state import CohortEntry, Snapshot
 from fedcausal.site.storage.cohort_files import change_cohorts, compute_identifier_digest
 from fedcausal.site.storage.directory import SiteDirectory
@@ -48,16 +53,19 @@ class RecoveryResult:
 
 
 def recover_cohorts(
-    directory: SiteDirectory, exports: Sequence[ExportLocation] = (), *, creates_empty_cohorts: bool = False
+    directory: SiteDirectory, exports: Sequence[ExportLocation] = (), *, is_attended: bool = False
 ) -> RecoveryResult:
     """Recover from the unlisted cohorts, then from `exports`, then from the exports that the entries name.
 
-    With `creates_empty_cohorts`, an addition without records needs no export. The service must not use that:
-    its return without the steward would show the coordinator that the additions were empty.
+    Only with `is_attended` does an addition return from anything that has its records, and an empty one from
+    nothing. Otherwise it needs its own, unmodified export. The coordinator sees whether the site returns
+    without the steward, which must not depend on whether the addition is empty or equals another export.
     """
     with change_cohorts(directory, is_recovery=True):
         config, failures = directory.read_config(), []
-        recoveries = [_SnapshotRecovery(directory, snapshot) for snapshot in config.list_snapshots()]
+        recoveries = [
+            _SnapshotRecovery(directory, snapshot, is_attended) for snapshot in config.list_snapshots()
+        ]
         lost_count = sum(len(recovery.lost) for recovery in recoveries)
         for recovery in recoveries:
             # A repeated `snapshot` gives the same records a directory name that a backup does not have.
@@ -68,7 +76,7 @@ def recover_cohorts(
             for entry in config.conflicting_snapshot.cohorts if config.conflicting_snapshot else ():
                 with suppress(InputError):
                     recovery.install_cohort(directory.get_cohort_path(entry), may_move=False)
-            if creates_empty_cohorts and recovery.lost:
+            if is_attended and recovery.lost:
                 recovery.install_cohort(
                     freeze_empty_cohort(directory, recovery.dictionary, recovery.dictionary.names)
                 )
@@ -99,10 +107,14 @@ def _get_recorded_export(entry: CohortEntry) -> ExportLocation | None:
 class _SnapshotRecovery:
     """Tracks the lost cohorts of one snapshot. The caller is inside `change_cohorts`."""
 
-    def __init__(self, directory: SiteDirectory, snapshot: Snapshot) -> None:
+    def __init__(self, directory: SiteDirectory, snapshot: Snapshot, is_attended: bool) -> None:
         self.dictionary = snapshot.dictionary
         self.lost = [entry for entry in snapshot.cohorts if is_lost_cohort(directory, entry)]
         self._directory = directory
+        # These may return from any source.
+        self._unrestricted = set(snapshot.cohorts if is_attended else snapshot.cohorts[:1])
+        # The last cohort that was frozen from each export.
+        self._newest_entries = {_get_recorded_export(entry): entry for entry in snapshot.cohorts}
 
     def install_exports(self, exports: Sequence[ExportLocation]) -> list[str]:
         """Try `exports` and the recorded exports, and return why any of them recovered nothing."""
@@ -115,12 +127,17 @@ class _SnapshotRecovery:
                     failures.append(str(error))
         return failures
 
-    def install_cohort(self, path: Path, *, may_move: bool = True) -> bool:
-        """Recover each lost cohort that consists of columns of the cohort `path`. Return whether one does."""
+    def install_cohort(
+        self, path: Path, *, may_move: bool = True, own_entry: CohortEntry | None = None
+    ) -> bool:
+        """Recover each lost cohort that consists of columns of the cohort `path`. Return whether one does.
+
+        `own_entry` was frozen from the same, unmodified export as `path`.
+        """
         records, hashes, lost_count = open_cohort(path), None, len(self.lost)
         if (path / IDENTIFIERS_FILE_NAME).exists():
             hashes = read_identifier_hashes(path / IDENTIFIERS_FILE_NAME)
-        for entry in list(self.lost):
+        for entry in [item for item in self.lost if item in self._unrestricted or item == own_entry]:
             names = tuple(name for name in records.variable_names if name not in entry.omitted_names)
             is_equal = names and compute_projection_digest(path, records, names) == entry.content_digest
             if is_equal and self._has_identifiers(entry, hashes):
@@ -136,12 +153,14 @@ class _SnapshotRecovery:
     def _install_export(self, export: ExportLocation) -> None:
         mapping = read_mapping(export.mapping_path, self.dictionary) if export.mapping_path else SiteMapping()
         source = open_source(export.path, self.dictionary, mapping)
+        newest = self._newest_entries.get(export)
+        own_entry = newest if newest and not was_rewritten(source, newest) else None
         key = self._directory.read_keys().identifier_key
         path = _freeze_table(
             self._directory, source, hash_identifiers(source, key) if source.has_identifiers else None
         )
         try:
-            if not self.install_cohort(path):
+            if not self.install_cohort(path, own_entry=own_entry):
                 raise InputError(
                     f"{export.path}, read with the mapping file {export.mapping_path or '(none)'}, has other "
                     "records or identifiers than each missing cohort"
@@ -150,10 +169,7 @@ class _SnapshotRecovery:
             shutil.rmtree(path, ignore_errors=True)
 
     def _has_identifiers(self, entry: CohortEntry, hashes: Hashes | None) -> bool:
-        """A few other patients can have the same values."""
         if hashes is None:
             return not entry.has_identifiers
-        is_comparable = (
-            entry.identifier_digest and entry.key_fingerprint == self._directory.read_key_fingerprint()
-        )
-        return not is_comparable or entry.identifier_digest == compute_identifier_digest(hashes)
+        fingerprint = self._directory.read_key_fingerprint()
+        return not has_other_identifiers(entry, compute_identifier_digest(hashes), fingerprint)

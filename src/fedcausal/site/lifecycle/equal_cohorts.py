@@ -42,6 +42,14 @@ def is_lost_cohort(directory: SiteDirectory, cohort: CohortEntry) -> bool:
     return False
 
 
+def has_other_identifiers(cohort: CohortEntry, identifier_digest: str, key_fingerprint: str) -> bool:
+    """Return whether its entry proves that `cohort` has other patients. A few can have the same values."""
+    is_comparable = (
+        cohort.identifier_digest and identifier_digest and cohort.key_fingerprint == key_fingerprint
+    )
+    return bool(is_comparable) and cohort.identifier_digest != identifier_digest
+
+
 def can_compare_identifiers(entry: CohortEntry, other: CohortEntry) -> bool:
     """`entry` is newly frozen. Hashes under different secrets never match."""
     return entry.has_identifiers and other.has_identifiers and other.key_fingerprint == entry.key_fingerprint
@@ -85,13 +93,11 @@ def find_repeated_cohort(
         if _compute_compared_digest(directory, other, names[other], records.row_count)
         == digests[names[other]]
     ]
-    lost = [other for other in equal if is_lost_cohort(directory, other)]
     if not records.row_count:
         # Each empty export is an addition. Otherwise an addition would show that the site had a new patient.
         same_path = [other for other in equal if other.export_path == entry.export_path]
-        # A lost addition with more `omitted_names` can also match another export.
-        lost.sort(key=lambda other: len(other.omitted_names))
-        return next(iter(lost or [other for other in same_path if not _was_rewritten(table, other)]), None)
+        return next((other for other in same_path if not was_rewritten(table, other)), None)
+    lost = [other for other in equal if is_lost_cohort(directory, other)]
     unidentified = [other for other in equal if not (other in lost or can_compare_identifiers(entry, other))]
     for other in equal:
         if other not in (*lost, *unidentified) and records.row_count == count_shared_identifiers(
@@ -100,7 +106,12 @@ def find_repeated_cohort(
             return other
     same_file = [other for other in (*lost, *unidentified) if other.export_path in (None, entry.export_path)]
     if lost:
-        return (same_file or lost)[0]
+        candidates = (
+            other
+            for other in (*same_file, *lost)
+            if not has_other_identifiers(other, entry.identifier_digest, entry.key_fingerprint)
+        )
+        return next(candidates, None)
     if not equal:
         return None
     population = directory.open_cohort(cohorts[0])
@@ -127,7 +138,7 @@ def _compute_compared_digest(
     return cohort.content_digest
 
 
-def _was_rewritten(table: MappedSource, cohort: CohortEntry) -> bool:
+def was_rewritten(table: MappedSource, cohort: CohortEntry) -> bool:
     """`table` has the location from which `cohort` was frozen."""
     return int(table.provenance.modified_at or 0) > cohort.frozen_at
 

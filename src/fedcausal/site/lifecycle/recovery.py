@@ -8,7 +8,7 @@ only one side made, and never guesses between two that differ: it records a conf
 from msgspec.structs import replace
 
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
-from fedcausal.site.lifecycle.history import MERGE_NAME, History, HistoryEntry
+from fedcausal.site.lifecycle.history import IMPORT_NAME, MERGE_NAME, History, HistoryEntry
 from fedcausal.site.lifecycle.state import SECTION_FIELDS, Section, SiteConfig, Snapshot
 
 
@@ -24,7 +24,9 @@ def merge_histories(local: History, other: History | None) -> History:
     )
     local_sections = {section for entry in local_entries for section in entry.sections}
     other_sections = {section for entry in other_entries for section in entry.sections}
-    is_new_directory = len(local_entries) == len(local.entries)
+    is_new_directory = (
+        len(local_entries) == len(local.entries) and local.entries[0].command_name != IMPORT_NAME
+    )
     config, contested_sections = other.config, tuple(sorted(local_sections & other_sections))
     for section in local_sections - other_sections:
         config = _copy_section(local.config, config, section)
@@ -75,21 +77,25 @@ def _merge_approvals(local: SiteConfig, other: SiteConfig) -> SiteConfig:
 
 def _merge_records(local: SiteConfig, other: SiteConfig, is_new_directory: bool) -> SiteConfig:
     """Additions are never united, because no command has checked those of both sides for shared patients."""
-
-    def is_repeat(snapshot: Snapshot, recorded: Snapshot) -> bool:
-        digests, recorded_digests = (
-            [cohort.content_digest for cohort in item.cohorts] for item in (snapshot, recorded)
-        )
-        # A new directory repeats the exports one at a time. An old one may have dropped some on purpose.
-        is_partial_repeat = digests[0] == recorded_digests[0] and set(digests) <= set(recorded_digests)
-        return snapshot.dictionary.variables == recorded.dictionary.variables and (
-            is_partial_repeat if is_new_directory else digests == recorded_digests
-        )
-
     if other.snapshot is None:
         return _copy_section(local, other, "records")
-    newest = local.waiting_snapshot or local.snapshot
-    candidates = other.list_snapshots() if is_new_directory else other.list_snapshots()[-1:]
-    if newest is None or any(is_repeat(newest, recorded) for recorded in candidates):
+    newest, recorded = local.waiting_snapshot or local.snapshot, other.list_snapshots()
+    if (
+        newest is None
+        or list(map(_describe_records, local.list_snapshots())) == list(map(_describe_records, recorded))
+        # A new directory repeats the exports one at a time. An old one may have dropped some on purpose.
+        or (is_new_directory and any(_is_partial_repeat(newest, snapshot) for snapshot in recorded))
+    ):
         return replace(other, conflicting_snapshot=other.conflicting_snapshot or local.conflicting_snapshot)
     return replace(other, conflicting_snapshot=newest)
+
+
+def _describe_records(snapshot: Snapshot) -> list[object]:
+    """Return the variables, and then the digest of each cohort."""
+    return [snapshot.dictionary.variables, *(cohort.content_digest for cohort in snapshot.cohorts)]
+
+
+def _is_partial_repeat(snapshot: Snapshot, recorded: Snapshot) -> bool:
+    """Return whether `snapshot` has the variables, the first cohort and some additions of `recorded`."""
+    items, recorded_items = _describe_records(snapshot), _describe_records(recorded)
+    return items[:2] == recorded_items[:2] and all(item in recorded_items for item in items[2:])

@@ -40,8 +40,8 @@ def change_cohorts(directory: SiteDirectory, *, is_recovery: bool = False) -> It
         finally:
             config = directory.read_config()
             kept_names = config.list_directory_names()
-            # These may be the only records that the site still has.
-            if not directory.has_first_cohort(config):
+            # These may be the only copies of the missing records.
+            if config.snapshot is None or directory.list_missing_cohorts(config.snapshot):
                 kept_names |= earlier_names
             for path in directory.cohorts_directory.iterdir():
                 if path.name not in kept_names and _COHORT_DIRECTORY_NAME.fullmatch(path.name):

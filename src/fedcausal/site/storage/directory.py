@@ -97,9 +97,6 @@ class SiteDirectory:
     def get_cohort_path(self, entry: CohortEntry) -> Path:
         return self.cohorts_directory / entry.directory_name
 
-    def has_first_cohort(self, config: SiteConfig) -> bool:
-        return config.snapshot is not None and self.get_cohort_path(config.snapshot.cohorts[0]).exists()
-
     def open_cohort(self, entry: CohortEntry) -> FrozenTable:
         table = open_cohort(path := self.get_cohort_path(entry))
         if table.content_digest != entry.content_digest:

@@ -12,11 +12,10 @@ from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.site.lifecycle.history import History, HistoryEntry
 from fedcausal.site.lifecycle.state import SiteConfig
+from fedcausal.transport.credentials import get_public_key, sign_content
 
 # Of site.json and of a sealed history. Versions 1 and 2 held only a configuration.
 SITE_FORMAT_VERSION = 3
-from fedcausal.transport.credentials import get_public_key, sign_content
-
 # Upper estimates of compressed sizes, in bytes.
 _BASE_SIZE = 4096
 _COHORT_SIZE = 320
