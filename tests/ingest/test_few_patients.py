@@ -58,7 +58,15 @@ def test_visits_of_many_patients_are_refused(tmp_path):
         check_export(tmp_path, generate_visits(2000, ("crp",)))
 
 
-def test_differing_rows_of_one_patient_are_refused(site, tmp_path):
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="--one-row-per-patient is accepted without identifiers"
+)
+def test_differing_rows_of_one_patient_are_refused(tmp_path):
+    with pytest.raises(DataError):
+        check_export(tmp_path, generate_visits(5, ("age", "bmi", "crp")))
+
+
+def test_identifiers_expose_the_differing_rows_of_one_patient(site, tmp_path):
     """These values can be those of distinct patients too (journal/ambiguous-exports.md)."""
 
     def freeze_visits(mapping_text, *options, **identifiers):

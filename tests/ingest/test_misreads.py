@@ -238,7 +238,7 @@ def test_code_near_real_values_or_in_every_row_is_refused(tmp_path, doses):
 
 @pytest.mark.parametrize("kind", ["sha256", "wc"])
 @pytest.mark.parametrize("text", ["age,dose\n40,1500\n", "age,dose\n40,1500\n50,17"])
-def test_text_file_that_is_cut_at_a_line_end_or_in_its_last_field_is_refused(tmp_path, text, kind):
+def test_sidecar_exposes_a_text_file_that_is_cut_at_a_line_end_or_in_its_last_field(tmp_path, text, kind):
     """Without a sidecar, `text` is also a complete export of other records (journal/ambiguous-exports.md)."""
     original = "age,dose\n40,1500\n50,1750\n"
     statement = hashlib.sha256(original.encode()).hexdigest() if kind == "sha256" else 3
@@ -465,7 +465,7 @@ def test_file_whose_end_is_filled_with_zeros_is_refused(tmp_path, kind, row_coun
 
 
 @pytest.mark.parametrize(("kind", "zero_row_count"), [(114, 20), ("sas7bdat", 3)])
-def test_file_with_a_few_zero_filled_rows_is_refused(tmp_path, kind, zero_row_count):
+def test_checksum_exposes_a_few_zero_filled_rows(tmp_path, kind, zero_row_count):
     """Without a checksum, the copy equals an export whose last patients have only zeros."""
     path = write_trial_export(tmp_path, kind, 250, zero_row_count)
     valid_content = path.read_bytes()
