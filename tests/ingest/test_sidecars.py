@@ -59,6 +59,14 @@ SIDECARS = {
     "wc_standard_input": ("a.count", "4\n"),
     "wc_of_several_files": ("row_counts.txt", "4 a.csv\n7 b.csv\n11 total\n"),
     "control_file": ("a.ctl", "DATE=20260131\nRECORD_COUNT=3\n"),
+    "control_file_with_a_date": ("a.ctl", "20260131\n0000000003\n"),
+    "date_before_rows": ("a.ctl", "a.csv|20260131|3\n"),
+    "size_and_time_beside_rows": ("a.manifest", "a.csv,24,3,2026-01-31 02:00\n"),
+    "log_of_several_nights": ("row_counts.txt", "a.csv,7\na.csv,3\n"),
+    "sqlplus": ("a.rows", "3 rows selected.\n"),
+    "r": ("a.rowcount", "[1] 3\n"),
+    "float": ("a.rowcount", "3.0\n"),
+    "crc32": ("a.csv.checksum", f"{zlib.crc32(CONTENT):08x}\n"),
     "name_and_rows": ("a.manifest", "a.csv|3\n"),
     "psql": ("a.rowcount", "COPY 3\n"),
     "psql_query": ("a.rowcount", " count \n-------\n     3\n(1 row)\n"),
@@ -98,6 +106,8 @@ def test_sidecar_from_before_the_compression_applies(tmp_path, form):
         {"a.json": '[{"age": 40, "rows": 7}]'},
         {"a.json": json.dumps({"url": "https://example.org/etl", "hash": OTHER_SHA256[:40]})},
         {"a.ctl": "OPTIONS (\nROWS=64\n)\nLOAD DATA INFILE 'a.csv'\n"},
+        {"a.ctl": "20260131\n"},
+        {"a.ctl": "a.csv,20260131020000\n"},
         {"manifest.json": '{"row_count": 7}'},
     ],
 )
@@ -162,6 +172,28 @@ def test_count_in_the_form_of_wc_may_also_count_rows(tmp_path, text):
     path.write_bytes(TRUNCATED.removesuffix(b"50,2\n"))
     with pytest.raises(InputError, match="truncated"):
         read_export(path)
+
+
+@pytest.mark.parametrize("text", ["5,000", "Rows: 5,000", "5.000 rows", "5 000"])
+def test_row_count_may_have_thousands_separators(tmp_path, text):
+    path = write_files(tmp_path, {"a.csv": "flag\n" + "1\n" * 5000, "a.rowcount": text})
+    assert len(read_export(path)["flag"]) == 5000
+    path.write_text("flag\n" + "1\n" * 5)
+    with pytest.raises(InputError, match="states 5,000"):
+        read_export(path)
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"a.rowcount": "20260131"},
+        {"a.ctl": "RECORD_COUNT=20260131"},
+        {"a.rowcount": " count \n-------\n 20260131\n(1 row)\n"},
+    ],
+)
+def test_row_count_that_resembles_a_date_is_checked(tmp_path, files):
+    with pytest.raises(InputError, match="states 20,260,131"):
+        read_export(write_files(tmp_path, {"a.csv": "age\n40\n"} | files))
 
 
 def test_empty_checksum_file_is_refused(tmp_path):

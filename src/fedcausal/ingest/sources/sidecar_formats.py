@@ -9,12 +9,16 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from fedcausal.protocol.text_values import THOUSANDS_SEPARATOR
+
 _HEX = r"(?<![0-9a-z])(?:[0-9a-f]{32}|[0-9a-f]{40}|[0-9a-f]{56}|(?:[0-9a-f]{32}){2,4})(?![0-9a-z])"
 # MD5, SHA-1, SHA-256 and SHA-512, as cloud storage states them.
 _BASE64 = r"[0-9a-z+/]{22}==|[0-9a-z+/]{27}=|[0-9a-z+/]{43}=|[0-9a-z+/]{86}=="
 _ALGORITHM = r"(?:md5|sha|blake)[\w-]*"
 _DIGEST = rf"(?P<digest>{_HEX}|{_BASE64})"
 _ROW_COUNT_KEY = r"(?:total|num|n|number.of)?[ _-]?(?:row|rec|record)s?[ _-]?(?:count|cnt)?"
+_ROW_COUNT = rf"(?P<row_count>[0-9]{{1,3}}(?:{THOUSANDS_SEPARATOR}[0-9]{{3}})+|[0-9]+)(?:\.0)?"
+_COMPACT_DATE = re.compile(r"20[0-9]{2}(0[1-9]|1[0-2])(0[1-9]|[12][0-9]|3[01])([0-9]{4}|[0-9]{6})?")
 _FLAGS = re.IGNORECASE | re.MULTILINE
 
 # Each matches whole lines, and the first that matches a line applies.
@@ -32,15 +36,19 @@ _CHECKSUM_FORMS = (
     rf'"?(?P<name>[^\n"]+?\.\w+)"?[ \t,;|:=]+"?{_DIGEST}"?',
     # cksum.
     r"(?P<digest>[0-9]{1,10}) (?P<byte_count>[0-9]+)(?: (?P<name>.+))?",
-    # SFV.
-    r"(?P<name>[^;\n].*\.\w+) (?P<digest>[0-9a-f]{8})",
+    # SFV, and a CRC-32 alone.
+    r"(?:(?P<name>[^;\n].*\.\w+) )?(?P<digest>[0-9a-f]{8})",
 )
 _ROW_COUNT_FORMS = (
-    # A number alone, with a key, and as psql, sqlcmd and bcp report it.
-    rf"(?:copy |\(|{_ROW_COUNT_KEY} *[=:,|\t] *)?(?P<row_count>[0-9]+)(?: rows?(?: affected| copied)?[.)]?)?",
+    # A number with a key, and as database clients report it.
+    rf"(?:copy |{_ROW_COUNT_KEY} *[=:,|\t] *){_ROW_COUNT}(?: rows?)?",
+    rf"\(?{_ROW_COUNT} (?:row|record)s?(?: (?:affected|copied|selected|exported|written))?[.)]?",
+    # A number alone, also as R prints it.
+    rf"(?P<unlabelled>)(?:\[1\] )?{_ROW_COUNT}",
     # wc, with or without -l.
     r"(?P<line_count>[0-9]+)[ \t]+(?:[0-9]+ +[0-9]+ )?+(?!total$)(?P<name>\S.*)",
-    r'"?(?P<name>[^\n",;|=]+\.[a-z]\w*)"?[ \t,;|:=]+(?P<row_count>[0-9]+)',
+    # A file name, and fields such as its date, its size and its row count.
+    r'"?(?P<name>[^\n",;|=]+\.[a-z]\w*)"?[ \t,;|:=]+(?P<unlabelled>[0-9][-0-9 \t,;|:/TZ]*)',
 )
 _JSON_KEYS = {
     "name": r"path|url|file_?(name)?",
@@ -75,6 +83,8 @@ def read_statements(path: Path, kind: str) -> list[Statement]:
         # In a control file of SQL*Loader, ROWS is the size of a batch.
         return []
     text = "\n".join(filter(None, map(str.strip, text.replace("\0", "\n").splitlines())))
+    # The footer of `SELECT COUNT(*)` counts the rows of its own result.
+    text = re.sub(r"^([0-9]+)\n\(?1 rows?\b.*$", r"\1", text, flags=_FLAGS)
     # An earlier certutil separates the bytes of a digest.
     text = re.sub(
         r"^([0-9a-f]{2} ){15,}[0-9a-f]{2}$", lambda match: match[0].replace(" ", ""), text, flags=_FLAGS
@@ -88,8 +98,10 @@ def read_statements(path: Path, kind: str) -> list[Statement]:
         for match in pattern.finditer(text):
             fields = match.groupdict()
             fields.setdefault("row_count", fields.get("line_count"))
-            statements.append(
-                _create_statement(fields, "line_count" in fields or kind in ("wc", "lines", "count", "cnt"))
+            may_count_lines = "line_count" in fields or kind in ("wc", "lines", "count", "cnt")
+            statements += (
+                _create_statement(fields | {"row_count": count}, may_count_lines)
+                for count in _list_row_counts(fields, kind)
             )
         text = pattern.sub("", text)
     if not statements and is_checksum_kind(kind):
@@ -104,6 +116,18 @@ def read_statements(path: Path, kind: str) -> list[Statement]:
 
 def is_checksum_kind(kind: str) -> bool:
     return bool(re.search("md5|sha|sum|b2|hash|sfv", kind))
+
+
+def _list_row_counts(fields: dict[str, str], kind: str) -> list[str]:
+    """Return each number of a matched line that may be its row count. A control file also has dates."""
+    if "unlabelled" not in fields:
+        return [fields["row_count"]]
+    numbers = filter(str.isdecimal, re.split(r"[ \t,;|]+", fields["unlabelled"]))
+    return [
+        number
+        for number in ([fields["row_count"]] if fields["row_count"] else numbers)
+        if kind not in ("ctl", "manifest") or not _COMPACT_DATE.fullmatch(number)
+    ]
 
 
 def _parse_json(value: object, is_root: bool = False) -> Iterator[Statement]:
@@ -132,6 +156,7 @@ def _create_statement(fields: dict[str, str], may_count_lines: bool) -> Statemen
     if digest:
         digest = base64.b64decode(digest).hex() if digest.endswith("=") else digest.lower()
     byte_count, row_count = (
-        int(fields[key]) if fields.get(key) else None for key in ("byte_count", "row_count")
+        int(re.sub(THOUSANDS_SEPARATOR, "", fields[key])) if fields.get(key) else None
+        for key in ("byte_count", "row_count")
     )
     return Statement(fields.get("name"), digest, byte_count, row_count, may_count_lines)

@@ -36,7 +36,7 @@ class SidecarChecker:
         self._root, self._part_paths = root, tuple(part_paths)
         self._base = root if root.is_dir() else root.parent
         self._paths = {_remove_compression(path): path for path in part_paths}
-        self._stated_row_counts: list[tuple[Path, tuple[Path, ...], int]] = []
+        self._stated_row_counts: list[tuple[Path, tuple[Path, ...], list[int]]] = []
         # The files that match a checksum.
         self.verified_paths: set[Path] = set()
 
@@ -63,10 +63,11 @@ class SidecarChecker:
     def check_row_counts(self, row_counts: Mapping[Path, tuple[int, int]]) -> None:
         """`row_counts` has, for each file that has been read, its rows without and with the blank ones."""
         for item in list(self._stated_row_counts):
-            sidecar, paths, expected = item
+            sidecar, paths, stated_counts = item
             if all(path in row_counts for path in reversed(paths)):
                 lower, upper = map(sum, zip(*(row_counts[path] for path in paths), strict=True))
-                if not lower <= expected <= upper:
+                if not any(lower <= count <= upper for count in stated_counts):
+                    _, expected = min((abs(count - lower), count) for count in stated_counts)
                     raise DataError(
                         f"{paths[0] if len(paths) == 1 else self._root} has {lower:,} rows, but {sidecar} "
                         f"states {expected:,}, so it is truncated or has changed. "
@@ -159,12 +160,11 @@ class SidecarChecker:
                 raise _describe_mismatch(path, sidecar)
             if match.digest:
                 self.verified_paths.add(path)
-        # A later count is the footer of the query that gave the first, as in "(1 row)".
-        first = next((item for item in statements if item.row_count is not None), Statement(None))
-        if first.row_count is not None and not (
-            first.may_count_lines and first.row_count == sum(map(_count_lines, paths))
-        ):
-            self._stated_row_counts.append((sidecar, paths, first.row_count))
+        # As with checksums, one match suffices: the other numbers can be a size, or an earlier night's count.
+        counts = [item.row_count for item in statements if item.row_count is not None]
+        line_counts = [item.row_count for item in statements if item.may_count_lines]
+        if counts and not (line_counts and sum(map(_count_lines, paths)) in line_counts):
+            self._stated_row_counts.append((sidecar, paths, counts))
 
     def _check_hadoop_checksums(self, path: Path) -> None:
         sidecar = path.with_name(f".{path.name}.crc")
