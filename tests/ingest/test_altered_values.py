@@ -246,3 +246,10 @@ def test_text_marker_of_a_spreadsheet_changes_no_identifier(tmp_path):
 def test_padded_code_is_not_read_as_the_catch_all(tmp_path, text):
     with pytest.raises(InputError, match="may be 'E11' with padding"):
         read_export(write_groups(tmp_path, "csv", [text], "E11"))
+
+
+@pytest.mark.parametrize("content", [b"E11", "ödem".encode(), b""])
+def test_undecoded_bytes_are_not_read_as_the_catch_all(tmp_path, content):
+    """pandas writes them so after `read_sas` without an encoding."""
+    with pytest.raises(InputError, match="undecoded bytes"):
+        read_export(write_groups(tmp_path, "csv", [repr(content)], "E11"))

@@ -68,6 +68,28 @@ def test_zero_is_an_ordinary_count(tmp_path, mean, shape, bounds, step):
     check_bounded_column(tmp_path, step * counts, *bounds)
 
 
+@pytest.mark.parametrize("row_count", [1000, 60_000])
+@pytest.mark.parametrize(
+    ("mean", "shape", "lower"), [(12, 1e9, None), (20, 1e9, None), (35, 1e9, None), (20, 80, 0), (30, 40, 0)]
+)
+def test_zero_inflated_count_needs_no_declaration(tmp_path, mean, shape, lower, row_count):
+    generator = np.random.default_rng(0)
+    counts = generator.negative_binomial(shape, shape / (shape + mean), row_count)
+    check_bounded_column(tmp_path, counts * (generator.random(row_count) < 0.7), lower, None)
+
+
+@pytest.mark.parametrize(
+    ("mean", "deviation", "lower"),
+    [(18, 3, 0), (24, 3.5, 0), (33, 6.3, None), (75, 75**0.5, 0)],
+    ids=["respiratory_rate", "bicarbonate", "maternal_age", "diastolic_pressure"],
+)
+def test_zero_below_integer_measurements_is_refused(tmp_path, mean, deviation, lower):
+    values = np.random.default_rng(0).normal(mean, deviation, 9000).round()
+    # Typing errors raise the variance above the mean.
+    with pytest.raises(InputError, match="'score' has 0 in"):
+        check_bounded_column(tmp_path, np.r_[values, 1, 2, 180, 200, 220, [0] * 500], lower, None)
+
+
 def test_counts_with_a_lower_bound_of_zero_may_share_their_zeros(tmp_path):
     generator = np.random.default_rng(0)
     is_admitted = generator.random(3000) < 0.8

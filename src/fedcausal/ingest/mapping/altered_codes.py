@@ -32,6 +32,7 @@ _NULL_MARKER = re.compile(
 _DECORATION = re.compile(
     r"""^(="|')|["']$|\x1b\[[0-9;]*m|[\x00-\x08\x0e-\x1f\xad\u200b-\u200f\u202a-\u202e]"""
 )
+_BYTES_LITERAL = re.compile(r"""b(['"]).*\1""")
 _COMMON_ENCODINGS = (
     *("utf-8", "ascii", "latin-1", "iso8859-2", "iso8859-15", "mac-roman"),
     *(f"cp{number}" for number in (437, 850, 932, 936, 949, 950, *range(1250, 1258))),
@@ -93,6 +94,10 @@ class AlteredCodeFinder:
 
 def is_null_marker(folded: str) -> bool:
     return bool(_NULL_MARKER.fullmatch(folded))
+
+
+def is_bytes_literal(text: str) -> bool:
+    return bool(_BYTES_LITERAL.fullmatch(text))
 
 
 def remove_decoration(text: str) -> str:

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from fedcausal.ingest.mapping.altered_codes import (
     AlteredCodeFinder,
     compute_rounding_interval,
+    is_bytes_literal,
     is_long_integer,
     is_null_marker,
     remove_decoration,
@@ -256,6 +257,8 @@ class LevelConverter:
         prefix = self._find_prefix(folded)
         if prefix is None or prefix == folded or code == MISSING_CODE:
             return None
+        if is_bytes_literal(text):
+            return "is Python's notation for undecoded bytes; decode the column before exporting it"
         if (plain := remove_decoration(text)) != text and self._find_code(plain) != code:
             return f"may be {plain!r} with padding or quotes; remove those"
         # A prefix of one letter, such as a chapter of the ICD, matches None or NaT by accident.

@@ -93,7 +93,7 @@ def read_statements(path: Path, kind: str) -> list[Statement]:
     if not is_checksum_kind(kind):
         # The short checksums of the last two forms could be row counts.
         forms = (*_CHECKSUM_FORMS[:-2], *_ROW_COUNT_FORMS)
-    statements = []
+    statements: list[Statement] = []
     for pattern in (re.compile(f"^(?:{form})$", _FLAGS) for form in forms):
         for match in pattern.finditer(text):
             fields = match.groupdict()

@@ -159,7 +159,8 @@ def _iterate_hashes(
     if cause := detector.describe_rounding():
         raise DataError(
             f"{matched.describe_cell(None, column)}: the patient identifiers may have lost digits, because "
-            f"{cause}. Export the column from the original system as text",
+            f"{cause}. Export the column from the original system as text. If they are intact, put a letter "
+            "before each one, and take a new snapshot of all patients",
             "the site's patient identifiers may have lost digits",
         )
 

@@ -42,6 +42,10 @@ _MAX_CONSECUTIVE_CODE_COUNT = 3
 _MAX_LOW_VALUE_SHARE = 0.02
 # Doses have fewer distinct values. Where zero exceeds the share, as for a drug, twice as many are needed.
 _MIN_POSITIVE_VALUE_COUNT, _COMMON_ZERO_SHARE = 20, 1 / 3
+# Above this mean, measurements such as a pulse or a diastolic pressure are as dispersed as a count.
+_MAX_COUNT_MEAN = 40
+# The Kolmogorov-Smirnov distance from a fitted Poisson distribution, times the root of the row count.
+_MAX_POISSON_DISTANCE = 1.2
 # Two variables share their zeros at this correlation of the indicators.
 _MIN_SHARED_ZERO_CORRELATION = 0.9
 # Amounts whose other values correlate, such as drinks and days with a drink, are really 0 together.
@@ -212,7 +216,7 @@ def _describe_spikes(
         present = np.flatnonzero(row_counts)
         codes = find_spikes(values[present], row_counts[present])
         if not allows_zero:
-            codes += _find_isolated_zero(values[present], row_counts[present])
+            codes += _find_isolated_zero(values[present], row_counts[present], variable.lower)
         if uses_declared_range:
             is_declared = np.isin(present, list(declared_indices))
             if is_declared.sum() < _MIN_MEASURED_VALUE_COUNT:
@@ -374,7 +378,9 @@ def _convert_to_site_unit(mapping: VariableMapping, column: Column) -> NDArray[n
     )
 
 
-def _find_isolated_zero(values: NDArray[np.float64], counts: NDArray[np.intp]) -> list[int]:
+def _find_isolated_zero(
+    values: NDArray[np.float64], counts: NDArray[np.intp], lower: float | None
+) -> list[int]:
     """Return the index of a frequent 0 far below all other values. A real amount has values near 0 too."""
     min_value_count = _MIN_POSITIVE_VALUE_COUNT * (
         2 if counts[:1].sum() > _COMMON_ZERO_SHARE * counts.sum() else 1
@@ -388,7 +394,23 @@ def _find_isolated_zero(values: NDArray[np.float64], counts: NDArray[np.intp]) -
     low_count = counts[1 : max(values.searchsorted(median / 2), 2 if is_on_grid else 1)].sum()
     is_frequent = counts[0] >= max(_MIN_ROW_COUNT, _MIN_ROW_SHARE * counts.sum())
     is_isolated = low_count <= min(_MAX_LOW_VALUE_SHARE * cumulative[-1], _MAX_STRAY_SHARE * counts[0])
-    return [0] if is_frequent and is_isolated else []
+    return [0] if is_frequent and is_isolated and not _resembles_count(values[1:], counts[1:], lower) else []
+
+
+def _resembles_count(values: NDArray[np.float64], counts: NDArray[np.intp], lower: float | None) -> bool:
+    """Return whether the ascending positive `values` are Poisson or, if `lower` is 0, at least as dispersed.
+
+    Such a count rarely nears 0, even if many patients have none. A respiratory rate is less dispersed.
+    """
+    row_count, mean = counts.sum(), np.average(values, weights=counts)
+    if mean > _MAX_COUNT_MEAN or (values % 1).any():
+        return False
+    grid = np.arange(2 * _MAX_COUNT_MEAN)
+    shares = np.r_[0, counts.cumsum()][values.searchsorted(grid, "right")] / row_count
+    poisson_probabilities = np.r_[np.exp(-mean), mean / grid[1:]].cumprod()
+    deficits = poisson_probabilities.cumsum() - shares
+    distance = deficits[grid < mean].max() if lower == 0 else abs(deficits).max()
+    return bool(distance * np.sqrt(row_count) <= _MAX_POISSON_DISTANCE)
 
 
 def _find_shared_zeros(
