@@ -50,23 +50,22 @@ def compute_marks_around_addition(network_seed):
     ]
 
 
+UNSTABLE_SEEDS = 11, 18, 20, 22
+MARK_UNSTABLE = mark_open("more records move one or two marks across the threshold of publication")
+
+
 @pytest.mark.parametrize(
     "network_seed",
-    [
-        19,
-        pytest.param(
-            15, marks=mark_open("each night decides the withdrawals and the support of every mark again")
-        ),
-    ],
+    [pytest.param(seed, marks=[MARK_UNSTABLE] * (seed in UNSTABLE_SEEDS)) for seed in range(11, 23)],
 )
 def test_addition_from_the_same_model_changes_at_most_one_percent_of_marks(network_seed):
     before, after = compute_marks_around_addition(network_seed)
     assert len(before ^ after) <= 0.01 * len(before)
 
 
-@pytest.mark.parametrize("network_seed", [15, 20, 21])
-def test_addition_from_the_same_model_changes_at_most_a_third_of_marks_and_reverses_none(network_seed):
+@pytest.mark.parametrize("network_seed", UNSTABLE_SEEDS)
+def test_addition_from_the_same_model_changes_at_most_an_eighth_of_marks_and_reverses_none(network_seed):
     """Bounds the expected failure above, on the networks of seeds 11 to 22 whose marks change."""
     before, after = compute_marks_around_addition(network_seed)
-    assert len(before) >= 10 and len(before ^ after) <= len(before) / 3
+    assert len(before) >= 10 and len(before ^ after) <= len(before) / 8
     assert dict(before - after).keys().isdisjoint(dict(after))

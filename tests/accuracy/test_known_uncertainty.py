@@ -10,7 +10,6 @@ from tests.accuracy.test_known_errors import mark_open
 from tests.accuracy.test_known_instability import get_claims
 
 
-@mark_open("support measures stability, and a replicate without a verdict counts against the edge")
 def test_share_of_true_edges_is_near_their_support_if_that_is_low():
     supports, true_count = [], 0
     for network_seed in range(30004, 30016):

@@ -99,9 +99,6 @@ def test_paths_that_barely_cancel_give_no_collider():
     assert format_edges(edges) == {"a o-o b", "a o?o c", "b o-o c"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="without noise, every replicate shares a near cancellation"
-)
 def test_paths_that_barely_cancel_give_no_collider_without_noise():
     weights = create_weights("abcL", {"ab": 0.5, "bc": 0.5, "aL": 0.5, "Lc": -0.478})
     edges = run_search(create_gaussian_tester(weights, 3), list("abc")).edges

@@ -66,10 +66,8 @@ def orient_pairs(pairs, facts):
     for a, b in pairs:
         is_edge[NAMES.index(a), NAMES.index(b)] = is_edge[NAMES.index(b), NAMES.index(a)] = True
     knowledge = IndexedKnowledge(Knowledge(), create_dictionary(NAMES))
-    problem = SimpleNamespace(knowledge=knowledge, allows_confounding=True)
-    return orient_edges(
-        SimpleNamespace(is_edge=is_edge, is_separated=~is_edge, problem=problem), facts, is_edge
-    )
+    problem = SimpleNamespace(knowledge=knowledge, allows_confounding=True, is_observed=np.ones_like(is_edge))
+    return orient_edges(problem, is_edge, facts, is_edge)
 
 
 def format_marks(graph, is_included):

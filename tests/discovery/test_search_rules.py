@@ -9,7 +9,7 @@ from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.checks.withdrawals import withdraw_claims
 from fedcausal.discovery.driver import Driver
 from fedcausal.discovery.engine import define_problem
-from fedcausal.discovery.orientation.facts import decide_triples, discount_facts
+from fedcausal.discovery.orientation.facts import decide_triples
 from fedcausal.discovery.row_level.allowance import Allowance
 from fedcausal.discovery.row_level.outcomes import RowLevelKey, apply_row_level_tests, pack_sets
 from fedcausal.discovery.row_level.refinement import refine_draft
@@ -156,22 +156,6 @@ def test_effect_that_remains_without_the_strongest_site_is_never_plainly_indepen
     )
 
     assert (outcomes.verdict[0], outcomes.site_specific[0]) == (verdict, verdict == Verdict.INDEPENDENT)
-
-
-def create_collider_draft():
-    tester = create_gaussian_tester(create_weights("abc", {"ac": 0.6, "bc": 0.6}))
-    return create_draft(tester, Dictionary(tuple(Variable(name, "continuous") for name in "abc")))[1]
-
-
-@pytest.mark.parametrize(("effect", "is_kept"), [(0.004, True), (0.025, False)])
-def test_fact_whose_separation_leaves_an_effect_needs_higher_odds(effect, is_kept):
-    draft = create_collider_draft()
-    outcomes = draft.skeleton.weakest.outcomes
-    outcomes.effect[0, 1], outcomes.error[0, 1], outcomes.bias[0, 1] = effect, 0.003, 0.02
-
-    facts = discount_facts(draft.skeleton, draft.facts._replace(strengths=np.array([15.0])), [])
-
-    assert (facts.strengths > 0).tolist() == [is_kept]
 
 
 @pytest.mark.parametrize(("effect", "doubt"), [(0.03, UnresolvedReason.NONE), (0.06, UnresolvedReason.BOUND)])

@@ -110,6 +110,19 @@ def test_separation_that_some_replicates_cannot_decide_is_borderline(switched_co
     assert separation.borderline == is_borderline
 
 
+def test_replicate_without_a_verdict_counts_half_and_confirms_no_edge():
+    oracle, names = create_oracle("a>b")
+
+    (edge,) = run_search(SwitchedOracle(oracle, InconclusiveOracle(oracle), 6), names).edges
+
+    assert (edge.status, edge.grade, edge.support, edge.undecided_share) == (
+        "unresolved",
+        "possible",
+        0.85,
+        0.3,
+    )
+
+
 def test_separation_that_most_replicates_cannot_decide_is_not_published():
     oracle, names = create_oracle("a b")
 

@@ -37,6 +37,7 @@ EARLIER_COMMITS = {
     "0.3.0": "226c72b",
     "0.4.0": "13145bf",
     "0.5.0": "7fe1edd",
+    "0.6.0": "4c0182a",
 }
 RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in Path(__file__).parent.glob("*.tar.xz"))
 

@@ -14,13 +14,14 @@ from fedcausal.protocol.tester import TestBatch as Batch
 
 DICTIONARY = build_dictionary([Variable(f"v{index:03}", "continuous") for index in range(101)])
 THRESHOLDS = Thresholds(0.01, 0.002, 0.3), Thresholds(0.2, 0.03, 0.05)
-# Of what commits 5bd2c7f, b5d498b, 226c72b, 13145bf and 7fe1edd return for `create_segments()`.
+# Of what commits 5bd2c7f, b5d498b, 226c72b, 13145bf, 7fe1edd and 4c0182a return for `create_segments()`.
 DIGESTS = {
     1: "ff01364bacb0a63025490986d97d37eb",
     2: "8ae02eb4afd8aef38bfe4c9479dd829e",
     3: "8ae02eb4afd8aef38bfe4c9479dd829e",
     4: "8ae02eb4afd8aef38bfe4c9479dd829e",
     5: "11603dca324e732af90c8b17e9c8fd47",
+    6: "11603dca324e732af90c8b17e9c8fd47",
 }
 
 

@@ -23,6 +23,7 @@ PARAMETER_DIGESTS = {
     4: "f66c73239cb83841",
     5: "ca87cc32af37e190",
     6: "979731412dcee69f",
+    7: "3cdbd77d9def3788",
 }
 
 

@@ -9,14 +9,21 @@ from fedcausal.discovery.checks.audit import audit_edges
 from fedcausal.discovery.driver import Driver
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.orientation import iod
+from fedcausal.discovery.orientation.final_marks import decide_marks
 from fedcausal.discovery.report import Reporter
 from fedcausal.discovery.result import ProgressCallback, SearchResult
 from fedcausal.discovery.row_level.allowance import Allowance
 from fedcausal.discovery.row_level.refinement import refine_draft
-from fedcausal.discovery.run import draft_graph, draft_rivals, finish_graph, search_orders
+from fedcausal.discovery.run import (
+    draft_graph,
+    draft_rivals,
+    finish_graph,
+    sample_causal_orders,
+    search_orders,
+)
 from fedcausal.discovery.sets import SiteCoverage
 from fedcausal.discovery.skeleton.state import Problem, Steps, create_outcomes, request_tests
-from fedcausal.discovery.support import dispute_marks, measure_support, select_marks
+from fedcausal.discovery.support import describe_adjacencies, measure_support
 from fedcausal.discovery.validation import check_settings, select_variables
 from fedcausal.graph.bitsets import count_words
 from fedcausal.independence.moment.covariances import Indices
@@ -55,9 +62,11 @@ def search_graph(
         driver.run_steps(iod.find_consistent_graphs(run.skeleton)) if settings.algorithm == "iod" else None
     )
     support = measure_support(driver, tester, draft)
-    deciding = dispute_marks(support, rivals)
-    driver.run_steps(audit_edges(run, select_marks(run.orientation, deciding).graph))
-    result = Reporter(dictionary.names, run, support, deciding, driver).create_result()
+    adjacencies = describe_adjacencies(run, support)
+    positions = sample_causal_orders(problem, pool)
+    marks = decide_marks(driver, problem, adjacencies, positions)
+    driver.run_steps(audit_edges(run, marks.published.graph))
+    result = Reporter(dictionary.names, run, support, marks, driver).create_result()
     if graphs is None:
         return result
     return iod.add_consistent_graphs(result, graphs, dictionary.names, iod.measure_agreement(driver, graphs))

@@ -8,14 +8,12 @@ import numpy as np
 from fedcausal.discovery.checks.determinism import list_determined_groups
 from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.driver import Driver
-from fedcausal.discovery.orientation.facts import plan_comparisons
+from fedcausal.discovery.orientation.final_marks import Marks
 from fedcausal.discovery.orientation.marks import (
     ARROW,
     CIRCLE,
     FACT,
-    KNOWLEDGE_FORBIDDEN,
     KNOWLEDGE_REQUIRED,
-    KNOWLEDGE_TIER,
     NO_FACT,
     PREMISE,
     RULE_NAMES,
@@ -27,7 +25,7 @@ from fedcausal.discovery.run import Run
 from fedcausal.discovery.sets import Sets, convert_to_rows
 from fedcausal.discovery.skeleton.separators import DEPTH_OBSTACLE, NO_OBSTACLE
 from fedcausal.discovery.skeleton.state import PairTests, list_pairs
-from fedcausal.discovery.support import Support, select_marks
+from fedcausal.discovery.support import Support
 from fedcausal.independence.moment.covariances import Indices
 from fedcausal.independence.parameters import MIN_SUPPORT
 from fedcausal.protocol.graph_document import Conflict, Edge, Grade, MarkName, MarkReason, Separation, TestKey
@@ -80,16 +78,12 @@ _WITHDRAWAL_TEMPLATES = {
 
 class Reporter:
     def __init__(
-        self, names: Sequence[str], run: Run, support: Support, deciding: Support, driver: Driver
+        self, names: Sequence[str], run: Run, support: Support, marks: Marks, driver: Driver
     ) -> None:
-        """`support` is reported, and `deciding` is compared with the thresholds."""
-        self._names, self._run, self._support, self._driver = names, run, support, driver
-        self._skeleton, self._orientation = run.skeleton, run.orientation
-        # A separation is withheld if most replicates lack it, many show a dependence, or any a clear one.
-        is_disputed = (deciding.listed > 0.5) | (1 - deciding.dependent <= MIN_SUPPORT) | (deciding.clear > 0)
-        self._is_listed = run.skeleton.is_edge | (run.skeleton.problem.is_observed & is_disputed)
+        self._names, self._run, self._support, self._marks, self._driver = names, run, support, marks, driver
+        self._skeleton, self._orientation, self._published = run.skeleton, marks.complete, marks.published
+        self._is_listed = marks.complete.graph.marks != 0
         self._is_borderline = run.skeleton.find_borderline()
-        self._published = select_marks(run.orientation, deciding)
 
     def create_result(self) -> SearchResult:
         problem, (x, y) = self._skeleton.problem, list_pairs(self._is_listed)
@@ -189,11 +183,15 @@ class Reporter:
         elif skeleton.has_skipped_test[x, y]:
             reason = "a site's quota does not cover a row-level test of the pair"
         # A replicate without a verdict is no evidence against the edge.
+        undecided_share = round(float(self._support.listed[x, y]) - support, 6)
         is_refuted = 1 - self._support.listed[x, y] >= MIN_SUPPORT
         grade: Grade = "probable" if support >= MIN_SUPPORT else "doubtful" if is_refuted else "possible"
         if skeleton.first_reasons[x, y]:
             # Replicates repeat the mistake that the pair's other tests revealed.
             grade = "possible"
+            undecided_share = (
+                undecided_share if self._marks.adjacencies.is_dependent[x, y] else round(1 - support, 6)
+            )
         source_mark, source_reason, source_leaning, source_support = self._describe_end(y, x)
         target_mark, target_reason, target_leaning, target_support = self._describe_end(x, y)
         return Edge(
@@ -208,7 +206,8 @@ class Reporter:
             source_reason=source_reason,
             target_reason=target_reason,
             flags=("required",) * bool(skeleton.is_required[x, y]),
-            support=support,
+            support=round(support + undecided_share / 2, 6),
+            undecided_share=undecided_share,
             grade=grade if reason else None,
             source_leaning=source_leaning,
             source_support=source_support,
@@ -229,7 +228,7 @@ class Reporter:
     ) -> tuple[MarkName, MarkReason | None, MarkName | None, float | None]:
         """Return the mark at b, its reason, and the leaning with its support."""
         graph, reasons, log, *_ = self._published
-        shares = {ARROW: float(self._support.arrows[a, b]), TAIL: float(self._support.tails[a, b])}
+        shares = {ARROW: float(self._marks.arrow_shares[a, b]), TAIL: float(self._marks.tail_shares[a, b])}
         mark, end = int(graph.marks[a, b]), graph.ends[a, b]
         if mark in (ARROW, TAIL):
             rule, start, stop = reasons.entries[end].tolist()
@@ -240,11 +239,6 @@ class Reporter:
                 MARK_NAMES[mark],
                 share,
             )
-        knowledge = self._skeleton.problem.knowledge
-        # A pair that only the replicates list has no edge in the oriented graph.
-        if not mark and (knowledge.is_forbidden[b, a] or not knowledge.may_precede[b, a]):
-            rule = KNOWLEDGE_FORBIDDEN if knowledge.may_precede[b, a] else KNOWLEDGE_TIER
-            return "arrow", MarkReason(RULE_NAMES[rule], self._get_names((a, b))), "arrow", 1.0
         leaning = max(shares, key=shares.__getitem__)
         return "circle", None, MARK_NAMES[leaning] if shares[leaning] else None, shares[leaning] or None
 
@@ -262,24 +256,22 @@ class Reporter:
     def _list_tests(self, facts: Indices) -> tuple[TestKey, ...]:
         if not len(facts):
             return ()
-        triples, keys = self._orientation.facts.triples[facts], []
-        comparison = plan_comparisons(self._skeleton, triples)
-        separators, connectors = (
-            self._name_sets(comparison.separators),
-            self._name_sets(comparison.connectors),
-        )
-        tables = self._name_restrictions(self._skeleton.weakest, triples[:, 0], triples[:, 2])
-        for row, triple in enumerate(triples.tolist()):
-            (x, middle, y), is_collider = self._get_names(triple), comparison.is_collider[row]
-            method = METHOD_NAMES[self._skeleton.weakest.methods[triple[0], triple[2]]]
-            restriction = (middle,) * bool(comparison.is_restricted[row])
-            keys.append(
-                TestKey(x, y, separators[row], tables[row] or restriction * bool(is_collider), method)
-            )
-            if comparison.is_indirect[row]:
-                keys += [TestKey(min(end, middle), max(end, middle), separators[row]) for end in (x, y)]
+        comparisons, keys = self._marks.comparisons.select_rows(facts), []
+        triples, separations = comparisons.triples, self._skeleton.weakest
+        stored_keys = self._name_tests(separations, triples[:, 0], triples[:, 2])
+        for row, separator in enumerate(self._name_sets(comparisons.separators)):
+            x, middle, y = self._get_names(triples[row])
+            restriction = (middle,) * bool(comparisons.is_restricted[row])
+            separating_key = TestKey(x, y, tuple(sorted({*separator} - {middle})), restriction)
+            connecting_key = TestKey(x, y, tuple(sorted({*separator, middle})))
+            if not self._orientation.facts.is_collider[facts[row]]:
+                separating_key, connecting_key = connecting_key, separating_key
+            stored_key = stored_keys[row] if comparisons.is_stored[row] else None
+            keys.append(stored_key or separating_key)
+            if comparisons.is_indirect[row]:
+                keys += [TestKey(min(end, middle), max(end, middle), separator) for end in (x, y)]
             else:
-                keys.append(TestKey(x, y, connectors[row], () if is_collider else restriction))
+                keys.append(connecting_key)
         return tuple(dict.fromkeys(keys))
 
     def _list_overruled_tests(self) -> Iterator[Conflict]:
@@ -298,15 +290,13 @@ class Reporter:
     def _list_confounded_pairs(self) -> Iterator[Conflict]:
         if self._skeleton.problem.allows_confounding:
             return
-        is_arrow = self._orientation.graph.marks == ARROW
-        for x, y in zip(
-            *map(self._get_names, list_pairs(is_arrow & is_arrow.T & self._run.is_certain)), strict=True
-        ):
+        is_arrow, is_adjacent = self._orientation.graph.marks == ARROW, self._marks.adjacencies.is_adjacent
+        for x, y in zip(*map(self._get_names, list_pairs(is_arrow & is_arrow.T & is_adjacent)), strict=True):
             description = (
                 f"The knowledge lets neither {x} nor {y} cause the other, but pc allows no hidden cause."
             )
             yield Conflict(description, (x, y))
-        is_withheld = is_arrow & ~is_arrow.T & self._run.is_certain & ~self._orientation.inputs[2].is_certain
+        is_withheld = is_arrow & ~is_arrow.T & is_adjacent & ~self._orientation.inputs[2].is_certain
         for x, y in zip(*map(self._get_names, np.nonzero(is_withheld)), strict=True):
             description = (
                 f"With pc, {x} would cause {y}, on a path that the knowledge rules out. "
@@ -385,7 +375,7 @@ class Reporter:
                 "In each of these groups one variable is nearly a function of the others, so tests "
                 f"cannot tell their edges apart: {names}. Declare it with derived_from, or leave it out."
             )
-        is_tail = (marks == TAIL) & (self._support.tails >= MIN_SUPPORT)
+        is_tail = (marks == TAIL) & (self._marks.tail_shares >= MIN_SUPPORT)
         if selected := self._get_names(np.flatnonzero((is_tail & is_tail.T).any(axis=1))):
             yield (
                 f"The undirected edges among {', '.join(selected)} suggest that these variables affect which "

@@ -1,6 +1,7 @@
 """One run of the method: on the data as released, or on one replicate."""
 
 from collections.abc import Sequence
+from concurrent.futures import Executor
 from typing import NamedTuple
 
 import numpy as np
@@ -10,18 +11,14 @@ from fedcausal.discovery.checks.colliders import check_colliders
 from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.checks.withdrawals import replace_imprecise_separators, withdraw_claims
 from fedcausal.discovery.order.recombination import list_proposals, refine_order
+from fedcausal.discovery.order.sampling import create_pairwise_model, sample_orders
 from fedcausal.discovery.order.search import Proposal, propose_order
 from fedcausal.discovery.orientation.facts import (
     Facts,
-    decide_triples,
-    discount_facts,
-    find_ambiguous_facts,
-    list_remote_triples,
     minimize_separators,
     plan_comparisons,
 )
-from fedcausal.discovery.orientation.fixpoint import Orientation, complete_orientation
-from fedcausal.discovery.orientation.marks import CIRCLE, FACT, Graph
+from fedcausal.discovery.orientation.marks import Graph
 from fedcausal.discovery.row_level.outcomes import repeat_row_level_tests
 from fedcausal.discovery.skeleton.parents import repeat_precise_separations, repeat_separations, test_parents
 from fedcausal.discovery.skeleton.separators import NO_OBSTACLE, find_obstacles, remove_edges
@@ -33,6 +30,7 @@ from fedcausal.protocol.tester import Correlations
 # One start of the order search can end in a local optimum, which another draw of the noise would not reach.
 _START_COUNT = 4
 _MAX_RIVAL_COUNT = 4
+_CHAIN_COUNT = 16
 # A rival's tests grow with the square of the mean degree, so a denser graph has one rival less.
 _MAX_SPARSE_DEGREE = 20
 
@@ -49,7 +47,6 @@ class Draft(NamedTuple):
 
 class Run(NamedTuple):
     skeleton: Skeleton
-    orientation: Orientation
     obstacles: NDArray[np.int16]
     # The edges with a verdict for every set that could separate them.
     is_certain: NDArray[np.bool_]
@@ -61,6 +58,17 @@ def search_orders(problem: Problem) -> list[Proposal]:
     keys = [ranks, -ranks, *(draw_keys(start, ranks) for start in range(2, _START_COUNT))]
     orders = [problem.knowledge.sort_variables(problem.variables[np.argsort(key)]) for key in keys]
     return list_proposals(problem.correlations, orders, problem.knowledge.must_precede, problem.ranks)
+
+
+def sample_causal_orders(problem: Problem, pool: Executor | None = None) -> NDArray[np.int16]:
+    """Return the positions of all chains, as [sample, variable]. `pool` has no effect on the result."""
+    model, ranks = create_pairwise_model(problem.correlations), problem.ranks[problem.variables]
+
+    def run_chain(seed: int) -> NDArray[np.int16]:
+        start = problem.knowledge.sort_variables(problem.variables[np.argsort(draw_keys(seed, ranks))])
+        return sample_orders(model, start, problem.knowledge.must_precede, seed)
+
+    return np.vstack(list((pool.map if pool else map)(run_chain, range(_CHAIN_COUNT))))
 
 
 def draft_graph(problem: Problem, proposal: Proposal) -> Steps[Draft]:
@@ -101,11 +109,8 @@ def draft_rivals(original: Draft, proposals: Sequence[Proposal]) -> Steps[list[D
     return rivals
 
 
-def finish_graph(draft: Draft, rivals: Sequence[Draft] | None = None) -> Steps[Run]:
-    """Orient the edges with rules that are also sound where an edge may not exist.
-
-    A replicate has no `rivals` and withdraws no claim, because it can only confirm those of the original.
-    """
+def finish_graph(draft: Draft, rivals: Sequence[Draft]) -> Steps[Run]:
+    """Withdraw the claims that other tests, or the graphs of other orders, contradict."""
     skeleton, facts = draft.skeleton, draft.facts
     obstacles = find_obstacles(skeleton, draft.graph)
     is_doubted = skeleton.doubtful.is_set | skeleton.doubtful.is_set.T | (obstacles != NO_OBSTACLE)
@@ -122,48 +127,11 @@ def finish_graph(draft: Draft, rivals: Sequence[Draft] | None = None) -> Steps[R
     is_changed = np.zeros_like(is_certain)
     is_changed[x[is_unproven], y[is_unproven]] = True
     yield from minimize_separators(skeleton, *np.nonzero(is_changed))
-    new_facts = yield from decide_triples(skeleton, facts.triples[is_changed[x, y]])
-    facts = facts.select_rows(~is_changed[x, y]).extend(new_facts)
-    remote_triples = list_remote_triples(skeleton, draft.graph.marks == CIRCLE)
-    facts = facts.extend((yield from decide_triples(skeleton, remote_triples)))
-    if rivals is not None:
-        is_replaced = yield from replace_imprecise_separators(skeleton, draft.is_parent)
-        facts = facts.select_rows(~is_replaced[facts.triples[:, 0], facts.triples[:, 2]])
-        yield from withdraw_claims(
-            skeleton, draft.is_parent, draft.graph, [rival.skeleton for rival in rivals]
-        )
-        yield from check_colliders(skeleton, draft.is_parent, draft.graph)
-        facts = facts.select_rows(skeleton.is_separated[facts.triples[:, 0], facts.triples[:, 2]])
-        doubts, (x, middle, y) = skeleton.first_reasons + skeleton.first_reasons.T, facts.triples.T
-        # The middle of a triple may only stand in for a variable, or a shape, that the ends depend on.
-        legs, is_irregular = np.array([doubts[x, middle], doubts[middle, y]]), skeleton.problem.is_irregular
-        is_affected = is_irregular | np.diag(is_irregular.any(axis=1))
-        is_affected = is_affected[is_affected.any(axis=1)]
-        is_proxy = (is_affected[:, x] & is_affected[:, middle] & is_affected[:, y]).any(axis=0)
-        facts = facts.select_rows(~is_proxy & (legs != UnresolvedReason.SUBSTITUTE).all(axis=0))
-        is_certain &= doubts == UnresolvedReason.NONE
-        facts = discount_facts(skeleton, facts, [rival.skeleton for rival in rivals])
-    orientation = yield from complete_orientation(skeleton, facts, is_certain)
-    if rivals is not None:
-        orientation = yield from _remove_ambiguous_facts(skeleton, facts, is_certain, orientation, rivals)
-    return Run(skeleton, orientation, obstacles, is_certain)
-
-
-def _remove_ambiguous_facts(
-    skeleton: Skeleton,
-    facts: Facts,
-    is_certain: NDArray[np.bool_],
-    orientation: Orientation,
-    rivals: Sequence[Draft],
-) -> Steps[Orientation]:
-    """Orient the edges again until no mark uses an ambiguous row of `facts`. Most rows are never used."""
-    is_unchecked, others = np.ones(len(facts.triples), np.bool_), [rival.skeleton for rival in rivals]
-    while True:
-        used = orientation.log[orientation.log & 3 == FACT] >> 2
-        rows = np.intersect1d(used, np.flatnonzero(is_unchecked))
-        is_unchecked[rows] = False
-        rows = rows[(yield from find_ambiguous_facts(skeleton, facts.select_rows(rows), others))]
-        if not len(rows):
-            return orientation
-        facts.strengths[rows] = 0
-        orientation = yield from complete_orientation(skeleton, facts, is_certain)
+    yield from replace_imprecise_separators(skeleton, draft.is_parent)
+    yield from withdraw_claims(skeleton, draft.is_parent, draft.graph, [rival.skeleton for rival in rivals])
+    yield from check_colliders(skeleton, draft.is_parent, draft.graph)
+    return Run(
+        skeleton,
+        obstacles,
+        is_certain & (skeleton.first_reasons + skeleton.first_reasons.T == UnresolvedReason.NONE),
+    )

@@ -1,35 +1,31 @@
 """Repeats the search on replicates with resampled sites and simulated noise. That costs no budget."""
 
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.driver import Driver
-from fedcausal.discovery.orientation.fixpoint import Orientation, restrict_orientation
-from fedcausal.discovery.orientation.marks import ARROW, KNOWLEDGE_REQUIRED, TAIL
-from fedcausal.discovery.run import Draft, finish_graph, replicate_draft
-from fedcausal.discovery.skeleton.state import Steps
+from fedcausal.discovery.orientation.triples import Adjacencies
+from fedcausal.discovery.run import Draft, Run, replicate_draft
+from fedcausal.discovery.skeleton.state import Skeleton, Steps
 from fedcausal.independence.moment.covariances import Floats
-from fedcausal.independence.parameters import MIN_SUPPORT
+from fedcausal.independence.parameters import MIN_SUPPORT, REPLICATE_COUNT
 from fedcausal.protocol.tester import Tester, Verdict
 
-REPLICATE_COUNT = 20
 # Replicates that run together. Their tests are in memory at once.
 _WAVE_SIZE = 10
 
 
 class Support(NamedTuple):
-    """Shares of the replicates. A mark is at b for [a, b]."""
+    """Shares of the replicates."""
 
     # The pair is not separated; and it also shows a dependence given every set.
     listed: Floats
     dependent: Floats
     # That dependence is also beyond the reach of the noise.
     clear: Floats
-    arrows: Floats
-    tails: Floats
 
 
 def measure_support(driver: Driver, tester: Tester, original: Draft) -> Support:
@@ -38,13 +34,12 @@ def measure_support(driver: Driver, tester: Tester, original: Draft) -> Support:
 
     def run_replicate(replicate: int) -> Steps[NDArray[np.bool_]]:
         draft = yield from replicate_draft(original, tester.pool_correlations(replicate))
-        skeleton, orientation, _, _ = yield from finish_graph(draft)
+        skeleton = draft.skeleton
         is_dependent = (skeleton.weakest.outcomes.verdict == Verdict.DEPENDENT) & ~skeleton.doubtful.is_set
         is_dependent &= skeleton.is_edge
         is_clear = is_dependent & ~skeleton.find_borderline()
         shown = is_dependent | is_dependent.T, is_clear | is_clear.T
-        marks = orientation.graph.marks
-        return np.array([skeleton.is_edge, *shown, marks == ARROW, marks == TAIL])
+        return np.array([skeleton.is_edge, *shown])
 
     counts = np.zeros((len(Support._fields), *problem.is_observed.shape))
     for start in range(1, REPLICATE_COUNT + 1, _WAVE_SIZE):
@@ -53,22 +48,26 @@ def measure_support(driver: Driver, tester: Tester, original: Draft) -> Support:
     return Support(*counts / REPLICATE_COUNT)
 
 
-def dispute_marks(support: Support, rivals: Sequence[Draft]) -> Support:
-    """Remove the support of each mark whose opposite the graphs of other orders have."""
-
-    def remove_disputed(shares: Floats, opposite: int) -> Floats:
-        objections = [rival.graph.marks == opposite for rival in rivals]
-        return np.where(np.any(objections, axis=0), 0, shares)
-
-    return support._replace(
-        arrows=remove_disputed(support.arrows, TAIL), tails=remove_disputed(support.tails, ARROW)
+def describe_adjacencies(run: Run, support: Support) -> Adjacencies:
+    """Return the status of each pair. The audit can still make an adjacent pair unresolved."""
+    skeleton = run.skeleton
+    # A separation is withheld if most replicates lack it, many show a dependence, or any a clear one.
+    is_disputed = (support.listed > 0.5) | (1 - support.dependent <= MIN_SUPPORT) | (support.clear > 0)
+    is_borderline = skeleton.find_borderline() & skeleton.weakest.is_set
+    is_stable = (support.dependent >= MIN_SUPPORT) & ~(is_borderline | is_borderline.T)
+    is_dependent = skeleton.weakest.outcomes.verdict == Verdict.DEPENDENT
+    return Adjacencies(
+        is_edge=skeleton.is_edge | (skeleton.problem.is_observed & is_disputed),
+        is_dependent=is_dependent | is_dependent.T | skeleton.is_required,
+        is_adjacent=run.is_certain & (is_stable | skeleton.is_required),
+        is_biased=_find_biased_pairs(skeleton),
+        separations=skeleton.weakest,
     )
 
 
-def select_marks(orientation: Orientation, support: Support) -> Orientation:
-    """Keep each mark that is knowledge, or has enough support and follows from such marks."""
-    graph, reasons, *_ = orientation
-    ends = graph.sources, graph.heads
-    shares = np.where(graph.marks[ends] == ARROW, support.arrows[ends], support.tails[ends])
-    is_knowledge = reasons.entries[:, 0] >= KNOWLEDGE_REQUIRED
-    return restrict_orientation(orientation, (shares >= MIN_SUPPORT) | is_knowledge)
+def _find_biased_pairs(skeleton: Skeleton) -> NDArray[np.bool_]:
+    """Pair each variable on which a cause interacts with every other neighbour of that cause."""
+    is_biased = np.zeros_like(skeleton.is_edge)
+    for x, y in np.argwhere(skeleton.first_reasons == UnresolvedReason.INTERACTION).tolist():
+        is_biased[[x, y]] |= skeleton.is_edge[skeleton.findings[x, y][0].variable]
+    return is_biased | is_biased.T

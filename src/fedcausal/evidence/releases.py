@@ -10,6 +10,7 @@ _RELEASES = {
     3: "commit 226c72b",
     4: "commit 13145bf",
     5: "commit 7fe1edd",
+    6: "commit 4c0182a",
 }
 
 

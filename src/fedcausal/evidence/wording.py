@@ -57,10 +57,10 @@ _RULE_REASONS = {
     "descendant": "Otherwise a chain of causes would make it a cause of a variable that it does not cause.",
     "no_confounding": "The other end has an arrowhead, and PC assumes no unmeasured common cause.",
     "iod": "Every graph that is consistent with all the sites' tests has this mark.",
-    "R0": "{0} and {2} can be separated without {1}, and adjusting for {1} makes them dependent. That "
+    "R0": "{0} and {2} can be separated without {1}, and adjusting for {1} makes them associated. That "
     "pattern, a collider, needs {1} to cause neither.",
-    "R1": "Adjusting for {1} is needed to separate {0} and {2}, so {1} causes at least one of them. It is "
-    "not a cause of {0}, which leaves {2}.",
+    "R1": "Adjusting for {1} removes the association of {0} and {2}, so {1} causes at least one of them. "
+    "It is not a cause of {0}, which leaves {2}.",
     "R2": "The opposite mark would contradict a chain of causes that is already oriented.",
     "R3": "A collider and a non-collider between the same two variables leave no other mark.",
     "R4": "A discriminating path decides it, by whether the variable is in the set that separates the "
@@ -201,7 +201,9 @@ def describe_edge_support(edge: Edge) -> str:
     if edge.support is None:
         return ""
     grade = f" The edge is graded {edge.grade}." if edge.grade else ""
-    return f"The pair has an edge in {format_support(edge.support)} {_REPLICATES}.{grade}"
+    undecided = f" That counts half of the {format_support(edge.undecided_share)} without a verdict."
+    sentence = f"The pair has an edge in {format_support(edge.support)} {_REPLICATES}."
+    return sentence + (undecided if edge.undecided_share else "") + grade
 
 
 def describe_mark_support(mark: MarkName, leaning: MarkName | None, support: float | None) -> str:
@@ -212,7 +214,7 @@ def describe_mark_support(mark: MarkName, leaning: MarkName | None, support: flo
         return f"Support: {share}."
     consequence = ", too few to publish it" if mark == "circle" else ""
     if consequence and support >= MIN_SUPPORT:
-        consequence = ", but no published marks and tests imply it, or a graph that fits equally disagrees"
+        consequence = ", but no published marks and tests imply it"
     return f"It leans toward {_MARK_NOUNS[leaning]}, in {share}{consequence}."
 
 

@@ -111,3 +111,4 @@ CONFLICT_RATIO = 2.0
 MAX_DETERMINED_VARIANCE = 0.02
 # A mark or an `adjacent` edge needs this share of the replicates.
 MIN_SUPPORT = 0.8
+REPLICATE_COUNT = 20

@@ -73,6 +73,7 @@ class Edge(msgspec.Struct, frozen=True, omit_defaults=True):
     # Among "heterogeneous", "borderline" and "required".
     flags: tuple[str, ...] = ()
     # The share of replicates, with resampled sites and simulated noise, in which the pair has an edge.
+    # A replicate without a verdict counts half.
     # Graphs of format version 1 have none of the fields from here on.
     support: float | None = None
     # How likely an unresolved pair is to have an edge.
@@ -87,6 +88,8 @@ class Edge(msgspec.Struct, frozen=True, omit_defaults=True):
     doubtful_test: TestKey | None = None
     # Set if the unadjusted test is the weakest: the weakest of the tests that the search weighed.
     adjusted_test: TestKey | None = None
+    # The share of replicates without a verdict. Before test code version 7, those counted against the edge.
+    undecided_share: float = 0.0
 
 
 class Separation(TestKey, frozen=True, omit_defaults=True, gc=False):

@@ -13,7 +13,7 @@ from fedcausal.protocol.encoding import compute_digest, encode_canonical
 # next search is charged like a refresh. Increment TEST_CODE_VERSION with it, which retires stored rosters.
 ANSWER_CODE_VERSION = 3
 # Increment when a test's record, or the graph, can change for the same answers. That costs no budget.
-TEST_CODE_VERSION = 6
+TEST_CODE_VERSION = 7
 
 
 class NoisePlan(msgspec.Struct, frozen=True):

@@ -8,6 +8,7 @@ import multiprocessing
 import numpy as np
 
 from fedcausal.discovery.engine import search_graph
+from fedcausal.discovery.order.sampling import create_pairwise_model, sample_orders
 from fedcausal.discovery.order.search import propose_order
 from fedcausal.discovery.orientation.facts import NO_FACTS
 from fedcausal.discovery.orientation.fixpoint import Premises, apply_premises, create_graph
@@ -46,6 +47,7 @@ def compile_row_level_kernels() -> None:
 
 def compile_order_and_layout() -> None:
     propose_order(_CORRELATIONS, [np.arange(2)], _NO_PAIRS, is_near_best=True)
+    sample_orders(create_pairwise_model(_CORRELATIONS), np.arange(2), _NO_PAIRS, seed=0)
     find_ridges(_CORRELATIONS.matrix, 0.5)
     chain = np.eye(_NODE_COUNT, k=1, dtype=bool)
     draw_component(chain | chain.T, np.full((_NODE_COUNT, 2), 50.0))

@@ -1,18 +1,27 @@
-"""Decides colliders and non-colliders, each by two tests that differ in the middle variable."""
+"""Lists triples, and decides the provisional facts that guide the search for separators.
 
-from collections.abc import Sequence
+The facts behind published marks are those of `triples.py`.
+"""
+
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.discovery.sets import Sets, convert_to_rows, count_members, create_singletons, find_members
-from fedcausal.discovery.skeleton.state import Skeleton, Steps, order_pairs, request_tests, select_least
+from fedcausal.discovery.skeleton.state import (
+    PairTests,
+    Problem,
+    Skeleton,
+    Steps,
+    order_pairs,
+    request_tests,
+    select_least,
+)
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.parameters import (
     CONFLICT_RATIO,
     CREDIBLE_Z,
-    NEGLIGIBLE_CORRELATION,
     UNEXPECTED_FACT_ODDS,
 )
 from fedcausal.numerics.kernels import compile_cached
@@ -90,16 +99,16 @@ def decide_triples(skeleton: Skeleton, triples: Indices) -> Steps[Facts]:
     # An edge that only moments propose can come from an interaction, which a row-level test adjusts for.
     is_expected &= ~skeleton.is_proposed[x, y] | (skeleton.weakest.methods[x, y] == Method.ROW_LEVEL)
     strengths = lower * _compute_null_densities(separations) * np.where(is_expected, 1, UNEXPECTED_FACT_ODDS)
-    is_decided &= (strengths > CONFLICT_RATIO) & ~_find_input_proxies(skeleton, middle, separators)
+    is_decided &= (strengths > CONFLICT_RATIO) & ~find_input_proxies(skeleton.problem, middle, separators)
     return Facts(triples, is_collider, np.where(is_decided, strengths, 0.0))
 
 
-def _find_input_proxies(skeleton: Skeleton, middle: Indices, separators: Sets) -> NDArray[np.bool_]:
+def find_input_proxies(problem: Problem, middle: Indices, separators: Sets) -> NDArray[np.bool_]:
     """Return which middles may be in their separator only to reveal an input that the search lacks.
 
     A derived variable and its other inputs fix that input, and block its paths without being on them.
     """
-    problem, is_proxy = skeleton.problem, np.zeros(len(middle), np.bool_)
+    is_proxy = np.zeros(len(middle), np.bool_)
     for variable, inputs in problem.knowledge.inputs.items():
         observed = inputs[problem.is_observed[variable, inputs]]
         if len(observed) < len(inputs):
@@ -124,61 +133,22 @@ def find_rival_edges(skeleton: Skeleton, rival: Skeleton) -> NDArray[np.bool_]:
     return is_pair
 
 
-def discount_facts(skeleton: Skeleton, facts: Facts, rivals: Sequence[Skeleton]) -> Facts:
-    """Lower the odds of each fact whose separation may be a cancellation."""
-    x, _, y = facts.triples.T
-    is_disputed = np.any([find_rival_edges(skeleton, rival)[x, y] for rival in rivals], axis=0)
-    strengths = facts.strengths * np.where(is_disputed, UNEXPECTED_FACT_ODDS, 1)
-    # The bias bound is a worst case, so an effect that only the bound excuses may be the rest of an edge.
-    separations = skeleton.weakest.get_tests(x, y)[1]
-    has_remainder = separations.effect > np.maximum(CREDIBLE_Z * separations.error, NEGLIGIBLE_CORRELATION)
-    strengths *= np.where(has_remainder, UNEXPECTED_FACT_ODDS, 1)
-    return facts._replace(strengths=np.where(strengths > CONFLICT_RATIO, strengths, 0.0))
-
-
-def find_ambiguous_facts(
-    skeleton: Skeleton, facts: Facts, rivals: Sequence[Skeleton]
-) -> Steps[NDArray[np.bool_]]:
-    """Return the facts whose opposite two other tests show, like conservative PC (Ramsey et al., UAI 2006).
-
-    Apart from the middle, their set is empty, or the separator with one common neighbour added or removed.
-    """
-    problem, (x, middle, y) = skeleton.problem, np.ascontiguousarray(facts.triples.T)
-    rows, neighbors = np.nonzero(skeleton.is_edge[x] & skeleton.is_edge[y])
-    rows, neighbors = (column[neighbors != middle[rows]] for column in (rows, neighbors))
-    sets = skeleton.weakest.sets[x[rows], y[rows]] ^ create_singletons(neighbors, problem.word_count)
-    rows, sets = np.append(rows, np.arange(len(x))), np.pad(sets, ((0, len(x)), (0, 0)))
-    x, y, middles = x[rows], y[rows], create_singletons(middle[rows], problem.word_count)
-    sets |= middles
-    is_tested = (problem.coverage.count_holders(x, y, sets) > 0) & (count_members(sets) <= problem.max_depth)
-    sets = np.where(facts.is_collider[rows, None], sets, sets ^ middles)
-    is_tested &= ~(skeleton.find_determined(x, sets) | skeleton.find_determined(y, sets))
-    tested = np.flatnonzero(is_tested)
-    separations = yield request_tests(x[tested], y[tested], sets[tested], "colliders")
-    is_independent = separations.verdict == Verdict.INDEPENDENT
-    tested, separations = tested[is_independent], separations.select_rows(is_independent)
-    outcomes = yield request_tests(x[tested], y[tested], (sets ^ middles)[tested], "colliders")
-    lower = outcomes.effect_lower * (outcomes.verdict == Verdict.DEPENDENT)
-    positions = np.array([item.positions for item in (skeleton, *rivals)])[:, facts.triples]
-    is_last = positions.argmax(axis=2) == 1
-    odds = np.where((is_last != facts.is_collider).any(axis=0), 1, UNEXPECTED_FACT_ODDS)
-    strengths = lower * _compute_null_densities(separations) * odds[rows[tested]]
-    is_opposed = (lower > separations.effect_upper) & (strengths > CONFLICT_RATIO)
-    is_opposed &= CONFLICT_RATIO * strengths > facts.strengths[rows[tested]]
-    return np.isin(np.arange(len(facts.triples)), rows[tested[is_opposed]])
-
-
 def _compute_null_densities(outcomes: TestOutcomes) -> Floats:
     """Return exp(-z^2 / 4) / deviation: the density at a true effect of 0, with a replicate's variance.
 
     Paths that cancel by chance spread an estimate over about the size of the dependent test's effect, so that
-    effect times this density is a Bayes factor. The power stands in for exp, whose last bits vary by machine.
+    effect times this density is a Bayes factor.
     """
     deviations = np.maximum(outcomes.error + outcomes.bias / CREDIBLE_Z, 1e-7).astype(np.float64)
-    powers = 1 + (np.maximum(outcomes.effect - outcomes.bias, 0) / deviations) ** 2 / 32
+    return compute_null_likelihoods(np.maximum(outcomes.effect - outcomes.bias, 0) / deviations) / deviations
+
+
+def compute_null_likelihoods(z_scores: Floats) -> Floats:
+    """Return about exp(-z^2 / 4). The power stands in for exp, whose last bits vary by machine."""
+    powers = 1 + z_scores**2 / 32
     for _ in range(3):
         powers = powers * powers
-    return 1 / (deviations * powers)
+    return 1 / powers
 
 
 def minimize_separators(skeleton: Skeleton, x: Indices, y: Indices) -> Steps[None]:
@@ -216,21 +186,23 @@ def list_triples(is_edge: NDArray[np.bool_], is_pair: NDArray[np.bool_]) -> Indi
     return np.array(triples).reshape(-1, 3)
 
 
-def list_remote_triples(skeleton: Skeleton, is_open: NDArray[np.bool_]) -> Indices:
+def list_remote_triples(
+    problem: Problem, is_edge: NDArray[np.bool_], separations: PairTests, is_open: NDArray[np.bool_]
+) -> Indices:
     """Return possible colliders x ... middle - y that are unshielded only at the sites that hold all three.
 
     `is_open[y, middle]` selects the ends. A set separates x from middle, but no site holds it with the
     triple, so no triple of two edges stands in for this one. Each end gets the x that middle depends on most.
     """
-    problem, is_separated = skeleton.problem, skeleton.is_separated
+    is_separated = problem.is_observed & ~is_edge
     if problem.coverage.site_variables[0, problem.variables].all():
         return NO_FACTS.triples
     y, middle = np.nonzero(is_open)
     is_dependent = is_separated & (problem.marginals.verdict == Verdict.DEPENDENT)
     ends, x = np.nonzero(is_dependent[middle] & is_separated[y])
     y, middle = y[ends], middle[ends]
-    sets = skeleton.weakest.sets[order_pairs(x, middle)] | create_singletons(middle, problem.word_count)
-    is_member = find_members(skeleton.weakest.sets[order_pairs(x, y)], middle)
+    sets = separations.sets[order_pairs(x, middle)] | create_singletons(middle, problem.word_count)
+    is_member = find_members(separations.sets[order_pairs(x, y)], middle)
     rows = np.flatnonzero((problem.coverage.count_holders(x, y, sets) == 0) & ~is_member)
     rows = rows[np.lexsort((-problem.marginals.effect[x[rows], middle[rows]], ends[rows]))]
     rows = rows[np.diff(ends[rows], prepend=-1) > 0]

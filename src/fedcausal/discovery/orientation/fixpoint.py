@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.discovery.orientation.facts import Facts, decide_triples
+from fedcausal.discovery.orientation.facts import Facts
 from fedcausal.discovery.orientation.marks import (
     ARROW,
     CIRCLE,
@@ -30,13 +30,10 @@ from fedcausal.discovery.orientation.rules import (
     apply_rules_6_and_7,
 )
 from fedcausal.discovery.skeleton.candidates import find_ancestry
-from fedcausal.discovery.skeleton.state import Skeleton, Steps
+from fedcausal.discovery.skeleton.state import Problem
 from fedcausal.independence.moment.covariances import Indices
 from fedcausal.numerics.compilation import borrow_arrays
 from fedcausal.numerics.kernels import compile_cached
-
-# Rounds of tests for discriminating paths.
-_MAX_ROUND_COUNT = 8
 
 
 class Premises(NamedTuple):
@@ -61,19 +58,30 @@ class Orientation(NamedTuple):
 
 
 def orient_edges(
-    skeleton: Skeleton, facts: Facts, is_certain: NDArray[np.bool_], path_count: int = 0
+    problem: Problem,
+    is_edge: NDArray[np.bool_],
+    facts: Facts,
+    is_certain: NDArray[np.bool_],
+    path_count: int = 0,
 ) -> Orientation:
     """`is_certain` marks the edges that R4 and PC may take to exist. The last `path_count` facts are R4's."""
-    knowledge = skeleton.problem.knowledge
+    knowledge = problem.knowledge
     premises = Premises(
         knowledge.is_required,
         knowledge.may_precede,
         knowledge.is_forbidden | ~knowledge.may_precede,
-        skeleton.is_separated,
+        problem.is_observed & ~is_edge,
         is_certain,
-        skeleton.problem.allows_confounding,
+        problem.allows_confounding,
     )
-    return apply_premises(skeleton.is_edge, facts, premises, path_count)
+    orientation = apply_premises(is_edge, facts, premises, path_count)
+    while not problem.allows_confounding:
+        is_disputed = _find_forbidden_paths(problem, orientation.graph) & premises.is_certain
+        if not is_disputed.any():
+            break
+        premises = premises._replace(is_certain=premises.is_certain & ~is_disputed)
+        orientation = apply_premises(is_edge, facts, premises, path_count)
+    return orientation
 
 
 def apply_premises(
@@ -132,31 +140,12 @@ def restrict_orientation(orientation: Orientation, is_kept: NDArray[np.bool_]) -
     return orientation._replace(graph=graph, reasons=reasons, log=log)
 
 
-def complete_orientation(
-    skeleton: Skeleton, facts: Facts, is_certain: NDArray[np.bool_]
-) -> Steps[Orientation]:
-    """Like `orient_edges`, with the tests that discriminating paths need."""
-    orientation, triple_count = orient_edges(skeleton, facts, is_certain), len(facts.triples)
-    for _ in range(_MAX_ROUND_COUNT):
-        if not len(orientation.requests):
-            break
-        facts = facts.extend((yield from decide_triples(skeleton, orientation.requests)))
-        orientation = orient_edges(skeleton, facts, is_certain, len(facts.triples) - triple_count)
-    while not skeleton.problem.allows_confounding:
-        is_disputed = _find_forbidden_paths(skeleton, orientation.graph) & is_certain
-        if not is_disputed.any():
-            break
-        is_certain = is_certain & ~is_disputed
-        orientation = orient_edges(skeleton, facts, is_certain, len(facts.triples) - triple_count)
-    return orientation
-
-
-def _find_forbidden_paths(skeleton: Skeleton, graph: Graph) -> NDArray[np.bool_]:
+def _find_forbidden_paths(problem: Problem, graph: Graph) -> NDArray[np.bool_]:
     """Return the edges on a directed path that the knowledge or an arrowhead rules out.
 
     PC turns an arrowhead from knowledge into a tail, which rests on no fact that a conflict could discard.
     """
-    knowledge = skeleton.problem.knowledge
+    knowledge = problem.knowledge
     is_known = find_ancestry(graph, knowledge.may_precede).is_known
     is_forbidden = knowledge.is_forbidden | ~knowledge.may_precede | (graph.marks.T == ARROW)
     is_on_path = np.zeros_like(is_known)
@@ -173,7 +162,8 @@ def _apply_rules(
     graph, reasons, facts, premises = borrow_arrays((graph, reasons, facts, premises))
     size, counts, evidence, log, requests = len(graph.marks), reasons.counts, [0], [0], [0]
     path_facts = {-1: -1}
-    for fact in paths:
+    # An undecided row yields to an earlier row of the same triple.
+    for fact in paths[::-1]:
         path_facts[
             (facts.triples[fact, 0] * size + facts.triples[fact, 1]) * size + facts.triples[fact, 2]
         ] = fact

@@ -14,7 +14,6 @@ from fedcausal.discovery.run import Draft
 from fedcausal.discovery.sets import Sets, count_members
 from fedcausal.discovery.skeleton.separators import remove_edges
 from fedcausal.discovery.skeleton.state import Request, Skeleton, Steps, request_tests
-from fedcausal.discovery.support import REPLICATE_COUNT
 from fedcausal.graph.bitsets import pack_words
 from fedcausal.graph.enumeration import (
     EquivalenceClasses,
@@ -24,7 +23,7 @@ from fedcausal.graph.enumeration import (
     list_subsets,
 )
 from fedcausal.independence.moment.covariances import Indices
-from fedcausal.independence.parameters import MIN_SUPPORT
+from fedcausal.independence.parameters import MIN_SUPPORT, REPLICATE_COUNT
 from fedcausal.protocol.graph_document import Conflict, Edge, MarkName, MarkReason
 from fedcausal.protocol.test_keys import METHOD_NAMES, list_keys
 from fedcausal.protocol.tester import Method, TestBatch, Verdict
@@ -167,7 +166,8 @@ def _complete_edge(edge: Edge, classes: EquivalenceClasses, names: Sequence[str]
             edge, status="unresolved", status_reason=status_reason, grade=edge.grade or "possible"
         )
     # Without a doubtful test, FCI only lacked a site that holds a possible separator.
-    if is_supported and edge.doubtful_test is None and (edge.support or 0) >= MIN_SUPPORT:
+    dependent_share = round((edge.support or 0) - edge.undecided_share / 2, 6)
+    if is_supported and edge.doubtful_test is None and dependent_share >= MIN_SUPPORT:
         return structs.replace(edge, status="adjacent", status_reason="", grade=None)
     return edge
 

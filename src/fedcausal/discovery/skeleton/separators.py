@@ -43,7 +43,7 @@ def remove_edges(skeleton: Skeleton, is_parent: NDArray[np.bool_]) -> Steps[tupl
         triples = list_triples(has_evidence | has_evidence.T, skeleton.is_separated & ~is_decided)
         new_facts = yield from decide_triples(skeleton, triples)
         facts = facts.select_rows(is_edge[x, middle] & is_edge[middle, y]).extend(new_facts)
-        is_decided, graph = skeleton.is_separated, orient_edges(skeleton, facts, no_edges).graph
+        is_decided, graph = skeleton.is_separated, orient_edges(problem, is_edge, facts, no_edges).graph
         if not remaining_count:
             break
         weakest = skeleton.weakest.outcomes
