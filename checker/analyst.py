@@ -9,8 +9,10 @@ import httpx
 import msgspec
 
 from checker.history import Recorder
+from fedcausal.protocol.log_position import REPORT_PATH
 from fedcausal.transport.connection import Credential
 from fedcausal.transport.credentials import create_client_context
+from fedcausal.transport.witness import POSITION_HEADER, REPORT_REQUIRED_STATUS, SEARCHES_HEADER, Witness
 
 # A replica that takes longer to serve a graph has failed the read.
 READ_TIMEOUT = 10.0
@@ -19,7 +21,11 @@ _RETRY_INTERVAL = 0.03
 
 
 class Analyst:
-    def __init__(self, name: str, credential: Credential, recorder: Recorder, seed: int) -> None:
+    def __init__(
+        self, name: str, credential: Credential, recorder: Recorder, seed: int, witness: Witness | None = None
+    ) -> None:
+        """With `witness`, requests present its log position, as docs/api.md describes."""
+        self._witness = witness
         self.name = name
         self.random = random.Random(f"{seed} {name}")
         self.urls = credential.urls
@@ -42,10 +48,19 @@ class Analyst:
             return None
         content = None if body is None else msgspec.json.encode(body)
         request = self._client.build_request(method, url + path, content=content, timeout=timeout)
+        if self._witness and path != REPORT_PATH:
+            request.headers[POSITION_HEADER] = self._witness.read_position()
         try:
             response = self._recorder.record_exchange(self.name, request, self._client.send)
         except httpx.TransportError:
             return None
+        if self._witness and (position := request.headers.get(POSITION_HEADER)):
+            self._witness.record_receipt(response.headers.get(SEARCHES_HEADER, ""))
+            self._witness.record_position(response.headers.get(POSITION_HEADER, ""))
+            if response.status_code == REPORT_REQUIRED_STATUS:
+                outcome = self.send_request(url, "POST", REPORT_PATH, self._witness.build_report(position))
+                if outcome and outcome.get("is_position_obsolete"):
+                    self._witness.discard_position(position)
         if not response.is_success:
             return None
         return response.content if path.endswith(".zip") else msgspec.json.decode(response.content or b"{}")

@@ -91,6 +91,8 @@ ConditionKind = Literal[
     "full_restart",
     # From the start of a backup until the cluster was restored from it.
     "rolled_back",
+    # From the start of replicas that lack confirmed writes until the operator begins to repair that.
+    "lost_writes",
     # The replica was asked to remove all others by force. They are healthy, and have elected a leader.
     "minority_override",
 ]
@@ -124,6 +126,11 @@ class Report(_Event, frozen=True):
         "addition",
         # A site's directory was copied for the clone `node`.
         "directory_copy",
+        # The coordinator has the decisions of the steward of `node`, which `content` gives as JSON.
+        "decisions",
+        # The output of `cluster status` after a rollback, and that of `cluster accept-rollback`.
+        "rollback_status",
+        "rollback_acceptance",
     ]
     node: str
     start: float

@@ -19,6 +19,7 @@ from checker.history import Recorder
 from checker.impairments import Impairments
 from checker.plan import RunDirectory
 from checker.probes import Probes, record_final_status
+from checker.rollback_scenario import RollbackScenario
 from checker.scenarios import Scenarios
 from checker.study import StudySize, prepare_run
 from checker.supervisor import Supervisor
@@ -43,6 +44,7 @@ Profile = Literal[
     "archive",
     "forced_removal",
     "minority_override",
+    "rollbacks",
 ]
 _SCENARIOS = {
     "slow_parts": Scenarios.slow_down_parts,
@@ -65,6 +67,7 @@ _IMPAIRED_PROFILES = (
     "combined",
     "forced_removal",
     "minority_override",
+    "rollbacks",
 )
 # Two releases of a pool, and some additions that still wait.
 _NIGHT_COUNT = 34
@@ -133,6 +136,9 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
 
         if options.profile == "failover":
             _interrupt_searches(workload, supervisor)
+        elif options.profile == "rollbacks":
+            workload.start_writers()
+            RollbackScenario(supervisor, workload, restart_workload).run_steps()
         elif options.profile in _SCENARIOS:
             workload.start_writers()
             _SCENARIOS[options.profile](Scenarios(supervisor, workload, restart_workload))

@@ -99,7 +99,7 @@ def _serve_site(directory: RunDirectory, plan: RunPlan, name: str, recorder: Rec
     httpx.HTTPTransport.handle_request = record_request  # type: ignore[method-assign]
     path = directory.get_site_directory(name)
     # The checkpoint outlasts a wipe, after which a site without one would charge nothing.
-    checkpoint_path = directory.path / f"{site}.checkpoint"
+    checkpoint_path = directory.get_checkpoint_path(site)
     enrol_site(path, directory.read_credential(site), derive_site_secret(plan.seed, site), checkpoint_path)
     options = ["--dictionary", directory.dictionary_path, "--lifetime-rho", plan.lifetime_rhos[site]]
     _run_module("fedcausal.site.launch", path, directory.get_export_path(site), *options)

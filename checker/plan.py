@@ -121,6 +121,12 @@ class RunDirectory:
     def get_site_directory(self, site: str) -> Path:
         return self.path / "sites" / site
 
+    def get_checkpoint_path(self, site: str) -> Path:
+        return self.path / f"{site}.checkpoint"
+
+    def get_backup_directory(self, node: str) -> Path:
+        return self.path / "backups" / node
+
     def get_crash_trigger_path(self, site: str) -> Path:
         """The file's size is the number of submissions that the site delivers before it crashes in one."""
         return self.path / f"{site}.crash-trigger"

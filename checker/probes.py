@@ -18,6 +18,7 @@ from checker.analyst import READ_TIMEOUT, Analyst
 from checker.history import Recorder, Report
 from checker.plan import RunDirectory
 from fedcausal.transport.credentials import create_client_context
+from fedcausal.transport.witness import Witness
 
 PROBER_NAME = "prober"
 # Sends requests with a token whose revocation was confirmed.
@@ -46,10 +47,10 @@ def record_final_status(directory: RunDirectory, recorder: Recorder) -> None:
         while not is_reported_healthy(output) and (start := time.time()) < deadline:
             output = operations.run_command(directory, "cluster", "status", should_check=False)
             recorder.record_event(Report("final_status", "", start, time.time(), output))
-            prober.retry_request("PUT", *_create_probe_write(), deadline=time.time() + MAX_WRITE_GAP)
+            prober.retry_request("PUT", *create_probe_write(), deadline=time.time() + MAX_WRITE_GAP)
 
 
-def _create_probe_write() -> tuple[str, dict[str, str]]:
+def create_probe_write() -> tuple[str, dict[str, str]]:
     """Return the path and the body."""
     body = {"role": "analyst", "token_hash": secrets.token_hex(32)}
     return f"/v1/identities/probe-{secrets.token_hex(6)}", body
@@ -66,7 +67,9 @@ class Probes:
         should_revoke: bool = False,
     ) -> None:
         self._directory, self._recorder = directory, recorder
-        self._prober = Analyst(PROBER_NAME, directory.read_credential("admin"), recorder, 0)
+        # With the other seeds, only the sites can detect a rollback.
+        witness = Witness() if directory.read_plan().seed % 3 else None
+        self._prober = Analyst(PROBER_NAME, directory.read_credential("admin"), recorder, 0, witness)
         self._stop_requested = threading.Event()
         self._executor = ThreadPoolExecutor(3 + round(MAX_WRITE_GAP / _WRITE_INTERVAL))
         loops = [self._send_writes, *[self._report_statuses] * should_report_status]
@@ -89,7 +92,7 @@ class Probes:
         for url in itertools.cycle(self._prober.urls):
             if self._stop_requested.wait(_WRITE_INTERVAL):
                 return
-            path, body = _create_probe_write()
+            path, body = create_probe_write()
             self._executor.submit(self._prober.send_request, url, "PUT", path, body, MAX_WRITE_GAP)
 
     def _revoke_tokens(self) -> None:

@@ -7,7 +7,7 @@ from contextlib import closing
 
 import msgspec
 
-from checker import operations
+from checker import operations, stewards
 from checker.analyst import READ_TIMEOUT, Analyst
 from checker.fault_schedule import FaultSchedule
 from checker.history import Condition, ConditionKind, Fault, Report
@@ -203,6 +203,7 @@ class Scenarios:
         self._faults.take_snapshot(directory.get_export_path(site))
         # Searches wait 30 s for the withdrawn site to confirm its offer.
         supervisor.wait_and_recover(35.0)
+        stewards.confirm_spending(directory, self._plan.withdrawing_site)
         supervisor.end_faults()
         supervisor.wait_until(lambda: "unconfirmed" not in workload.get_site_states().values(), _STEP_TIMEOUT)
 

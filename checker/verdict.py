@@ -19,12 +19,14 @@ from checker.promises import (
     cluster,
     consent,
     decided_tests,
+    decisions,
     disclosure,
     graphs,
     quorum,
     quotas,
     records,
     restores,
+    rollbacks,
     slow_parts,
     stored_only,
     support,
@@ -84,6 +86,8 @@ def list_checks(observations: Observations, job_count: int = 1) -> dict[str, Ite
         "P8": disclosure.check_repeated_answers(observations, exports),
         "P9": check_timelines(support.check_support, exports),
         "P10": check_timelines(records.check_records, exports),
+        "P11": chain(rollbacks.check_alarms(observations), rollbacks.check_lost_search_ids(observations)),
+        "P12": decisions.check_decisions(observations, exports),
         "slow_parts": slow_parts.check_slow_parts(observations),
     }
 
@@ -146,6 +150,7 @@ def _count_events(observations: Observations) -> dict[str, int]:
         ] += 1
     counts["answers/repeated"] = len(observations.releases) - len(observations.distinct_releases)
     counts["answers/from_clone"] = sum(item.exchange.node != item.site for item in observations.releases)
+    counts["demands_for_witness_report"] = sum(item.status == 428 for item in observations.history.exchanges)
     counts["ledger_conflicts"] = sum(exchange.status == 409 for exchange in observations.site_exchanges)
     counts["graphs_with_added_cohort"] = sum(
         any(len(site["cohorts"]) > 1 for site in roster["sites"])

@@ -62,7 +62,7 @@ class Workload:
         self._watched_id: str | None = None
         # What any analyst has learnt. The lists only grow, so threads read them without a lock.
         self._search_ids: list[str] = []
-        self._graph_ids: list[str] = []
+        self.graph_ids: list[str] = []
         self._test_keys: dict[str, list[Json]] = {}
 
     def create_analyst(self, name: str) -> Analyst:
@@ -97,7 +97,7 @@ class Workload:
 
     def start_stored_only_writer(self) -> None:
         def submit_after_first_graph(analyst: Analyst) -> None:
-            while not self._graph_ids and not self._stop_writing.wait(0.1):
+            while not self.graph_ids and not self._stop_writing.wait(0.1):
                 pass
             self._submit(analyst, "stored_only")
 
@@ -281,8 +281,8 @@ class Workload:
             action, versions = analyst.random.random(), list(self._test_keys)
             if action < 0.5 or not versions:
                 self._learn_graph(analyst.send_request(url, "GET", "/v1/graphs/latest"))
-            elif action < 0.6 and self._graph_ids:
-                self._learn_graph(analyst.send_request(url, "GET", f"/v1/graphs/{choose(self._graph_ids)}"))
+            elif action < 0.6 and self.graph_ids:
+                self._learn_graph(analyst.send_request(url, "GET", f"/v1/graphs/{choose(self.graph_ids)}"))
             elif action < 0.7 and self._search_ids:
                 # Often unfinished or cancelled, and then it must have no graph.
                 analyst.send_request(url, "GET", f"/v1/graphs/{choose(self._search_ids[-3:])}")
@@ -305,8 +305,8 @@ class Workload:
         return [status["roster_version"]] if status["state"] == "published" else []
 
     def _learn_graph(self, published: Json | None) -> None:
-        if published and published["search_id"] not in self._graph_ids:
-            self._graph_ids.append(published["search_id"])
+        if published and published["search_id"] not in self.graph_ids:
+            self.graph_ids.append(published["search_id"])
             self.first_graph_time = min(self.first_graph_time, time.time())
             keys = [key for key, _ in list_graph_tests(published["graph"])]
             self._test_keys.setdefault(published["graph"]["roster_version"], []).extend(keys)

@@ -76,9 +76,9 @@ def _check_final_search(observations: Observations) -> Iterator[str]:
 
 
 def _was_in_backup(observations: Observations, status: Json) -> bool:
-    """A restore fails the searches that were unfinished in the backup."""
+    """A restore or a rollback fails the searches that were unfinished in the backup."""
     rollback = observations.rollback
-    is_failed = status["state"] == "failed" and "restored" in status["error"]
+    is_failed = status["state"] == "failed" and "restore" in status["error"]
     return is_failed and rollback is not None and status["submitted_at"] < rollback.end
 
 

@@ -10,7 +10,7 @@ from checker.observations import Observations
 from checker.plan import RunDirectory
 from checker.study import StudySize
 from checker.verdict import check_history, list_checks
-from tests.support import planted_violations
+from tests.support import planted_rollbacks, planted_violations
 
 SIZE = StudySize(site_count=5, variable_count=8, row_count=150_000)
 
@@ -45,8 +45,20 @@ def test_faulted_run_keeps_every_promise_and_each_planted_violation_is_reported(
         assert not is_reported(
             directory, history, promise, text, planted_violations.conceal_unconfirmed_sites
         )
+    assert not is_reported(directory, history, "P11", "", planted_rollbacks.stop_cluster)
+    assert not is_reported(directory, history, "P12", "", planted_rollbacks.restore_site)
+
+
+def test_rollbacks_of_sites_and_all_replicas_keep_every_promise(tmp_path):
+    directory = RunDirectory(tmp_path)
+    record_run(directory, 6, RunOptions("rollbacks", reader_count=6, size=SIZE))
+
+    verdict = check_history(directory, read_history(directory.history_directory))
+    assert verdict.violations == {}
+    assert verdict.counts["fault/site/old_directory"] == 2 * (SIZE.site_count + 1)
+    assert verdict.counts["demands_for_witness_report"] and verdict.counts["fault/site/added_cohort"]
 
 
 def test_every_promise_has_a_planted_violation():
     promises = {promise for promise, _, _ in planted_violations.VIOLATIONS.values()}
-    assert promises == {f"P{number}" for number in range(1, 11)} | {"slow_parts"}
+    assert promises == {f"P{number}" for number in range(1, 13)} | {"slow_parts"}
