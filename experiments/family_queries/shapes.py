@@ -36,7 +36,7 @@ def list_hub_features(marginals: Sequence[Marginal], feature_count: int) -> list
     def evaluate_basis(values: np.ndarray) -> np.ndarray:
         return np.column_stack([np.ones(len(values)), np.maximum(values[:, None] - hinges, 0)])
 
-    triangle = np.linalg.qr(evaluate_basis(sample) / np.sqrt(len(sample)), mode="r")
+    _, triangle = np.linalg.qr(evaluate_basis(sample) / np.sqrt(len(sample)))
     features = evaluate_basis(knots) @ np.linalg.inv(triangle) * np.sign(triangle.diagonal())
     name = marginals[0].variable.name
     return [Spline(name, tuple(knots.tolist()), tuple(values)) for values in features.T[1:].round(6).tolist()]

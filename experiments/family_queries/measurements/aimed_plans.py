@@ -9,7 +9,7 @@ Cramer-Rao bound, from the real sums, on any estimate of the cell in which the f
 import itertools
 from dataclasses import replace
 from functools import cache
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import numpy as np
 
@@ -58,13 +58,11 @@ class AimedPlan(NamedTuple):
             *[0.0] * self.has_product,
         )
         terms += [(Levels("a"), Levels("b"))] * self.has_product
-        options = {
-            "link": "logit" if self.is_logistic else "identity",
-        }
+        link: Literal["logit", "identity"] = "logit" if self.is_logistic else "identity"
         weights = (self.term_weight,) * len(terms)
         return FamilyQuery(
             tuple(
-                Family(Levels(name), tuple(terms), coefficients=coefficients, term_weights=weights, **options)
+                Family(Levels(name), tuple(terms), coefficients=coefficients, term_weights=weights, link=link)
                 for name in RESPONSES
             )
         )

@@ -2,13 +2,14 @@
 
 import copy
 from collections.abc import Sequence
+from typing import Literal
 
 import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.clinical.development_generator import Registry
 from experiments.family_queries.answer import FamilySums
-from experiments.family_queries.records import Curve, Family, FamilyQuery, Feature, Levels, Missing
+from experiments.family_queries.records import Curve, Family, FamilyQuery, Feature, Levels, Missing, Term
 from fedcausal.protocol.dictionary import Variable
 
 CANDIDATE_COUNT = 3
@@ -53,7 +54,7 @@ def build_plan(registry: Registry, uses_logit: bool = True) -> FamilyQuery:
             for name in parents
             if name != node.selector
         ]
-        weights = {
+        weights: dict[Term, float] = {
             (item,): 1.0 if rank == 0 else _SECONDARY_WEIGHT
             for items in features
             for rank, item in enumerate(items)
@@ -67,7 +68,7 @@ def build_plan(registry: Registry, uses_logit: bool = True) -> FamilyQuery:
                 patterns.add(is_recorded[name].tobytes())
                 weights[Missing(name),] = _SECONDARY_WEIGHT
         variable = dictionary.get_variable(node.name)
-        link = "logit" if uses_logit and variable.is_discrete else "identity"
+        link: Literal["logit", "identity"] = "logit" if uses_logit and variable.is_discrete else "identity"
         response = list_features(variable, 1)[0]
         families.append(
             Family(
