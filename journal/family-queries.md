@@ -111,15 +111,19 @@ from the real sums, before clipping. The floor requires a deviation of 17.9, and
 It costs honest plans 9% to 28% more noise on effects, and three times the noise on rare entries of the information. The method lost 2 to 3 points of clear edges to an earlier version of it.
 Two of its terms are estimates, so **this part of the floor is tested, not proved.** The guarantee of rho does not depend on it.
 
-An independent review by another model found three more gaps. Each now has a test.
+An independent review by another model found four more gaps. Each now has a test.
 
 | Gap | Before | After |
 |---|---|---|
 | A spline that is constant on the real values repeats a pair under another variable's name | 6.3 | 19.4 |
+| So does a curve on a variable with three values | 11.2 | 35 |
 | A missing indicator and a required variable read the same cell | 8.5 | 20.6 |
 | A missing indicator was not 0 outside its subgroup, so a sum over 3 records passed as structurally empty | Released | 0 |
 
-The first two fixes make `Spline` and `Missing` terms noisier, because they now share the response's own cell. The tables above have `Missing` terms but no spline.
+These fixes make `Spline` and `Missing` terms, and the polynomials of tied variables, noisier, because they now share the response's own cell. The tables above have `Missing` terms but no spline.
+They precede the fix for curves, which left the noise of seed 1 unchanged. The review also tried 1,000 neighbouring cohorts, of which the worst used 89% of the stated sensitivity.
+
+**Clipping is outside the floor's argument,** although a weight is itself a function of the record. The review's probe reached 15.2, for estimates that are unbiased only over a few types of record. It has no test.
 
 **Open:** copies of a variable count as different cells. Five copies give a deviation of 8.7, where 17.8 is required (`test_copies_of_a_variable_keep_the_floor`). The moments have the same limit,
 and a selector with its subgroup should too. A fix would group variables by the released moments.

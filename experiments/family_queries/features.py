@@ -48,6 +48,8 @@ _INTERVAL_PROBABILITIES = np.append(np.diff(QUANTILE_PROBABILITIES), [QUANTILE_P
 _TAIL_INTERVAL_COUNT = 2
 # In standard deviations; 0.8 for a normal variable. A wider interval may end at an isolated value.
 _MAX_SMOOTH_TAIL_WIDTH = 1.5
+# A narrower central interval indicates a tied value. Those of a uniform variable have at least 0.3.
+_MAX_TIED_WIDTH = 0.15
 
 
 @dataclass(frozen=True, eq=False)
@@ -84,6 +86,7 @@ class _ContinuousBasis:
     intervals: list[NDArray[np.intp]]
     # Without those in the tails of a variable with many values, which 8 smooth curves cannot single out.
     curve_intervals: list[NDArray[np.intp]]
+    has_ties: bool
 
 
 class FeatureTables:
@@ -174,8 +177,11 @@ class FeatureTables:
         intervals = basis.curve_intervals if isinstance(feature, Curve) else basis.intervals
         jump = max(float(np.ptp(values[codes])) for codes in intervals)
         max_mean = 0.0
-        if isinstance(feature, Spline):
-            ranges = np.array([np.ptp(values[codes]) for codes in intervals[: len(_INTERVAL_PROBABILITIES)]])
+        # Polynomials, too, can be constant on a few values. The score alone is monotone.
+        if isinstance(feature, Spline) or (basis.has_ties and any(feature.loadings[1:])):
+            ranges = np.array(
+                [np.ptp(values[codes]) for codes in basis.intervals[: len(_INTERVAL_PROBABILITIES)]]
+            )
             max_mean = sum_in_order(_INTERVAL_PROBABILITIES * ranges) * (1 - basis.probabilities[ZERO_CELL])
         return _quantize_values(name, values, basis.probabilities, jump, max_mean)
 
@@ -225,14 +231,18 @@ def _build_basis(marginal: Marginal, count_noise: float) -> _ContinuousBasis:
     curves = [row / math.sqrt(sum_in_order(probabilities * row * row)) for row in feature_map.table]
     quantile_codes = np.sort(np.searchsorted(values, marginal.quantiles).clip(0, CELL_COUNT - 1))
     intervals = [np.arange(max(low - 1, 0), high + 1) for low, high in pairwise(quantile_codes)]
-    is_kept = np.diff(np.sort(quantile_scores)) > _MAX_SMOOTH_TAIL_WIDTH
+    widths = np.diff(np.sort(quantile_scores))
+    has_ties = bool(widths[_TAIL_INTERVAL_COUNT:-_TAIL_INTERVAL_COUNT].min() < _MAX_TIED_WIDTH)
+    is_kept = widths > _MAX_SMOOTH_TAIL_WIDTH
     is_kept[_TAIL_INTERVAL_COUNT:-_TAIL_INTERVAL_COUNT] = True
     central_intervals = list(compress(intervals, is_kept))
     intervals += [np.arange(quantile_codes[0] + 1), np.arange(quantile_codes[-1], CELL_COUNT)]
     if zero_share:
         intervals.append(np.array([ZERO_CELL, quantile_codes[np.abs(marginal.quantiles).argmin()]]))
     curve_intervals = intervals if zero_share or has_tied_median(marginal.quantiles) else central_intervals
-    return _ContinuousBasis(np.append(values, [0.0, 0.0]), probabilities, curves, intervals, curve_intervals)
+    return _ContinuousBasis(
+        np.append(values, [0.0, 0.0]), probabilities, curves, intervals, curve_intervals, has_ties
+    )
 
 
 def _build_level_table(feature: Levels, marginal: Marginal) -> FeatureTable | None:

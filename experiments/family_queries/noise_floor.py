@@ -11,7 +11,8 @@ the record, and the bound for the remaining variables applies. A feature that ma
 counts also against the cells without its variable, at `FeatureTable.max_mean`.
 
 This module treats each sum as a product of features, which it is when the coefficients are 0.
-`coefficient_floor.py` bounds what coefficients add.
+`coefficient_floor.py` bounds what coefficients add. Neither counts the dependence of a clipping weight on the
+record.
 """
 
 import math

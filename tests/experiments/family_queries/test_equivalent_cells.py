@@ -4,9 +4,10 @@ from itertools import combinations, product
 
 import numpy as np
 import pytest
+from scipy.optimize import linprog
 
 from experiments.family_queries.complete_cases import GATE_RHO_SHARE
-from experiments.family_queries.records import Family, Levels, Missing, Spline
+from experiments.family_queries.records import Curve, Family, Levels, Missing, Spline
 from fedcausal.ingest.table import MISSING_CODE
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from tests.experiments.family_queries.cohorts import (
@@ -48,6 +49,34 @@ def test_splines_that_are_constant_on_the_records_keep_the_floor(shape):
     records = [
         {"a": a, "y": y} | dict.fromkeys(NAMES, z) for a, y, z in product((0, 1), (0, 1), (30.0, 45.0))
     ]
+    assert 0 < measure_precision(design, records, lambda item: item["a"] and item["y"]) <= MAX_CELL_PRECISION
+
+
+def test_curves_that_are_constant_on_three_values_keep_the_floor():
+    generator, values = np.random.default_rng(0), np.array([1.0, 2.0, 3.0])
+    names = [f"z{index}" for index in range(60)]
+    columns = {name: generator.random(ROW_COUNT) < 0.02 for name in "ay"}
+    columns |= {name: generator.choice(values, ROW_COUNT) for name in names}
+    variables = [*create_binary_dictionary("ay").variables, *(Variable(name, "continuous") for name in names)]
+    site = Site(columns, build_dictionary(variables), 1)
+    tables = site.build_design([Family(Levels("y"), ())]).tables
+
+    def find_constant_curve(name):
+        """Return the curve with the least range among those that are 1 on all `values`."""
+        basis = [tables.get_table(Curve(name, (0.0,) * index + (1.0,))) for index in range(8)]
+        curves = np.array([item.unit * item.integers for item in basis]).T
+        ones, zeros = np.ones((len(curves), 1)), np.zeros((len(curves), 1))
+        limits = np.block([[curves, -ones, zeros], [-curves, zeros, ones]])
+        equalities = np.pad(curves[tables.get_grid(name).encode_values(values)], ((0, 0), (0, 2)))
+        result = linprog(
+            [0] * 8 + [1, -1], limits, np.zeros(len(limits)), equalities, np.ones(3), (None, None)
+        )
+        return Curve(name, tuple(result.x[:8].tolist()))
+
+    design = site.build_design(
+        [Family(Levels("y"), tuple((Levels("a"), find_constant_curve(name)) for name in names))]
+    )
+    records = [{"a": a, "y": y} | dict.fromkeys(names, z) for a, y, z in product((0, 1), (0, 1), values)]
     assert 0 < measure_precision(design, records, lambda item: item["a"] and item["y"]) <= MAX_CELL_PRECISION
 
 
