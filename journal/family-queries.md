@@ -216,4 +216,6 @@ All of them belong to one change of `ANSWER_CODE_VERSION`, together with `epochs
 7. Add the types `date`, `event` and `count`, the columns `time` and `horizon`, and a flag for a common scale to the dictionary. Call `convert_dates` and `truncate_follow_up` when a cohort is frozen.
    Treat the edge between a date and its month as declared, but not as a derivation: a test given the days would then call the month independent of everything. Keep a `time` column out of the graph.
 8. Make the method's plans fit. A query repeats each feature in every family, so list the distinct features once: a ledger entry holds 4 MB, and 5 MB takes 40 s at 1 Mbit/s.
-   Then either ask fewer and smaller families, or let a large site answer from a keyed random sample. A sample of 5 million rows would take about 14 s. It must not depend on the order of the rows, and its cost in edges is not measured.
+   Then either ask fewer and smaller families, or let a large site answer from a keyed random sample. A sample of 5 million rows would take about 14 s. Select it when the cohort is frozen, by the keyed hash of the patient's identifier:
+   a cohort id ignores the order of the rows, and a hash of the values would keep or drop equal records together. Forty such samples leave a sampling error of 0.00007 on a complete pair, against a `min_effect` of 0.002.
+   The privacy noise on a site's means grows tenfold at 50 million rows, and the cost in edges is not measured.
