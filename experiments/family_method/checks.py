@@ -16,27 +16,25 @@ from fedcausal.protocol.tester import Verdict
 
 
 def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
-    """Return a test that separates `pair` although its parents do not, if a cancellation is unlikely or
-    harmless.
+    """Return a test that separates `pair` although its parents do not, unless it may be a cancellation.
+
+    A set cancels an edge by chance with about the probability of the share of the effect that it allows.
     """
-    first = evidence.tests[pair]
-    is_small = first.upper < parameters.SMALL_SHARE * compute_notable_effect(evidence.summary, *pair)
-    tests = [
-        test
-        for test in evidence.open_challenges.get(pair, ())
-        if test.verdict == Verdict.INDEPENDENT
-        and (
-            (
-                test.upper < parameters.MAX_CANCELLATION * abs(first.effect)
-                and test.key.given < first.key.given
-            )
-            or (
-                is_small
-                and first.key.regression is not None
-                and 2 * abs(test.effect) + test.lack_of_fit < abs(first.effect)
-            )
-        )
-    ]
+    # The bound of an independent test is that of its first feature.
+    if pair not in evidence.open_challenges or evidence.tests[pair].positions[0]:
+        return None
+    first, tests = evidence.tests[pair], []
+    limit = min(1 - evidence.orders.edge_shares[pair], parameters.MAX_REMAINING_SHARE)
+    notable_effect = compute_notable_effect(evidence.summary, *pair)
+    if first.key.regression is not None and first.upper < parameters.SMALL_SHARE * notable_effect:
+        # Even a cancellation would hide no notable edge.
+        limit = 1.0
+    for test in evidence.open_challenges[pair]:
+        # No sampled graph has hidden causes. Those add an edge, which a subset of the parents removes.
+        own_limit = max(limit, parameters.MAX_CANCELLATION * (test.key.given < first.key.given))
+        bound = abs(test.effect) + parameters.PRECISION_Z * test.error
+        if test.verdict == Verdict.INDEPENDENT and bound < own_limit * abs(first.effect):
+            tests.append(test)
     return min(tests, key=lambda test: test.upper, default=None)
 
 
@@ -63,23 +61,15 @@ def check_precision(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     summary, z_scores = evidence.summary, defaultdict[Pair, float](float)
     for test in evidence.tester.run_tests(evidence.parent_keys):
         z_scores[test.key.pair] = max(z_scores[test.key.pair], test.net_z)
-    is_hub = evidence.neighbourhoods.is_linked.sum(axis=0) > max(
-        parameters.MIN_HUB_SHARE * len(evidence.order), parameters.MIN_HUB_DEGREE
-    )
     for pair, test in evidence.tests.items():
-        notable_effect = compute_notable_effect(summary, *pair)
-        if (
-            test.verdict == Verdict.INDEPENDENT
-            and abs(test.effect) + parameters.PRECISION_Z * test.error > notable_effect
-            and (
-                evidence.orders.edge_shares[pair] > parameters.MIN_PLAUSIBLE_SHARE
-                or (
-                    max(z_scores[pair], test.net_z) > parameters.CANDIDATE_Z
-                    and 2 * abs(test.effect) > notable_effect
-                )
-                or is_hub[list(pair)].any()
-            )
-        ):
+        if test.verdict != Verdict.INDEPENDENT or test.net_z < parameters.MIN_REMAINING_Z:
+            continue
+        effect, notable_effect = abs(test.effect), compute_notable_effect(summary, *pair)
+        is_plausible = evidence.orders.edge_shares[pair] > parameters.MIN_PLAUSIBLE_SHARE
+        is_suggested = (
+            max(z_scores[pair], test.net_z) > parameters.CANDIDATE_Z and 2 * effect > notable_effect
+        )
+        if (is_plausible or is_suggested) and effect + parameters.PRECISION_Z * test.error > notable_effect:
             yield Finding(pair, UnresolvedReason.BOUND, (test.key,))
 
 

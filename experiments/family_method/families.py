@@ -1,7 +1,7 @@
 """Builds the families of a regression: their terms, their coefficients and their shares of the noise."""
 
 from collections.abc import Mapping, Sequence
-from itertools import combinations
+from itertools import combinations, product
 
 import numpy as np
 
@@ -16,6 +16,8 @@ from experiments.family_queries.records import MAX_TERM_COUNT, Family, Feature, 
 
 # The relative precision of a quadratic, of a cubic, and of any higher polynomial or product.
 _ADJUSTING_WEIGHTS = (0.6, 0.45, 0.4)
+# The features of one variable that enter products.
+_MAX_FACTOR_COUNT = 3
 
 
 def list_responses(summary: Summary, child: int) -> list[FeatureId]:
@@ -57,7 +59,9 @@ def build_family(
     masks = _choose_masks(summary, regression)
     mask_terms = [(FeatureId(variable, MASK_POSITION),) for variable in sorted(set(masks.values()))]
     kept = set(
-        sorted(weights, key=lambda term: (len(term), term[0].position))[: MAX_TERM_COUNT - len(mask_terms)]
+        sorted(weights, key=lambda term: (len(term), max(feature.position for feature in term)))[
+            : MAX_TERM_COUNT - len(mask_terms)
+        ]
     )
     weights = {term: value for term, value in weights.items() if term in kept} | dict.fromkeys(
         mask_terms, _ADJUSTING_WEIGHTS[0]
@@ -121,7 +125,14 @@ def _choose_terms(
     ]
     pairs.sort(key=lambda pair: -strengths[pair[0]] * strengths[pair[1]])
     for first, second in pairs[: parameters.PRODUCT_COUNT // (1 if is_detailed else 2)]:
-        weights[FeatureId(first, 0), FeatureId(second, 0)] = _ADJUSTING_WEIGHTS[2]
+        # The levels of two discrete variables can interact in any pattern.
+        is_table = all(summary.dictionary.variables[item].is_discrete for item in (first, second))
+        counts = [
+            min(summary.bases[item].tested_count, _MAX_FACTOR_COUNT) if is_table and is_detailed else 1
+            for item in (first, second)
+        ]
+        for row, column in product(*map(range, counts)):
+            weights[FeatureId(first, row), FeatureId(second, column)] = _ADJUSTING_WEIGHTS[2]
     return weights
 
 

@@ -82,9 +82,11 @@ MAX_ALTERNATIVE_COUNT = 4
 MAX_CHALLENGE_COUNT = 2
 # A family repeats a moment test only if the pair's effect has this z-score at that test's precision.
 MIN_CHALLENGE_Z = 5.0
-# Another set separates a pair if its bound is under this share of the effect given the parents, which is
-# about the probability of a cancellation. It also does if that effect is under SMALL_SHARE of a notable one.
-MAX_CANCELLATION = 0.1
+# Another set separates a pair if it allows a small share of the effect given the parents: under the share of
+# the sampled graphs that lack the edge, up to the first limit, or for a subset of the parents the second.
+MAX_REMAINING_SHARE = 0.5
+MAX_CANCELLATION = 0.06
+# Any share suffices if the bound given the parents is under this share of a notable effect.
 SMALL_SHARE = 0.8
 
 # Sampled graphs
@@ -95,6 +97,5 @@ MIN_PLAUSIBLE_SHARE = 0.3
 
 # A separation of a plausible edge must exclude a notable effect by this z-score.
 PRECISION_Z = 2.0
-# Every edge is plausible at a hub: a variable that is linked to this share of the others, and to this many.
-MIN_HUB_SHARE = 0.4
-MIN_HUB_DEGREE = 10
+# That applies only if its effect exceeds its lack of fit by this z-score.
+MIN_REMAINING_Z = 0.3

@@ -227,15 +227,15 @@ class FamilyFit:
             elif bases[variable].is_truncated and self._summary.is_categorical(variable):
                 directions.add(index)
         # A product's weight is about that of its factors' effects, and a family has the largest few.
-        strengths = {
-            term[0]: value**2
-            for term, value in zip(family.terms, family.coefficients, strict=True)
-            if len(term) == 1 and term[0].position == 0 and term[0].variable in given
-        }
-        total = sum(first * second for first, second in combinations(strengths.values(), 2))
-        included = sum(
-            strengths[family.terms[index][0]] * strengths[family.terms[index][1]]
-            for index in sorted(interactions)
+        strengths = dict.fromkeys(sorted(given), 0.0)
+        for index in adjusted:
+            if len(term := family.terms[index]) == 1 and term[0].variable in given:
+                strengths[term[0].variable] += family.coefficients[index] ** 2
+        weights = {frozenset((a, b)): strengths[a] * strengths[b] for a, b in combinations(strengths, 2)}
+        pairs = {self._term_variables[index] for index in interactions}
+        total, included = (
+            sum(weights.values()),
+            sum(value for pair, value in weights.items() if pair in pairs),
         )
         groups = (
             (

@@ -56,7 +56,7 @@ class Test(NamedTuple):
 
     @property
     def upper(self) -> float:
-        return min(abs(self.effect) + self.lack_of_fit + parameters.INDEPENDENT_Z * self.error, 1.0)
+        return min(float(abs(self.effect) + self.lack_of_fit + parameters.INDEPENDENT_Z * self.error), 1.0)
 
 
 def compute_notable_effect(summary: Summary, x: int, y: int) -> float:
