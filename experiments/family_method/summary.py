@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from experiments.family_method import parameters
 from experiments.family_method.bases import TESTED_DEGREE, Basis, build_basis
+from experiments.family_method.matrix_repair import repair_matrix
 from experiments.family_method.profiles import LearnedShapes
 from experiments.family_method.terms import FeatureId
 from experiments.family_queries.records import Feature, Levels
@@ -18,7 +19,6 @@ from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.moments import ABSENT
 from fedcausal.independence.moment.pooling import CorrelationPool
 from fedcausal.independence.parameters import MIN_RESIDUAL_VARIANCE
-from fedcausal.numerics.matrices import find_ridges
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.tester import Correlations
 from fedcausal.queries.marginal.answer import Marginal, decode_marginals
@@ -95,7 +95,7 @@ class Summary:
 
     @cached_property
     def _subgroup_matrices(self) -> dict[int, Floats]:
-        starts, matrix, _ = self.correlations
+        starts, matrix, errors = self.correlations
         members = defaultdict(list)
         for item in self.dictionary.subgroups:
             members[item.selector, item.levels].append(self.dictionary.get_index(item.name))
@@ -105,8 +105,9 @@ class Summary:
             scales[variables] = self.subgroup_shares[variables, variables] ** -0.5
             factors = np.outer(scales, scales)
             factors[np.ix_(variables, variables)] = 1
-            scaled = matrix * factors.repeat(np.diff(starts), axis=0).repeat(np.diff(starts), axis=1)
-            matrices |= dict.fromkeys(variables, scaled + np.diag(find_ridges(scaled, MIN_RESIDUAL_VARIANCE)))
+            feature_factors = factors.repeat(np.diff(starts), axis=0).repeat(np.diff(starts), axis=1)
+            scaled = matrix * feature_factors
+            matrices |= dict.fromkeys(variables, repair_matrix(scaled, errors * feature_factors))
         return matrices
 
     def get_matrix(self, *variables: int) -> Floats:
@@ -212,6 +213,7 @@ def build_summary(engine: TestEngine, learned: Mapping[int, LearnedShapes]) -> S
 
     degrees = _select_degrees(pool_degrees(np.minimum(engine.slot_counts.target, TESTED_DEGREE).tolist()))
     correlations = _insert_shapes(pool_degrees(degrees), pool.directions, learned, subgroup_shares)
+    order_matrix = repair_matrix(order_correlations.matrix, order_correlations.errors)
     level_shares = [counts / counts.sum() for counts in level_counts]
     prevalences = np.array([shares[1] if len(shares) == 2 else np.nan for shares in level_shares])
     return Summary(
@@ -220,8 +222,8 @@ def build_summary(engine: TestEngine, learned: Mapping[int, LearnedShapes]) -> S
             build_basis(item, level_shares[index], pool.directions[index], learned.get(index))
             for index, item in enumerate(dictionary.variables)
         ],
-        correlations,
-        order_correlations,
+        correlations._replace(matrix=repair_matrix(correlations.matrix, correlations.errors)),
+        order_correlations._replace(matrix=order_matrix + MIN_RESIDUAL_VARIANCE * np.eye(len(order_matrix))),
         prevalences,
         pair_counts,
         subgroup_shares,
@@ -242,7 +244,7 @@ def _insert_shapes(
     learned: Mapping[int, LearnedShapes],
     subgroup_shares: Floats,
 ) -> Correlations:
-    """Insert each variable's shapes after its first feature, and make the matrix positive definite."""
+    """Insert each variable's shapes after its first feature."""
     starts, matrix, errors = correlations
     first_slots = np.concatenate([rows[:, 0] for rows in directions])
     for variable, (_, values, value_errors) in learned.items():
@@ -272,5 +274,4 @@ def _insert_shapes(
         )
         first_slots = np.insert(first_slots, indices, 0)
         starts = starts + len(values) * (np.arange(len(starts)) > variable)
-    matrix, errors = np.ascontiguousarray(matrix), np.ascontiguousarray(errors)
-    return Correlations(starts, matrix + np.diag(find_ridges(matrix, MIN_RESIDUAL_VARIANCE)), errors)
+    return Correlations(starts, np.ascontiguousarray(matrix), np.ascontiguousarray(errors))
