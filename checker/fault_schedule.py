@@ -237,10 +237,11 @@ class FaultSchedule:
         return self._extra_random.choice(self._plan.eligible_sites)
 
     def is_site_ready(self, site: str) -> bool:
-        """A wiped site is ready once it has frozen its export and approved the study again."""
+        """A wiped site is ready once it has its approval and its cohorts again."""
         directory = SiteDirectory(self._directory.get_site_directory(site))
         is_enrolled = self._supervisor.is_running(site) and directory.config_path.exists()
-        return is_enrolled and directory.read_config().approval is not None
+        is_approved = is_enrolled and directory.read_config().approval is not None
+        return is_approved and not directory.list_missing_cohorts(directory.read_snapshot())
 
     def _advance_replacement(self) -> None:
         """Once in a run, delete a replica for good and replace it through the log, while faults go on."""
