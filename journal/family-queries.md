@@ -189,6 +189,8 @@ but add two nodes that nobody can interpret. A family can also adjust for harmon
 **Events and counts** (`person_time.py`). The log link takes an exposure. Follow-up ends at an event, so the exposure is part of the outcome, and no weight depends on it.
 Newton steps reach statsmodels' Poisson fit within 0.1 standard errors. With half the follow-up among the treated, a drug without effect has a z under -15 in a logistic family and within 3 in a Poisson one.
 The baseline hazard is constant; a piecewise one is not built.
+These checks are without noise. With it, the work on fitted effects found rate ratios 4 to 12 times too wide, because the floor allows for fitted values up to 4. A cap of 0.5, applied as a weight,
+gave 1.15 to 1.66 times (`fitted-effects.md`). That change, and a filter on rows for effects in subgroups, must precede the freezing of the query.
 
 ## Wrong guesses
 
