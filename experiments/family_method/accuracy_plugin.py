@@ -2,7 +2,7 @@
 
     pytest -p experiments.family_method.accuracy_plugin --runxfail tests/accuracy
 
-The graphs have no marks, support or grades, so the tests of those fail.
+The graphs have no reasons of marks, support or grades, so the tests of those fail.
 """
 
 from collections.abc import Sequence
@@ -10,6 +10,7 @@ from collections.abc import Sequence
 import pytest
 
 from experiments.family_method.graph import build_document
+from experiments.family_method.marks import add_marks, orient_skeleton
 from experiments.family_method.run import search_sites
 from experiments.family_method.skeleton import decide_skeleton
 from fedcausal.independence.inspection import Inspector
@@ -23,9 +24,9 @@ def build_graph(
     inspector: Inspector, excluded_sites: Sequence[ExcludedSite], settings: SearchSettings, *_: object
 ) -> GraphDocument:
     assert isinstance(inspector.source, reference.PooledSites)
-    return build_document(
-        inspector.roster, settings, decide_skeleton(search_sites(inspector.source, settings.knowledge))
-    )
+    skeleton = decide_skeleton(search_sites(inspector.source, settings.knowledge))
+    graph = build_document(inspector.roster, settings, skeleton)
+    return add_marks(graph, inspector.roster.dictionary.names, orient_skeleton(inspector, settings, skeleton))
 
 
 @pytest.fixture(autouse=True, scope="session")

@@ -16,7 +16,7 @@ def test_share_of_true_edges_is_near_their_support_if_that_is_low():
         case = create_random_network("linear", 15, network_seed)
         true_pairs = set(map(frozenset, case.list_edges()))
         for edge in search_case(case, (30_000, 20_000, 25_000)).graph.edges:
-            if edge.support < 0.3:
+            if edge.support < 0.6:
                 supports.append(edge.support)
                 true_count += frozenset((edge.source, edge.target)) in true_pairs
     assert true_count <= sum(supports) + 3 * np.sqrt(sum(supports))
