@@ -12,7 +12,7 @@ Unlike a contrast, this needs no assumption about which sums a cell moves. At rh
 | A periodic spline that is constant on the real values, and so not centered, repeats one pair under 20 keys | 7.3 | 19.4 |
 | The same with a comb on integer variables | 6.3 | 19.4 |
 | Requiring a variable, and its `Missing` feature, select one cell under different keys; 6 variables | 8.5 | 33.1 |
-| A curve that is constant on the three values of each of 60 variables | 11.2 | Open |
+| A curve that is constant on the three values of each of 60 variables | 11.2 | 35.5 |
 | A step in the exposure of up to 120 log families | 27.5 | |
 | A subgroup's variable in place of its selector | 18.5 | |
 | Hill climbing over links, coefficients and hints, on 2 to 4 binary variables | 18.7 | |
@@ -37,12 +37,12 @@ numerical tests of averaging across epochs. A migrated site can have more than f
 ## What the site's history shows
 
 - The sealed size was equal for additions of no patient and of one. With up to 1,000 variables and 400 additions, the compressed history took at most 0.82 of its padding, so the size did not double.
-- **The service's own recovery showed whether additions were empty.** One overwritten, empty export restored every lost empty addition. The site returned without its steward after three empty nights, and not if the first had one patient. Fixed.
+- **The service's own recovery showed whether additions were empty.** One overwritten, empty export restored every lost empty addition. The site returned without its steward after three empty nights, and not if the first had one patient. Fixed, and checked again.
 - Writing a night's export again and repeating `--add` still shows whether it was empty. That is an expected failure again.
 
 ## Changed tests
 
-These are the changed and deleted assertions in `tests/`, `testbed/` and `checker/` since the modules moved. Those not listed are renames, or at least as strict.
+These are the changed and deleted assertions in `tests/`, `testbed/` and `checker/` from commit f3df28f to f0dc905. Those not listed are renames, or at least as strict.
 
 | Change | Verdict |
 |---|---|
@@ -56,6 +56,8 @@ These are the changed and deleted assertions in `tests/`, `testbed/` and `checke
 | Additions without identifiers are refused, so their comparisons by column went | Justified |
 | A witness detects the loss of every copy, in place of the entry's survival | Justified: no copy exists. After the fault, the test disables all of the simulator's safety checks |
 | Tiers may cause new row-level charges | Justified: the old assertion depended on the noise. The new one forbids any other charge |
+| Low support is calibrated, no longer an expected failure | **Weaker.** Undecided edges had moved above its limit of 0.3, which left 3 edges. The limit is now 0.6: 5 of 19 are true, and their support sums to 8.3. So few edges show only a gross error |
+| An addition changes at most 1% of the marks | Stricter: 12 seeds, and a bound of an eighth in place of a third. Four seeds are expected to fail, where three were listed before |
 | The predictor's powers | Removed with the feature |
 
 ## Exports and effects, as a user
