@@ -1,0 +1,179 @@
+"""Simulated consortia with one known effect each, and their noise-free fits by statsmodels.
+
+Age is in whole years, so a site has 512 covariate patterns. A fit on the patterns' totals equals the fit on
+the rows, which makes statsmodels usable on 40 million of them.
+"""
+
+from dataclasses import dataclass
+from itertools import product
+from typing import Literal, NamedTuple
+
+import numpy as np
+import statsmodels.api as sm
+from scipy.linalg import block_diag
+from scipy.optimize import brentq
+from scipy.special import expit, logit
+
+from experiments.family_queries.answer import Floats
+from experiments.family_queries.person_time import FollowUp, build_rate_family
+from experiments.family_queries.records import Curve, Family, Levels, Spline
+from experiments.fitted_effects.sites import FitSite
+from fedcausal.effects.meta_analysis import Combination, Estimates, combine_sites
+from fedcausal.ingest.table import MISSING_CODE, MemoryTable
+from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.dictionary import Subgroup, Variable, build_dictionary
+from fedcausal.protocol.queries import MarginalQuery
+from fedcausal.protocol.roster import NoisePlan
+from fedcausal.simulation.reference import PooledSites
+
+SETTINGS = ("plain", "null", "interaction", "subgroup", "missing", "site_confounding", "site_effects")
+_AGE, _MALE, _DISEASE, _DRUG = np.array(list(product(range(26, 90), (0, 1), (0, 1), (0, 1)))).T
+_SCORE = (_AGE - 58) / 14
+# The columns of the true model. The treatment is first, and the intercept last.
+_DESIGN = np.column_stack([_DRUG, _SCORE, _SCORE**2, _MALE, _DISEASE, _SCORE * _DISEASE, np.ones(len(_AGE))])
+_HORIZON, _RESPONSE_LIMITS = 5.0, (-8.0, 10.0)
+
+
+@dataclass(frozen=True)
+class Case:
+    seed: int
+    setting: str = "plain"
+    link: Literal["identity", "logit", "log"] = "logit"
+    outcome_share: float = 0.01
+    treated_share: float = 0.2
+    effect: float = 0.4
+    site_count: int = 40
+    row_count: int = 1_000_000
+    # The deviation of the logarithm of the sites' sizes.
+    size_deviation: float = 0.0
+
+    @property
+    def true_effect(self) -> float:
+        return 0.0 if self.setting == "null" else self.effect
+
+
+class PatternTotals(NamedTuple):
+    """For each covariate pattern, over one site's complete cases."""
+
+    outcomes: Floats
+    # Records, or person-time under the log link.
+    sizes: Floats
+
+
+def build_family(case: Case) -> Family:
+    """Return the analyst's model: a cubic curve of age, and its product with the disease."""
+    curves = [(Curve("age", (0.0,) * degree + (1.0,)),) for degree in range(3)]
+    terms = ((Levels("drug"),), *curves, (Levels("disease"),), (Curve("age"), Levels("disease")))
+    if case.setting != "subgroup":
+        terms += ((Levels("male"),),)
+    if case.link == "log":
+        return build_rate_family(FollowUp("outcome", "years", _HORIZON), terms)
+    if case.link == "identity":
+        return Family(Spline("outcome", _RESPONSE_LIMITS, _RESPONSE_LIMITS), terms)
+    return Family(Levels("outcome"), terms, "logit")
+
+
+def generate_study(case: Case) -> tuple[list[FitSite], list[PatternTotals]]:
+    pairs = [_generate_site(case, index) for index in range(case.site_count)]
+    return [site for site, _ in pairs], [totals for _, totals in pairs]
+
+
+def _generate_site(case: Case, site_index: int) -> tuple[FitSite, PatternTotals]:
+    generator = np.random.default_rng([case.seed, site_index])
+    shares, predictor = _draw_population(case, generator)
+    row_count = round(
+        case.row_count * generator.lognormal(-(case.size_deviation**2) / 2, case.size_deviation)
+    )
+    counts = generator.multinomial(row_count, shares)
+    columns = {"age": np.repeat(_AGE.astype(np.float32), counts)}
+    for name, values in (("male", _MALE), ("disease", _DISEASE), ("drug", _DRUG)):
+        columns[name] = np.repeat(values.astype(np.uint8), counts)
+
+    def draw_flags(log_odds: Floats) -> np.ndarray:
+        return generator.random(row_count) < np.repeat(expit(log_odds), counts)
+
+    if case.link == "identity":
+        columns["outcome"] = generator.normal(np.repeat(predictor, counts)).astype(np.float32)
+    elif case.link == "logit":
+        columns["outcome"] = draw_flags(predictor).astype(np.uint8)
+    else:
+        # Treated patients are followed for half as long.
+        event_times = generator.exponential(np.repeat(_HORIZON / 2 / np.exp(predictor), counts))
+        censoring_times = generator.uniform(0, _HORIZON / (1 + columns["drug"]))
+        columns["outcome"] = (event_times < censoring_times).astype(np.uint8)
+        columns["years"] = np.minimum(event_times, censoring_times).astype(np.float32)
+    is_complete, subgroups = np.ones(row_count, np.bool_), []
+    if case.setting == "subgroup":
+        is_complete, subgroups = columns["male"] == 1, [Subgroup("outcome", "male", ("1",))]
+    elif case.setting == "missing":
+        is_complete = draw_flags(0.4 + 0.7 * _SCORE + 0.8 * _DISEASE + 0.5 * _DRUG + generator.normal(0, 0.5))
+    column = columns["outcome" if subgroups else "disease"]
+    column[~is_complete] = MISSING_CODE if column.dtype == np.uint8 else np.nan
+
+    variables = [
+        Variable(name, "binary", ("0", "1")) if values.dtype == np.uint8 else Variable(name, "continuous")
+        for name, values in columns.items()
+    ]
+    dictionary, table = build_dictionary(variables, subgroups=subgroups), MemoryTable(columns)
+    # Each marginal gets about the noise that it has among 120 variables, at the quarterly or yearly price.
+    noise_plan = NoisePlan(search_rho=(0.03125 if case.row_count >= 800_000 else 0.125) * len(columns) / 120)
+    source = PooledSites(dictionary, {"site": table}, case.seed, noise_plan, thread_count=1)
+    [marginal_answer] = source.get_answers([AnswerKey("site", "", MarginalQuery())])
+    patterns = np.repeat(np.arange(len(counts)), counts)
+    totals = (
+        np.bincount(patterns, np.where(is_complete, values, 0.0), len(counts))
+        for values in (columns["outcome"], columns.get("years", 1.0))
+    )
+    secret = f"{case.seed} {site_index}".encode()
+    return FitSite(dictionary, table, marginal_answer, secret), PatternTotals(*totals)
+
+
+def _draw_population(case: Case, generator: np.random.Generator) -> tuple[Floats, Floats]:
+    """Return one site's share of each covariate pattern, and the pattern's linear predictor."""
+
+    def add_intercept(predictor: Floats, share: float) -> Floats:
+        target = expit(logit(share) + generator.normal(0, 0.3))
+        return predictor + brentq(
+            lambda value: np.average(expit(predictor + value), weights=shares) - target, -20, 20
+        )
+
+    shares = np.exp(-((_SCORE - generator.normal(0, 0.25)) ** 2) / 2)
+    shares *= expit((2 * _DISEASE - 1) * add_intercept(0.6 * _SCORE, 0.25))
+    product_effect = 0.5 * (case.setting == "interaction")
+    # The disease confounds more at some sites, on both paths, so a common coefficient leaves a bias.
+    shift = generator.normal(0, 0.4) * (case.setting == "site_confounding")
+    propensity = _DESIGN @ [0, 0.5, -0.1, 0.3, 0.8 + shift, product_effect, 0]
+    shares *= expit((2 * _DRUG - 1) * add_intercept(propensity, case.treated_share))
+    effect = case.true_effect + generator.normal(0, 0.1) * (case.setting == "site_effects")
+    predictor = _DESIGN @ [effect, 0.5, 0.1, 0.3, 0.7 + shift, product_effect, 0]
+    if case.link != "identity":
+        predictor = add_intercept(predictor, case.outcome_share)
+    return shares / shares.sum(), predictor
+
+
+def _fit_totals(case: Case, design: Floats, totals: PatternTotals) -> tuple[float, float]:
+    """Return the first coefficient and its variance. A linear outcome has the residual variance 1."""
+    family = {"identity": sm.families.Gaussian, "logit": sm.families.Binomial, "log": sm.families.Poisson}
+    is_used = totals.sizes > 0
+    outcomes, sizes = totals.outcomes[is_used], totals.sizes[is_used]
+    model = sm.GLM(outcomes / sizes, design[is_used], family[case.link](), var_weights=sizes)
+    result = model.fit(scale=1.0, tol=1e-4)
+    return result.params[0], result.bse[0] ** 2
+
+
+def _get_design(case: Case) -> Floats:
+    return np.delete(_DESIGN, 3, axis=1) if case.setting == "subgroup" else _DESIGN
+
+
+def fit_exact_meta_analysis(case: Case, totals: list[PatternTotals]) -> Combination:
+    values, variances = np.transpose([_fit_totals(case, _get_design(case), item) for item in totals])
+    return combine_sites(Estimates(values, variances, np.zeros(len(totals))))
+
+
+def fit_pooled_rows(case: Case, totals: list[PatternTotals]) -> float:
+    """Each site has its own intercept, and its own coefficient of the disease if those differ."""
+    design = _get_design(case)
+    local_columns = [-3, -1] if case.setting == "site_confounding" else [-1]
+    common = np.tile(np.delete(design, local_columns, axis=1), (len(totals), 1))
+    local = block_diag(*[design[:, local_columns]] * len(totals))
+    return _fit_totals(case, np.hstack([common, local]), PatternTotals(*np.concatenate(totals, axis=1)))[0]
