@@ -127,7 +127,9 @@ def _search_subsets(
     blocks |= {item: compute_covariances(matrix, rows, summary.list_rows(sorted(item))) for item in sampled}
     for item, block in blocks.items():
         shift = (block[0, 1] - base[0, 1]) / (effect * (base[0, 0] * base[1, 1]) ** 0.5)
-        if abs(1 + shift) < parameters.SHIFT_TOLERANCE * abs(shift) + margin:
+        # Selectively missing values can shrink a variable's correlations, and so its predicted path.
+        understated = summary.unadjusted_shares[list(item - given)].max(initial=0) * (shift > -1)
+        if abs(1 + shift) < (parameters.SHIFT_TOLERANCE + understated) * max(-shift, 0) + margin:
             costs[item] = abs(1 + shift) + _TOGGLE_COST * min(len(item ^ given), 3)
     return sorted(costs, key=costs.__getitem__)
 

@@ -34,7 +34,7 @@ IMPUTATION_RATIO = 1.5
 MOMENT_BIAS_RATIO = 3.0
 CHALLENGE_BIAS_RATIO = 1.5
 # Pairwise deletion may leave this share of the path through a conditioner, times its missing share.
-MOMENT_PATH_RATIO = 0.5
+MOMENT_PATH_RATIO = 1.5
 # The share of the bound that a typical bias reaches.
 BIAS_SHARE = 0.5
 # The joint records of a pair lack most of one end's range if they move its mean by this many deviations.
