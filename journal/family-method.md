@@ -7,7 +7,7 @@ At 120 variables, 12 sites and 3 million rows, it calls 37% to 58% of the clear 
 partial correlation of 0.05, and z over 10. The goal is 80%, within three limits: 1 in 1,000 `adjacent` edges false, 1% of the clear edges
 `separated`, and false `unresolved` pairs at most 15% of the true edges.
 
-`experiments/family_method/` is the replacement. **It meets that goal on both clinical generators. It is not ready to replace the rules:** it
+`experiments/family_method/` is the replacement. **It meets that goal on both clinical generators, at that size only. It is not ready to replace the rules:** it
 makes false claims on hard cases that 0.6.0 passes, and misses the goals for `registry` and discrete networks. [Failures](#failures) has the causes.
 
 ```sh
@@ -69,7 +69,8 @@ Counts are means for one study. Seeds from 101 on were not used for tuning. The 
 | | Held-out | 2 | 302 | 87.9% | | 0 | 3.0 (0.99%) | 42.5 (11.9%) |
 | 40, 8, 200,000 | Development | 5 | 106 | 72.3% | 45% | 0 | 1.8 (**1.70%**) | 17.0 (13.8%) |
 | | Held-out | 5 | 99 | 81.8% | 45% | 0.2 (**0.23%**) | 1.6 (**1.62%**) | 10.4 (8.9%) |
-| 300, 40, 10 million | Held-out | 1 | 796 | 91.6% | 75% | 3 (**0.35%**) | 6 (0.75%) | 227 (**23.6%**) |
+| 300, 40, 10 million | Development | 1 | 832 | 79.4% | 75% | 1 (**0.12%**) | 10 (**1.20%**) | 105 (8.7%) |
+| | Held-out | 1 | 796 | 91.6% | 75% | 3 (**0.35%**) | 6 (0.75%) | 227 (**23.6%**) |
 
 Bold figures exceed a limit. Five seeds have under 2,000 `adjacent` edges, so they cannot establish a rate of 1 in 1,000. The 14 tuning studies have 1 in 4,654.
 At rho 0.031, the price of a quarterly epoch, the families have a floor share of 0.078, but the first round keeps today's floor. The table omits marks.
@@ -84,7 +85,9 @@ At rho 0.031, the price of a quarterly epoch, the families have a floor share of
 | NHANES, without tiers or declarations | 21 `adjacent`, **474** `unresolved`; 0.6.0 has 10 and 302 | |
 
 Not measured: 500 million rows, the published networks, 15% latent variables with overlap, and linear against logistic families in this search.
-`registry` with 20 million rows did not finish within 15 minutes on three shared cores.
+**The final method has no complete run on `registry` with 300 variables and 40 sites.** With 20 million rows it did not finish in 15 minutes on three shared cores,
+nor with 6 million in 400 s on six. The last complete run, with the ridge, had 489 false `adjacent` edges. With the repaired matrix, the stage before the families
+has 4 false of 938, and an F1 of 0.73 (6 million rows, tuning seed).
 
 ### Each check
 
