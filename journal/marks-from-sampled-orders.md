@@ -25,7 +25,7 @@ A cell has marks, wrong marks, and the churn of a refresh and of another noise d
 | Now | 296, 0, 15%, 23% | 304, 0.39, 14%, 20% | 710, 1.92, 29%, 38% | 18, 0.21, 14%, 25% |
 
 On `registry` the rate of wrong marks rose from 0.4 to 2.7 in 1,000, and the churn did not fall. Most of its errors are tails on unresolved pairs. On the small latent networks
-the rate is 12 in 1,000, against 17 before. Both were measured on tuning seeds only.
+the rate is 12 in 1,000, against 17 before. Those are tuning seeds. On the unused seeds 101 to 105 of `registry`, 7 of 3,301 marks are wrong, all on unresolved pairs; 0.6.0 has none among 873.
 
 ## What each part gains
 
@@ -127,4 +127,4 @@ That is a statement of ignorance, not a probability: most of them have no edge.
    which still reads the old skeleton. The flag `borderline` of a separation should then come from its interval; it still comes from replicates.
 2. Facts use only moment tests. A family's nested tests have less bias. Halving the bias deviation from 0.3 to 0.15 gave a tenth more marks, so that should help, perhaps also on the surveys.
 3. Several weak witnesses of one arrowhead do not add up. A deviance of 9 instead of 16 gave a tenth more marks at the same rate of errors.
-4. Measure the marks at the price of a quarterly epoch, at 500 million rows, and on unused seeds of `registry`.
+4. Measure the marks at the price of a quarterly epoch, and at 500 million rows.
