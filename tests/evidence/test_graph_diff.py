@@ -8,7 +8,7 @@ from fedcausal.protocol.baseline import Baseline
 from fedcausal.protocol.dictionary import Derivation, Dictionary, Subgroup, Variable, build_dictionary
 from fedcausal.protocol.graph_document import TestKey as Key
 from fedcausal.protocol.roster import ExcludedSite, NoisePlan, Roster, RosterCohort, RosterSite
-from fedcausal.protocol.settings import SearchSettings, Thresholds
+from fedcausal.protocol.settings import Knowledge, SearchSettings, Thresholds
 from testbed.graph_documents import build_document, build_edge
 
 
@@ -135,3 +135,14 @@ def test_site_without_cohorts_is_a_change_of_data():
     old = parse_document("a --> b")
     [change] = compare_graphs(old, old, build_roster("1"), build_roster()).input_changes
     assert change.kind == "data"
+
+
+def test_changed_variables_and_knowledge_are_named():
+    old_knowledge = Knowledge(tiers=(("a",), ("b",)), required=(("a", "b"),))
+    old = parse_document("a --> b", "b --> c", settings=SearchSettings(knowledge=old_knowledge))
+    new_knowledge = Knowledge(tiers=(("a",),), forbidden=(("b", "a"),))
+    new = parse_document("a --> b", settings=SearchSettings(variables=("a", "b"), knowledge=new_knowledge))
+    assert {change.description for change in compare_graphs(old, new).input_changes} == {
+        "The setting variables changed. Removed: c.",
+        "The setting knowledge changed. Added: b may not cause a. Removed: a causes b and b in tier 2.",
+    }

@@ -7,6 +7,7 @@ from playwright.sync_api import expect
 
 from fedcausal.client import build_test_key
 from fedcausal.protocol.settings import Knowledge, Thresholds
+from testbed.graph_documents import build_document, build_edge
 from tests.evidence.test_stability import generate_pairs, run_search
 from tests.support.browser import open_page
 from tests.support.offline_files import write_report
@@ -47,3 +48,15 @@ def test_weakest_first_uses_the_unadjusted_test_where_paths_partly_cancel(browse
         page.get_by_label("Order").select_option("Weakest first")
         for text in ("age", "outcome", f"{test.summary.effect:.3f}"):
             expect(page.locator("tbody tr").first).to_contain_text(text)
+
+
+def test_adjacent_edges_come_first_and_each_status_can_be_listed_alone(browser, tmp_path):
+    document = build_document([build_edge("a", "o-o", "b", "unresolved"), build_edge("b", "o->", "c")])
+    with open_page(browser, write_report(tmp_path, document)) as page:
+        page.get_by_role("link", name="edges").click()
+        page.get_by_label("Order").select_option("Weakest first")
+        cells = page.locator("tbody tr td:nth-child(2)")
+        expect(cells).to_have_text([re.compile("^adjacent"), re.compile("^unresolved")])
+        for status in ("adjacent", "unresolved"):
+            page.get_by_label("Filter by status").select_option(status)
+            expect(cells).to_have_text([re.compile(f"^{status}")])

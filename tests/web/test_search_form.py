@@ -133,3 +133,15 @@ def test_form_and_cancellation(tmp_path):
         check_cancellations(app)
         official_settings = check_first_search_is_official(app)
         check_viewed_subset_is_not_inherited(app, official_settings)
+
+
+def test_one_click_submits_names_that_were_just_pasted(tmp_path):
+    with start_app(tmp_path, replica_count=1) as app:
+        app.sign_in()
+        app.open_tab("searches")
+        app.page.set_viewport_size({"width": 390, "height": 2400})
+        names = app.client.run_search().document.variables[1:]
+        app.page.get_by_label("Add variables").fill(", ".join(names))
+        app.page.get_by_role("button", name="Submit search").click(delay=50)
+        expect(app.page.locator("form")).to_contain_text("is submitted")
+        assert {search.settings.variables for search in app.client.list_searches()} == {None, names}

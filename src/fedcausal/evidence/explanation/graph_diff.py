@@ -1,15 +1,17 @@
 """What changed between two graphs, and which of their inputs differ."""
 
 import math
+from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
 
 from fedcausal.graph.pairs import format_leaning, format_marks
-from fedcausal.graph.phrases import join_names
+from fedcausal.graph.phrases import join_names, join_some_names
 from fedcausal.protocol.dictionary import Derivation, Dictionary, Subgroup, Tier, Variable
 from fedcausal.protocol.graph_document import Grade, GraphDocument
 from fedcausal.protocol.roster import Roster, RosterSite
+from fedcausal.protocol.settings import Knowledge
 
 # Two noisy counts of the same records differ by less than one of these.
 _COUNT_TOLERANCES = {"rel_tol": 0.01, "abs_tol": 500}
@@ -213,15 +215,36 @@ def _compare_settings(old: GraphDocument, new: GraphDocument) -> list[InputChang
         | {"variables": settings.variables and sorted(settings.variables)}
         for settings in (old.settings, new.settings)
     )
+    details = {
+        "variables": _describe_difference(old.variables, new.variables),
+        "knowledge": _describe_difference(*(_list_rules(graph.settings.knowledge) for graph in (old, new))),
+    }
     return [
-        InputChange("settings", _describe_setting_change(name, before, new_values[name]))
+        InputChange(
+            "settings",
+            f"The setting {name} changed.{details[name]}"
+            if name in details
+            else _describe_setting_change(name, before, new_values[name]),
+        )
         for name, before in old_values.items()
         if before != new_values[name]
     ]
 
 
+def _list_rules(knowledge: Knowledge) -> list[str]:
+    return [
+        *(f"{name} in tier {number}" for number, names in enumerate(knowledge.tiers, 1) for name in names),
+        *(f"no direct cause within tier {index + 1}" for index in knowledge.forbidden_within_tiers),
+        *(f"{cause} may not cause {effect}" for cause, effect in knowledge.forbidden),
+        *(f"{cause} causes {effect}" for cause, effect in knowledge.required),
+    ]
+
+
+def _describe_difference(before: Sequence[str], after: Sequence[str]) -> str:
+    groups = {"Added": sorted(set(after) - set(before)), "Removed": sorted(set(before) - set(after))}
+    return "".join(f" {label}: {join_some_names(items)}." for label, items in groups.items() if items)
+
+
 def _describe_setting_change(name: str, before: object, after: object) -> str:
-    if name in ("variables", "knowledge"):
-        return f"The setting {name} changed."
     before, after = ("unlimited" if value is None else value for value in (before, after))
     return f"The setting {name} changed from {before} to {after}."

@@ -18,7 +18,8 @@ export class NameList {
   constructor(label, names = []) {
     this.chips = createElement("span", { class: "chips" });
     this.input = createNameInput(label);
-    this.input.addEventListener("change", () => this.addTypedNames());
+    // New chips on blur would move a button between the press and the release of a click on it.
+    this.input.addEventListener("change", () => this.input.matches(":focus") && this.addTypedNames());
     this.input.addEventListener("keydown", (event) => {
       if (event.key !== "Enter" || event.isComposing) return;
       event.preventDefault();

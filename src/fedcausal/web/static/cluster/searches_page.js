@@ -27,7 +27,7 @@ export function describeProgress({ state, progress, pause_reason: pauseReason })
     progress.pending_sites.length && `waiting for ${progress.pending_sites.slice(0, 4).join(", ")}`,
     progress.pending_sites.length > 4 && `and ${progress.pending_sites.length - 4} more sites`,
   ];
-  return parts.filter(Boolean).join(" · ");
+  return parts.filter(Boolean).join(" · ") || "starting";
 }
 
 function describeResult(search) {

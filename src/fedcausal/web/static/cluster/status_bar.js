@@ -14,6 +14,16 @@ import { replicas } from "./replicas.js";
 import { getRole, getSearchLabel, isActive } from "./search_list.js";
 import { describeProgress } from "./searches_page.js";
 
+/** A replica can take minutes to prepare a file. */
+function createDownloadButton(label, download) {
+  return createButton(label, async ({ currentTarget: button }) => {
+    if (button.ariaDisabled) return;
+    Object.assign(button, { ariaDisabled: "true", textContent: `${label}: preparing…` });
+    await download();
+    Object.assign(button, { ariaDisabled: null, textContent: label });
+  });
+}
+
 function createBanner(tone, ...children) {
   return createElement("div", { class: "banner", "data-tone": tone }, children);
 }
@@ -47,8 +57,8 @@ export class StatusBar {
     this.downloads = createElement(
       "span",
       { class: "downloads" },
-      createButton("Report", () => app.source.downloadResult("report.html")),
-      createButton("Evidence", () => app.source.downloadResult("evidence.zip")),
+      createDownloadButton("Report", () => app.source.downloadResult("report.html")),
+      createDownloadButton("Evidence", () => app.source.downloadResult("evidence.zip")),
       createExportMenu((format) => app.runAction(saveExport(app.source.searchId, format))),
     );
     setChildren(

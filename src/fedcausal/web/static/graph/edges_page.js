@@ -22,10 +22,16 @@ import {
 import { createStabilityBadges, loadStabilities } from "./stability.js";
 
 const MAX_LISTED_GIVEN_COUNT = 3;
+const STATUS_FILTERS = [
+  ["", "Every status"],
+  ["adjacent", "Adjacent"],
+  ["unresolved", "Unresolved"],
+];
 const EDGE_ORDERS = {
   "Most support first": (a, b) => b.support - a.support || b.effect - a.effect,
   "Least support first": (a, b) => a.support - b.support || a.effect - b.effect,
-  "Weakest first": (a, b) => a.effect - b.effect,
+  // Nearly all unresolved pairs are weaker than any adjacent one, so they come last.
+  "Weakest first": (a, b) => a.status.localeCompare(b.status) || a.effect - b.effect,
   "Strongest first": (a, b) => b.effect - a.effect,
   "By name": (a, b) => a.source.localeCompare(b.source) || a.target.localeCompare(b.target),
 };
@@ -67,6 +73,7 @@ export class EdgesPage {
     const orders = Object.keys(EDGE_ORDERS).filter((name) => this.hasSupport || !name.includes("support"));
     const options = orders.map((name) => [name, name]);
     this.order = createSelect(options, null, { oninput, "aria-label": "Order" });
+    this.status = createSelect(STATUS_FILTERS, "", { oninput, "aria-label": "Filter by status" });
     const definitions = [
       "Strength: the partial correlation in the weakest test, without a sign; open an edge for its signed effect.",
       "Stable: a search without any one site finds the edge too, and its tests hold under stricter thresholds.",
@@ -75,7 +82,7 @@ export class EdgesPage {
     this.element = createCard(
       "Edges",
       createParagraph(definitions.filter(Boolean).join(" "), "muted"),
-      createElement("div", { class: "controls" }, this.filter, this.order, this.message),
+      createElement("div", { class: "controls" }, this.filter, this.status, this.order, this.message),
       this.body,
     );
   }
@@ -115,6 +122,7 @@ export class EdgesPage {
     const text = this.filter.value.trim().toLowerCase();
     const edges = this.source.view.edges
       .filter((edge) => [edge.source, edge.target].some((name) => name.toLowerCase().includes(text)))
+      .filter((edge) => !this.status.value || edge.status === this.status.value)
       .sort(EDGE_ORDERS[this.order.value]);
     const columns = {
       Edge: (edge) => this.createOpenButton(edge),
