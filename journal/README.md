@@ -1,0 +1,103 @@
+# Journal
+
+Each file records one decision: the problem, the options with their numbers, and what failed. [bugs/](bugs/) has a note on each bug, named after its symptom.
+
+Four designs are built under `experiments/`, and are not yet part of the product. Each entry ends with the steps that remain:
+[the family method](family-method.md), [its queries](family-queries.md), [epochs](epochs.md) and [fitted effects](fitted-effects.md).
+
+| Entry | Subject |
+|---|---|
+| [adjustment-sets](adjustment-sets.md) | Adjustment sets on a graph that is not a complete PAG |
+| [altered-values](altered-values.md) | Values that an exporting tool has altered |
+| [ambiguous-exports](ambiguous-exports.md) | Damaged exports that equal valid ones |
+| [baseline](baseline.md) | Baseline |
+| [bias-bound](bias-bound.md) | One bias bound, and a kernel for large sets |
+| [boot-gate](boot-gate.md) | The boot gate |
+| [certificates](certificates.md) | Certificates and clocks |
+| [claims-and-noise](claims-and-noise.md) | What a graph may claim: marks, and the gap between `adjacent` and `separated` |
+| [clinical-benchmark](clinical-benchmark.md) | A clinical generator and a fixed scorer |
+| [clinical-effects](clinical-effects.md) | Signed effects in clinical units |
+| [clocks-and-workers](clocks-and-workers.md) | Wrong clocks and stalled workers |
+| [closed-sockets](closed-sockets.md) | A closed socket that reads another file |
+| [compaction](compaction.md) | Compaction, garbage collection and repair |
+| [continual-release](continual-release.md) | Releasing nightly additions |
+| [coordinator-process-model](coordinator-process-model.md) | Where the coordinator computes |
+| [coordinator-state](coordinator-state.md) | Keeping the replicated state small |
+| [decided-tests](decided-tests.md) | Finding a decided test by key |
+| [end-to-end-speed](end-to-end-speed.md) | End-to-end speed |
+| [epochs](epochs.md) | Epochs: five years of nightly graphs on one budget |
+| [evidence-bundles](evidence-bundles.md) | Evidence bundles, explanations and exports |
+| [failover](failover.md) | Continuing within 3 s of losing the leader |
+| [family-method](family-method.md) | The skeleton from family regressions |
+| [family-queries](family-queries.md) | The family query, and the other changes of answer version 4 |
+| [family-tables](family-tables.md) | One table for a variable and its neighbours |
+| [fault-campaign-of-0.2.0](fault-campaign-of-0.2.0.md) | The fault campaign before release 0.2.0 |
+| [fault-campaign-of-0.3.0](fault-campaign-of-0.3.0.md) | The fault campaigns before release 0.3.0 |
+| [fault-campaign-of-0.4.0](fault-campaign-of-0.4.0.md) | The fault campaign before release 0.4.0 |
+| [fault-campaign-of-0.5.0](fault-campaign-of-0.5.0.md) | The fault campaign before release 0.5.0 |
+| [fault-campaign-of-0.6.0](fault-campaign-of-0.6.0.md) | The fault campaign before release 0.6.0 |
+| [fault-campaign-of-0.7.0](fault-campaign-of-0.7.0.md) | Fault campaign of 0.7.0 |
+| [fitted-effects](fitted-effects.md) | Fitted effects |
+| [frozen-format](frozen-format.md) | The format of a frozen cohort |
+| [graph-layout](graph-layout.md) | Drawing 300 variables with hubs |
+| [hidden-separators](hidden-separators.md) | False edges whose separating set is never tried |
+| [independent-accuracy-check](independent-accuracy-check.md) | Accuracy on generators that the simulator does not share |
+| [integer-gram](integer-gram.md) | The Gram pass in 16-bit integers |
+| [kernel-cache](kernel-cache.md) | Compiled kernels shared by many processes |
+| [ledger-protocol](ledger-protocol.md) | The ledger protocol |
+| [local-cluster](local-cluster.md) | The local cluster's processes and ports |
+| [marks-from-sampled-orders](marks-from-sampled-orders.md) | Marks from sampled orders and paired tests |
+| [membership](membership.md) | Membership changes |
+| [misfit-allowance](misfit-allowance.md) | The misfit allowance |
+| [missing-codes](missing-codes.md) | Undeclared codes for missing values |
+| [missing-values](missing-values.md) | Missing values in the moment test |
+| [moment-speed](moment-speed.md) | Speed of the site's pass and of the test kernel |
+| [moment-test](moment-test.md) | The moment test: features, statistics and verdicts |
+| [nightly-stability](nightly-stability.md) | A graph that changes only with the evidence |
+| [noise-sampler](noise-sampler.md) | The noise sampler |
+| [null-rates-and-weak-effects](null-rates-and-weak-effects.md) | Null rejections above alpha, and weak edges |
+| [order-sampling](order-sampling.md) | Sampling causal orders under a pairwise score |
+| [order-search](order-search.md) | The order search |
+| [own-log](own-log.md) | Why the replicated log is our own |
+| [package-layout](package-layout.md) | Packages by job |
+| [pair-flags](pair-flags.md) | Flags of a pair, beyond its own test |
+| [pair-gate](pair-gate.md) | The count gate for pairs of variables |
+| [performance-of-first-release](performance-of-first-release.md) | Performance of the first release |
+| [pooled-speed](pooled-speed.md) | The pooled search on one core |
+| [port-443](port-443.md) | Port 443 behind a stock proxy |
+| [ported-cases](ported-cases.md) | Ports of the independent reproduction scripts |
+| [promise-checker](promise-checker.md) | The promise checker |
+| [query-kinds](query-kinds.md) | One object for each kind of query |
+| [reading-exports](reading-exports.md) | Reading hospital exports |
+| [record-source](record-source.md) | One interface for files and other sources |
+| [repeated-patients](repeated-patients.md) | Recognizing repeated patients |
+| [reserved-budget](reserved-budget.md) | A budget that searches cannot destroy |
+| [restore](restore.md) | What a restored cluster may believe |
+| [resumable-uploads](resumable-uploads.md) | Uploads on slow and shared links |
+| [reviews-of-0.7.0](reviews-of-0.7.0.md) | Independent reviews of release 0.7.0 |
+| [rolling-upgrade](rolling-upgrade.md) | Upgrading one replica and one site at a time |
+| [roster-life-cycle](roster-life-cycle.md) | Deciding when a site has failed |
+| [row-level-selection](row-level-selection.md) | Which tests are repeated at row level |
+| [row-level-speed](row-level-speed.md) | Speed of the row-level passes |
+| [row-level-statistic](row-level-statistic.md) | Which statistic a row-level test releases |
+| [score-intervals](score-intervals.md) | Odds ratios from score intervals |
+| [search-against-oracles](search-against-oracles.md) | What exact oracles and the older tests found in the order search |
+| [search-cancellation](search-cancellation.md) | Edges that a common effect cancels |
+| [search-colliders](search-colliders.md) | Deciding colliders |
+| [search-hubs](search-hubs.md) | Hubs |
+| [search-overlap](search-overlap.md) | One sound PAG over overlapping variable sets |
+| [search-throughput](search-throughput.md) | Decided tests a second in a real search |
+| [search-time](search-time.md) | The time of the order search, its tests and its report |
+| [second-site](second-site.md) | When a dependence is specific to one site |
+| [sensitivity-and-clipping](sensitivity-and-clipping.md) | Sensitivity of the Gram matrix |
+| [separators](separators.md) | When a test may remove an edge, and when it gives a mark |
+| [shared-answers](shared-answers.md) | Why answers are shared by tests |
+| [simulator](simulator.md) | The simulator |
+| [site-history](site-history.md) | The steward's history |
+| [slow-replicas](slow-replicas.md) | One slow part must not stop writes |
+| [sparse-variables](sparse-variables.md) | Noise on sparse variables |
+| [storage-growth](storage-growth.md) | Years of nightly searches |
+| [unbiased-moments](unbiased-moments.md) | A norm bound that does not correlate independent causes |
+| [user-mistakes](user-mistakes.md) | What a first use from the manual found |
+| [web-app](web-app.md) | The web app: what it may state, and how it survives a replica |
+| [yardsticks](yardsticks.md) | Yardsticks for dense and real data |
