@@ -151,12 +151,14 @@ class Observations:
 
     @cached_property
     def graph_reads(self) -> list[tuple[Exchange, str, Json]]:
-        """A read that conceals only what a restore requires has the complete graph in its place."""
+        """A read that conceals only what a restore or an outage requires is given the complete graph."""
         reads = list(self.find_responses(r"/v1/graphs/([^/]+)"))
-        last_graphs = {published["search_id"]: published["graph"] for _, _, published in reads}
+        by_currency = sorted((read[2] for read in reads), key=lambda item: not item["possibly_not_latest"])
+        last_graphs = {published["search_id"]: published["graph"] for published in by_currency}
         for index, (exchange, requested_id, published) in enumerate(reads):
             complete = last_graphs[published["search_id"]]
             may_conceal = self._create_concealment_predicate(exchange, complete["roster_version"])
+            may_conceal = (lambda x, y: True) if published["possibly_not_latest"] else may_conceal
             if may_conceal and is_concealed_graph(published["graph"], complete, may_conceal):
                 reads[index] = exchange, requested_id, published | {"graph": complete}
         return reads

@@ -14,7 +14,8 @@ from fedcausal.coordinator import setup
 from fedcausal.coordinator.server import run_node
 from fedcausal.simulation.local_cluster import reserve_port
 from fedcausal.transport.connection import Connection, read_credential
-from fedcausal.transport.credentials import create_client_context, create_token, hash_token
+from fedcausal.transport.credentials import create_client_context
+from fedcausal.transport.tokens import create_token, hash_token
 from fedcausal.transport.witness import open_witness
 
 # Covers the first compilation of the numba kernels on a busy machine.

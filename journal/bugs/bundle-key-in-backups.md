@@ -14,3 +14,5 @@ A new key at each restore would have changed their bytes.
 the plain key, because release 0.4.0 must be able to restore it. Only a new cluster, with new lines from the stewards, ends the trust in a leaked key.
 
 **Test.** `test_backup_holds_the_bundle_key_only_for_the_authority`. `test_bundle_signed_by_a_removed_replica_is_not_verified` is an expected failure.
+
+**Release 0.7.0** takes up what this note leaves open: see [What a cut-off or removed replica can still do](../keys-of-former-replicas.md).

@@ -14,3 +14,5 @@ Found by an independent test of the coordinator, by a model.
 
 **Open,** found by a second independent test, by a model. If every site is revoked while a search from just after a restore waits, the first readmitted site is a quorum. No fix was tried:
 after a restore, `revoke` is also how an operator removes a departed site from the quorum. `test_first_readmitted_site_is_no_quorum_after_a_restore` is an expected failure.
+
+**Release 0.7.0** takes up what this note leaves open: see [Sites and clients witness the log](../witnessed-log-positions.md).

@@ -1,4 +1,4 @@
-# A replica without a quorum serves statistics that a steward has since withheld (open)
+# A replica without a quorum serves statistics that a steward has since withheld
 
 Listed among the known issues of release 0.4.0.
 
@@ -16,3 +16,5 @@ Refusing the document instead ends its readability, which the brief requires. A 
 the same statistics until that change. Reports conceal every site without a quorum, and bundles, tests and effects are not served.
 
 **Test.** `test_lone_replica_conceals_a_site_that_withheld_its_evidence_meanwhile`, expected to fail.
+
+**Release 0.7.0** takes up what this note leaves open: see [What a cut-off or removed replica can still do](../keys-of-former-replicas.md).

@@ -25,3 +25,5 @@ Sites cannot supply the missing ids either, since a stored-only search reaches n
 Every program that repeats an id to retry safely would fail likewise, for the rest of the cluster's life. It was undone. The two graphs still differ in their signed time of publication.
 
 **Tests.** `tests/coordinator/test_revoked_access.py`; the open case is `test_id_of_a_search_after_the_backup_is_refused_after_a_restore`.
+
+**Release 0.7.0** takes up what this note leaves open: see [Sites and clients witness the log](../witnessed-log-positions.md).

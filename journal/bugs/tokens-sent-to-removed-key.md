@@ -18,3 +18,5 @@ No client-side rule closes the case: a client whose first connection after the r
 even to a replica without a quorum. An expiring proof of membership would end the last graph's availability in a long outage.
 
 **Tests.** `test_new_credential_sends_no_token_to_a_removed_key` and `test_operator_sends_no_token_to_the_key_that_it_has_removed`; the open case is `test_earlier_credential_sends_no_token_to_a_removed_key`.
+
+**Release 0.7.0** takes up what this note leaves open: see [What a cut-off or removed replica can still do](../keys-of-former-replicas.md).

@@ -30,3 +30,5 @@ So any rule either loses the entry, or stops that history too. Let A and B confi
 | Removed replicas start from old disks, and reach no replica that knows of their removal | They are in the state of the history before the removal |
 
 **Test.** `test_confirmed_entry_survives_the_loss_of_every_reachable_copy` is expected to fail for the first three cases.
+
+**Release 0.7.0** takes up what this note leaves open: see [Sites and clients witness the log](../witnessed-log-positions.md).

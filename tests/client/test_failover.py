@@ -18,14 +18,15 @@ def test_slow_request_fails_over_when_its_replica_freezes(tmp_path, monkeypatch,
         connection, has_frozen = client._connection, threading.Event()
         replica = list(cluster.replicas.values())[cluster.read_credential().urls.index(connection.url)]
 
-        def freeze_replica(request):
-            if request.url.path.endswith("/stability") and not has_frozen.is_set():
+        def freeze_replica(route, request):
+            if request.path.endswith("/stability") and not has_frozen.is_set():
                 has_frozen.set()
                 replica.pause()
                 if has_other_thread_switched:
                     connection.switch_replica()
+            return send_attempt(route, request)
 
-        connection._client.event_hooks["request"].append(freeze_replica)
+        send_attempt, connection._send_attempt = connection._send_attempt, freeze_replica
         adjacent_count = sum(edge.status == "adjacent" for edge in graph.document.edges)
         assert len(client.get_stability()) == adjacent_count
         assert has_frozen.is_set()

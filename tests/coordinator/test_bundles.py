@@ -14,16 +14,17 @@ from fedcausal.evidence.verification.trusted_keys import TrustedKey
 from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.graph_document import TestKey as Key
+from fedcausal.protocol.log_position import LogPosition
 from fedcausal.protocol.queries import compute_query_id
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.transport.credentials import KeyPair, compute_authority_fingerprint
+from fedcausal.transport.statements import decode_statement
 from fedcausal.web import endpoints
 from testbed.coordinator_cluster import Cluster, wait_until
 from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
 from tests.coordinator.test_replicas import run_command
 from tests.evidence.test_forgeries import read_members
 from tests.evidence.test_verification import rewrite_members
-from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
 
 
 def download_bundle(connection, search_id, path):
@@ -33,7 +34,11 @@ def download_bundle(connection, search_id, path):
 
 def list_trusted_keys(cluster, sites):
     fingerprint = compute_authority_fingerprint(cluster.admin.credential.authority_pem)
-    return frozenset(TrustedKey(site.name, compute_digest(site.public_key), fingerprint) for site in sites)
+    positions = [decode_statement(site.connection.witness.read_position(), LogPosition) for site in sites]
+    return frozenset(
+        TrustedKey(site.name, compute_digest(site.public_key), fingerprint, position.revocations)
+        for site, position in zip(sites, positions, strict=True)
+    )
 
 
 def test_every_replica_serves_the_same_verified_bundle_after_a_change_of_leader(tmp_path):
@@ -53,7 +58,6 @@ def test_every_replica_serves_the_same_verified_bundle_after_a_change_of_leader(
         assert verify_bundle(path, list_trusted_keys(cluster, [site])).outcome == "verified"
 
 
-@mark_open_limit("a steward's line names only the authority, so no replica's certificate can be revoked")
 def test_bundle_signed_by_a_removed_replica_is_not_verified(tmp_path):
     with Cluster(tmp_path / "cluster", DICTIONARY, replica_count=3) as cluster:
         cluster.stop_replica("replica-3")
@@ -74,8 +78,7 @@ def test_bundle_signed_by_a_removed_replica_is_not_verified(tmp_path):
     manifest["origin"] |= {"search_id": "forged", "endorsement": key.endorsement}
     content = msgspec.json.encode(manifest)
     rewrite_members(path, {MANIFEST_NAME: content, SIGNATURE_NAME: sign_manifest(key, content)})
-    if verify_bundle(path, trusted_keys).outcome == "verified":
-        raise PrivacyLimitError("a search_id that replica-3 signed after its removal was verified")
+    assert verify_bundle(path, trusted_keys).outcome == "incomplete"
 
 
 @pytest.mark.parametrize("signature", [b"", bytes(64)], ids=["earlier release", "invalid"])

@@ -12,6 +12,7 @@ from typer.testing import CliRunner
 from fedcausal.api import endpoints as api
 from fedcausal.api import site_messages as messages
 from fedcausal.cli.operator import cluster_app
+from fedcausal.evidence.concealment import Concealment
 from fedcausal.protocol.dictionary_file import write_dictionary
 from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
 from fedcausal.transport.connection import read_credential
@@ -109,7 +110,9 @@ def test_graph_is_readable_without_a_quorum_and_after_a_restore(cluster, site, t
     cluster.start_replica("replica-2")
     connection = cluster.connect_to("replica-2")
     published = api.GET_GRAPH.call(connection, search_id=api.LATEST)
-    assert (published.graph, published.possibly_not_latest) == (graph, True)
+    roster = api.GET_GRAPH_ROSTER.call(connection, search_id=search_id)
+    concealed_graph = Concealment(roster, graph.sites).conceal_graph(graph)
+    assert (published.graph, published.possibly_not_latest) == (concealed_graph, True)
     assert not api.GET_HEALTH.call(connection).has_quorum
     # Neither "undecided" nor "no such search" may come from one disk alone.
     with pytest.raises(UnavailableError):

@@ -12,7 +12,7 @@ from fedcausal.api import endpoints as api
 from fedcausal.api import site_messages
 from fedcausal.protocol.errors import InputError
 from fedcausal.transport.connection import read_credential
-from fedcausal.transport.credentials import create_token, hash_token
+from fedcausal.transport.tokens import create_token, hash_token
 from testbed.coordinator_cluster import Cluster, wait_until
 from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
 from tests.coordinator.test_replicas import run_command
@@ -41,6 +41,15 @@ def download_bundle(cluster):
     return api.GET_EVIDENCE_BUNDLE.call(cluster.analyst, None, 300, search_id=api.LATEST)
 
 
+def download_unsigned_members(cluster):
+    """Return all of the bundle but its key and signature, which a restore replaces."""
+    with zipfile.ZipFile(io.BytesIO(download_bundle(cluster))) as bundle:
+        members = {name: bundle.read(name) for name in bundle.namelist() if name != "manifest.sig"}
+    manifest = msgspec.json.decode(members["manifest.json"])
+    del manifest["origin"]["endorsement"]
+    return members | {"manifest.json": manifest}
+
+
 def list_withheld_sites(cluster):
     with zipfile.ZipFile(io.BytesIO(download_bundle(cluster))) as bundle:
         return msgspec.json.decode(bundle.read("manifest.json")).get("withheld_sites", [])
@@ -63,13 +72,13 @@ def test_departed_site_is_concealed_after_each_restore_until_an_admin_confirms(
         run_command(cluster, "revoke", site.name)
     else:
         site.send_offer(status="withdrawn")
-    expected_bundle = download_bundle(cluster)
+    expected_bundle = download_unsigned_members(cluster)
     assert not list_withheld_sites(cluster)
     for backup_name in ("first", "second"):
         back_up_and_restore(cluster, tmp_path / backup_name)
         assert list_withheld_sites(cluster) == [site.name]
         run_command(cluster, "confirm-consent", site.name)
-        assert download_bundle(cluster) == expected_bundle
+        assert download_unsigned_members(cluster) == expected_bundle
 
 
 def test_admin_overrides_neither_a_member_nor_withheld_evidence(cluster, site, tmp_path):
@@ -85,10 +94,12 @@ def test_admin_overrides_neither_a_member_nor_withheld_evidence(cluster, site, t
 def test_backup_holds_the_bundle_key_only_for_the_authority(cluster, site, tmp_path):
     key = cluster.nodes["replica-1"].store.state.bundle_key
     back_up_and_restore(cluster, tmp_path / "backup")
-    assert key.signing_key not in api.GET_STATE.call(cluster.admin)
+    download_bundle(cluster)
+    new_key = cluster.nodes["replica-1"].store.state.bundle_key
+    assert new_key.signing_key not in api.GET_STATE.call(cluster.admin)
     paths = [path for path in (tmp_path / "backup").rglob("*") if path.is_file()]
     assert paths and not any(key.signing_key in path.read_bytes() for path in paths)
-    assert cluster.nodes["replica-1"].store.state.bundle_key == key
+    assert new_key.signing_key != key.signing_key
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """Tokens and replica keys that were withdrawn stay withdrawn, also across a restore."""
 
 import contextlib
+import re
 import shutil
 import socket
 import ssl
@@ -155,7 +156,7 @@ def test_new_credential_sends_no_token_to_a_removed_key(cluster, tmp_path):
     run_command(cluster, "remove-replica", "replica-3")
     run_command(cluster, "rotate", "analyst", "-o", tmp_path / "analyst.json")
     credential, directories = read_credential(tmp_path / "analyst.json"), cluster.layout.replica_directories
-    assert credential.token.encode() in receive_request(cluster, credential, directories["replica-2"])
+    assert b"Authorization" in receive_request(cluster, credential, directories["replica-2"])
     assert not receive_request(cluster, credential, directories["replica-3"])
 
 
@@ -171,7 +172,7 @@ def test_operator_sends_no_token_to_the_key_that_it_has_removed(cluster, command
         run_command(cluster, command, "replica-3")
     credential = read_credential(cluster.layout.get_credential_path("admin"))
     directories = cluster.layout.replica_directories
-    assert credential.token.encode() in receive_request(cluster, credential, directories["replica-2"])
+    assert b"Authorization" in receive_request(cluster, credential, directories["replica-2"])
     assert not receive_request(cluster, credential, directories["replica-3"])
 
 
@@ -183,16 +184,17 @@ def test_removal_before_a_refused_one_is_recorded(cluster):
     assert not receive_request(cluster, credential, cluster.layout.replica_directories["replica-3"])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a credential file learns of a removal only by `cluster rotate`",
-)
 def test_earlier_credential_sends_no_token_to_a_removed_key(cluster):
     cluster.stop_replica("replica-3")
     run_command(cluster, "remove-replica", "replica-3")
     credential = read_credential(cluster.layout.get_credential_path("analyst"))
-    assert not receive_request(cluster, credential, cluster.layout.replica_directories["replica-3"])
+    for replica_id, expected_status in (("replica-3", 503), ("replica-1", 204)):
+        request = receive_request(cluster, credential, cluster.layout.replica_directories[replica_id])
+        assert credential.token.encode() not in request
+        headers = {"Authorization": re.search(rb"Authorization: (.*)\r", request)[1]}
+        url = f"{credential.urls[0]}/v1/schedules/absent"
+        api.DELETE_SCHEDULE.call(cluster.connect_to("replica-1", retry_timeout=60), name="absent")
+        assert cluster.http.delete(url, headers=headers).status_code == expected_status
 
 
 def test_id_of_a_search_after_the_backup_is_refused_after_a_restore(cluster, tmp_path):

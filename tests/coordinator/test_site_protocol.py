@@ -14,7 +14,8 @@ from fedcausal.coordinator.sites.ledgers import MERGE_SEGMENT_COUNT
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.queries import CountQuery
 from fedcausal.transport.connection import Connection
-from fedcausal.transport.credentials import create_client_context, create_token, hash_token
+from fedcausal.transport.credentials import create_client_context
+from fedcausal.transport.tokens import create_token, hash_token
 from testbed.coordinator_cluster import HOST, wait_until
 
 

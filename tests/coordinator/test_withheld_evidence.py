@@ -134,7 +134,6 @@ def test_site_is_concealed_after_a_restore_until_it_confirms_its_consent(cluster
     assert api.GET_GRAPH.call(cluster.analyst, search_id=api.LATEST).graph == graph
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lone replica follows its last known consent")
 def test_lone_replica_conceals_a_site_that_withheld_its_evidence_meanwhile(tmp_path):
     with Cluster(tmp_path, DICTIONARY, replica_count=3) as cluster:
         site = ScriptedSite(cluster.invite("north"), create_table(0)).start()

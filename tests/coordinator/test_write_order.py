@@ -16,7 +16,8 @@ from fedcausal.coordinator.state.machine import CoordinatorStateMachine, encode_
 from fedcausal.coordinator.state.write_order import StaleWriteError, WriteRequest
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
-from fedcausal.transport.credentials import create_client_context, create_token, hash_token
+from fedcausal.transport.credentials import create_client_context
+from fedcausal.transport.tokens import create_token, hash_token
 from testbed.coordinator_cluster import HOST, TIMEOUT, Cluster, wait_until
 from testbed.scripted_site import DICTIONARY
 

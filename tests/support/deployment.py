@@ -8,9 +8,22 @@ from msgspec.structs import replace
 from fedcausal.client import Client
 from fedcausal.coordinator.setup import read_replica_settings
 from fedcausal.simulation.local_cluster import LocalCluster, create_local_cluster
+from fedcausal.transport import credentials
 from fedcausal.transport.connection import Connection
 from testbed.coordinator_cluster import TIMEOUT, wait_until
 from tests.support.system_studies import run_fedcausal
+
+
+def publish_graph(client, search_id, **settings):
+    client.submit_search(search_id=search_id, max_depth=0, **settings)
+    client.wait_for_search(search_id)
+    return client.get_graph(search_id)
+
+
+def read_key_pair(node):
+    return credentials.KeyPair(
+        *((node.directory / name).read_text() for name in ("certificate.pem", "key.pem"))
+    )
 
 
 class Deployment:

@@ -52,7 +52,7 @@ class HistoryEditor:
         self.exports = Exports(directory, pools=self.observations.pools)
         self.time = history.exchanges[-1].start + 100
         self.replica_id, self.url = next(iter(list_final_members(self.observations).items()))
-        self.published = copy.deepcopy(self.observations.graph_reads[-1][2])
+        self.published = copy.deepcopy(self.observations.graph_reads[-1][2]) | {"possibly_not_latest": False}
         self.search_id, self.graph = self.published["search_id"], self.published["graph"]
         self.status = copy.deepcopy(self.observations.last_statuses[self.search_id])
         self.tests_path = f"/v1/rosters/{self.graph['roster_version']}/tests"

@@ -15,17 +15,13 @@ from fedcausal.protocol.log_position import LogPosition
 from fedcausal.simulation.node import Node
 from fedcausal.transport import credentials
 from fedcausal.transport.statements import decode_statement, sign_statement
+from fedcausal.transport.tokens import hash_token
 from fedcausal.transport.witness import Witness
 from testbed.coordinator_cluster import wait_until
+from tests.support.deployment import publish_graph, read_key_pair
 from tests.support.system_studies import list_charges, run_fedcausal
 
 LOSS_MESSAGE = "lost confirmed writes"
-
-
-def publish_graph(client, search_id, **settings):
-    client.submit_search(search_id=search_id, max_depth=0, **settings)
-    client.wait_for_search(search_id)
-    return client.get_graph(search_id)
 
 
 def send_write(connection):
@@ -34,12 +30,6 @@ def send_write(connection):
 
 def get_position(connection):
     return decode_statement(connection.witness.read_position(), LogPosition)
-
-
-def read_key_pair(node):
-    return credentials.KeyPair(
-        *((node.directory / name).read_text() for name in ("certificate.pem", "key.pem"))
-    )
 
 
 def check_witness_stops_cluster(deployment, witness):
@@ -104,7 +94,7 @@ def test_command_line_detects_a_diverged_log_and_no_revoked_token_returns(create
     assert LOSS_MESSAGE in deployment.run_operator_command("status", exit_code=3)
     wait_until(lambda: all(health.rollback_id for health in deployment.cluster.get_health(5).values()))
     assert "has another write" in api.GET_CLUSTER.call(connection).lost_writes
-    token_hash = credentials.hash_token(earlier_admin.credential.token)
+    token_hash = hash_token(earlier_admin.credential.token)
     unsigned = api.RollbackAcceptance(token_hash, "admin", api.GET_HEALTH.call(connection).rollback_id)
     with pytest.raises(AuthorizationError, match="signature"):
         api.ACCEPT_ROLLBACK.call(earlier_admin, unsigned)

@@ -2,13 +2,14 @@
 
 The authority issues a replica's certificate, that replica endorses the cluster's bundle key, and the bundle
 key signs each manifest. All replicas share the bundle key, so that they serve the same bytes.
+The key is replaced after each removal of a replica and each restore.
 """
 
 import secrets
 
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
-from fedcausal.protocol.endorsement import BundleKey, Endorsement
+from fedcausal.protocol.endorsement import BundleKey, Endorsement, Revocations
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import Cohort
 from fedcausal.transport import credentials
@@ -19,11 +20,15 @@ def sign_manifest(key: BundleKey, manifest: bytes) -> bytes:
     return credentials.sign_content(key.signing_key, _encode_signed_manifest(manifest))
 
 
-def create_bundle_key(authority_pem: str, replica: KeyPair) -> BundleKey:
+def create_bundle_key(
+    authority_pem: str, replica: KeyPair, revocations: Revocations | None = None
+) -> BundleKey:
     signing_key = secrets.token_bytes(32)
     public_key = credentials.get_public_key(signing_key)
-    signature = credentials.sign_as_replica(replica, _encode_signed_key(public_key))
-    return BundleKey(signing_key, Endorsement(authority_pem, replica.certificate_pem, public_key, signature))
+    signature = credentials.sign_as_replica(replica, _encode_signed_key(public_key, revocations))
+    return BundleKey(
+        signing_key, Endorsement(authority_pem, replica.certificate_pem, public_key, signature, revocations)
+    )
 
 
 def verify_manifest(manifest: bytes, signature: bytes, endorsement: Endorsement) -> str:
@@ -35,10 +40,18 @@ def verify_manifest(manifest: bytes, signature: bytes, endorsement: Endorsement)
             endorsement.authority_pem,
             endorsement.replica_certificate_pem,
             endorsement.signature,
-            _encode_signed_key(endorsement.public_key),
+            _encode_signed_key(endorsement.public_key, endorsement.revocations),
         )
     except ValueError as error:
         raise InputError(f"no replica endorsed the key that signed the manifest: {error}") from error
+    signer, revoked = (
+        credentials.get_replica_name(endorsement.replica_certificate_pem),
+        endorsement.revocations,
+    )
+    if revoked and (signer.generation != revoked.generation or signer.replica_id in revoked.replica_ids):
+        raise InputError(
+            f"the former replica {signer.replica_id!r} endorsed the key that signed the manifest"
+        )
     return credentials.compute_authority_fingerprint(endorsement.authority_pem)
 
 
@@ -60,8 +73,10 @@ def _encode_signed_cohort(site: str, cohort: Cohort, dictionary: Dictionary) -> 
     return encode_canonical(["fedcausal cohort", site, cohort.cohort_id, variables, cohort.noise_plan])
 
 
-def _encode_signed_key(public_key: bytes) -> bytes:
-    return encode_canonical(["fedcausal bundle key", public_key.hex()])
+def _encode_signed_key(public_key: bytes, revocations: Revocations | None) -> bytes:
+    return encode_canonical(
+        ["fedcausal bundle key", public_key.hex(), *([revocations] if revocations else [])]
+    )
 
 
 def _encode_signed_manifest(manifest: bytes) -> bytes:

@@ -268,6 +268,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     generation: int = 0
     # What a rollback has lost, until the operator accepts it.
     lost_writes: str = ""
+    # From state format 7.
+    accepts_token_proofs: bool = False
 
 
 class Health(msgspec.Struct, frozen=True):

@@ -34,7 +34,10 @@ class ClusterSource:
         self.document = graph.document
         self.title = f"Search {graph.search_id}, published {format_time(graph.published_at)}"
         if graph.possibly_not_latest:
-            print_warning("the cluster has no quorum, so this graph is possibly not the latest")
+            print_warning(
+                "the cluster has no quorum or has lost writes, so this graph is possibly not the latest, "
+                "and its statistics are concealed; `fedcausal cluster status` names the cause"
+            )
 
     def get_roster(self) -> Roster | None:
         return self._client.get_roster(self._search_id)

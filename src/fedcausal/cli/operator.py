@@ -304,7 +304,8 @@ def _distrust_removed_keys(connection: "Connection", credential: Path) -> None:
         # The removal has succeeded.
         print_warning(f"{credential} still trusts the removed key, because it was not updated: {error}")
     print_line(
-        "If a removed key may have leaked, `cluster rotate` every identity: earlier files may trust it."
+        "If a removed key may have leaked, `cluster rotate` each identity that uses a browser or its own "
+        "HTTP client, or whose token is from release 0.6.0 or earlier, and ask the stewards for new lines."
     )
 
 

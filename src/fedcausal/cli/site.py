@@ -325,14 +325,23 @@ def show_ledger(
     as_json: JsonOption = False,
 ) -> None:
     """Show every charge, and the privacy budget that has been spent."""
-    from fedcausal.site.reports import build_ledger_report, get_cluster_fingerprint, get_key_fingerprint
+    from fedcausal.evidence.verification.trusted_keys import TrustedKey
+    from fedcausal.site.reports import (
+        build_ledger_report,
+        get_cluster_fingerprint,
+        get_key_fingerprint,
+        read_revocations,
+    )
     from fedcausal.site.storage.directory import SiteDirectory
 
     if fingerprint:
         site_name = SiteDirectory(site_directory).read_config().site_name
         cluster = get_cluster_fingerprint(site_directory)
+        key = TrustedKey(
+            site_name, get_key_fingerprint(site_directory), cluster, read_revocations(site_directory)
+        )
         # `print_line` would wrap the line in a terminal.
-        typer.echo(f"{site_name} {get_key_fingerprint(site_directory)} cluster={cluster}")
+        typer.echo(key.format_line())
     elif as_json:
         print_json(build_ledger_report(site_directory))
     else:

@@ -16,7 +16,9 @@ from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.setup import read_replica_settings
 from fedcausal.coordinator.sites.storage_quota import StorageQuota, compute_quota
 from fedcausal.coordinator.sites.write_pacing import WritePacer
+from fedcausal.coordinator.state.commands.signatures import RecordBundleKey
 from fedcausal.coordinator.state.store import ChangeSignal, Store
+from fedcausal.protocol.endorsement import Revocations
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.replication.certificates import CertificateFiles
 from fedcausal.replication.interface import Leadership, NotLeaderError
@@ -29,6 +31,8 @@ logger = logging.getLogger(__name__)
 _TAKEOVER_TIMEOUT = 1.0
 # Short, so that a client moves on quickly from a replica with a slow disk.
 _FIRST_GRAPH_TIMEOUT = 1.5
+# The leader checks its key once a second.
+_KEY_ROTATION_TIMEOUT = 3.0
 
 
 class Node:
@@ -42,6 +46,7 @@ class Node:
         )
         self.authority_pem = self.log_config.authority_path.read_text()
         key_pair = KeyPair(self.log_config.certificate_path.read_text(), self.log_config.key_path.read_text())
+        self._key_pair = key_pair
         self.position_signer = PositionSigner(key_pair)
         self.services = Services(self.store, thread_count, create_bundle_key(self.authority_pem, key_pair))
         self.write_pacer = WritePacer()
@@ -93,6 +98,28 @@ class Node:
         write = self._first_graph_write
         if not write.done() and not (await asyncio.wait([write], timeout=_FIRST_GRAPH_TIMEOUT))[0]:
             raise UnavailableError("this replica's disk has not stored the first official graph yet")
+
+    async def rotate_bundle_key(self) -> None:
+        """On the leader, replace a bundle key that a former replica has."""
+        if self._leader and not self._has_current_bundle_key():
+            revocations = self._build_revocations()
+            key = create_bundle_key(self.authority_pem, self._key_pair, revocations)
+            await self._leader.writer.commit(RecordBundleKey(key))
+            logger.info("bundle key rotated", extra={"removed_replicas": revocations.replica_ids})
+
+    async def require_current_bundle_key(self) -> None:
+        """A bundle that is signed between a removal and the key's rotation would not verify."""
+        await self.store.changes.wait_until(self._has_current_bundle_key, _KEY_ROTATION_TIMEOUT)
+        if not self._has_current_bundle_key():
+            raise UnavailableError("the bundle key has not been replaced since the last removal or restore")
+
+    def _has_current_bundle_key(self) -> bool:
+        """Before format 7, no key can be replaced."""
+        state = self.store.state
+        return state.format_version < 7 or state.get_revocations().includes_all(self._build_revocations())
+
+    def _build_revocations(self) -> Revocations:
+        return Revocations(self.certificates.generation, self.store.log.get_status().removed_members)
 
     def get_leader_url(self) -> str | None:
         """Return None unless another replica is known to lead."""

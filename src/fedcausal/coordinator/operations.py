@@ -12,7 +12,7 @@ from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundEr
 from fedcausal.protocol.files import sync_directory
 from fedcausal.protocol.roles import Role
 from fedcausal.transport.connection import Connection, read_credential, write_credential
-from fedcausal.transport.credentials import create_token, hash_token
+from fedcausal.transport.tokens import create_token, hash_token
 
 DEFAULT_API_PORT = 7443
 _ADDRESS = re.compile(
@@ -91,7 +91,8 @@ def _issue_credential(
         connection.credential,
         name=name,
         role=role,
-        token=create_token(),
+        # A replica of an earlier release would not recognize a token with a key.
+        token=create_token(has_key=status.accepts_token_proofs),
         urls=urls or connection.credential.urls,
         generation=status.generation,
         removed_replicas=status.removed_replicas,

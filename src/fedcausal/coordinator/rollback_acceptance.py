@@ -10,7 +10,8 @@ from fedcausal.coordinator.setup import Authority
 from fedcausal.coordinator.state.log_history import ROLLBACK_SUMMARY
 from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
 from fedcausal.transport.connection import Connection
-from fedcausal.transport.credentials import hash_token, sign_as_authority
+from fedcausal.transport.credentials import sign_as_authority
+from fedcausal.transport.tokens import hash_token
 
 
 def accept_rollback(connection: Connection, authority: Authority, keeps_tokens: bool) -> str:

@@ -148,6 +148,7 @@ async def run_node(directory: Path, thread_count: int, bind_host: str | None = N
         accepting = asyncio.create_task(accept_connections(listener, create_protocol, config.ssl))
         monitoring = asyncio.create_task(repeat_duty(monitor_peer_apis, node))
         refreshing = asyncio.create_task(repeat_duty(_refresh_certificates, node.certificates))
+        rotating = asyncio.create_task(repeat_duty(node.rotate_bundle_key))
         logger.info(
             "replica started",
             extra={"replica_id": node.settings.replica_id, "url": node.settings.address.url},
@@ -155,7 +156,7 @@ async def run_node(directory: Path, thread_count: int, bind_host: str | None = N
         try:
             yield node
         finally:
-            for background_task in (refreshing, accepting, monitoring):
+            for background_task in (refreshing, rotating, accepting, monitoring):
                 background_task.cancel()
             await asyncio.wait([accepting])
             listener.close()

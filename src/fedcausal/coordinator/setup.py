@@ -24,6 +24,7 @@ from fedcausal.replication.interface import ReplicaConfig
 from fedcausal.transport import credentials
 from fedcausal.transport.connection import Credential, read_credential, write_credential
 from fedcausal.transport.credentials import KeyPair
+from fedcausal.transport.tokens import create_token, hash_token
 
 CONFIGURATION_FORMAT_VERSION = 1
 ADMIN_NAME = "admin"
@@ -152,9 +153,9 @@ def init_cluster(
     authority = Authority(cluster_id, credentials.create_authority(cluster_id))
     dictionary_segment = encode_canonical(dictionary)
     state = State(compute_digest(dictionary_segment), identities={}, sites={}, replica_urls={})
-    tokens = {name: credentials.create_token() for name, _ in roles}
+    tokens = {name: create_token() for name, _ in roles}
     for name, role in roles:
-        InviteIdentity(name, role, credentials.hash_token(tokens[name])).apply(state)
+        InviteIdentity(name, role, hash_token(tokens[name])).apply(state)
     layout = create_replicas(directory, authority, replicas, state, lambda: [dictionary_segment])
 
     for name, role in roles:

@@ -4,6 +4,8 @@ from typing import Annotated
 
 import msgspec
 
+from fedcausal.protocol.endorsement import Revocations
+
 REPORT_PATH = "/v1/witness-reports"
 
 _Counter = Annotated[int, msgspec.Meta(ge=0, le=1 << 53)]
@@ -22,6 +24,8 @@ class LogPosition(msgspec.Struct, frozen=True, array_like=True):
     time: Annotated[float, msgspec.Meta(ge=0, le=1e11)]
     # Changes with each invitation, rotation and revocation.
     identities_digest: bytes
+    # For the line that a steward prints for `verify --trusted-keys`.
+    revocations: Revocations = Revocations()
 
     def is_after(self, other: "LogPosition") -> bool:
         return (self.generation, self.index) > (other.generation, other.index)

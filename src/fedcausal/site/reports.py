@@ -17,7 +17,9 @@ from fedcausal.privacy.accounting import (
     convert_rho_to_epsilon,
 )
 from fedcausal.privacy.ledger import LedgerChain, LedgerError, read_chain, read_entries
+from fedcausal.protocol.endorsement import Revocations
 from fedcausal.protocol.errors import AuthorizationError, UnavailableError
+from fedcausal.protocol.log_position import LogPosition
 from fedcausal.protocol.queries import (
     SUMMARY_RHO_SHARE,
     CountQuery,
@@ -39,6 +41,8 @@ from fedcausal.site.service.replicated_ledger import (
 )
 from fedcausal.site.storage.directory import SiteDirectory
 from fedcausal.transport.credentials import compute_authority_fingerprint
+from fedcausal.transport.statements import decode_statement
+from fedcausal.transport.witness import open_witness
 
 _LEDGER_TIMEOUT = 10.0
 QUERY_NAMES: dict[Query, str] = {
@@ -99,6 +103,14 @@ def get_key_fingerprint(site_directory: Path) -> str:
 def get_cluster_fingerprint(site_directory: Path) -> str:
     """Return the fingerprint of the authority that the site's credential pins."""
     return compute_authority_fingerprint(SiteDirectory(site_directory).read_credential().authority_pem)
+
+
+def read_revocations(site_directory: Path) -> Revocations:
+    """Return the cluster's former replicas, as of the site's last request."""
+    directory = SiteDirectory(site_directory)
+    witness = open_witness(directory.credential_path, directory.read_credential().cluster_id)
+    position = decode_statement(witness.read_position(), LogPosition)
+    return position.revocations if position else Revocations()
 
 
 def _read_all_entries(

@@ -1,12 +1,10 @@
 """An HTTPS connection to whichever coordinator replica can serve a request."""
 
 import math
-import os
 import secrets
 import threading
 import time
-from collections.abc import Collection, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from urllib.parse import quote
@@ -24,6 +22,7 @@ from fedcausal.protocol.errors import (
 from fedcausal.protocol.files import read_input, write_atomically
 from fedcausal.protocol.log_position import REPORT_PATH, WitnessReportOutcome
 from fedcausal.protocol.roles import Role
+from fedcausal.transport.channels import ChannelPool, describe_proxy_variables
 from fedcausal.transport.credentials import create_client_context
 from fedcausal.transport.witness import (
     POSITION_HEADER,
@@ -50,13 +49,10 @@ UNREACHABLE_HEADER = "Fedcausal-Unreachable"
 _CONNECT_TIMEOUT = 3.0
 # After this many seconds, a site tries the leader directly again.
 _UNREACHABLE_DURATION = 120.0
-# Below the replicas' 30 s. A TLS handshake takes 3 ms of the leader's event loop.
-_KEEP_ALIVE_TIMEOUT = 25.0
 _MAX_BACKOFF = 0.5
 _MAX_RESEND_COUNT = 5
 # The largest report takes 10 s at 1 Mbit/s.
 _REPORT_TIMEOUT = 30.0
-_PROXY_VARIABLES = ("ALL_PROXY", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY")
 
 
 class Credential(msgspec.Struct, frozen=True):
@@ -131,24 +127,10 @@ class Connection:
         self._condition = threading.Condition()
         # By base URL: when an attempt got no response, unless a later one did. Guarded by `_condition`.
         self._failure_times: dict[str, float] = {}
-        self._attempt_count = 0
-        self._is_closed = False
         context = create_client_context(
             credential.authority_pem, credential.generation, credential.removed_replicas
         )
-        try:
-            self._client = httpx.Client(
-                limits=httpx.Limits(keepalive_expiry=_KEEP_ALIVE_TIMEOUT),
-                verify=context,
-                headers={"Authorization": f"Bearer {credential.token}", "Accept-Encoding": "identity"},
-            )
-        except (ValueError, ImportError, httpx.InvalidURL):
-            # httpx's message can quote the proxy's password.
-            raise InputError(
-                f"cannot use the proxy settings{_describe_proxy_variables()}. A proxy must have the form "
-                "http://[USER:PASSWORD@]HOST:PORT, with special characters percent-encoded, and NO_PROXY "
-                "must list host names or addresses, separated by commas. SOCKS is not supported"
-            ) from None
+        self._channels = ChannelPool(credential.urls[0], context, credential.token)
 
     @property
     def route(self) -> Route:
@@ -160,28 +142,7 @@ class Connection:
         return self._route.url
 
     def close(self) -> None:
-        """The sockets stay open until the attempts of other threads have ended.
-
-        OpenSSL keeps a socket's descriptor number, so it would read or write the next file that gets it.
-        """
-        with self._condition:
-            self._is_closed = True
-            if not self._attempt_count:
-                self._client.close()
-
-    @contextmanager
-    def _hold_client(self) -> Iterator[httpx.Client]:
-        with self._condition:
-            if self._is_closed:
-                raise RuntimeError("the connection is closed")
-            self._attempt_count += 1
-        try:
-            yield self._client
-        finally:
-            with self._condition:
-                self._attempt_count -= 1
-                if self._is_closed:
-                    self.close()
+        self._channels.close()
 
     def send_request(
         self,
@@ -214,7 +175,7 @@ class Connection:
                 with self._condition:
                     self._failure_times[route.url] = time.monotonic()
                 cause = f"{type(error).__name__}: {error}"
-                if variables := _describe_proxy_variables():
+                if variables := describe_proxy_variables():
                     cause += f" (with the proxy settings{variables})"
                 cause += last_refusal
             else:
@@ -288,10 +249,10 @@ class Connection:
         if self.credential.role == "site" and (urls := self._list_unreachable_urls()):
             headers[UNREACHABLE_HEADER] = " ".join(map(quote, urls))
         with (
-            self._hold_client() as client,
-            client.stream(
+            self._channels.hold_channel(route.url) as channel,
+            channel.stream_response(
                 request.method,
-                route.url + request.path,
+                request.path,
                 content=request.content,
                 params=request.params,
                 headers=headers,
@@ -326,12 +287,6 @@ def open_connection(credential_path: Path) -> Connection:
     """Return a connection whose witness outlasts the process."""
     credential = read_credential(credential_path)
     return Connection(credential, witness=open_witness(credential_path, credential.cluster_id))
-
-
-def _describe_proxy_variables() -> str:
-    """Name the variables without their values, which can hold a password."""
-    names = sorted(name for name, value in os.environ.items() if value and name.upper() in _PROXY_VARIABLES)
-    return f" in {', '.join(names)}" if names else ""
 
 
 def _get_detail(response: httpx.Response) -> str:

@@ -2,7 +2,6 @@
 
 import datetime
 import ipaddress
-import secrets
 import ssl
 from collections.abc import Callable, Collection
 
@@ -230,15 +229,6 @@ def restrict_replicas(context: ssl.SSLContext, is_trusted: Callable[[ReplicaName
             check_peer(self)
 
     context.sslsocket_class, context.sslobject_class = CheckedSocket, CheckedObject
-
-
-def create_token() -> str:
-    return secrets.token_urlsafe(32)
-
-
-def hash_token(token: str) -> str:
-    """Replicas store this hash, never the token."""
-    return compute_digest(token.encode())
 
 
 def get_public_key(signing_key: bytes) -> bytes:

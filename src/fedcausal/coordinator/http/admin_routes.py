@@ -61,6 +61,7 @@ def describe_cluster(node: Node) -> api.ClusterStatus:
         slow_replicas=status.slow_members,
         removed_replicas=status.removed_members,
         generation=node.certificates.generation,
+        accepts_token_proofs=state.format_version >= 7,
         lost_writes=describe_loss(rollback) if rollback else "",
     )
 

@@ -2,21 +2,33 @@
 
 from starlette.requests import Request
 
+from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.state.log_history import ROLLBACK_REMEDY, ROLLBACK_SUMMARY
 from fedcausal.coordinator.state.records import State
 from fedcausal.protocol.errors import AuthorizationError, UnavailableError
 from fedcausal.protocol.roles import Role
-from fedcausal.transport.credentials import hash_token
+from fedcausal.transport.tokens import PROOF_SCHEME, hash_token, verify_proof
 
 
 class UnauthenticatedError(AuthorizationError):
     pass
 
 
-def read_token_hash(request: Request) -> str:
-    """Return an empty string if the request has no token."""
-    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-    return hash_token(token) if scheme.lower() == "bearer" and token else ""
+def read_token_hash(node: Node, request: Request, may_be_forwarded: bool) -> str:
+    """Return an empty string if the request has neither a token nor a valid proof of one."""
+    scheme, _, value = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() == "bearer" and value:
+        return hash_token(value)
+    if scheme != PROOF_SCHEME or (proof := verify_proof(value)) is None:
+        return ""
+    replica_id = proof.recipient.replica_id
+    is_member = replica_id == node.settings.replica_id or (
+        may_be_forwarded and replica_id in node.store.log.get_status().members
+    )
+    if not is_member or proof.recipient.generation != node.certificates.generation:
+        # Not a 401: the recipient may have been removed while it forwarded an honest request.
+        raise UnavailableError(f"the token's proof is for another replica, {replica_id[:100]!r}")
+    return proof.token_hash
 
 
 def find_caller(state: State, token_hash: str) -> str | None:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
 from fedcausal.api import endpoints as api
-from fedcausal.coordinator.consent import allows_evidence, conceal_graph
+from fedcausal.coordinator.consent import conceal_graph
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router
 from fedcausal.coordinator.workers import messages
 from fedcausal.evidence.bundle.archive import FIRST_SIGNED_TEST_CODE_VERSION, CohortKey, Signing
@@ -73,16 +73,7 @@ async def get_stability(context: Context) -> bytes:
 
 @router.serve(endpoints.GET_REPORT, Consistency.PREFER_QUORUM)
 async def get_report(context: Context) -> Response:
-    graph = await _resolve_graph(context)
-    roster = await context.node.store.read_roster(graph.roster_version)
-    # A stale state could miss a steward's withdrawal of consent, so without a quorum no site has consented.
-    withheld_sites = [
-        site.name
-        for site in roster.sites
-        if not (context.has_quorum and await allows_evidence(context.node.store, site.name))
-    ]
-    graph = replace(graph, roster=replace(graph.roster, withheld_sites=tuple(withheld_sites)))
-    task = messages.PresentGraph(graph, "report")
+    task = messages.PresentGraph(await _resolve_graph(context), "report")
     content = await context.node.services.present_graph(task)
     return Response(content, headers=_build_download_headers("report.html"), media_type="text/html")
 
@@ -121,6 +112,7 @@ async def compare_graphs(context: Context, request: endpoints.DiffRequest) -> by
 
 @router.serve(api.GET_EVIDENCE_BUNDLE, Consistency.QUORUM)
 async def get_evidence_bundle(context: Context) -> Response:
+    await context.node.require_current_bundle_key()
     async with write_temporary_bundle(context, await _resolve_graph(context)) as output:
         # The file is unlinked now and freed when the response ends, however it ends.
         file = os.fdopen(os.dup(output.fileno()), "rb")
@@ -173,7 +165,13 @@ def _require_search_id(context: Context) -> None:
 
 
 async def _resolve_graph(context: Context, search_id: str | None = None) -> messages.GraphReference:
-    return await conceal_graph(context.node.store, await _find_graph(context, search_id))
+    context.check_search_id(search_id or "")
+    graph = await _find_graph(context, search_id)
+    if context.has_quorum:
+        return await conceal_graph(context.node.store, graph)
+    # A stale state could miss a steward's withdrawal of consent, so without a quorum no site has consented.
+    site_names = tuple(sorted(context.state.get_roster(graph.roster_version).cohort_ranges))
+    return replace(graph, roster=replace(graph.roster, withheld_sites=site_names))
 
 
 async def _find_graph(context: Context, search_id: str | None) -> messages.GraphReference:

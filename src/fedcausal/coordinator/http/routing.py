@@ -371,7 +371,7 @@ async def _build_context(
     position: LogPosition | None = None,
 ) -> Context:
     """`position` is the one that the request presents. Only a report has its signature verified."""
-    token_hash = read_token_hash(request)
+    token_hash = read_token_hash(node, request, may_be_forwarded=consistency is Consistency.LEADER)
     if role is None:
         return Context(node, "", token_hash, {}, has_quorum=False)
     if not token_hash:

@@ -48,7 +48,12 @@ def record_search_event(state: State, search_id: str) -> None:
 def build_position(state: State) -> LogPosition:
     history, digest = state.log, state.log.head_digest[:_DIGEST_BYTES]
     return LogPosition(
-        history.generation, count_entries(history), digest, state.clock, compute_identities_digest(state)
+        history.generation,
+        count_entries(history),
+        digest,
+        state.clock,
+        compute_identities_digest(state),
+        state.get_revocations(),
     )
 
 

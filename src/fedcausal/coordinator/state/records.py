@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import msgspec
 
 from fedcausal.api.endpoints import FINAL_SEARCH_STATES, OfficialSettings, Schedule, SearchStatus
-from fedcausal.protocol.endorsement import BundleKey
+from fedcausal.protocol.endorsement import BundleKey, Revocations
 from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.log_position import LogPosition, SearchEvent
 from fedcausal.protocol.roles import Role
@@ -279,6 +279,10 @@ class State(msgspec.Struct):
     def is_upgraded(self) -> bool:
         """A command must compare `format_version` instead, since its effect is the same in every release."""
         return self.format_version == STATE_FORMAT_VERSION
+
+    def get_revocations(self) -> Revocations:
+        """Return the former replicas that the bundle key excludes."""
+        return (self.bundle_key.endorsement.revocations if self.bundle_key else None) or Revocations()
 
     def get_search(self, search_id: str) -> SearchRecord:
         if search_id not in self.searches:

@@ -23,12 +23,8 @@ from fedcausal.protocol.encoding import check_format_version, compute_digest
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.files import create_directory, write_atomically
 from fedcausal.transport.connection import Connection, Credential
-from fedcausal.transport.credentials import (
-    create_token,
-    decrypt_as_authority,
-    encrypt_for_authority,
-    hash_token,
-)
+from fedcausal.transport.credentials import decrypt_as_authority, encrypt_for_authority
+from fedcausal.transport.tokens import create_token, hash_token
 
 BACKUP_FORMAT_VERSION = 1
 RESTORE_ADMIN_NAME = "restore-admin"

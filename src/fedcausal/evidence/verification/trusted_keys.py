@@ -4,14 +4,18 @@ import re
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
+from urllib.parse import quote, unquote
 
 from fedcausal.evidence.verification.checks import Check, build_check
 from fedcausal.graph.phrases import join_some_names
+from fedcausal.protocol.endorsement import Endorsement, Revocations
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import read_input
 from fedcausal.protocol.graph_document import GraphDocument
 
-_LINE = re.compile(r"([^#].*?)\s+([0-9a-fA-F]{64})(?:\s+cluster=([0-9a-fA-F]{64}))?")
+_LINE = re.compile(
+    r"([^#].*?)\s+([0-9a-fA-F]{64})(?:\s+cluster=([0-9a-fA-F]{64})(?:\s+revoked=([0-9]{1,18}):(\S*))?)?"
+)
 
 
 class TrustedKey(NamedTuple):
@@ -19,6 +23,13 @@ class TrustedKey(NamedTuple):
     fingerprint: str
     # Of the cluster's authority. Empty in a line of an earlier release.
     cluster_fingerprint: str = ""
+    # The former replicas that the site knew of when it printed the line.
+    revocations: Revocations = Revocations()
+
+    def format_line(self) -> str:
+        line, revoked = f"{self.site} {self.fingerprint} cluster={self.cluster_fingerprint}", self.revocations
+        replica_ids = ",".join(quote(replica_id, safe="") for replica_id in revoked.replica_ids)
+        return line if revoked == Revocations() else f"{line} revoked={revoked.generation}:{replica_ids}"
 
 
 # A site that replaced its key has several.
@@ -33,7 +44,9 @@ def read_trusted_keys(path: Path) -> TrustedKeys:
     keys = set()
     for number, line in enumerate(map(str.strip, lines), start=1):
         if match := _LINE.fullmatch(line):
-            keys.add(TrustedKey(match[1], match[2].lower(), (match[3] or "").lower()))
+            replica_ids = tuple(unquote(text) for text in (match[5] or "").split(",") if text)
+            revocations = Revocations(int(match[4] or 0), replica_ids)
+            keys.add(TrustedKey(match[1], match[2].lower(), (match[3] or "").lower(), revocations))
         elif line and not line.startswith("#"):
             raise InputError(
                 f"{path}, line {number}: expected 'SITE FINGERPRINT cluster=FINGERPRINT', with 64 "
@@ -43,7 +56,11 @@ def read_trusted_keys(path: Path) -> TrustedKeys:
 
 
 def check_trusted_keys(
-    fingerprints: Sequence[tuple[str, str]], cluster: str, trusted_keys: TrustedKeys, graph: GraphDocument
+    fingerprints: Sequence[tuple[str, str]],
+    cluster: str,
+    trusted_keys: TrustedKeys,
+    graph: GraphDocument,
+    endorsement: Endorsement | None,
 ) -> Check:
     """`fingerprints` are the bundle's. `cluster` is that of the authority that signed it, or empty.
 
@@ -62,6 +79,12 @@ def check_trusted_keys(
         ]
         return build_check("keys", "", problems)
     limits = []
+    known_revocations = {key.revocations for key in trusted_keys if key.cluster_fingerprint == cluster}
+    if endorsement and not all(map(endorsement.excludes_replicas, known_revocations)):
+        limits.append(
+            "a replica that the stewards' lines revoke could have signed the bundle: download it again, or, "
+            "if you have held it since before that removal or restore, use the lines of that time"
+        )
     if sites := sorted({site for site, _ in unlisted}):
         limits.append(
             f"no line has the key that {join_some_names(sites)} used for this graph: add the line that the "

@@ -155,7 +155,11 @@ class _Verifier:
         origin_check, cluster = self._check_origin(has_trusted_keys)
         yield origin_check
         if trusted_keys is not None:
-            yield check_trusted_keys(list_fingerprints(self.keys), cluster, trusted_keys, self._graph)
+            origin = self._bundle.manifest.origin
+            endorsement = origin.endorsement if origin else None
+            yield check_trusted_keys(
+                list_fingerprints(self.keys), cluster, trusted_keys, self._graph, endorsement
+            )
         cohort_check = check_cohorts(self.keys, self._roster, has_trusted_keys)
         yield cohort_check
         if cohort_check.outcome == "failed":

@@ -4,18 +4,20 @@ from typing import ClassVar
 
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.records import State
-from fedcausal.protocol.endorsement import BundleKey
+from fedcausal.protocol.endorsement import BundleKey, Revocations
 
 
 class RecordBundleKey(Command, frozen=True):
-    """The first key stays, so that a graph's bundle never changes."""
+    """A key stays until a replica that has it leaves, so that nothing else changes a graph's bundle."""
 
     key: BundleKey
 
     needs_upgrade: ClassVar[bool] = True
 
     def apply(self, state: State) -> None:
-        state.bundle_key = state.bundle_key or self.key
+        revocations = self.key.endorsement.revocations or Revocations()
+        if not (state.bundle_key and state.bundle_key.endorsement.excludes_replicas(revocations)):
+            state.bundle_key = self.key
 
 
 class RecordCohortSignatures(Command, frozen=True):
