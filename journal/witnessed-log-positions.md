@@ -64,6 +64,9 @@ The header has 818 bytes. A response has it only if the position changed.
 
 ## Wrong guesses
 
+- The manual told the operator to put the newest disks back, as if all of them would exist. An independent test, by a model, put back two of three. The third replica applied the leader's later entries on top of its
+  forked ones, voted, and `cluster status` said healthy, because Paxos assumes that chosen entries agree. Each handshake and each periodic report now carries the ballot of the last chosen slot and the hash chain's head,
+  and diverged replicas refuse each other. The ballot finds forks that hold only elections; the hash survives compaction. The operator chooses the side, since the majority may be the rolled-back one.
 - A stopped cluster was expected to explain itself to every client. With a replica down, the client reported only its last attempt, "connection refused". The error now also has the last refusal.
 - An archived graph's id could be used again without any fault, and a test relied on it. It is now retired too.
 

@@ -42,6 +42,12 @@ class RecordingStateMachine:
         archive = frozenset(digest for digest, action in self.segments.items() if action == "archive")
         return LiveSegments(hot, archive)
 
+    def get_history_mark(self):
+        return b""
+
+    def contradicts_history(self, history_mark):
+        return False
+
 
 async def wait_until(predicate, timeout=60):
     async with asyncio.timeout(timeout):

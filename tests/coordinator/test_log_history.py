@@ -52,6 +52,18 @@ def test_history_starts_with_the_upgrade_wherever_a_replica_began_to_replay():
     assert apply_commands(early, UpgradeFormat(7)) == apply_commands(late, UpgradeFormat(7))
 
 
+def test_replicas_contradict_each_other_only_after_different_writes():
+    machine = CoordinatorStateMachine()
+    apply_commands(machine, SetDictionary("shared"))
+    lagging, diverged = copy_machine(machine), copy_machine(machine)
+    apply_commands(machine, SetDictionary("first"), SetDictionary("second"))
+    apply_commands(diverged, SetDictionary("other"))
+    for other in (CoordinatorStateMachine(), lagging, machine):
+        assert not machine.contradicts_history(other.get_history_mark())
+        assert not other.contradicts_history(machine.get_history_mark())
+    assert machine.contradicts_history(diverged.get_history_mark())
+
+
 def test_write_that_follows_a_report_in_the_log_is_refused_until_the_acceptance():
     machine, lost_position = CoordinatorStateMachine(), publish_graph(CoordinatorStateMachine(), "lost")
     apply_commands(machine, report := RecordWitnessReport("north", lost_position, ()))

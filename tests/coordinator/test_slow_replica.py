@@ -9,6 +9,7 @@ from fedcausal.api import endpoints as api
 from fedcausal.cli.operator import cluster_app
 from fedcausal.coordinator import cluster_report
 from fedcausal.coordinator.http import routing
+from fedcausal.evidence.concealment import Concealment
 from fedcausal.protocol.errors import UnavailableError
 from testbed.coordinator_cluster import Cluster, wait_until
 from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
@@ -66,7 +67,9 @@ def test_replica_serves_and_seals_the_first_graph_only_once_a_restart_would_keep
     for replica_id in list(cluster.nodes):
         cluster.stop_replica(replica_id)
     cluster.start_replica(slow_id)
-    assert api.GET_GRAPH.call(cluster.connect_to(slow_id, 60), search_id=api.LATEST).graph == graph
+    published = api.GET_GRAPH.call(connection := cluster.connect_to(slow_id, 60), search_id=api.LATEST)
+    roster = api.GET_GRAPH_ROSTER.call(connection, search_id=published.search_id)
+    assert published.graph == Concealment(roster, graph.sites).conceal_graph(graph)
 
 
 def test_status_command_names_an_idle_replica_whose_link_is_slow(cluster, monkeypatch):

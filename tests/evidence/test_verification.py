@@ -10,6 +10,7 @@ from fedcausal.evidence.verification.trusted_keys import TrustedKey, read_truste
 from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.independence.segments import decode_segment, encode_segment
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
+from fedcausal.protocol.endorsement import Revocations
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import encode_graph
 from fedcausal.protocol.queries import CountQuery, MomentQuery
@@ -290,9 +291,12 @@ def test_unknown_format_version_and_other_files_are_refused(search, path):
 def test_trusted_keys_file(tmp_path):
     path = tmp_path / "keys.txt"
     path.write_text(f"# From the stewards\r\n\r\nsite_01  {'AB' * 32}\r\n")
-    assert read_trusted_keys(path) == {("site_01", "ab" * 32, "")}
+    assert read_trusted_keys(path) == {TrustedKey("site_01", "ab" * 32, "")}
     path.write_text(f"St Mary {'ab' * 32} cluster={'CD' * 32}\n")
-    assert read_trusted_keys(path) == {("St Mary", "ab" * 32, "cd" * 32)}
+    assert read_trusted_keys(path) == {TrustedKey("St Mary", "ab" * 32, "cd" * 32)}
+    key = TrustedKey("St Mary", "ab" * 32, "cd" * 32, Revocations(17, ("replica-3", "rack 1, left")))
+    path.write_text(key.format_line())
+    assert read_trusted_keys(path) == {key}
     path.write_text("site_01 abc")
     with pytest.raises(InputError, match="line 1"):
         read_trusted_keys(path)

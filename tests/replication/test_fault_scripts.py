@@ -9,7 +9,6 @@ from fedcausal.coordinator.state.records import State
 from fedcausal.replication import core
 from fedcausal.replication.core import Campaign
 from fedcausal.replication.leader import Leader
-from testbed.replication import simulated_cluster
 from testbed.replication.planted_bugs import accept_all_but_one_member, count_replies_of_any_boot
 from testbed.replication.simulated_cluster import SafetyViolation, SimulatedCluster
 
@@ -418,8 +417,9 @@ def test_witness_detects_the_loss_of_every_reachable_copy(fault, monkeypatch):
     cluster.crash_node("b")
     cluster.links.clear()
     cluster.blocked_links.clear()
-    # The fault leaves no copy of the entry, so the simulator's own check of its survival cannot hold.
-    monkeypatch.setattr(simulated_cluster, "require", lambda condition, message: None)
+    # The fault leaves no copy of the entry. Once the simulator forgets it too, all its other checks apply.
+    cluster.chosen_slot = cluster.get_core("c").log.chosen_slot
+    cluster.chosen = {slot: entry for slot, entry in cluster.chosen.items() if slot <= cluster.chosen_slot}
     if fault == "old_majority":
         for replica_id, disk in old_disks.items():
             cluster.replace_disk(replica_id, disk)
@@ -427,6 +427,7 @@ def test_witness_detects_the_loss_of_every_reachable_copy(fault, monkeypatch):
     elif fault == "old_memory":
         cluster.nodes["b"] = old_node
     else:
+        cluster.membership = cluster.membership.remove_members(frozenset("ab"), is_forced=True)
         cluster.get_core("c").abandon_members("ab")
     for replica_id in cluster.list_running():
         assert b"first" not in [entry.payload for entry in cluster.nodes[replica_id].disk.entries]

@@ -123,6 +123,32 @@ def test_cluster_continues_by_itself_once_its_newest_disks_are_back(create_deplo
     send_write(connection)
 
 
+def test_replica_with_a_rolled_back_log_cannot_rejoin_the_newest_disks(create_deployment):
+    deployment = create_deployment()
+    deployment.copy_disks("data", "old")
+    api.SET_SCHEDULE.call(connection := deployment.connect(), api.ScheduleRequest("00:00"), name="kept")
+    deployment.copy_disks("data", "new")
+    deployment.copy_disks("old", "data")
+    check_witness_stops_cluster(deployment, connection.witness)
+    deployment.kill_replicas()
+    *repaired_nodes, diverged_node = deployment.cluster.replicas.values()
+    for node in repaired_nodes:
+        shutil.rmtree(node.directory / "data")
+        (node.directory / "new").rename(node.directory / "data")
+        node.start()
+    diverged_node.start()
+    for name in deployment.cluster.replicas:
+        direct = deployment.connect(replica_id=name)
+        wait_until(lambda direct=direct: "diverged" in api.GET_CLUSTER.call(direct).detail)
+    assert "diverged" in deployment.run_operator_command("status", exit_code=1)
+    diverged_node.kill()
+    shutil.rmtree(diverged_node.directory / "data")
+    deployment.start_replicas()
+    assert "kept" in api.LIST_SCHEDULES.call(
+        deployment.connect("analyst", connection.witness, diverged_node.name)
+    )
+
+
 def test_replicas_that_resume_with_old_memory_are_detected(create_deployment, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
     deployment = create_deployment()

@@ -16,6 +16,7 @@ from fedcausal.replication.database import DatabaseAccessError, Identity, LogDat
 from fedcausal.replication.disk_probe import DiskProbe
 from fedcausal.replication.follower import Follower
 from fedcausal.replication.frames import (
+    ChosenPrefix,
     FrameError,
     Hello,
     HelloReply,
@@ -41,7 +42,7 @@ from fedcausal.replication.rollback import RollbackDetector
 from fedcausal.replication.segments import SegmentStore, verify_file
 from fedcausal.replication.tasks import TaskSet
 from fedcausal.replication.transfer import SegmentTransfer
-from fedcausal.replication.transport import Transport
+from fedcausal.replication.transport import DIVERGENCE_REFUSAL, Transport
 
 _TICK_SECONDS = 0.025
 # Time for which this process was not running says nothing about its peers.
@@ -206,10 +207,25 @@ class Driver:
                 f"this replica was resumed from a snapshot of its memory, as {peer_id} has its later messages"
             )
 
+    def get_chosen_prefix(self) -> ChosenPrefix:
+        log = self.core.log
+        return ChosenPrefix(*log.get_position(log.chosen_slot), self.state_machine.get_history_mark())
+
+    def has_diverged_from(self, prefix: ChosenPrefix | None) -> bool:
+        """The core assumes that chosen entries agree, which a rollback of a majority breaks."""
+        if prefix is None:
+            return False
+        log = self.core.log
+        is_comparable = log.snapshot.slot <= prefix.slot <= log.chosen_slot
+        has_other_ballot = is_comparable and not log.has_position((prefix.ballot, prefix.slot))
+        return has_other_ballot or self.state_machine.contradicts_history(prefix.history_mark)
+
     async def receive_message(self, peer_id: str, message: Message) -> None:
         if isinstance(message, Hello | HelloReply):
             raise FrameError(f"unexpected {type(message).__name__} after the handshake")
         if isinstance(message, Presence):
+            if self.has_diverged_from(message.prefix):
+                raise FrameError(DIVERGENCE_REFUSAL)
             self.peers.receive_presence(peer_id, message)
             self.rollback_detector.record_presence(peer_id, message)
             if peer_id in self.core.abandoned and not self.is_refused(peer_id):
@@ -277,6 +293,7 @@ class Driver:
             certificate_error=self.transport.certificates.error,
             state_format_version=self._state_format_version,
             incarnation_id=self.rollback_detector.incarnation_id,
+            prefix=self.get_chosen_prefix(),
         )
 
     async def _run_presence(self) -> None:

@@ -31,6 +31,15 @@ class Receipt(Struct, frozen=True, array_like=True):
     send_time: float
 
 
+class ChosenPrefix(Struct, frozen=True, array_like=True):
+    """Identifies the entries that a replica knows to be chosen."""
+
+    ballot: Counter
+    slot: Counter
+    history_mark: bytes
+    """From the state machine. Unlike the ballot, it can be compared with entries that were compacted."""
+
+
 class Hello(Struct, frozen=True, tag=True, array_like=True):
     protocol_version: int
     cluster_id: str
@@ -43,6 +52,8 @@ class Hello(Struct, frozen=True, tag=True, array_like=True):
     """The last one from each recent incarnation of the recipient. Releases up to 0.4.0 send None."""
     incarnation_id: Counter | None = None
     """Of the sender. Releases up to 0.5.0 send None."""
+    prefix: ChosenPrefix | None = None
+    """Releases up to 0.6.0 send None."""
 
 
 class HelloReply(Struct, frozen=True, tag=True, array_like=True):
@@ -50,6 +61,7 @@ class HelloReply(Struct, frozen=True, tag=True, array_like=True):
     is_removed: bool = False
     receipts: tuple[Receipt, ...] | None = None
     """As in `Hello`."""
+    prefix: ChosenPrefix | None = None
 
 
 class SlowLink(Struct, frozen=True, array_like=True):
@@ -77,6 +89,7 @@ class Presence(Struct, frozen=True, tag=True, array_like=True):
     incarnation_id: Counter | None = None
     receipt: Receipt | None = None
     """For the recipient's latest report."""
+    prefix: ChosenPrefix | None = None
 
 
 class Keepalive(Struct, frozen=True, tag=True, array_like=True):

@@ -66,6 +66,12 @@ class StateMachine(Protocol):
     def get_live_segments(self) -> LiveSegments:
         """Return the segments that the current state refers to."""
 
+    def get_history_mark(self) -> bytes:
+        """Return a few bytes that identify the sequence of applied entries."""
+
+    def contradicts_history(self, history_mark: bytes) -> bool:
+        """Return whether a peer's mark is of other entries. That of a longer history gives False."""
+
 
 @dataclass(frozen=True)
 class ReplicaConfig:

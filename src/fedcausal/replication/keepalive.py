@@ -10,7 +10,7 @@ import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from fedcausal.replication.frames import Keepalive, Message, Receipt
+from fedcausal.replication.frames import ChosenPrefix, Keepalive, Message, Receipt
 from fedcausal.replication.interface import ReplicaConfig
 from fedcausal.replication.transport import Transport
 
@@ -74,6 +74,12 @@ class KeepaliveThread:
 
     def check_receipts(self, peer_id: str, receipts: tuple[Receipt, ...] | None) -> None:
         """A keepalive counts in no quorum, so its connection needs no check."""
+
+    def get_chosen_prefix(self) -> None:
+        return None
+
+    def has_diverged_from(self, prefix: ChosenPrefix | None) -> bool:
+        return False
 
     async def receive_message(self, peer_id: str, message: Message) -> None:
         """This transport does not listen."""

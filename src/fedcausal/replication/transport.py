@@ -16,7 +16,15 @@ from typing import Protocol
 from fedcausal.protocol.errors import InputError
 from fedcausal.replication import frames
 from fedcausal.replication.certificates import CertificateFiles
-from fedcausal.replication.frames import Channel, FrameError, Hello, HelloReply, Message, Receipt
+from fedcausal.replication.frames import (
+    Channel,
+    ChosenPrefix,
+    FrameError,
+    Hello,
+    HelloReply,
+    Message,
+    Receipt,
+)
 from fedcausal.replication.interface import ReplicaConfig
 from fedcausal.transport.credentials import REPLICA_DNS_NAME
 
@@ -31,6 +39,11 @@ _MAX_BUFFERED_BYTES = 32 << 20
 _STREAM_BUFFER_BYTES = 1 << 20
 _CONNECTION_ERRORS = (OSError, asyncio.IncompleteReadError, FrameError)
 
+DIVERGENCE_REFUSAL = (
+    "the two logs have diverged, as after a rollback; start the replica whose writes you discard with an "
+    "empty data directory"
+)
+
 _logger = logging.getLogger(__name__)
 
 
@@ -43,6 +56,11 @@ class PeerHandler(Protocol):
 
     def check_receipts(self, peer_id: str, receipts: tuple[Receipt, ...] | None) -> None:
         """Called in each handshake, before the connection carries any message."""
+
+    def get_chosen_prefix(self) -> ChosenPrefix | None: ...
+
+    def has_diverged_from(self, prefix: ChosenPrefix | None) -> bool:
+        """Only the replica with the longer log can tell, so both sides of each handshake ask."""
 
     async def receive_message(self, peer_id: str, message: Message) -> None: ...
 
@@ -216,12 +234,21 @@ class Transport:
                 address, origin = self._get_address(config.replica_id), self._origin
                 receipts, own_id = self._handler.list_receipts(peer_id), self._handler.get_incarnation_id()
                 hello = Hello(
-                    frames.PROTOCOL_VERSION, config.cluster_id, origin, channel, address, receipts, own_id
+                    frames.PROTOCOL_VERSION,
+                    config.cluster_id,
+                    origin,
+                    channel,
+                    address,
+                    receipts,
+                    own_id,
+                    self._handler.get_chosen_prefix(),
                 )
                 writer.write(frames.encode_frame(hello))
                 reply = await frames.read_frame(reader, frames.MAX_HANDSHAKE_BYTES)
             if not isinstance(reply, HelloReply):
                 raise FrameError(f"expected HelloReply, received {type(reply).__name__}")
+            if self._handler.has_diverged_from(reply.prefix):
+                reply = HelloReply(DIVERGENCE_REFUSAL)
             if reply.refusal is not None:
                 self.refusals[peer_id] = reply
                 raise FrameError(reply.refusal)
@@ -263,7 +290,11 @@ class Transport:
             self.removed_dial_times[peer_id] = time.monotonic()
             return HelloReply(f"replica {peer_id!r} was removed from the cluster", is_removed=True)
         self._handler.check_receipts(peer_id, hello.receipts)
-        return HelloReply(None, receipts=self._handler.list_receipts(peer_id))
+        if self._handler.has_diverged_from(hello.prefix):
+            return HelloReply(DIVERGENCE_REFUSAL)
+        # A peer that sends no prefix compares none.
+        prefix = self._handler.get_chosen_prefix() if hello.prefix else None
+        return HelloReply(None, receipts=self._handler.list_receipts(peer_id), prefix=prefix)
 
     async def _run_inbound(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         try:

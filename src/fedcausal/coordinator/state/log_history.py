@@ -17,6 +17,7 @@ from fedcausal.protocol.log_position import LogPosition, SearchEvent
 
 # A diverged log escapes one witness with a probability of 2^-32.
 _DIGEST_BYTES = 4
+_INDEX_BYTES = 8
 # A receipt for all of them fits a response header, even with the longest ids.
 _MAX_RECENT_EVENT_COUNT = 64
 
@@ -62,12 +63,26 @@ def compute_identities_digest(state: State) -> bytes:
 
 
 def contains_position(history: LogHistory, position: LogPosition) -> bool:
-    end = position.index * _DIGEST_BYTES
     return (
         position.generation == history.generation
-        and end <= len(history.entry_digests)
-        and history.entry_digests[max(0, end - _DIGEST_BYTES) : end] == position.digest
+        and position.index <= count_entries(history)
+        and _get_entry_digest(history, position.index) == position.digest
     )
+
+
+def build_history_mark(history: LogHistory) -> bytes:
+    """Return the position that replicas compare among themselves: the digest, followed by the index."""
+    return history.head_digest[:_DIGEST_BYTES] + count_entries(history).to_bytes(_INDEX_BYTES)
+
+
+def contradicts_history(history: LogHistory, history_mark: bytes) -> bool:
+    digest, index = history_mark[:-_INDEX_BYTES], int.from_bytes(history_mark[-_INDEX_BYTES:])
+    return index <= count_entries(history) and _get_entry_digest(history, index) != digest
+
+
+def _get_entry_digest(history: LogHistory, index: int) -> bytes:
+    """Index 0 has an empty digest."""
+    return bytes(history.entry_digests[max(0, index - 1) * _DIGEST_BYTES : index * _DIGEST_BYTES])
 
 
 def needs_report(history: LogHistory, position: LogPosition | None) -> bool:

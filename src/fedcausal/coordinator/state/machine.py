@@ -10,7 +10,13 @@ import msgspec
 
 from fedcausal.coordinator.state.commands import administration, rollbacks, searches, signatures, sites
 from fedcausal.coordinator.state.commands.base import Command
-from fedcausal.coordinator.state.log_history import check_no_rollback, record_entry, record_search_event
+from fedcausal.coordinator.state.log_history import (
+    build_history_mark,
+    check_no_rollback,
+    contradicts_history,
+    record_entry,
+    record_search_event,
+)
 from fedcausal.coordinator.state.records import READABLE_FORMAT_VERSIONS, STATE_FORMAT_VERSION, State
 from fedcausal.coordinator.state.write_order import (
     WriteRequest,
@@ -143,6 +149,12 @@ class CoordinatorStateMachine:
     def get_live_segments(self) -> LiveSegments:
         self._live_segments = self._live_segments or _classify_segments(self.state)
         return self._live_segments
+
+    def get_history_mark(self) -> bytes:
+        return build_history_mark(self.state.log)
+
+    def contradicts_history(self, history_mark: bytes) -> bool:
+        return contradicts_history(self.state.log, history_mark)
 
     def _handle_change(self) -> None:
         self._live_segments = None
