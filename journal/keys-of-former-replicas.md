@@ -6,7 +6,8 @@ Three expected failures had one shape: a replica that no longer hears from the c
 
 A lone replica is in the same state whether or not a steward has withheld anything, so it conceals always or never. [Two earlier attempts](bugs/lone-replica-misses-withheld-evidence.md) chose never, to keep every read of a graph identical.
 It now conceals always: edges, marks and support stay readable, and the response is labelled. A disclosure cannot be undone, whereas a missing statistic returns with the quorum.
-The checker accepts a labelled read only if it equals the complete graph or its concealed form. The price is that such a read needs a worker process.
+The checker accepts a labelled read only if it equals the complete graph or its concealed form.
+At first a worker process concealed the document. On overloaded cores, the checker then found a read that timed out after 10 s, probably while that worker started. The replica now does it in a thread.
 
 ## Tokens
 

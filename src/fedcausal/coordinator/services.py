@@ -20,9 +20,11 @@ from fedcausal.coordinator.storage.answer_index import AnswerIndex
 from fedcausal.coordinator.storage.cache import AsyncCache
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.pool import CallHandler, WorkerPool
+from fedcausal.evidence.concealment import Concealment
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.endorsement import BundleKey
 from fedcausal.protocol.errors import NotFoundError
+from fedcausal.protocol.graph_document import decode_graph, encode_graph
 from fedcausal.protocol.settings import SettingsKind
 
 # Searches yield the processor to heartbeats and reads.
@@ -39,6 +41,10 @@ _PRELOAD_DELAY = 30.0
 _SEGMENT_LOOKUP_COUNT = 8
 # A read of more tests than this is a bulk read.
 _MAX_INTERACTIVE_TEST_COUNT = 100
+
+
+def _conceal_document(content: bytes, concealment: Concealment) -> bytes:
+    return encode_graph(concealment.conceal_graph(decode_graph(content)))
 
 
 class _Reader:
@@ -101,7 +107,7 @@ class Services:
 
     async def run_export_task(self, task: messages.Task) -> bytes:
         presentation = task.presentation if isinstance(task, messages.PresentGraph) else None
-        is_graph_only = presentation in ("document", "view") or isinstance(task, messages.ExportGraph)
+        is_graph_only = presentation == "view" or isinstance(task, messages.ExportGraph)
         async with (
             self._stability_lock if presentation == "stability" else nullcontext(),
             self._report_slots if presentation in ("report", "stability") else nullcontext(),
@@ -119,11 +125,12 @@ class Services:
         """Return the JSON of a `PublishedGraph`. All readers share one copy."""
 
         async def encode_response() -> bytes:
-            document = msgspec.Raw(
-                await self.run_export_task(messages.PresentGraph(graph, "document"))
-                if graph.roster.withheld_sites
-                else await self.store.read_graph(graph.digest, local_only)
-            )
+            content = await self.store.read_graph(graph.digest, local_only)
+            if withheld_sites := graph.roster.withheld_sites:
+                # Not in a worker: one takes seconds to start, and a lone replica must serve this at once.
+                concealment = Concealment(await self.store.read_roster(graph.roster_version), withheld_sites)
+                content = await asyncio.to_thread(_conceal_document, content, concealment)
+            document = msgspec.Raw(content)
             return msgspec.json.encode(
                 PublishedGraph(graph.search_id, graph.published_at, graph.possibly_not_latest, document)  # type: ignore[arg-type]
             )

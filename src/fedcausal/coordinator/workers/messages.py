@@ -112,7 +112,7 @@ class ListEdges(Message, frozen=True):
 
 class PresentGraph(Message, frozen=True):
     graph: GraphReference
-    presentation: Literal["document", "view", "stability", "report"]
+    presentation: Literal["view", "stability", "report"]
 
 
 class ExportGraph(Message, frozen=True):

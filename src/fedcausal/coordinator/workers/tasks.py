@@ -149,8 +149,6 @@ class TaskRunner:
 
     def _present_graph(self, task: messages.PresentGraph) -> bytes:
         reference, graph = task.graph, self._conceal_graph(task.graph)
-        if task.presentation == "document":
-            return encode_graph(graph)
         publication = Publication(reference.search_id, reference.published_at, reference.possibly_not_latest)
         if task.presentation == "view":
             return msgspec.json.encode(
