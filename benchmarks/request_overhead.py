@@ -1,10 +1,9 @@
-"""The processor time that log positions and token proofs add to one request, in microseconds.
+"""The time that log positions and token proofs add to one request, in microseconds.
 
 Usage: python -m benchmarks.request_overhead
 """
 
 import tempfile
-import time
 import timeit
 from collections.abc import Callable
 from pathlib import Path
@@ -22,7 +21,7 @@ REPEAT_COUNT = 3
 
 
 def print_duration(name: str, function: Callable[[], object]) -> None:
-    seconds = timeit.repeat(function, timer=time.process_time, number=CALL_COUNT, repeat=REPEAT_COUNT)
+    seconds = timeit.repeat(function, number=CALL_COUNT, repeat=REPEAT_COUNT)
     print(f"{name}: {min(seconds) / CALL_COUNT * 1e6:.1f} to {max(seconds) / CALL_COUNT * 1e6:.1f}")
 
 

@@ -64,6 +64,8 @@ The header has 818 bytes. A response has it only if the position changed.
 
 ## Wrong guesses
 
+- The witness first skipped the fsync, on the guess that a power loss would cost only the last seconds. In an independent test on separate machines, by a model, all 8 sites came back with no position and none of
+  their 72 to 139 receipts, and a rollback at the same time undid a revocation without their alarm. Every update is now synced.
 - The manual told the operator to put the newest disks back, as if all of them would exist. An independent test, by a model, put back two of three. The third replica applied the leader's later entries on top of its
   forked ones, voted, and `cluster status` said healthy, because Paxos assumes that chosen entries agree. Each handshake and each periodic report now carries the ballot of the last chosen slot and the hash chain's head,
   and diverged replicas refuse each other. The ballot finds forks that hold only elections; the hash survives compaction. The operator chooses the side, since the majority may be the rolled-back one.

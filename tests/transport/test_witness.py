@@ -51,6 +51,21 @@ def test_read_only_credential_directory_uses_the_state_directory(tmp_path, monke
     assert os.listdir(tmp_path) == ["state"]
 
 
+def test_every_update_and_each_new_file_is_synced(tmp_path, monkeypatch):
+    synced_sizes = {}
+    monkeypatch.setattr(
+        os, "fsync", lambda file: synced_sizes.update({os.fstat(file).st_ino: os.fstat(file).st_size})
+    )
+    witness = Witness(tmp_path / "cluster")
+    for index in (1, 1 << 40):
+        witness.record_position(sign_position(index))
+        witness.record_receipt(sign_statement(REPLICA, SearchReceipt(())))
+        for suffix in ("position", "searches"):
+            status = (tmp_path / f"cluster.{suffix}").stat()
+            assert synced_sizes.pop(status.st_ino) == status.st_size
+    assert tmp_path.stat().st_ino in synced_sizes
+
+
 def test_file_error_fails_no_request(tmp_path, caplog):
     witness = Witness(tmp_path / "absent" / "cluster")
     witness.record_position(statement := sign_position(1))

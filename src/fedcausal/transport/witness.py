@@ -1,7 +1,7 @@
 """The newest signed log position, and the signed search ids, that a site or a client has received.
 
-The position is overwritten in place without an fsync, because it changes with almost every request during
-a search. A torn or lost file is harmless: it has no valid signature, and the next response replaces it.
+Every update is synced, because one power loss can hit the witnesses and cause the replicas' rollback.
+The position is overwritten in place. A torn one has no valid signature, and the next response replaces it.
 """
 
 import fcntl
@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import BinaryIO
 from urllib.parse import quote
 
+from fedcausal.protocol.files import sync_directory
 from fedcausal.protocol.log_position import LogPosition, SearchReceipt, WitnessReport
 from fedcausal.transport.statements import decode_statement
 
@@ -104,11 +105,16 @@ class Witness:
                 with open(os.open(f"{path_prefix}.{suffix}", os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
                     fcntl.flock(file, fcntl.LOCK_EX)
                     try:
+                        is_new = os.fstat(file.fileno()).st_size == 0
                         update(file)
-                        return file.flush()
+                        file.flush()
                     finally:
                         # Closing would not release the lock if another thread has forked meanwhile.
                         fcntl.flock(file, fcntl.LOCK_UN)
+                    os.fsync(file.fileno())
+                if is_new:
+                    sync_directory(path_prefix.parent)
+                return
             except OSError as error:
                 self._switch_to_memory(error)
         with self._memory_lock:
