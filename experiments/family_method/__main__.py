@@ -21,11 +21,11 @@ from benchmarks.clinical import scorer
 from benchmarks.clinical import truth as clinical
 from benchmarks.clinical.evaluate import SIZES, parse_size
 from benchmarks.scoring import format_score
-from experiments.family_method import parameters
-from experiments.family_method.checks import CHECKS
 from experiments.family_method.graph import build_document
 from experiments.family_method.run import Price, search_sites
-from experiments.family_method.skeleton import decide_skeleton
+from fedcausal.discovery.checks.pair_checks import CHECKS
+from fedcausal.discovery.skeleton.statuses import decide_skeleton
+from fedcausal.independence.family import parameters
 from fedcausal.ingest.table import CohortTable
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.graph_document import GraphDocument, encode_graph

@@ -12,7 +12,7 @@ import pytest
 from experiments.family_method.graph import build_document
 from experiments.family_method.marks import add_marks, orient_skeleton
 from experiments.family_method.run import search_sites
-from experiments.family_method.skeleton import decide_skeleton
+from fedcausal.discovery.skeleton.statuses import decide_skeleton
 from fedcausal.independence.inspection import Inspector
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.roster import ExcludedSite

@@ -1,6 +1,6 @@
 """Writes a skeleton in the format of graph.json, with a circle at every end."""
 
-from experiments.family_method.skeleton import Skeleton
+from fedcausal.discovery.skeleton.statuses import Skeleton
 from fedcausal.protocol.graph_document import Edge, GraphDocument, Separation
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import SearchSettings

@@ -5,7 +5,6 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from experiments.family_method.skeleton import Skeleton
 from fedcausal.discovery.driver import Driver
 from fedcausal.discovery.engine import define_problem
 from fedcausal.discovery.orientation.final_marks import Marks, decide_marks
@@ -14,6 +13,7 @@ from fedcausal.discovery.pipeline import create_tester
 from fedcausal.discovery.report import MARK_NAMES
 from fedcausal.discovery.run import sample_causal_orders
 from fedcausal.discovery.skeleton.state import PairTests, Problem
+from fedcausal.discovery.skeleton.statuses import Skeleton
 from fedcausal.graph.bitsets import pack_words
 from fedcausal.independence.inspection import Inspector
 from fedcausal.protocol.graph_document import GraphDocument

@@ -27,8 +27,8 @@ from experiments.family_method.__main__ import load_study
 from experiments.family_method.graph import build_document
 from experiments.family_method.marks import add_marks, orient_skeleton
 from experiments.family_method.run import search_sites
-from experiments.family_method.skeleton import decide_skeleton
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+from fedcausal.discovery.skeleton.statuses import decide_skeleton
 from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.inspection import Inspector
 from fedcausal.ingest.table import MemoryTable, load_table

@@ -8,9 +8,9 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from experiments.family_method.profiles import BIN_COUNT, Profile, has_profile
 from experiments.family_queries.features import MISSING_CELL, FeatureTables
 from experiments.family_queries.records import Curve, Levels
+from fedcausal.independence.moment.profiles import BIN_COUNT, Profile, has_profile
 from fedcausal.ingest.table import CohortTable
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.queries.marginal.answer import Marginal

@@ -4,18 +4,18 @@ from typing import NamedTuple
 
 import numpy as np
 
-from experiments.family_method.evidence import Evidence
-from experiments.family_method.orders import find_precedence, sample_positions, summarize_orders
 from experiments.family_method.profile_release import release_profiles
-from experiments.family_method.profiles import LearnedShapes, Profile, learn_shapes
-from experiments.family_method.search import gather_evidence
-from experiments.family_method.summary import build_summary, read_marginals
-from experiments.family_method.tester import Tester
 from experiments.family_queries.answer import FamilySums
 from experiments.family_queries.pooled import collect_family_sums
 from experiments.family_queries.records import FamilyQuery
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+from fedcausal.discovery.order.orders import find_precedence, sample_positions, summarize_orders
+from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.discovery.skeleton.search import gather_evidence
 from fedcausal.independence.engine import TestEngine
+from fedcausal.independence.family.tester import Tester
+from fedcausal.independence.moment.profiles import LearnedShapes, Profile, learn_shapes
+from fedcausal.independence.moment.summary import build_summary, read_marginals
 from fedcausal.protocol.settings import Knowledge
 from fedcausal.simulation.reference import PooledSites
 

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from experiments.family_method import tester, verdicts
-from experiments.family_method.plan import Regression
-from experiments.family_method.summary import build_summary
 from experiments.family_queries.pooled import collect_family_sums
+from fedcausal.discovery.skeleton.plan import Regression
+from fedcausal.independence.moment.summary import build_summary
 from fedcausal.simulation.reference import PooledSites
 from testbed.accuracy_cases import add_noise, draw_binary, hide_values
 from testbed.accuracy_harness import Case, build_study

@@ -1,6 +1,6 @@
 import numpy as np
 
-from experiments.family_method.matrix_repair import repair_matrix
+from fedcausal.independence.moment.matrix_repair import repair_matrix
 
 
 def test_repair_fills_a_pair_that_no_site_holds_and_keeps_the_measured_entries():

@@ -7,12 +7,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.family_method import parameters
-from experiments.family_method.orders import Orders
-from experiments.family_method.summary import Summary
-from experiments.family_method.surrogate import compute_covariances, compute_shifts
-from experiments.family_method.verdicts import Test
+from fedcausal.discovery.order.orders import Orders
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.verdicts import Test
 from fedcausal.independence.moment.covariances import Floats
+from fedcausal.independence.moment.summary import Summary
+from fedcausal.independence.moment.surrogate import compute_covariances, compute_shifts
 
 # A set differs from the parents by some of this many variables, each of which removes this share of the
 # effect.

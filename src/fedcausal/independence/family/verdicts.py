@@ -5,9 +5,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from experiments.family_method import parameters
-from experiments.family_method.statistic import Estimate
-from experiments.family_method.summary import Summary
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.statistic import Estimate
+from fedcausal.independence.moment.summary import Summary
 from fedcausal.protocol.tester import Verdict
 
 _NOTABLE_LOG_ODDS = 0.26

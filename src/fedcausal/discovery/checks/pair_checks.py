@@ -7,11 +7,11 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from experiments.family_method import parameters
-from experiments.family_method.evidence import Evidence
-from experiments.family_method.surrogate import compute_correlations
-from experiments.family_method.verdicts import Pair, Test, TestKey, compute_notable_effect
 from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
+from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.verdicts import Pair, Test, TestKey, compute_notable_effect
+from fedcausal.independence.moment.surrogate import compute_correlations
 from fedcausal.protocol.tester import Verdict
 
 

@@ -8,10 +8,10 @@ from typing import Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.family_method.checks import CHECKS, Finding, find_separating_challenge
-from experiments.family_method.evidence import Evidence
-from experiments.family_method.parents import Parents
-from experiments.family_method.verdicts import Pair, Test, TestKey
+from fedcausal.discovery.checks.pair_checks import CHECKS, Finding, find_separating_challenge
+from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.discovery.skeleton.parent_selection import Parents
+from fedcausal.independence.family.verdicts import Pair, Test, TestKey
 from fedcausal.protocol.tester import Verdict
 
 Status = Literal["adjacent", "separated", "unresolved", "never_observed"]

@@ -7,9 +7,9 @@ import numpy as np
 from scipy.optimize import brentq
 from scipy.special import expit, logit
 
-from experiments.family_method.statistic import FamilyFit
-from experiments.family_method.summary import Summary
-from experiments.family_method.terms import MASK_POSITION, FeatureId, Term
+from fedcausal.independence.family.statistic import FamilyFit
+from fedcausal.independence.family.terms import MASK_POSITION, FeatureId, Term
+from fedcausal.independence.moment.summary import Summary
 
 Coefficients = defaultdict[Term, float]
 

@@ -7,15 +7,15 @@ from functools import cached_property
 
 import numpy as np
 
-from experiments.family_method import parameters
-from experiments.family_method.alternatives import Neighbourhoods, list_alternative_sets
-from experiments.family_method.orders import Orders
-from experiments.family_method.parents import Parents, list_moment_keys
-from experiments.family_method.summary import Summary
-from experiments.family_method.tester import Tester
-from experiments.family_method.verdicts import Pair, Test, TestKey, choose_test
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+from fedcausal.discovery.order.orders import Orders
+from fedcausal.discovery.skeleton.alternatives import Neighbourhoods, list_alternative_sets
+from fedcausal.discovery.skeleton.parent_selection import Parents, list_moment_keys
 from fedcausal.graph.bitsets import compute_closure
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.tester import Tester
+from fedcausal.independence.family.verdicts import Pair, Test, TestKey, choose_test
+from fedcausal.independence.moment.summary import Summary
 from fedcausal.protocol.tester import Verdict
 
 

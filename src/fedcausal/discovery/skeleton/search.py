@@ -5,15 +5,15 @@ from dataclasses import replace
 
 import numpy as np
 
-from experiments.family_method import parameters
-from experiments.family_method.evidence import Evidence
-from experiments.family_method.orders import Orders
-from experiments.family_method.parents import propose_parents, select_parents
-from experiments.family_method.plan import Regression, plan_regressions
-from experiments.family_method.summary import Summary
-from experiments.family_method.tester import Tester
-from experiments.family_method.verdicts import Test, TestKey, compute_notable_effect
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+from fedcausal.discovery.order.orders import Orders
+from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.discovery.skeleton.parent_selection import propose_parents, select_parents
+from fedcausal.discovery.skeleton.plan import Regression, plan_regressions
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.tester import Tester
+from fedcausal.independence.family.verdicts import Test, TestKey, compute_notable_effect
+from fedcausal.independence.moment.summary import Summary
 from fedcausal.protocol.tester import Verdict
 
 

@@ -7,12 +7,12 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.family_method import parameters
-from experiments.family_method.summary import Summary
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.order.sampling import create_pairwise_model, sample_orders
 from fedcausal.discovery.order.search import fit_parents
 from fedcausal.graph.bitsets import compute_closure
+from fedcausal.independence.family import parameters
+from fedcausal.independence.moment.summary import Summary
 from fedcausal.numerics.randomness import draw_keys
 
 # The number of samples whose parents are fitted.

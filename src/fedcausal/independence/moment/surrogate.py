@@ -4,8 +4,8 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
-from experiments.family_method.summary import Summary
 from fedcausal.independence.moment.covariances import Floats
+from fedcausal.independence.moment.summary import Summary
 
 
 def compute_covariances(matrix: Floats, rows: Sequence[int], conditioners: Sequence[int]) -> Floats:

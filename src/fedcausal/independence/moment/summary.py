@@ -8,16 +8,16 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.family_method import parameters
-from experiments.family_method.bases import TESTED_DEGREE, Basis, build_basis
-from experiments.family_method.matrix_repair import repair_matrix
-from experiments.family_method.profiles import LearnedShapes
-from experiments.family_method.terms import FeatureId
 from experiments.family_queries.records import Feature, Levels
 from fedcausal.independence.engine import TestEngine
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.terms import FeatureId
+from fedcausal.independence.moment.bases import TESTED_DEGREE, Basis, build_basis
 from fedcausal.independence.moment.covariances import Floats
+from fedcausal.independence.moment.matrix_repair import repair_matrix
 from fedcausal.independence.moment.moments import ABSENT
 from fedcausal.independence.moment.pooling import CorrelationPool
+from fedcausal.independence.moment.profiles import LearnedShapes
 from fedcausal.independence.parameters import MIN_RESIDUAL_VARIANCE
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.tester import Correlations

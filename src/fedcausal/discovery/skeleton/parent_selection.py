@@ -7,13 +7,13 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.family_method import parameters
-from experiments.family_method.orders import Orders
-from experiments.family_method.summary import Summary
-from experiments.family_method.surrogate import compute_correlations, measure_adjustments
-from experiments.family_method.tester import Tester
-from experiments.family_method.verdicts import Test, TestKey, choose_test
+from fedcausal.discovery.order.orders import Orders
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.tester import Tester
+from fedcausal.independence.family.verdicts import Test, TestKey, choose_test
 from fedcausal.independence.moment.covariances import Indices
+from fedcausal.independence.moment.summary import Summary
+from fedcausal.independence.moment.surrogate import compute_correlations, measure_adjustments
 from fedcausal.protocol.tester import Verdict
 
 Parents = dict[int, frozenset[int]]

@@ -5,10 +5,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from experiments.family_method import parameters
-from experiments.family_method.summary import Summary
-from experiments.family_method.surrogate import compute_shifts
-from experiments.family_method.verdicts import Test, compute_notable_effect
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.verdicts import Test, compute_notable_effect
+from fedcausal.independence.moment.summary import Summary
+from fedcausal.independence.moment.surrogate import compute_shifts
 
 
 @dataclass(frozen=True)

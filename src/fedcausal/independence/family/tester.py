@@ -5,13 +5,14 @@ from itertools import chain
 
 import numpy as np
 
-from experiments.family_method import parameters
-from experiments.family_method.families import build_family, list_responses
-from experiments.family_method.plan import Regression
-from experiments.family_method.statistic import FamilyFit
-from experiments.family_method.summary import Summary
-from experiments.family_method.surrogate import compute_correlations, compute_shifts
-from experiments.family_method.verdicts import (
+from experiments.family_queries.answer import FamilySums
+from experiments.family_queries.records import FamilyQuery
+from fedcausal.discovery.skeleton.families import build_family, list_responses
+from fedcausal.discovery.skeleton.plan import Regression
+from fedcausal.independence.engine import TestEngine
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.statistic import FamilyFit
+from fedcausal.independence.family.verdicts import (
     Test,
     TestKey,
     compute_notable_effect,
@@ -19,9 +20,8 @@ from experiments.family_method.verdicts import (
     judge_interval,
     select_deciding_test,
 )
-from experiments.family_queries.answer import FamilySums
-from experiments.family_queries.records import FamilyQuery
-from fedcausal.independence.engine import TestEngine
+from fedcausal.independence.moment.summary import Summary
+from fedcausal.independence.moment.surrogate import compute_correlations, compute_shifts
 from fedcausal.protocol.tester import NO_VARIABLE, Verdict, create_batch
 
 # Returns the answers to a query at a price of rho, by stratum and family.

@@ -1,0 +1,1 @@
+"""Tests of conditional independence from the answers to family regressions."""
