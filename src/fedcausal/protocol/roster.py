@@ -1,12 +1,13 @@
 """Rosters: the immutable inputs that every test of a graph is computed from."""
 
+from collections.abc import Iterator
 from functools import cached_property
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
 
-from fedcausal.protocol.dictionary import MAX_VARIABLE_COUNT, Dictionary
+from fedcausal.protocol.dictionary import MAX_VARIABLE_COUNT, Dictionary, Variable
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 
 # Increment when an answer's bytes can change for the same data. It is part of every cohort id, so the
@@ -34,9 +35,12 @@ class Cohort(msgspec.Struct, frozen=True):
     noise_plan: NoisePlan
 
 
-class RosterCohort(Cohort, frozen=True):
+class RosterCohort(Cohort, frozen=True, omit_defaults=True):
     # From the answer to CountQuery.
     noisy_record_count: int
+    # Its answered family queries, in the order of the plan's rounds. Every cohort also has the summaries.
+    # A cohort answers each round once, so these can be of an earlier plan than the roster's.
+    query_ids: tuple[str, ...] = ()
 
 
 class RosterSite(msgspec.Struct, frozen=True):
@@ -53,11 +57,42 @@ class RosterSite(msgspec.Struct, frozen=True):
         return frozenset(name for cohort in self.cohorts for name in cohort.variable_names)
 
 
-class Roster(msgspec.Struct, frozen=True, dict=True):
+class PlanRound(msgspec.Struct, frozen=True):
+    """One family query of a plan, with the inputs from which it can be derived again."""
+
+    query_id: str
+    # Of the encoded `RoundContent`.
+    content_digest: str
+    dictionary: Dictionary
+    sources: tuple[RosterSite, ...]
+
+
+class Plan(msgspec.Struct, frozen=True):
+    # The variables that the plan was derived for, including those of `base`.
+    variables: tuple[Variable, ...]
+    # If set, the plan has all families of `base`, and adds those of the new variables.
+    base: "Plan | None" = None
+    # The rounds that are derived so far.
+    rounds: tuple[PlanRound, ...] = ()
+
+    def iterate_rounds(self) -> Iterator[PlanRound]:
+        """Yield the rounds of `base` too."""
+        yield from self.base.iterate_rounds() if self.base else ()
+        yield from self.rounds
+
+
+class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
+    """Names every answer that a search may read. No search adds one, so a graph is a function of this."""
+
     dictionary: Dictionary
     # Ascending by name.
     sites: tuple[RosterSite, ...]
-    test_code_version: int = TEST_CODE_VERSION
+    # `omit_defaults` keeps the versions of stored rosters. It never omits the value of a `default_factory`.
+    test_code_version: int = msgspec.field(default_factory=lambda: TEST_CODE_VERSION)
+    # None before test code version 8.
+    plan: Plan | None = None
+    # The other plans that a cohort of `sites`, or a source of one of these plans, has answered. Oldest first.
+    earlier_plans: tuple[Plan, ...] = ()
 
     def __post_init__(self) -> None:
         names = [site.name for site in self.sites]
@@ -68,6 +103,20 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     def version(self) -> str:
         """A hash of the content: the same sites, snapshots and plans always give the same version."""
         return compute_digest(encode_canonical(self))[:32]
+
+    @cached_property
+    def plan_rounds(self) -> dict[str, PlanRound]:
+        """Every round of `plan` and `earlier_plans`, by query id."""
+        plans = (*self.earlier_plans, self.plan) if self.plan else self.earlier_plans
+        return {item.query_id: item for plan in plans for item in plan.iterate_rounds()}
+
+    def list_plan_contributors(self) -> list[str]:
+        """Return the sites whose answers one of `plan_rounds` was derived from."""
+        return sorted({site.name for item in self.plan_rounds.values() for site in item.sources})
+
+    def list_outside_contributors(self) -> list[str]:
+        """Return the plan's contributors that are not in `sites`."""
+        return sorted(set(self.list_plan_contributors()) - {site.name for site in self.sites})
 
 
 _Count = Annotated[int, Meta(ge=0, le=1 << 53)]
