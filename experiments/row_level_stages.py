@@ -5,15 +5,15 @@ import timeit
 import numba
 import numpy as np
 
-from fedcausal.queries.regression import kernels, tiles
-from fedcausal.queries.regression.design import DesignKey
-from fedcausal.queries.regression.models import allocate_models
-from fedcausal.queries.regression.products import (
+from fedcausal.numerics.products import (
     COLUMN_STRIDE,
     TILE_ROW_COUNT,
     add_products,
     align_columns,
 )
+from fedcausal.queries.regression import kernels, tiles
+from fedcausal.queries.regression.design import DesignKey
+from fedcausal.queries.regression.models import allocate_models
 from fedcausal.queries.regression.residuals import fill_continuous_residuals
 from fedcausal.queries.regression.stages import plan_regression
 from fedcausal.queries.row_level import encoding

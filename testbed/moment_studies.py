@@ -11,6 +11,7 @@ from fedcausal.independence.verdicts import VerdictRule
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import Cohort, NoisePlan, Roster, RosterCohort, RosterSite
@@ -57,7 +58,11 @@ def answer_queries(table, dictionary, noise_seed=0, thread_count=1, wrap_mechani
     def create_mechanism(query):
         rho = get_query_rho(cohort, dictionary, query)
         key = hashlib.sha256(repr((noise_seed, query)).encode()).digest()
-        mechanism = ExactMechanism(rho, 10) if noise_seed is None else DiscreteGaussianMechanism(key, rho, 10)
+        mechanism = (
+            ExactMechanism(Price(rho, 1.0), 10)
+            if noise_seed is None
+            else DiscreteGaussianMechanism(key, Price(rho, 1.0), 10)
+        )
         return wrap_mechanism(mechanism) if wrap_mechanism else mechanism
 
     answers = compute_answers(

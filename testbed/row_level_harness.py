@@ -8,6 +8,7 @@ from fedcausal.independence.row_level.engine import combine_answers
 from fedcausal.ingest.table import MISSING_CODE, MemoryTable
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import CountQuery, MarginalQuery
 from fedcausal.protocol.roster import Cohort, NoisePlan
@@ -43,7 +44,7 @@ def create_mechanism_factory(dictionary, noise_seed):
     def create_mechanism(query):
         rho = get_query_rho(_BUDGET_COHORT, dictionary, query)
         if noise_seed is None:
-            return ExactMechanism(rho, 10)
+            return ExactMechanism(Price(rho, 1.0), 10)
         return DiscreteGaussianMechanism(hashlib.sha256(f"{noise_seed}{query}".encode()).digest(), rho, 10)
 
     return create_mechanism

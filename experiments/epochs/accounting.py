@@ -7,7 +7,8 @@ from typing import Literal
 
 import msgspec
 
-from experiments.epochs.prices import Account, Price, Round
+from experiments.epochs.prices import Account
+from fedcausal.protocol.epochs import Price, Round
 
 MAIN_STUDY = "default"
 # An export that answered no query has paid only for its schedule round, which is at most this share of its

@@ -9,12 +9,12 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
-from experiments.epochs.dates import get_epoch, get_last_count_date
-from experiments.epochs.prices import get_round_price
 from experiments.epochs.state import Context, Export, SealedCohort, WaitingAdditions
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism, compute_noise_scale
+from fedcausal.privacy.round_prices import get_round_price
 from fedcausal.protocol.encoding import encode_canonical
+from fedcausal.protocol.epochs import Price, get_epoch, get_last_count_date
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
 from fedcausal.site.lifecycle.state import CohortEntry, Snapshot
@@ -37,7 +37,7 @@ def derive_cohort_id(keys: SiteKeys, *content: object) -> str:
 
 
 def draw_noisy_count(noise_key: bytes, row_count: int, rho: float) -> int:
-    mechanism = DiscreteGaussianMechanism(noise_key, rho, min_record_count=0)
+    mechanism = DiscreteGaussianMechanism(noise_key, Price(rho, 1.0), min_record_count=0)
     counts, _ = mechanism.add_noise(
         "records", np.array([row_count], np.int64), l2_sensitivity=1, rho_share=1.0
     )

@@ -6,16 +6,11 @@ from typing import Literal
 
 from experiments.epochs.accounting import Charge, Reservation, compose_charges
 from experiments.epochs.offers import build_offer
-from experiments.epochs.prices import (
-    EPOCH_FIT_FLOOR_SHARE,
-    FLOOR_SHARE_PER_RHO,
-    Price,
-    PriceTable,
-    Round,
-    get_round_price,
-)
+from experiments.epochs.prices import EPOCH_FIT_FLOOR_SHARE, FLOOR_SHARE_PER_RHO, PriceTable
 from experiments.epochs.state import SiteState
 from fedcausal.privacy.accounting import ROUNDING_FACTOR
+from fedcausal.privacy.round_prices import get_round_price
+from fedcausal.protocol.epochs import Price, Round
 from fedcausal.site.publication.offer import RefusalError
 
 

@@ -2,9 +2,10 @@
 
 from datetime import timedelta
 
-from experiments.epochs.dates import get_epoch_start
-from experiments.epochs.prices import FLOOR_SHARE_PER_RHO, Account, PriceTable, get_round_price
+from experiments.epochs.prices import FLOOR_SHARE_PER_RHO, Account, PriceTable
 from fedcausal.privacy.accounting import CONVERSION_DELTA, convert_rho_to_epsilon
+from fedcausal.privacy.round_prices import get_round_price
+from fedcausal.protocol.epochs import get_epoch_start
 
 # The moments' bound on a record's squared norm, for each variable. It was 2.6 to 4.2 in three studies.
 _SQUARED_NORM_PER_VARIABLE = 3.0

@@ -9,7 +9,6 @@ from datetime import date
 
 from msgspec.structs import replace
 
-from experiments.epochs.dates import get_epoch, get_epoch_start
 from experiments.epochs.offers import Offer, OfferedExport
 from experiments.epochs.plans import (
     PLAN_ROUNDS,
@@ -20,9 +19,9 @@ from experiments.epochs.plans import (
     PlanRound,
     Roster,
 )
-from experiments.epochs.prices import Round
 from fedcausal.api.site_messages import compute_dictionary_digest
 from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.epochs import Round, get_epoch, get_epoch_start
 
 # For at most this many days of an epoch, refreshed exports wait for the others, to share their new plan.
 PLANNING_DAY_COUNT = 14

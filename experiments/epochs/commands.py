@@ -2,7 +2,8 @@
 
 from dataclasses import dataclass
 
-from experiments.epochs.prices import BudgetOptions, Price
+from experiments.epochs.prices import BudgetOptions
+from fedcausal.protocol.epochs import Price
 from fedcausal.site.lifecycle.state import CohortEntry, Snapshot
 
 

@@ -4,12 +4,12 @@ from collections.abc import Iterable
 
 from experiments.epochs import commands
 from experiments.epochs.accounting import MAIN_STUDY, Charge
-from experiments.epochs.dates import EPOCHS_PER_YEAR
-from experiments.epochs.prices import REFRESH_INTERVALS, BudgetOptions, Price
+from experiments.epochs.prices import REFRESH_INTERVALS, BudgetOptions
 from experiments.epochs.state import Context, SiteState, StudyState
 from experiments.epochs.transitions import apply_command
 from fedcausal.api.site_messages import LedgerEntry, compute_dictionary_digest
 from fedcausal.privacy.accounting import ROUNDING_FACTOR, Budget
+from fedcausal.protocol.epochs import EPOCHS_PER_YEAR, Price
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.site.lifecycle.state import Approval, SiteConfig
 

@@ -5,8 +5,8 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.epochs.prices import Price
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
+from fedcausal.protocol.epochs import Price
 
 
 class FlooredMechanism(DiscreteGaussianMechanism):
@@ -23,7 +23,7 @@ class FlooredMechanism(DiscreteGaussianMechanism):
     def __init__(self, noise_key: bytes, price: Price, min_record_count: int) -> None:
         if not 0 < price.floor_share <= 1:
             raise ValueError(f"floor_share must be above 0 and at most 1, not {price.floor_share}")
-        super().__init__(noise_key, price.rho, min_record_count)
+        super().__init__(noise_key, Price(price.rho, 1.0), min_record_count)
         self.floor_share = price.floor_share
 
     def add_noise(

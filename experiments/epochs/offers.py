@@ -5,9 +5,9 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from experiments.epochs.prices import Price
 from experiments.epochs.state import Export, SiteState, StudyState
 from fedcausal.protocol.dictionary import Variable
+from fedcausal.protocol.epochs import Price
 
 
 class OfferedExport(msgspec.Struct, frozen=True):

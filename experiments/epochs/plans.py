@@ -4,9 +4,9 @@ from collections.abc import Iterator
 
 import msgspec
 
-from experiments.epochs.prices import Price, Round
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
+from fedcausal.protocol.epochs import Price, Round
 
 # Their queries have no parameters, so a round's name stands for its query id.
 SUMMARY_ROUNDS: tuple[Round, ...] = ("count", "marginals", "moments")

@@ -6,26 +6,16 @@ from typing import Literal
 
 import msgspec
 
-from experiments.epochs.dates import EPOCHS_PER_YEAR
+from fedcausal.protocol.epochs import EPOCHS_PER_YEAR, Price
 from fedcausal.protocol.errors import InputError
 
 # "graph" pays for the main study's exports and their corrections, and "studies" for populations and further
 # studies. No account can use another's budget.
 Account = Literal["graph", "fits", "studies"]
-# "schedule" is the noisy counts that decide when additions are released. Their values stay at the site.
-Round = Literal["schedule", "count", "marginals", "moments", "families", "follow_up"]
 
 ACCOUNT_SHARES: Mapping[Account, float] = {"graph": 0.75, "fits": 0.1, "studies": 0.15}
 # The part of the lifetime budget for one export in each period. The rest of "graph" is for corrections.
 _REFRESH_SHARE = 0.625
-_HISTOGRAM_SHARES: Mapping[Round, float] = {"schedule": 0.005, "count": 0.005, "marginals": 0.09}
-_HISTOGRAM_SHARE = sum(_HISTOGRAM_SHARES.values())
-ROUND_SHARES: Mapping[Round, float] = {
-    **_HISTOGRAM_SHARES,
-    "moments": 0.4,
-    "families": 0.35,
-    "follow_up": 0.15,
-}
 
 # A lifetime rho of 1 buys five floors, so an average over all epochs keeps min_record_count / sqrt(5).
 FLOOR_SHARE_PER_RHO = 5.0
@@ -34,21 +24,9 @@ EPOCH_FIT_FLOOR_SHARE = 0.1
 EPOCH_EXPORT_FLOOR_SHARE = 1 - EPOCH_FIT_FLOOR_SHARE
 # Leaves part of the epoch's floor for a correction or a population.
 _MAX_EXPORT_FLOOR_SHARE = 0.625
-# Histograms give a total with precision up to 2 * rho. A small group is a difference of two totals, so totals
-# may have four times the floor's precision. The histograms get three of the four.
-_HISTOGRAM_TOTAL_FLOORS = 3
 # In epochs. The default is the shortest at which the record count times the export's rho reaches the minimum.
 REFRESH_INTERVALS = (1, 2, 4)
 _MIN_RECORD_RHO_PRODUCT = 25_000
-
-
-class Price(msgspec.Struct, frozen=True):
-    rho: float
-    # The most precision (1 / variance) that the release gives a count, times `min_record_count` squared.
-    floor_share: float
-
-    def scale_by(self, factor: float) -> "Price":
-        return Price(self.rho * factor, self.floor_share * factor)
 
 
 class BudgetOptions(msgspec.Struct, frozen=True):
@@ -138,13 +116,3 @@ def build_price_table(
     return PriceTable(
         options, epoch - elapsed_count, interval, period_count, export_rho, fit_allowance, limits
     )
-
-
-def get_round_price(export_price: Price, round_name: Round, min_record_count: int) -> Price:
-    """Return one round's part. The rho that the floor denies to the histograms goes to the other rounds."""
-    rho, share = export_price.rho, ROUND_SHARES[round_name]
-    max_total_precision = _HISTOGRAM_TOTAL_FLOORS * export_price.floor_share / min_record_count**2
-    histogram_rho = min(_HISTOGRAM_SHARE * rho, max_total_precision / 2)
-    if round_name in _HISTOGRAM_SHARES:
-        return Price(histogram_rho / _HISTOGRAM_SHARE, export_price.floor_share).scale_by(share)
-    return Price((rho - histogram_rho) / (1 - _HISTOGRAM_SHARE), export_price.floor_share).scale_by(share)

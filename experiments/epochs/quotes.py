@@ -8,9 +8,9 @@ from experiments.epochs.accounting import (
     list_released_reservations,
     sum_committed_rhos,
 )
-from experiments.epochs.dates import get_epoch
-from experiments.epochs.prices import EPOCH_EXPORT_FLOOR_SHARE, Price, PriceTable
+from experiments.epochs.prices import EPOCH_EXPORT_FLOOR_SHARE, PriceTable
 from experiments.epochs.state import Context, SiteState
+from fedcausal.protocol.epochs import Price, get_epoch
 
 # Below this share of the requested price, an export would have more than twice the noise. It waits instead.
 _MIN_PRICE_SHARE = 0.25

@@ -12,11 +12,11 @@ from experiments.epochs.accounting import (
     list_released_reservations,
     sum_committed_rhos,
 )
-from experiments.epochs.dates import get_epoch
-from experiments.epochs.prices import Price, build_price_table
+from experiments.epochs.prices import build_price_table
 from experiments.epochs.quotes import is_refresh_included, quote_export
 from experiments.epochs.state import Context, Export, SealedCohort, SiteState, StudyState
 from fedcausal.api.site_messages import compute_dictionary_digest
+from fedcausal.protocol.epochs import Price, get_epoch
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle.state import CohortEntry, Snapshot
 

@@ -8,11 +8,11 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from experiments.family_queries.features import MISSING_CELL, FeatureTables
-from experiments.family_queries.records import Curve, Levels
 from fedcausal.independence.moment.profiles import BIN_COUNT, Profile, has_profile
 from fedcausal.ingest.table import CohortTable
 from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.family_queries import Curve, Levels
+from fedcausal.queries.family.features import MISSING_CELL, FeatureTables
 from fedcausal.queries.marginal.answer import Marginal
 
 # A discrete variable is scaled so that a change of level moves it by at most this.

@@ -5,9 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from experiments.family_method.profile_release import release_profiles
-from experiments.family_queries.answer import FamilySums
 from experiments.family_queries.pooled import collect_family_sums
-from experiments.family_queries.records import FamilyQuery
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.order.orders import find_precedence, sample_positions, summarize_orders
 from fedcausal.discovery.skeleton.evidence import Evidence
@@ -16,7 +14,9 @@ from fedcausal.independence.engine import TestEngine
 from fedcausal.independence.family.tester import Tester
 from fedcausal.independence.moment.profiles import LearnedShapes, Profile, learn_shapes
 from fedcausal.independence.moment.summary import build_summary, read_marginals
+from fedcausal.protocol.family_queries import FamilyQuery
 from fedcausal.protocol.settings import Knowledge
+from fedcausal.queries.family.answer import FamilySums
 from fedcausal.simulation.reference import PooledSites
 
 

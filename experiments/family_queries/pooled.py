@@ -2,11 +2,12 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from experiments.family_queries.answer import FamilySums, check_family_answer, decode_family_answer
-from experiments.family_queries.records import FamilyQuery, validate_family_query
-from experiments.family_queries.release import build_design, compute_family_answer, remove_clipping
 from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.family_queries import FamilyQuery, validate_family_query
 from fedcausal.protocol.queries import CountQuery, MarginalQuery
+from fedcausal.queries.family.answer import FamilySums, check_family_answer, decode_family_answer
+from fedcausal.queries.family.release import build_design, compute_family_answer, remove_clipping
 from fedcausal.simulation.reference import PooledSites
 
 
@@ -28,7 +29,7 @@ def collect_family_sums(
         design = build_design(sites.dictionary, cohort.variable_names, marginals[name], query, rho, precision)
         if not counts[name]["noise_deviation"][0]:
             design = remove_clipping(design)
-        mechanism = answerer.create_mechanism(cohort, query, rho)
+        mechanism = answerer.create_mechanism(cohort, query, Price(rho, floor_share))
         arrays = compute_family_answer(answerer.table, design, mechanism, answerer.thread_count)
         check_family_answer(query, arrays)
         return decode_family_answer(query, arrays)

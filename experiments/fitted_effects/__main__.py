@@ -14,7 +14,6 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from experiments.epochs.prices import Price
 from experiments.fitted_effects.fit import FitRefusedError, FitSettings, fit_effect
 from experiments.fitted_effects.studies import (
     SETTINGS,
@@ -24,6 +23,7 @@ from experiments.fitted_effects.studies import (
     fit_pooled_rows,
     generate_study,
 )
+from fedcausal.protocol.epochs import Price
 
 Variants = Mapping[str, tuple[Price, FitSettings]]
 # Each is a link and an outcome share.

@@ -8,12 +8,12 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from experiments.epochs.prices import Price
-from experiments.family_queries.allocation import Tuning
-from experiments.family_queries.answer import Floats
-from experiments.family_queries.records import Curve, Family, Term
 from experiments.fitted_effects.newton_step import SITE_DEVIATION, compute_site_steps, pool_estimates
 from experiments.fitted_effects.sites import FitSite, RoundAnswer
+from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.family_queries import Curve, Family, Term
+from fedcausal.queries.family.allocation import Tuning
+from fedcausal.queries.family.answer import Floats
 
 _MIN_SITE_COUNT = 2
 # Newton's method overshoots for a rare outcome: from 0, it takes an odds ratio of 5 to a logarithm of 4.

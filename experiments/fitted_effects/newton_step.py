@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from experiments.family_queries.answer import FamilySums, Floats
-from experiments.family_queries.models import Model
 from fedcausal.effects.meta_analysis import NORMAL_QUANTILE, compute_t_quantile, estimate_between_variance
+from fedcausal.queries.family.answer import FamilySums, Floats
+from fedcausal.queries.family.models import Model
 
 # Prior deviations of a standardized information entry: of a site from the consortium's mean, and of that mean
 # from the identity matrix, which the marginals predict.

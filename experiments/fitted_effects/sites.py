@@ -4,15 +4,15 @@ import hashlib
 from dataclasses import dataclass
 
 from experiments.epochs.noise_floor import FlooredMechanism
-from experiments.epochs.prices import Price
-from experiments.family_queries.allocation import Tuning
-from experiments.family_queries.answer import FamilySums, Floats, decode_family_answer
-from experiments.family_queries.records import Family, FamilyQuery, validate_family_query
-from experiments.family_queries.release import build_design, compute_family_answer
 from experiments.fitted_effects.newton_step import predict_scales
 from fedcausal.ingest.table import CohortTable
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.family_queries import Family, build_family_query, validate_family_query
+from fedcausal.queries.family.allocation import Tuning
+from fedcausal.queries.family.answer import FamilySums, Floats, decode_family_answer
+from fedcausal.queries.family.release import build_design, compute_family_answer
 
 MIN_RECORD_COUNT = 10
 
@@ -34,7 +34,7 @@ class FitSite:
 
     def answer_round(self, family: Family, price: Price, tuning: Tuning) -> RoundAnswer | None:
         """Return None if a term is constant at the site, or if a count gate withholds any sum."""
-        query = FamilyQuery((family,))
+        query = build_family_query((family,))
         validate_family_query(self.dictionary, query)
         names, precision = self.table.variable_names, price.floor_share / MIN_RECORD_COUNT**2
         design = build_design(

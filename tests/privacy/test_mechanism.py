@@ -7,12 +7,13 @@ from scipy import stats
 
 from fedcausal.privacy.accounting import get_charged_rho, get_gate_delta
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism, compute_gate_margin, compute_noise_scale
+from fedcausal.protocol.epochs import Price
 
 SUMS = np.arange(20_000, dtype=np.int64)
 
 
 def create_mechanism(key=b"k" * 32, rho=0.01, min_record_count=10):
-    return DiscreteGaussianMechanism(key, rho, min_record_count)
+    return DiscreteGaussianMechanism(key, Price(rho, 1.0), min_record_count)
 
 
 def draw_noise(mechanism=None, label="stage", sums=SUMS, l2_sensitivity=10.0):

@@ -10,6 +10,7 @@ import pytest
 
 from fedcausal.protocol.dictionary import build_dictionary
 from fedcausal.protocol.encoding import compute_digest, encode_arrays
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import CountQuery, MarginalQuery
 from fedcausal.protocol.roster import Cohort, NoisePlan
@@ -121,7 +122,12 @@ def test_one_record_moves_each_stage_by_at_most_its_sensitivity(query, distortio
     columns, generator, released = generate_columns(3000), np.random.default_rng(5), {}
     table = create_table(DICTIONARY, columns)
     marginals = compute_answers(
-        table, DICTIONARY, COHORT, [CountQuery(), MarginalQuery()], None, lambda _: ExactMechanism(1, 10)
+        table,
+        DICTIONARY,
+        COHORT,
+        [CountQuery(), MarginalQuery()],
+        None,
+        lambda _: ExactMechanism(Price(1, 1.0), 10),
     )[1]
 
     def record_stages(table):

@@ -5,18 +5,18 @@ import numpy as np
 import pytest
 
 from fedcausal.ingest.table import MISSING_CODE, MemoryTable
+from fedcausal.numerics.products import (
+    COLUMN_STRIDE,
+    MAX_MAGNITUDE,
+    TILE_ROW_COUNT,
+    add_products,
+)
 from fedcausal.numerics.simd import LANE_COUNT, store_lanes
 from fedcausal.queries.marginal.answer import Marginal
 from fedcausal.queries.regression import products, releases
 from fedcausal.queries.regression.design import DESIGN_UNIT, INTERCEPT_VALUE, get_design_key
 from fedcausal.queries.regression.kernels import COUNT_UNIT, sum_block
 from fedcausal.queries.regression.models import allocate_models
-from fedcausal.queries.regression.products import (
-    COLUMN_STRIDE,
-    MAX_MAGNITUDE,
-    TILE_ROW_COUNT,
-    add_products,
-)
 from fedcausal.queries.regression.stages import plan_regression
 from fedcausal.queries.regression.tiles import (
     FEATURE_UNIT,

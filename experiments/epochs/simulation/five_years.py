@@ -18,7 +18,6 @@ import numpy as np
 from experiments.epochs import commands
 from experiments.epochs.authorization import Request
 from experiments.epochs.collection import DeriveRound, Pause, UseRoster
-from experiments.epochs.dates import get_epoch, get_epoch_start
 from experiments.epochs.plans import QUERY_ROUNDS, Roster
 from experiments.epochs.simulation.invariants import check_site_guarantees, find_max_patient_sum
 from experiments.epochs.simulation.nodes import (
@@ -27,6 +26,7 @@ from experiments.epochs.simulation.nodes import (
     SimulatedCoordinator,
     SimulatedSite,
 )
+from fedcausal.protocol.epochs import get_epoch, get_epoch_start
 from fedcausal.site.publication.offer import RefusalError
 
 NIGHT_COUNT = 1826

@@ -18,11 +18,10 @@ from experiments.epochs.collection import (
     UseRoster,
     decide_step,
 )
-from experiments.epochs.dates import get_epoch
 from experiments.epochs.noise_floor import FlooredMechanism
 from experiments.epochs.offers import Offer, build_offer
 from experiments.epochs.plans import Plan
-from experiments.epochs.prices import BudgetOptions, Price
+from experiments.epochs.prices import BudgetOptions
 from experiments.epochs.quotes import quote_export
 from experiments.epochs.state import Context, Projection, SiteState
 from experiments.epochs.transitions import apply_command
@@ -31,6 +30,7 @@ from fedcausal.coordinator.searches.quorum import SiteShare, find_quorum_failure
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.dictionary import Dictionary, Variable, build_dictionary
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
+from fedcausal.protocol.epochs import Price, get_epoch
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.site.lifecycle.state import CohortEntry, Snapshot
 from fedcausal.site.publication.offer import RefusalError

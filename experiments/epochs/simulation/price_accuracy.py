@@ -13,9 +13,11 @@ from benchmarks.clinical.development_generator import Registry
 from benchmarks.clinical.scorer import format_table, score_pairs
 from experiments.epochs.count_units import limit_tied_features
 from experiments.epochs.noise_floor import FlooredMechanism
-from experiments.epochs.prices import FLOOR_SHARE_PER_RHO, Price, Round, get_round_price
+from experiments.epochs.prices import FLOOR_SHARE_PER_RHO
 from fedcausal.ingest.table import load_table
 from fedcausal.privacy.keys import SiteKeys
+from fedcausal.privacy.round_prices import get_round_price
+from fedcausal.protocol.epochs import Price, Round
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery, compute_query_id
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.queries import features

@@ -13,18 +13,18 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
-from experiments.family_queries.allocation import Tuning
-from experiments.family_queries.complete_cases import CompleteCases
-from experiments.family_queries.noise_floor import split_precisions
-from experiments.family_queries.records import Family, FamilyQuery, Levels, Term
-from experiments.family_queries.release import build_design, list_units, pack_precisions
-from experiments.family_queries.subgroups import SubgroupTable
-from experiments.family_queries.sums import compute_exact_sums
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.family_queries import Family, FamilyQuery, Levels, Term, build_family_query
 from fedcausal.protocol.queries import MarginalQuery
+from fedcausal.queries.family.allocation import Tuning
+from fedcausal.queries.family.complete_cases import CompleteCases
+from fedcausal.queries.family.noise_floor import split_precisions
+from fedcausal.queries.family.release import build_design, list_units, pack_precisions
+from fedcausal.queries.family.sums import compute_exact_sums
+from fedcausal.queries.subgroups import SubgroupTable
 from fedcausal.simulation.reference import PooledSites
 
 RHO, FLOOR_SHARE, MIN_RECORD_COUNT = 0.064, 0.3125, 10
@@ -60,7 +60,7 @@ class AimedPlan(NamedTuple):
         terms += [(Levels("a"), Levels("b"))] * self.has_product
         link: Literal["logit", "identity"] = "logit" if self.is_logistic else "identity"
         weights = (self.term_weight,) * len(terms)
-        return FamilyQuery(
+        return build_family_query(
             tuple(
                 Family(Levels(name), tuple(terms), coefficients=coefficients, term_weights=weights, link=link)
                 for name in RESPONSES

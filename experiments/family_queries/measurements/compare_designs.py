@@ -10,11 +10,11 @@ from dataclasses import replace
 import numpy as np
 import pandas as pd
 
-from experiments.family_queries.allocation import Tuning, allocate_noise
-from experiments.family_queries.complete_cases import GATE_RHO_SHARE
 from experiments.family_queries.measurements.oracle_plan import scale_coefficients
 from experiments.family_queries.measurements.study import MIN_RECORD_COUNT, Study, summarize_effects
-from experiments.family_queries.release import Design
+from fedcausal.queries.family.allocation import Tuning, allocate_noise
+from fedcausal.queries.family.complete_cases import GATE_RHO_SHARE
+from fedcausal.queries.family.release import Design
 
 RHO, FLOOR_SHARE = 0.044, 0.315
 # Of the exact coefficients. It stands for the error of those that the first round gives.

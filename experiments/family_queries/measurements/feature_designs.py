@@ -10,15 +10,15 @@ import numpy as np
 
 from benchmarks.clinical.development_generator import Registry
 from benchmarks.clinical.development_mechanisms import CURVES
-from experiments.family_queries.features import FeatureTables
 from experiments.family_queries.moment_features import compute_max_jump, limit_jump
-from experiments.family_queries.records import Curve, Feature
-from experiments.family_queries.shapes import list_hub_features
 from fedcausal.ingest.table import CohortTable, MemoryTable, load_table
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary, Variable
+from fedcausal.protocol.family_queries import Curve, Feature
 from fedcausal.protocol.queries import RHO_SHARES, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import NoisePlan
+from fedcausal.queries.family.features import FeatureTables
+from fedcausal.queries.family.shapes import list_hub_features
 from fedcausal.queries.features import FeatureMap, build_feature_maps
 from fedcausal.queries.marginal.answer import Marginal, decode_marginals
 from fedcausal.simulation.reference import PooledSites

@@ -8,9 +8,18 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.clinical.development_generator import Registry
-from experiments.family_queries.answer import FamilySums
-from experiments.family_queries.records import Curve, Family, FamilyQuery, Feature, Levels, Missing, Term
 from fedcausal.protocol.dictionary import Variable
+from fedcausal.protocol.family_queries import (
+    Curve,
+    Family,
+    FamilyQuery,
+    Feature,
+    Levels,
+    Missing,
+    Term,
+    build_family_query,
+)
+from fedcausal.queries.family.answer import FamilySums
 
 CANDIDATE_COUNT = 3
 _SECONDARY_WEIGHT = 0.5
@@ -79,7 +88,7 @@ def build_plan(registry: Registry, uses_logit: bool = True) -> FamilyQuery:
                 term_weights=tuple(weights.values()),
             )
         )
-    return FamilyQuery(tuple(families))
+    return build_family_query(tuple(families))
 
 
 def eliminate_intercept(sums: FamilySums) -> tuple[np.ndarray, np.ndarray]:

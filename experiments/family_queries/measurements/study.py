@@ -7,20 +7,21 @@ import numpy as np
 import pandas as pd
 
 from benchmarks.clinical.development_generator import Registry
-from experiments.family_queries.allocation import Tuning
-from experiments.family_queries.answer import FamilySums, decode_family_answer
 from experiments.family_queries.measurements.oracle_plan import (
     build_plan,
     eliminate_intercept,
     take_newton_step,
 )
-from experiments.family_queries.records import Family, FamilyQuery, Levels
-from experiments.family_queries.release import Design, build_design, compute_family_answer, remove_clipping
-from experiments.family_queries.subgroups import SubgroupTable, find_selectors
 from fedcausal.ingest.table import load_table
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.family_queries import Family, FamilyQuery, Levels
 from fedcausal.protocol.queries import MarginalQuery
+from fedcausal.queries.family.allocation import Tuning
+from fedcausal.queries.family.answer import FamilySums, decode_family_answer
+from fedcausal.queries.family.release import Design, build_design, compute_family_answer, remove_clipping
+from fedcausal.queries.subgroups import SubgroupTable, find_selectors
 from fedcausal.simulation.exact_mechanism import ExactMechanism
 from fedcausal.simulation.reference import PooledSites
 
@@ -90,7 +91,9 @@ class Study:
             # The design keeps the floor. A `min_record_count` of 1 lets one design go without it.
             key = bytes([index]) * 32
             mechanism = (
-                DiscreteGaussianMechanism(key, rho, 1) if rho else ExactMechanism(1.0, MIN_RECORD_COUNT)
+                DiscreteGaussianMechanism(key, Price(rho, 1.0), 1)
+                if rho
+                else ExactMechanism(Price(1.0, 1.0), MIN_RECORD_COUNT)
             )
             arrays = compute_family_answer(self.tables[index], designs[index], mechanism, 2)
             return decode_family_answer(designs[index].query, arrays)

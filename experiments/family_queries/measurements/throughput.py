@@ -14,13 +14,14 @@ from msgspec.structs import replace
 
 from benchmarks.clinical.development_generator import Registry
 from experiments.family_queries.measurements.oracle_plan import build_plan
-from experiments.family_queries.release import build_design, compute_family_answer
 from fedcausal.ingest.frozen.cohort import freeze_cohort, open_cohort
 from fedcausal.ingest.table import BLOCK_ROW_COUNT, ConcatenatedTable, load_table
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import compute_digest, encode_arrays
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.queries import MarginalQuery
+from fedcausal.queries.family.release import build_design, compute_family_answer
 from fedcausal.simulation.reference import PooledSites
 
 _DISTINCT_ROW_COUNT = 32 * BLOCK_ROW_COUNT
@@ -54,7 +55,7 @@ def main() -> None:
             registry.dictionary, frozen.variable_names, marginals, query, _RHO, _MAX_CELL_PRECISION
         )
         design_seconds = time.perf_counter() - start
-        mechanism = DiscreteGaussianMechanism(bytes(32), _RHO, 10)
+        mechanism = DiscreteGaussianMechanism(bytes(32), Price(_RHO, 1.0), 10)
         body = encode_arrays(compute_family_answer(source, design, mechanism, options.threads))
         seconds, cpu_seconds = time.perf_counter() - start, time.process_time() - cpu_start
         print(

@@ -275,3 +275,20 @@ def store_lanes(typing_context: Any, array: Any, index: Any, values: Any) -> Any
         builder.store(stored, _get_pointer(context, builder, signature, arguments), align=1)
 
     return (types.void(array, index, values), generate_code) if _is_supported(array) else None
+
+
+@intrinsic
+def multiply_add(typing_context: Any, first: Any, second: Any, addend: Any) -> Any:
+    """IEEE's fused operation, which rounds once. A CPU without it computes the same bits in software."""
+    return FLOAT_LANES(first, second, addend), _create_generator(_call_llvm("fma", _FLOATS), FLOAT_LANES)
+
+
+@intrinsic
+def unpack_bits(typing_context: Any, word: Any) -> Any:
+    """Return bit i of a uint64 in lane i, as 0.0 or 1.0."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        bits = builder.trunc(arguments[0], ir.IntType(LANE_COUNT))
+        return builder.uitofp(builder.bitcast(bits, ir.VectorType(ir.IntType(1), LANE_COUNT)), _FLOATS)
+
+    return FLOAT_LANES(types.uint64), generate_code

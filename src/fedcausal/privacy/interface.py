@@ -17,6 +17,9 @@ class Mechanism(Protocol):
     def rho(self) -> float: ...
 
     @property
+    def floor_share(self) -> float: ...
+
+    @property
     def min_record_count(self) -> int: ...
 
     def add_noise(
@@ -30,8 +33,10 @@ class Mechanism(Protocol):
     ) -> tuple[NDArray[np.int64], float]:
         """Return the sums with discrete Gaussian noise, and the noise's standard deviation.
 
-        `count_unit` is the most that one record adds to a sum that is a count. The standard
-        deviation is at least `min_record_count * count_unit`.
+        `count_unit` bounds the L2 norm by which the sums move when any count of records rises by 1. The
+        deviation is at least `min_record_count * max(1, count_unit / sqrt(floor_share))`. If n stages of a
+        query depend on one count, each passes sqrt(n) times its unit. A stage whose sums stay at the site
+        passes 0.
         """
 
     def apply_count_gate(

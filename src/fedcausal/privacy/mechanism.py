@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from fedcausal.privacy.accounting import ROUNDING_FACTOR, get_gate_delta
 from fedcausal.privacy.discrete_gaussian import sample_discrete_gaussian
 from fedcausal.protocol.encoding import encode_canonical
+from fedcausal.protocol.epochs import Price
 
 # Part of every noise key. Increment it, and ANSWER_CODE_VERSION, when the noise for a key changes.
 MECHANISM_VERSION = 1
@@ -25,12 +26,18 @@ class DiscreteGaussianMechanism:
 
     Discrete Gaussian noise of scale s on integer sums of L2 sensitivity d is d**2 / (2 * s**2)-zCDP
     (Canonne, Kamath and Steinke 2020, theorem 14), and stages compose by adding their rho.
+
+    If raising a count by 1 moves the sums by `count_unit` in L2 norm, that noise has the Fisher information
+    (count_unit / s)**2 about it. Information adds up across releases, so releases whose floor shares sum to 1
+    leave every unbiased estimate a standard deviation of `min_record_count` (Cramer-Rao).
     """
 
-    def __init__(self, noise_key: bytes, rho: float, min_record_count: int) -> None:
-        if not 0 < rho < math.inf:
-            raise ValueError(f"rho must be positive and finite, not {rho}")
-        self.rho = rho
+    def __init__(self, noise_key: bytes, price: Price, min_record_count: int) -> None:
+        if not 0 < price.rho < math.inf:
+            raise ValueError(f"rho must be positive and finite, not {price.rho}")
+        if not 0 < price.floor_share <= 1:
+            raise ValueError(f"floor_share must be above 0 and at most 1, not {price.floor_share}")
+        self.rho, self.floor_share = price.rho, price.floor_share
         self.min_record_count = min_record_count
         self._noise_key = noise_key
         self._rho_shares: dict[str, float] = {}
@@ -50,7 +57,7 @@ class DiscreteGaussianMechanism:
         self._reserve_share(label, rho_share)
         scale = max(
             compute_noise_scale(l2_sensitivity, self.rho * rho_share / ROUNDING_FACTOR**2),
-            math.ceil(self.min_record_count * count_unit),
+            math.ceil(self.min_record_count * max(1.0, count_unit / math.sqrt(self.floor_share))),
         )
         # The key covers the exact sums: noise shared by two different sums would cancel in their difference.
         sums_digest = hashlib.sha256(np.ascontiguousarray(exact_sums, "<i8").data).hexdigest()

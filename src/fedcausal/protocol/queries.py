@@ -3,6 +3,7 @@
 import msgspec
 
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
+from fedcausal.protocol.family_queries import FamilyQuery
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 
 
@@ -18,7 +19,7 @@ class MomentQuery(msgspec.Struct, frozen=True, tag="moment", forbid_unknown_fiel
     """The noisy Gram matrix of the features that the cohort's marginal answer defines."""
 
 
-Query = CountQuery | MarginalQuery | MomentQuery | RowLevelQuery
+Query = CountQuery | MarginalQuery | MomentQuery | FamilyQuery | RowLevelQuery
 
 # Each query's share of `NoisePlan.search_rho`. The remaining 40% is for row-level queries.
 RHO_SHARES: dict[type, float] = {CountQuery: 0.01, MarginalQuery: 0.1, MomentQuery: 0.49}

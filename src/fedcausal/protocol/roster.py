@@ -5,10 +5,11 @@ from functools import cached_property
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from fedcausal.protocol.dictionary import MAX_VARIABLE_COUNT, Dictionary, Variable
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
+from fedcausal.protocol.epochs import EPOCH_EXPORT_FLOOR_SHARE, Price
 
 # Increment when an answer's bytes can change for the same data. It is part of every cohort id, so the
 # next search is charged like a refresh. Increment TEST_CODE_VERSION with it, which retires stored rosters.
@@ -18,11 +19,19 @@ TEST_CODE_VERSION = 7
 
 
 class NoisePlan(msgspec.Struct, frozen=True):
-    """Fixed for a cohort when it is frozen. The rho of every query is a function of this plan."""
+    """Fixed for a cohort when it is frozen. The price of every round is a function of this plan."""
 
-    # The zCDP budget that the cohort's first search plans to use.
+    # The zCDP cost of all the cohort's rounds.
     search_rho: float = 0.125
     min_record_count: int = 10
+    # Their share of the noise floor. Rosters from before answer version 4 have none, and keep their version.
+    floor_share: float | UnsetType = UNSET
+
+    @property
+    def price(self) -> Price:
+        """The price of the export. Without a `floor_share`, it has that of `fedcausal run`."""
+        floor_share = EPOCH_EXPORT_FLOOR_SHARE if self.floor_share is UNSET else self.floor_share
+        return Price(self.search_rho, floor_share)
 
 
 class Cohort(msgspec.Struct, frozen=True):

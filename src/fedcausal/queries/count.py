@@ -22,6 +22,7 @@ class TooFewRecordsError(FedcausalError):
 
 class CountKind(SummaryKind[CountQuery]):
     query_type = CountQuery
+    round_name = "count"
     prerequisites = ()
     sensitivity_argument = "A record adds 1 to the count."
 
@@ -44,7 +45,10 @@ class CountKind(SummaryKind[CountQuery]):
 
 
 def add_count_noise(table: CohortTable, mechanism: Mechanism) -> tuple[NDArray[np.int64], float]:
-    """Return the draw behind the answer to CountQuery, before its gate, and its standard deviation."""
+    """Return the draw behind the answer to CountQuery, before its gate, and its standard deviation.
+
+    The `count_unit` is 0, because `get_round_price` keeps a total's floor by a limit on rho.
+    """
     return mechanism.add_noise(
-        "records", np.array([table.row_count], np.int64), l2_sensitivity=1, rho_share=1.0
+        "records", np.array([table.row_count], np.int64), l2_sensitivity=1, rho_share=1.0, count_unit=0
     )

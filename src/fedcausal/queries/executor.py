@@ -103,7 +103,8 @@ class _MonitoredTable:
 
 class _MonitoredMechanism:
     def __init__(self, mechanism: Mechanism) -> None:
-        self.rho, self.min_record_count = mechanism.rho, mechanism.min_record_count
+        self.rho, self.floor_share = mechanism.rho, mechanism.floor_share
+        self.min_record_count = mechanism.min_record_count
         self.has_added_noise = self.has_applied_gate = False
         self._mechanism = mechanism
 

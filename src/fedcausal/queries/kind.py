@@ -12,8 +12,10 @@ from typing import ClassVar, Generic, Literal, TypeVar, final
 
 from fedcausal.ingest.table import CohortTable
 from fedcausal.privacy.interface import Mechanism
+from fedcausal.privacy.round_prices import get_round_price
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.epochs import Price, Purpose, Round
 from fedcausal.protocol.queries import RHO_SHARES, CountQuery, Query
 from fedcausal.protocol.roster import Cohort
 
@@ -65,8 +67,18 @@ class QueryKind(ABC, Generic[QueryType]):
         """Raise InputError unless a site may answer `query` on `cohort`."""
 
     @abstractmethod
+    def get_purpose(self, query: QueryType) -> Purpose:
+        """Return the round that `query` uses up, or "fit"."""
+
     def compute_rho(self, cohort: Cohort, dictionary: Dictionary, query: QueryType) -> float:
-        """Return the price of the answer."""
+        return self.get_price(cohort, query).rho
+
+    def get_price(self, cohort: Cohort, query: QueryType) -> Price:
+        """Return what the answer is charged, and what its mechanism may spend."""
+        purpose, plan = self.get_purpose(query), cohort.noise_plan
+        if purpose == "fit":
+            raise NotImplementedError(f"{type(self).__name__} answers fits, so it must state their price")
+        return get_round_price(plan.price, purpose, plan.min_record_count)
 
     def compute_count_precision(self, cohort: Cohort, dictionary: Dictionary, query: QueryType) -> float:
         """Return the answer's contribution to the noise floor: its most precise count's inverse variance.
@@ -87,13 +99,15 @@ class QueryKind(ABC, Generic[QueryType]):
 
 
 class SummaryKind(QueryKind[QueryType]):
-    """A query without parameters, at a fixed share of `NoisePlan.search_rho`."""
+    """A query without parameters, which is the only one of its round."""
+
+    round_name: Round
 
     def validate_query(self, cohort: Cohort, dictionary: Dictionary, query: QueryType) -> None:
         """There is no parameter to validate."""
 
-    def compute_rho(self, cohort: Cohort, dictionary: Dictionary, query: QueryType) -> float:
-        return cohort.noise_plan.search_rho * RHO_SHARES[self.query_type]
+    def get_purpose(self, query: QueryType) -> Purpose:
+        return self.round_name
 
 
 def list_variables(cohort: Cohort, dictionary: Dictionary) -> list[Variable]:

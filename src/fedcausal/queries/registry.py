@@ -4,10 +4,12 @@ from typing import Any
 
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.epochs import Price, Purpose
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import Query
 from fedcausal.protocol.roster import Cohort
 from fedcausal.queries.count import CountKind
+from fedcausal.queries.family.kind import FamilyKind
 from fedcausal.queries.kind import QueryKind
 from fedcausal.queries.marginal.kind import MarginalKind
 from fedcausal.queries.moment.kind import MomentKind
@@ -15,7 +17,8 @@ from fedcausal.queries.row_level.kind import RowLevelKind
 
 # By query type. Each kind follows those of its prerequisites.
 QUERY_KINDS: dict[type, QueryKind[Any]] = {
-    kind.query_type: kind for kind in (CountKind(), MarginalKind(), MomentKind(), RowLevelKind())
+    kind.query_type: kind
+    for kind in (CountKind(), MarginalKind(), MomentKind(), FamilyKind(), RowLevelKind())
 }
 
 
@@ -30,6 +33,14 @@ def validate_query(cohort: Cohort, dictionary: Dictionary, query: Query) -> None
     for name in cohort.variable_names:
         dictionary.get_index(name)
     get_query_kind(query).validate_query(cohort, dictionary, query)
+
+
+def get_query_purpose(query: Query) -> Purpose:
+    return get_query_kind(query).get_purpose(query)
+
+
+def get_query_price(cohort: Cohort, query: Query) -> Price:
+    return get_query_kind(query).get_price(cohort, query)
 
 
 def get_query_rho(cohort: Cohort, dictionary: Dictionary, query: Query) -> float:

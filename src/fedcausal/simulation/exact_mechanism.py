@@ -5,13 +5,23 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.protocol.epochs import Price
+
 
 @dataclass(frozen=True)
 class ExactMechanism:
     """A `Mechanism` that releases exact sums and applies only the exact count gate."""
 
-    rho: float
+    price: Price
     min_record_count: int
+
+    @property
+    def rho(self) -> float:
+        return self.price.rho
+
+    @property
+    def floor_share(self) -> float:
+        return self.price.floor_share
 
     def add_noise(
         self,

@@ -21,6 +21,7 @@ from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays, decode_arrays
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.queries import CountQuery, Query
@@ -42,8 +43,8 @@ class ReferenceResult:
     inspector: Inspector
 
 
-def _create_exact_mechanism(cohort: Cohort, query: Query, rho: float) -> ExactMechanism:
-    return ExactMechanism(rho, cohort.noise_plan.min_record_count)
+def _create_exact_mechanism(cohort: Cohort, query: Query, price: Price) -> ExactMechanism:
+    return ExactMechanism(price, cohort.noise_plan.min_record_count)
 
 
 class PooledSites:

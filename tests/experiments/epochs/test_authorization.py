@@ -10,9 +10,10 @@ import pytest
 
 from experiments.epochs import commands
 from experiments.epochs.authorization import Request
-from experiments.epochs.prices import BudgetOptions, Price
+from experiments.epochs.prices import BudgetOptions
 from experiments.epochs.simulation.five_years import send_hostile_requests
 from experiments.epochs.simulation.invariants import check_site_guarantees
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.publication.offer import RefusalError
 from tests.experiments.epochs.sites import (

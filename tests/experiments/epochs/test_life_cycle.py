@@ -6,11 +6,11 @@ import msgspec
 import pytest
 
 from experiments.epochs import commands
-from experiments.epochs.dates import get_epoch, get_epoch_start
-from experiments.epochs.prices import BudgetOptions, Price
+from experiments.epochs.prices import BudgetOptions
 from experiments.epochs.quotes import quote_export
 from experiments.epochs.simulation.nodes import EXTENDED_DICTIONARY, SimulatedSite
 from experiments.epochs.state import SiteState
+from fedcausal.protocol.epochs import Price, get_epoch, get_epoch_start
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle.state import Snapshot
 from tests.experiments.epochs.sites import (

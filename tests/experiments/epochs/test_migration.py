@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from experiments.epochs.accounting import MAIN_STUDY, compose_charges
 from experiments.epochs.authorization import Request, authorize_offers, authorize_request
-from experiments.epochs.dates import get_epoch
 from experiments.epochs.migration import convert_approval, convert_config, convert_ledger
 from experiments.epochs.offers import build_offer
 from experiments.epochs.plans import QUERY_ROUNDS
@@ -21,6 +20,7 @@ from fedcausal.api.site_messages import Charge, LedgerEntry, verify_ledger_entry
 from fedcausal.ingest.frozen.cohort import compute_projection_digest
 from fedcausal.privacy.accounting import Accountant, Budget, get_charged_rho
 from fedcausal.privacy.ledger import read_chain, read_entries
+from fedcausal.protocol.epochs import get_epoch
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.site.lifecycle.state import Approval
 from fedcausal.site.storage.directory import SiteDirectory

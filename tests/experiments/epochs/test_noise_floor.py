@@ -5,9 +5,11 @@ import pytest
 
 from experiments.epochs.count_units import limit_tied_features
 from experiments.epochs.noise_floor import FlooredMechanism
-from experiments.epochs.prices import BudgetOptions, Price, build_price_table, get_round_price
+from experiments.epochs.prices import BudgetOptions, build_price_table
 from fedcausal.ingest.table import MemoryTable
+from fedcausal.privacy.round_prices import get_round_price
 from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import Cohort, NoisePlan
 from fedcausal.queries import features

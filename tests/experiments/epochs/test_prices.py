@@ -11,10 +11,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from experiments.epochs.calendar_report import format_calendar
-from experiments.epochs.dates import get_epoch, get_epoch_start, get_last_count_date
 from experiments.epochs.noise_floor import FlooredMechanism
-from experiments.epochs.prices import ROUND_SHARES, BudgetOptions, Price, build_price_table, get_round_price
+from experiments.epochs.prices import BudgetOptions, build_price_table
 from fedcausal.privacy.accounting import convert_rho_to_epsilon
+from fedcausal.privacy.round_prices import ROUND_SHARES, get_round_price
+from fedcausal.protocol.epochs import Price, get_epoch, get_epoch_start, get_last_count_date
 from fedcausal.protocol.errors import InputError
 from tests.experiments.epochs.sites import (
     advance_date,

@@ -5,7 +5,6 @@ from itertools import combinations, product
 
 import numpy as np
 
-from experiments.family_queries.records import MAX_TERM_COUNT, Family, Feature, Missing
 from fedcausal.discovery.skeleton.plan import Regression
 from fedcausal.discovery.skeleton.start_values import estimate_coefficients
 from fedcausal.independence.family import parameters
@@ -13,6 +12,7 @@ from fedcausal.independence.family.statistic import FamilyFit
 from fedcausal.independence.family.terms import MASK_POSITION, FeatureId, IndexedFamily, Term
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_covariances
+from fedcausal.protocol.family_queries import MAX_TERM_COUNT, Family, Feature, Missing
 
 # The relative precision of a quadratic, of a cubic, and of any higher polynomial or product.
 _ADJUSTING_WEIGHTS = (0.6, 0.45, 0.4)

@@ -6,12 +6,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from experiments.family_queries.answer import FamilySums
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.terms import MASK_POSITION, IndexedFamily
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_covariances
+from fedcausal.queries.family.answer import FamilySums
 
 # A feature with a smaller share of its variance left is a function of the conditioners.
 _MIN_RESIDUAL_SHARE = 0.01

@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from experiments.family_queries.records import Family
 from fedcausal.independence.moment.covariances import Floats
+from fedcausal.protocol.family_queries import Family
 
 # The `FeatureId.position` of the indicator that a variable is missing.
 MASK_POSITION = -1

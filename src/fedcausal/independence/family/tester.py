@@ -5,8 +5,6 @@ from itertools import chain
 
 import numpy as np
 
-from experiments.family_queries.answer import FamilySums
-from experiments.family_queries.records import FamilyQuery
 from fedcausal.discovery.skeleton.families import build_family, list_responses
 from fedcausal.discovery.skeleton.plan import Regression
 from fedcausal.independence.engine import TestEngine
@@ -22,7 +20,9 @@ from fedcausal.independence.family.verdicts import (
 )
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_correlations, compute_shifts
+from fedcausal.protocol.family_queries import FamilyQuery, build_family_query
 from fedcausal.protocol.tester import NO_VARIABLE, Verdict, create_batch
+from fedcausal.queries.family.answer import FamilySums
 
 # Returns the answers to a query at a price of rho, by stratum and family.
 AskSites = Callable[[FamilyQuery, float], Sequence[Sequence[FamilySums | None]]]
@@ -62,7 +62,7 @@ class Tester:
                 ]
             )
         if groups:
-            query = FamilyQuery(
+            query = build_family_query(
                 tuple(family.query for family in chain(*groups)), 2 if self.regressions else 1
             )
             answers = zip(*self._ask_sites(query, rho), strict=True)

@@ -5,10 +5,10 @@ from typing import NamedTuple
 import numpy as np
 from scipy.linalg import null_space
 
-from experiments.family_queries.records import CURVE_BASIS_SIZE, Curve, Feature, Levels
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.profiles import LearnedShapes
 from fedcausal.protocol.dictionary import Variable
+from fedcausal.protocol.family_queries import CURVE_BASIS_SIZE, Curve, Feature, Levels
 
 # A test of an ordered variable examines its polynomials up to this degree.
 TESTED_DEGREE = 3

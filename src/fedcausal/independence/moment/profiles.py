@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from experiments.family_queries.records import Spline
 from fedcausal.independence.moment.covariances import Floats
+from fedcausal.protocol.family_queries import Spline
 from fedcausal.queries.marginal.answer import LOWER_INDEX, UPPER_INDEX, Marginal
 
 BIN_COUNT = 128

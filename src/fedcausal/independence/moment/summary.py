@@ -8,7 +8,6 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.family_queries.records import Feature, Levels
 from fedcausal.independence.engine import TestEngine
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.terms import FeatureId
@@ -20,6 +19,7 @@ from fedcausal.independence.moment.pooling import CorrelationPool
 from fedcausal.independence.moment.profiles import LearnedShapes
 from fedcausal.independence.parameters import MIN_RESIDUAL_VARIANCE
 from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.family_queries import Feature, Levels
 from fedcausal.protocol.tester import Correlations
 from fedcausal.queries.marginal.answer import Marginal, decode_marginals
 

@@ -17,6 +17,7 @@ from fedcausal.queries.marginal.histograms import compute_marginal_answer
 
 class MarginalKind(SummaryKind[MarginalQuery]):
     query_type = MarginalQuery
+    round_name = "marginals"
     sensitivity_argument = (
         "A record adds 1 to one bin of each histogram, and each histogram has its own share of rho. "
         "See queries/marginal/histograms.py."

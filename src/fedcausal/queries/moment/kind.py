@@ -17,6 +17,7 @@ from fedcausal.queries.moment.noisy_gram import compute_moment_answer
 
 class MomentKind(SummaryKind[MomentQuery]):
     query_type = MomentQuery
+    round_name = "moments"
     prerequisites = (CountQuery(), MarginalQuery())
     sensitivity_argument = (
         "A record's features are scaled to a norm bound that comes from noisy counts, which bounds their "

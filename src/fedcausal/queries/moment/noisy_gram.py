@@ -107,7 +107,11 @@ def _release_norm_bound(
     reader: FeatureReader, feature_maps: Sequence[FeatureMap], mechanism: Mechanism, thread_count: int
 ) -> NormBound:
     noisy_counts, deviation = mechanism.add_noise(
-        "squared norms", reader.count_squared_norms(thread_count), l2_sensitivity=1, rho_share=_NORM_RHO_SHARE
+        "squared norms",
+        reader.count_squared_norms(thread_count),
+        l2_sensitivity=1,
+        rho_share=_NORM_RHO_SHARE,
+        count_unit=0,
     )
     return choose_norm_bound(
         noisy_counts,
@@ -115,7 +119,10 @@ def _release_norm_bound(
         reader.max_squared_norm,
         len(feature_maps),
         _SENSITIVITY_PER_SQUARED_NORM / math.sqrt(2 * _GRAM_RHO_SHARE * mechanism.rho) / _SUM_UNIT,
-        mechanism.min_record_count * _get_count_unit(feature_maps) / _SUM_UNIT,
+        mechanism.min_record_count
+        * _get_count_unit(feature_maps)
+        / math.sqrt(mechanism.floor_share)
+        / _SUM_UNIT,
     )
 
 

@@ -93,7 +93,11 @@ def _test_nested_sets(
     sets = margins >= np.array(_SET_MARGINS)[:, None]
     least_counts = np.array([exact_counts[pairs].min() if pairs.any() else 0 for pairs in sets], np.int64)
     noisy_counts, deviation = mechanism.add_noise(
-        "least pair counts", least_counts, l2_sensitivity=sensitivity, rho_share=PAIR_GATE_RHO_SHARE
+        "least pair counts",
+        least_counts,
+        l2_sensitivity=sensitivity,
+        rho_share=PAIR_GATE_RHO_SHARE,
+        count_unit=0,
     )
     return np.asarray(sets[mechanism.apply_count_gate(least_counts, noisy_counts, deviation)].any(axis=0))
 

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.numerics.compilation import compile_kernel, compile_shared_subroutine
+from fedcausal.numerics.products import Sums
 from fedcausal.queries.regression.design import Design
 from fedcausal.queries.regression.linear_algebra import (
     Matrix,
@@ -15,7 +16,6 @@ from fedcausal.queries.regression.linear_algebra import (
     solve_ridge,
 )
 from fedcausal.queries.regression.models import GRAM_DEVIATION, RECORD_COUNT, RIDGE, Models
-from fedcausal.queries.regression.products import Sums
 from fedcausal.queries.regression.releases import (
     FINAL_SCORES,
     FOURTH_MOMENT,

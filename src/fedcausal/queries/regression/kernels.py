@@ -10,6 +10,16 @@ from fedcausal.numerics.compilation import (
     compile_kernel,
     compile_shared_subroutine,
 )
+from fedcausal.numerics.products import (
+    BLOCK_SIZE,
+    COLUMN_STRIDE,
+    TILE_ROW_COUNT,
+    Blocks,
+    Codes,
+    Sums,
+    add_products,
+    align_columns,
+)
 from fedcausal.numerics.simd import (
     LANE_COUNT,
     add_wrapped,
@@ -22,16 +32,6 @@ from fedcausal.numerics.simd import (
     multiply_high,
     store_lanes,
     sum_lanes,
-)
-from fedcausal.queries.regression.products import (
-    BLOCK_SIZE,
-    COLUMN_STRIDE,
-    TILE_ROW_COUNT,
-    Blocks,
-    Codes,
-    Sums,
-    add_products,
-    align_columns,
 )
 from fedcausal.queries.regression.residuals import (
     GAUSSIAN,

@@ -11,9 +11,9 @@ from numpy.typing import NDArray
 
 from fedcausal.numerics.arithmetic import compute_logarithm
 from fedcausal.numerics.compilation import compile_kernel, compile_shared_subroutine
+from fedcausal.numerics.products import MAX_MAGNITUDE, Sums
 from fedcausal.queries.regression.design import DESIGN_UNIT, INTERCEPT_VALUE, Design
 from fedcausal.queries.regression.linear_algebra import Matrix, invert_gram, multiply_vectors, solve_ridge
-from fedcausal.queries.regression.products import MAX_MAGNITUDE, Sums
 from fedcausal.queries.regression.releases import (
     COUNTS,
     GRAM,

@@ -18,6 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.numerics.compilation import compile_kernel, compile_shared_subroutine
+from fedcausal.numerics.products import BLOCK_SIZE, Sums, plan_blocks
 from fedcausal.queries.regression.design import DESIGN_UNIT, Design
 from fedcausal.queries.regression.kernels import (
     COUNT_UNIT,
@@ -28,7 +29,6 @@ from fedcausal.queries.regression.kernels import (
     PassPlan,
 )
 from fedcausal.queries.regression.linear_algebra import Matrix
-from fedcausal.queries.regression.products import BLOCK_SIZE, Sums, plan_blocks
 from fedcausal.queries.regression.residuals import GAUSSIAN, LOGIT, NORM_STEP, RESIDUAL_UNIT
 from fedcausal.queries.regression.tiles import (
     FAMILY,

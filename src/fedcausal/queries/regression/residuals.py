@@ -6,6 +6,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.numerics.compilation import compile_shared_subroutine
+from fedcausal.numerics.products import (
+    TILE_ROW_COUNT,
+    Codes,
+    combine_to_floats,
+    combine_to_shorts,
+)
 from fedcausal.numerics.simd import (
     LANE_COUNT,
     add_wrapped,
@@ -26,12 +32,6 @@ from fedcausal.numerics.simd import (
     select_smaller_signed,
     store_lanes,
     subtract_wrapped,
-)
-from fedcausal.queries.regression.products import (
-    TILE_ROW_COUNT,
-    Codes,
-    combine_to_floats,
-    combine_to_shorts,
 )
 from fedcausal.queries.regression.responses import RESIDUAL_CLIP
 from fedcausal.queries.regression.tiles import (

@@ -15,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.numerics.products import Codes, Sums
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.queries.marginal.answer import Marginal
 from fedcausal.queries.regression import releases
@@ -28,7 +29,6 @@ from fedcausal.queries.regression.design import (
 )
 from fedcausal.queries.regression.kernels import COUNT_UNIT, sum_block
 from fedcausal.queries.regression.models import allocate_models, start_models, take_step
-from fedcausal.queries.regression.products import Codes, Sums
 from fedcausal.queries.regression.releases import Release
 from fedcausal.queries.regression.residuals import GAUSSIAN, LOGIT
 from fedcausal.queries.regression.responses import get_ordinal_splits

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.numerics.compilation import compile_inline, compile_kernel, compile_shared_subroutine
+from fedcausal.numerics.products import MAX_MAGNITUDE, TILE_ROW_COUNT, Codes
 from fedcausal.numerics.simd import (
     LANE_COUNT,
     Lanes,
@@ -39,7 +40,6 @@ from fedcausal.numerics.simd import (
     subtract_saturated,
     subtract_wrapped,
 )
-from fedcausal.queries.regression.products import MAX_MAGNITUDE, TILE_ROW_COUNT, Codes
 
 Floats = NDArray[np.float32]
 Indices = NDArray[np.int64]

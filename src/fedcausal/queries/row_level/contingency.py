@@ -7,9 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.numerics.compilation import compile_kernel
+from fedcausal.numerics.products import TILE_ROW_COUNT, Codes, Sums
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.dictionary import Variable
-from fedcausal.queries.regression.products import TILE_ROW_COUNT, Codes, Sums
 from fedcausal.queries.row_level.passes import Procedure, Stage
 
 _LEVEL_RHO_SHARE = 0.15

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from fedcausal.ingest.table import BLOCK_ROW_COUNT, MISSING_CODE, CohortTable
 from fedcausal.numerics.compilation import compile_inline, compile_kernel, compile_shared_subroutine
+from fedcausal.numerics.products import TILE_ROW_COUNT, Codes
 from fedcausal.numerics.simd import (
     LANE_COUNT,
     PAIR_FACTOR,
@@ -29,7 +30,6 @@ from fedcausal.numerics.simd import (
     subtract_wrapped,
 )
 from fedcausal.queries.marginal.answer import MEDIAN_INDEX, QUANTILE_PROBABILITIES, Marginal
-from fedcausal.queries.regression.products import TILE_ROW_COUNT, Codes
 from fedcausal.queries.regression.tiles import FEATURE_UNIT, MISSING, Floats, Indices, clamp_lanes
 
 # The largest normal score, and the code of a score of 1.

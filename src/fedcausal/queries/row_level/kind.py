@@ -6,6 +6,7 @@ import numpy as np
 
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.epochs import Purpose
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import CountQuery, MarginalQuery
 from fedcausal.protocol.roster import Cohort
@@ -34,6 +35,9 @@ class RowLevelKind(QueryKind[RowLevelQuery]):
         # Each form would be another draw of the noise on the same cells.
         if is_permuted_table(dictionary, query):
             raise InputError("a table's x, y and `given` must together be in ascending order")
+
+    def get_purpose(self, query: RowLevelQuery) -> Purpose:
+        return "follow_up"
 
     def compute_rho(self, cohort: Cohort, dictionary: Dictionary, query: RowLevelQuery) -> float:
         return get_row_level_rho(cohort, dictionary, query)

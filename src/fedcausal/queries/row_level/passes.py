@@ -7,8 +7,8 @@ from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import nullcontext
 from typing import NamedTuple
 
+from fedcausal.numerics.products import Codes, Sums
 from fedcausal.protocol.encoding import Arrays
-from fedcausal.queries.regression.products import Codes, Sums
 
 
 class Stage(NamedTuple):

@@ -10,22 +10,23 @@ from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays, decode_arrays, encode_arrays
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.queries import CountQuery, Query, compute_query_id
 from fedcausal.protocol.roster import Cohort, NoisePlan
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery, get_cell_query_rho_share, is_cell_query
 from fedcausal.queries import executor
-from fedcausal.queries.registry import get_query_kind, get_query_rho
+from fedcausal.queries.registry import get_query_kind, get_query_price, get_query_rho
 
-# Called with the cohort, the query and the query's rho.
-MechanismFactory = Callable[[Cohort, Query, float], Mechanism]
+# Called with the cohort, the query and the query's price.
+MechanismFactory = Callable[[Cohort, Query, Price], Mechanism]
 
 
 def create_keyed_factory(keys: SiteKeys) -> MechanismFactory:
     """Return the only mechanism that a site uses."""
 
-    def create_mechanism(cohort: Cohort, query: Query, rho: float) -> Mechanism:
+    def create_mechanism(cohort: Cohort, query: Query, price: Price) -> Mechanism:
         noise_key = keys.derive_noise_key(cohort.cohort_id, compute_query_id(query))
-        return DiscreteGaussianMechanism(noise_key, rho, cohort.noise_plan.min_record_count)
+        return DiscreteGaussianMechanism(noise_key, price, cohort.noise_plan.min_record_count)
 
     return create_mechanism
 
@@ -91,5 +92,7 @@ class CohortAnswerer:
         return {query: encode_arrays(arrays) for query, arrays in zip(missing, answers, strict=True)}
 
     def _create_query_mechanism(self, query: Query) -> Mechanism:
-        rho = get_query_rho(self.cohort, self.dictionary, query)
-        return self.create_mechanism(self.cohort, query, rho * self.get_rho_share(query))
+        if isinstance(query, RowLevelQuery):
+            rho = get_query_rho(self.cohort, self.dictionary, query)
+            return self.create_mechanism(self.cohort, query, Price(rho * self.get_rho_share(query), 1.0))
+        return self.create_mechanism(self.cohort, query, get_query_price(self.cohort, query))

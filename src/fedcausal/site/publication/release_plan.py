@@ -15,6 +15,7 @@ from fedcausal.privacy.mechanism import compute_gate_margin
 from fedcausal.privacy.quotas import SnapshotBudget, divide_budget
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.queries import SUMMARY_RHO_SHARE, CountQuery
 from fedcausal.protocol.roster import NoisePlan, WaitingRecords
 from fedcausal.queries.count import add_count_noise
@@ -225,7 +226,9 @@ class _Planner:
         frozen, plan = self._frozen, self._approval.noise_plan
         create_mechanism = create_keyed_factory(self._keys)
         draws = [
-            add_count_noise(item.table, create_mechanism(item.cohort, CountQuery(), self._count_rho))
+            add_count_noise(
+                item.table, create_mechanism(item.cohort, CountQuery(), Price(self._count_rho, 1.0))
+            )
             for item in frozen
         ]
         counts, deviation = [int(count[0]) for count, _ in draws], draws[0][1]

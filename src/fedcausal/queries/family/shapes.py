@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from experiments.family_queries.records import Spline
+from fedcausal.protocol.family_queries import Spline
 from fedcausal.queries.marginal.answer import LOWER_INDEX, QUANTILE_PROBABILITIES, UPPER_INDEX, Marginal
 
 DAYS_PER_YEAR = 365.2425

@@ -2,18 +2,15 @@
 
 from collections.abc import Sequence
 
-from experiments.family_queries.answer import check_family_answer
-from experiments.family_queries.records import FamilyQuery, validate_family_query
-from experiments.family_queries.release import build_design, compute_family_answer, remove_clipping
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.epochs import Price, Purpose
+from fedcausal.protocol.family_queries import FamilyQuery, validate_family_query
 from fedcausal.protocol.queries import CountQuery, MarginalQuery
 from fedcausal.protocol.roster import Cohort
+from fedcausal.queries.family.answer import check_family_answer
+from fedcausal.queries.family.release import build_design, compute_family_answer, remove_clipping
 from fedcausal.queries.kind import Computation, QueryKind
-
-# By round: its share of `NoisePlan.search_rho`, and of the precision that the noise floor permits.
-RHO_SHARES = {1: 0.35, 2: 0.15}
-FLOOR_SHARES = {1: 0.315, 2: 0.135}
 
 
 class FamilyKind(QueryKind[FamilyQuery]):
@@ -27,12 +24,11 @@ class FamilyKind(QueryKind[FamilyQuery]):
     def validate_query(self, cohort: Cohort, dictionary: Dictionary, query: FamilyQuery) -> None:
         validate_family_query(dictionary, query)
 
-    def compute_rho(self, cohort: Cohort, dictionary: Dictionary, query: FamilyQuery) -> float:
-        return RHO_SHARES[query.round] * cohort.noise_plan.search_rho
+    def get_purpose(self, query: FamilyQuery) -> Purpose:
+        return query.round
 
-    def compute_count_precision(self, cohort: Cohort, dictionary: Dictionary, query: FamilyQuery) -> float:
-        """`build_design` raises the noise of any sum that would exceed this. See noise_floor.py."""
-        return FLOOR_SHARES[query.round] / cohort.noise_plan.min_record_count**2
+    def get_price(self, cohort: Cohort, query: FamilyQuery) -> Price:
+        return query.price or super().get_price(cohort, query)
 
     def compute_answers(
         self, computation: Computation[FamilyQuery], queries: Sequence[FamilyQuery]
@@ -41,7 +37,7 @@ class FamilyKind(QueryKind[FamilyQuery]):
         marginal_answer = computation.get_answer(MarginalQuery())
         for query in queries:
             mechanism = computation.get_mechanism(query)
-            precision = self.compute_count_precision(cohort, dictionary, query)
+            precision = mechanism.floor_share / mechanism.min_record_count**2
             design = build_design(
                 dictionary, cohort.variable_names, marginal_answer, query, mechanism.rho, precision
             )

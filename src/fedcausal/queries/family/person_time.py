@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from experiments.family_queries.records import Family, Levels, Spline, Term
 from fedcausal.ingest.table import MISSING_CODE, Column, find_missing
+from fedcausal.protocol.family_queries import Family, Levels, Spline, Term
 
 
 class FollowUp(NamedTuple):

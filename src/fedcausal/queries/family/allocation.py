@@ -12,10 +12,10 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.family_queries.coefficient_floor import limit_fitted_values
-from experiments.family_queries.features import Floats, sum_in_order
-from experiments.family_queries.models import Model
-from experiments.family_queries.noise_floor import CellPrecision, Precisions
+from fedcausal.queries.family.coefficient_floor import limit_fitted_values
+from fedcausal.queries.family.features import Floats, sum_in_order
+from fedcausal.queries.family.models import Model
+from fedcausal.queries.family.noise_floor import CellPrecision, Precisions
 
 _BISECTION_STEP_COUNT = 10
 # The search for the common level ends at this multiple of the level that ignores the noise floor.

@@ -17,9 +17,9 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.family_queries.records import FamilyQuery
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.family_queries import FamilyQuery
 from fedcausal.queries.answer_checks import check_layout
 
 Floats = NDArray[np.float64]

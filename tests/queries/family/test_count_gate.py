@@ -1,10 +1,11 @@
 import numpy as np
 import pytest
 
-from experiments.family_queries.records import Family, Levels, Missing
 from fedcausal.ingest.table import MISSING_CODE
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
-from tests.experiments.family_queries.cohorts import (
+from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.family_queries import Family, Levels, Missing
+from tests.queries.family.cohorts import (
     RHO,
     Site,
     compute_sums,
@@ -38,7 +39,7 @@ def test_only_the_sums_over_too_few_records_are_withheld(seed):
             create_family("rare", "odd"),
         ]
     )
-    mechanism = seed and DiscreteGaussianMechanism(bytes([seed]) * 32, RHO, 10)
+    mechanism = seed and DiscreteGaussianMechanism(bytes([seed]) * 32, Price(RHO, 1.0), 10)
     both_required, one_optional, both_optional, with_rare_level = compute_sums(site.table, design, mechanism)
     assert both_required is None
     assert one_optional.is_released.tolist() == [True, True, False, True]

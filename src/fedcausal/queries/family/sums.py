@@ -7,10 +7,14 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.family_queries import kernel
-from experiments.family_queries.allocation import Allocation
-from experiments.family_queries.complete_cases import CompleteCases
-from experiments.family_queries.features import (
+from fedcausal.ingest.table import BLOCK_ROW_COUNT
+from fedcausal.numerics.compilation import compile_kernel
+from fedcausal.numerics.products import BLOCK_SIZE, Blocks, plan_blocks
+from fedcausal.queries.encoder import BlockEncoder
+from fedcausal.queries.family import kernel
+from fedcausal.queries.family.allocation import Allocation
+from fedcausal.queries.family.complete_cases import CompleteCases
+from fedcausal.queries.family.features import (
     CELL_COUNT,
     MISSING_CELL,
     OUTSIDE_CODE,
@@ -18,13 +22,9 @@ from experiments.family_queries.features import (
     FeatureTable,
     FeatureTables,
 )
-from experiments.family_queries.models import Model, get_largest_value
-from experiments.family_queries.subgroups import OUTSIDE, UNKNOWN, SubgroupTable
-from fedcausal.ingest.table import BLOCK_ROW_COUNT
-from fedcausal.numerics.compilation import compile_kernel
-from fedcausal.queries.encoder import BlockEncoder
+from fedcausal.queries.family.models import Model, get_largest_value
 from fedcausal.queries.passes import sum_over_blocks
-from fedcausal.queries.regression.products import BLOCK_SIZE, Blocks, plan_blocks
+from fedcausal.queries.subgroups import OUTSIDE, UNKNOWN, SubgroupTable
 
 Integers = NDArray[np.int64]
 

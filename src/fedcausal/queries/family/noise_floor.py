@@ -23,9 +23,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.family_queries.answer import get_triangle_indices
-from experiments.family_queries.features import Floats
-from experiments.family_queries.models import Model
+from fedcausal.queries.family.answer import get_triangle_indices
+from fedcausal.queries.family.features import Floats
+from fedcausal.queries.family.models import Model
 
 Indices = NDArray[np.intp]
 

@@ -13,9 +13,9 @@ from itertools import compress, pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.family_queries.records import CURVE_BASIS_SIZE, Curve, Feature, Levels, Missing, Spline
-from experiments.family_queries.subgroups import Selectors
 from fedcausal.ingest.table import MISSING_CODE
+from fedcausal.numerics.products import MAX_MAGNITUDE as MAX_INTEGER
+from fedcausal.protocol.family_queries import CURVE_BASIS_SIZE, Curve, Feature, Levels, Missing, Spline
 from fedcausal.queries.features import (
     _build_continuous_map,
     _compute_scores,
@@ -30,7 +30,7 @@ from fedcausal.queries.marginal.answer import (
     fit_feature_grid,
     has_tied_median,
 )
-from fedcausal.queries.regression.products import MAX_MAGNITUDE as MAX_INTEGER
+from fedcausal.queries.subgroups import Selectors
 
 Floats = NDArray[np.float64]
 

@@ -6,14 +6,15 @@ from functools import cache
 import numpy as np
 from scipy.special import expit
 
-from experiments.family_queries.answer import check_family_answer, decode_family_answer
-from experiments.family_queries.records import FamilyQuery, validate_family_query
-from experiments.family_queries.release import build_design, compute_family_answer, remove_clipping
-from experiments.family_queries.subgroups import SubgroupTable, find_selectors
 from fedcausal.ingest.table import MISSING_CODE, MemoryTable
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Subgroup, Variable, build_dictionary
+from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.family_queries import build_family_query, validate_family_query
 from fedcausal.protocol.queries import MarginalQuery
+from fedcausal.queries.family.answer import check_family_answer, decode_family_answer
+from fedcausal.queries.family.release import build_design, compute_family_answer, remove_clipping
+from fedcausal.queries.subgroups import SubgroupTable, find_selectors
 from fedcausal.simulation.exact_mechanism import ExactMechanism
 from fedcausal.simulation.reference import PooledSites
 
@@ -82,7 +83,7 @@ class Site:
         [self.marginal_answer] = sites.get_answers([AnswerKey("site", "", MarginalQuery())])
 
     def build_design(self, families, rho=RHO, max_cell_precision=MAX_CELL_PRECISION, **options):
-        query = FamilyQuery(tuple(families))
+        query = build_family_query(tuple(families))
         validate_family_query(self.dictionary, query)
         names = self.table.variable_names
         return build_design(
@@ -99,7 +100,9 @@ def get_default_site():
 
 
 def compute_sums(table, design, mechanism=None):
-    arrays = compute_family_answer(table, design, mechanism or ExactMechanism(RHO, MIN_RECORD_COUNT))
+    arrays = compute_family_answer(
+        table, design, mechanism or ExactMechanism(Price(RHO, 1.0), MIN_RECORD_COUNT)
+    )
     check_family_answer(design.query, arrays)
     return decode_family_answer(design.query, arrays)
 

@@ -1,17 +1,18 @@
 import numpy as np
 import pytest
 
-from experiments.family_queries.allocation import Tuning
 from experiments.family_queries.measurements.aimed_plans import (
     PLANS,
     REQUIRED_DEVIATION,
     draw_plan,
     measure_deviation,
 )
-from experiments.family_queries.records import Curve, Family, Levels, Spline
-from experiments.family_queries.release import remove_clipping
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
-from tests.experiments.family_queries.cohorts import (
+from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.family_queries import Curve, Family, Levels, Spline
+from fedcausal.queries.family.allocation import Tuning
+from fedcausal.queries.family.release import remove_clipping
+from tests.queries.family.cohorts import (
     MAX_CELL_PRECISION,
     RHO,
     Site,
@@ -41,7 +42,7 @@ def test_noise_falls_with_the_root_of_the_price():
     for rho in (0.003, 0.048):
         family = Family(Levels("event"), ((Curve("age"),), (Levels("drug"),)), "logit", (-0.3, 0.7, 0.9))
         design = site.build_design([family], rho, 0.05 * rho)
-        [sums] = compute_sums(site.table, design, DiscreteGaussianMechanism(bytes(32), rho, 10))
+        [sums] = compute_sums(site.table, design, DiscreteGaussianMechanism(bytes(32), Price(rho, 1.0), 10))
         deviations.append(sums.score_deviations)
     assert deviations[0] / deviations[1] == pytest.approx(4, rel=0.01)
 
@@ -70,7 +71,7 @@ def test_continuous_variable_with_few_values_keeps_the_floor(values, shares, see
     ]
     for chosen in (features[:1], features[:-1], features[-1:]):
         design = site.build_design([Family(Levels("event"), tuple((item,) for item in chosen), "logit")])
-        [noisy] = compute_sums(site.table, design, DiscreteGaussianMechanism(bytes(32), RHO, 10))
+        [noisy] = compute_sums(site.table, design, DiscreteGaussianMechanism(bytes(32), Price(RHO, 1.0), 10))
         tables = [
             create_table({"lab": np.repeat(values[:2], 10), "event": np.repeat(flags, 10)})
             for flags in ([0, 1], [1, 0])

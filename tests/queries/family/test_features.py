@@ -12,15 +12,15 @@ from experiments.family_queries.measurements.feature_designs import (
     measure_misfit,
     measure_moment_noise,
 )
-from experiments.family_queries.person_time import FollowUp, build_rate_family, truncate_follow_up
-from experiments.family_queries.records import Curve, Family, Levels
-from experiments.family_queries.shapes import DAYS_PER_YEAR, list_season_features
-from experiments.family_queries.subgroups import SubgroupTable, find_selectors
 from fedcausal.ingest.table import MISSING_CODE
 from fedcausal.protocol.dictionary import Subgroup, build_dictionary
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.family_queries import Curve, Family, Levels
+from fedcausal.queries.family.person_time import FollowUp, build_rate_family, truncate_follow_up
+from fedcausal.queries.family.shapes import DAYS_PER_YEAR, list_season_features
+from fedcausal.queries.subgroups import SubgroupTable, find_selectors
 from testbed.accuracy_harness import Case, search_case
-from tests.experiments.family_queries.cohorts import Site, create_binary_dictionary, create_table
+from tests.queries.family.cohorts import Site, create_binary_dictionary, create_table
 
 
 def compute_z_scores(sums):

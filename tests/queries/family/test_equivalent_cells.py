@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 from scipy.optimize import linprog
 
-from experiments.family_queries.complete_cases import GATE_RHO_SHARE
-from experiments.family_queries.records import Curve, Family, Levels, Missing, Spline
 from fedcausal.ingest.table import MISSING_CODE
 from fedcausal.protocol.dictionary import Variable, build_dictionary
-from tests.experiments.family_queries.cohorts import (
+from fedcausal.protocol.family_queries import Curve, Family, Levels, Missing, Spline
+from fedcausal.queries.family.complete_cases import GATE_RHO_SHARE
+from tests.queries.family.cohorts import (
     MAX_CELL_PRECISION,
     RHO,
     Site,

@@ -5,12 +5,13 @@ import pytest
 import statsmodels.api as sm
 from msgspec.structs import replace
 
-from experiments.family_queries.records import Curve, Family, Levels, Missing, Spline
-from experiments.family_queries.release import compute_family_answer
 from fedcausal.ingest.table import MISSING_CODE, MemoryTable
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.encoding import encode_arrays
-from tests.experiments.family_queries.cohorts import (
+from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.family_queries import Curve, Family, Levels, Missing, Spline
+from fedcausal.queries.family.release import compute_family_answer
+from tests.queries.family.cohorts import (
     RHO,
     Site,
     create_binary_dictionary,
@@ -106,7 +107,9 @@ def test_answer_does_not_depend_on_blocks_threads_or_the_order_of_records():
     reversed_columns = {name: column[::-1] for name, column in site.table.columns.items()}
     bodies = {
         encode_arrays(
-            compute_family_answer(table, design, DiscreteGaussianMechanism(bytes(32), RHO, 10), thread_count)
+            compute_family_answer(
+                table, design, DiscreteGaussianMechanism(bytes(32), Price(RHO, 1.0), 10), thread_count
+            )
         )
         for table, thread_count in ((site.table, 1), (MemoryTable(reversed_columns, 1001), 3))
     }
@@ -144,7 +147,7 @@ def test_zeros_and_blanks_outside_a_subgroup_give_the_same_answers():
     families = [Family(Curve("psa"), TERMS), Family(Levels("event"), ((Levels("pregnant"),),), "logit")]
     bodies = set()
     for site in map(Site, (with_zeros, with_blanks)):
-        mechanism = DiscreteGaussianMechanism(bytes(32), RHO, 10)
+        mechanism = DiscreteGaussianMechanism(bytes(32), Price(RHO, 1.0), 10)
         answer = compute_family_answer(site.table, site.build_design(families), mechanism)
         bodies.add((encode_arrays(site.marginal_answer), encode_arrays(answer)))
     assert len(bodies) == 1 and answer["term_flags"].all()

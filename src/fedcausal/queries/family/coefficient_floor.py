@@ -25,9 +25,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.family_queries.features import Floats
-from experiments.family_queries.models import Model
-from experiments.family_queries.noise_floor import (
+from fedcausal.queries.family.features import Floats
+from fedcausal.queries.family.models import Model
+from fedcausal.queries.family.noise_floor import (
     ABSENT,
     CellLoads,
     Precisions,

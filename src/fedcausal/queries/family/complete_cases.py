@@ -10,12 +10,12 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.family_queries.answer import get_triangle_indices
-from experiments.family_queries.features import OUTSIDE_CODE, UNKNOWN_CODE, FeatureTables
-from experiments.family_queries.models import Model
 from fedcausal.numerics.compilation import compile_kernel, compile_subroutine
+from fedcausal.numerics.products import TILE_ROW_COUNT
 from fedcausal.privacy.interface import Mechanism
-from fedcausal.queries.regression.products import TILE_ROW_COUNT
+from fedcausal.queries.family.answer import get_triangle_indices
+from fedcausal.queries.family.features import OUTSIDE_CODE, UNKNOWN_CODE, FeatureTables
+from fedcausal.queries.family.models import Model
 
 Integers = NDArray[np.int64]
 Bitmaps = NDArray[np.uint64]
@@ -118,6 +118,7 @@ def _test_groups(label: str, exact_counts: Integers, mechanism: Mechanism) -> ND
         exact_counts,
         l2_sensitivity=math.sqrt(len(exact_counts)) * (1 + 1e-9),
         rho_share=_STAGE_RHO_SHARE,
+        count_unit=0,
     )
     if not estimate_deviation:
         # The reference's mechanism adds no noise.
@@ -130,7 +131,11 @@ def _test_groups(label: str, exact_counts: Integers, mechanism: Mechanism) -> ND
     sets = (estimates - threshold) / (estimate_deviation + gate_deviation) >= np.array(_SET_MARGINS)[:, None]
     least_counts = np.array([exact_counts[groups].min() if groups.any() else 0 for groups in sets], np.int64)
     noisy_counts, deviation = mechanism.add_noise(
-        f"least {label} group counts", least_counts, l2_sensitivity=sensitivity, rho_share=_STAGE_RHO_SHARE
+        f"least {label} group counts",
+        least_counts,
+        l2_sensitivity=sensitivity,
+        rho_share=_STAGE_RHO_SHARE,
+        count_unit=0,
     )
     return np.asarray(sets[mechanism.apply_count_gate(least_counts, noisy_counts, deviation)].any(axis=0))
 

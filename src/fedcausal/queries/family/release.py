@@ -17,26 +17,26 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from experiments.family_queries.allocation import Allocation, Tuning, allocate_noise
-from experiments.family_queries.answer import (
+from fedcausal.ingest.table import CohortTable
+from fedcausal.privacy.interface import Mechanism
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.family_queries import FamilyQuery
+from fedcausal.queries.family.allocation import Allocation, Tuning, allocate_noise
+from fedcausal.queries.family.answer import (
     FamilySums,
     encode_family_answer,
     get_triangle_indices,
     unpack_family,
 )
-from experiments.family_queries.complete_cases import GATE_RHO_SHARE, CompleteCases
-from experiments.family_queries.features import MAX_INTEGER, FeatureTables, Floats, sum_in_order
-from experiments.family_queries.kernel import LOW_RESIDUAL_DIVISOR
-from experiments.family_queries.models import Model, assign_chains, build_models
-from experiments.family_queries.noise_floor import Precisions, split_precisions
-from experiments.family_queries.records import FamilyQuery
-from experiments.family_queries.subgroups import SubgroupTable, find_selectors
-from experiments.family_queries.sums import compute_exact_sums
-from fedcausal.ingest.table import CohortTable
-from fedcausal.privacy.interface import Mechanism
-from fedcausal.protocol.dictionary import Dictionary
-from fedcausal.protocol.encoding import Arrays
+from fedcausal.queries.family.complete_cases import GATE_RHO_SHARE, CompleteCases
+from fedcausal.queries.family.features import MAX_INTEGER, FeatureTables, Floats, sum_in_order
+from fedcausal.queries.family.kernel import LOW_RESIDUAL_DIVISOR
+from fedcausal.queries.family.models import Model, assign_chains, build_models
+from fedcausal.queries.family.noise_floor import Precisions, split_precisions
+from fedcausal.queries.family.sums import compute_exact_sums
 from fedcausal.queries.marginal.answer import decode_marginals
+from fedcausal.queries.subgroups import SubgroupTable, find_selectors
 
 _SUM_RHO_SHARE = 1 - GATE_RHO_SHARE
 _FLOAT_MARGIN = 1.001

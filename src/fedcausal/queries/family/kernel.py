@@ -26,13 +26,20 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from experiments.family_queries.features import MAX_INTEGER
-from experiments.family_queries.lanes import multiply_add, unpack_bits
 from fedcausal.numerics.compilation import (
     borrow_arrays,
     compile_kernel,
     compile_shared_subroutine,
     compile_subroutine,
+)
+from fedcausal.numerics.products import (
+    COLUMN_STRIDE,
+    TILE_ROW_COUNT,
+    Blocks,
+    Codes,
+    Sums,
+    add_products,
+    align_columns,
 )
 from fedcausal.numerics.simd import (
     LANE_COUNT,
@@ -42,6 +49,7 @@ from fedcausal.numerics.simd import (
     compute_square_roots,
     load_lanes,
     load_shorts,
+    multiply_add,
     multiply_high_signed,
     multiply_low,
     prefetch_memory,
@@ -50,16 +58,9 @@ from fedcausal.numerics.simd import (
     select_smaller,
     shift_right_signed,
     store_lanes,
+    unpack_bits,
 )
-from fedcausal.queries.regression.products import (
-    COLUMN_STRIDE,
-    TILE_ROW_COUNT,
-    Blocks,
-    Codes,
-    Sums,
-    add_products,
-    align_columns,
-)
+from fedcausal.queries.family.features import MAX_INTEGER
 
 LINKS = ("identity", "logit", "log")
 _IDENTITY, _LOGIT = 0, 1

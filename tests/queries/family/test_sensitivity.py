@@ -3,11 +3,12 @@
 import numpy as np
 import pytest
 
-from experiments.family_queries.allocation import Tuning
-from experiments.family_queries.records import Curve, Family, Levels, Missing, Spline
 from fedcausal.ingest.table import MISSING_CODE, MemoryTable
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
-from tests.experiments.family_queries.cohorts import (
+from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.family_queries import Curve, Family, Levels, Missing, Spline
+from fedcausal.queries.family.allocation import Tuning
+from tests.queries.family.cohorts import (
     DICTIONARY,
     RHO,
     Site,
@@ -142,7 +143,9 @@ def test_stated_deviations_are_those_of_the_noise():
     design = site.build_design([Family(Curve("lab"), terms), Family(Levels("event"), terms, "logit")])
     expected, errors = compute_sums(site.table, design)[1], []
     for seed in range(150):
-        noisy = compute_sums(site.table, design, DiscreteGaussianMechanism(bytes([seed]) * 32, RHO, 10))[1]
+        noisy = compute_sums(
+            site.table, design, DiscreteGaussianMechanism(bytes([seed]) * 32, Price(RHO, 1.0), 10)
+        )[1]
         errors.append(
             [
                 (noisy.record_count - expected.record_count) / noisy.record_count_deviation,

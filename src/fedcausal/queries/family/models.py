@@ -4,9 +4,9 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from experiments.family_queries.features import MAX_INTEGER, FeatureTable, FeatureTables
-from experiments.family_queries.records import Family, FamilyQuery, Feature, Missing
 from fedcausal.numerics.arithmetic import compute_logarithm
+from fedcausal.protocol.family_queries import Family, FamilyQuery, Feature, Missing
+from fedcausal.queries.family.features import MAX_INTEGER, FeatureTable, FeatureTables
 
 # The product of two integer features is divided by this, so that it has their range.
 PRODUCT_DIVISOR = MAX_INTEGER + 1

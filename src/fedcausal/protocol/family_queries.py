@@ -6,6 +6,7 @@ identity link and no coefficients, these sums are the Gram matrix of the terms a
 """
 
 import math
+from collections.abc import Iterable
 from itertools import pairwise
 from typing import Annotated, Literal
 
@@ -13,6 +14,7 @@ import msgspec
 from msgspec import Meta
 
 from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
 
 MAX_FAMILY_COUNT = 4096
@@ -26,6 +28,7 @@ CURVE_BASIS_SIZE = 8
 # The limit on every number in a query. It keeps the kernel's float32 arithmetic finite.
 MAX_MAGNITUDE = 1e6
 _MIN_HINT, _MAX_WEIGHT = 1e-3, 100.0
+_MIN_PRICE = 1e-7
 
 _Name = Annotated[str, Meta(max_length=256)]
 _Numbers = Annotated[tuple[float, ...], Meta(max_length=1024)]
@@ -112,15 +115,31 @@ class Family(_Record, frozen=True):
         return (*self.outcome_features, *(feature for term in self.terms for feature in term))
 
 
+FamilyRound = Literal["families", "follow_up", "fit"]
+
+
 class FamilyQuery(_Record, frozen=True, tag="family"):
     """All families of one round, in causal order. Its price does not depend on them."""
 
     families: Annotated[tuple[Family, ...], Meta(max_length=MAX_FAMILY_COUNT)]
-    round: Literal[1, 2] = 1
+    round: FamilyRound = "families"
+    # Set for a fit only: what it takes of the allowance. It is part of the query id, and so of the noise key.
+    price: Price | None = None
+
+
+def build_family_query(
+    families: Iterable[Family], round: FamilyRound = "families", price: Price | None = None
+) -> FamilyQuery:
+    return FamilyQuery(tuple(families), round, price)
 
 
 def validate_family_query(dictionary: Dictionary, query: FamilyQuery) -> None:
     """Raise InputError unless `query` is well formed. It may name variables that a cohort lacks."""
+    if (query.round == "fit") != (query.price is not None):
+        raise InputError(f"a query of round {query.round!r} has price {query.price}; only a fit has a price")
+    if query.price:
+        _check_numbers("price.rho", (query.price.rho,), (1,), _MIN_PRICE)
+        _check_numbers("price.floor_share", (query.price.floor_share,), (1,), _MIN_PRICE, 1)
     sizes = {
         "families": (len(query.families), MAX_FAMILY_COUNT),
         "sums": (sum(family.size * (family.size + 3) // 2 + 2 for family in query.families), MAX_SUM_COUNT),
