@@ -63,7 +63,8 @@ class Tester:
             )
         if groups:
             query = build_family_query(
-                tuple(family.query for family in chain(*groups)), 2 if self.regressions else 1
+                tuple(family.query for family in chain(*groups)),
+                "follow_up" if self.regressions else "families",
             )
             answers = zip(*self._ask_sites(query, rho), strict=True)
             self.fits += [[FamilyFit(summary, family, next(answers)) for family in group] for group in groups]
