@@ -107,7 +107,7 @@ class ScriptedSite:
     def build_entry(self, charges=(), created_at=0, site=None):
         sequence_number, digest = self._head
         entry = messages.LedgerEntry(
-            site or self.name, sequence_number + 1, digest, created_at, 0, "official", tuple(charges), 0.1
+            site or self.name, sequence_number + 1, digest, created_at, 0, tuple(charges), 0.1
         )
         content = messages.encode_message(entry)
         signature = sign_content(self.keys.signing_key, messages.encode_signed_entry(content))

@@ -92,7 +92,7 @@ class FakeCoordinator:
             self._batch_count += 1
             batch_id = f"batch-{self._batch_count}"
             self.batches[batch_id] = messages.WorkBatch(
-                batch_id, kind, cohort_id, tuple(queries), self.answer_code_version
+                batch_id, cohort_id, tuple(queries), self.answer_code_version, kind
             )
             self.outcomes[batch_id] = {}
             self.condition.notify_all()

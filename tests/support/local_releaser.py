@@ -22,7 +22,7 @@ def start_site_with_kind(network, monkeypatch, kind, table=None, **approval):
     releaser = releasers.get_nowait()
 
     def release_answers(queries, search_kind="official"):
-        batch = WorkBatch("batch", search_kind, cohort.cohort_id, tuple(queries))
+        batch = WorkBatch("batch", cohort.cohort_id, tuple(queries), kind=search_kind)
         return releaser.release_batch(releaser.compute_batch(batch))
 
     return site, release_answers

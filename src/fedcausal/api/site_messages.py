@@ -18,14 +18,16 @@ A large body is sent in chunks, each to the usual path with an UploadChunk as it
 is 202 with an UploadReceipt until the leader has the whole body, and then the usual one.
 """
 
+from datetime import date
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta
 
 from fedcausal.protocol.answers import SignedAnswer
-from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.dictionary import MAX_VARIABLE_COUNT, Dictionary, Variable
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
+from fedcausal.protocol.epochs import PLAN_ROUNDS, Price, Purpose
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import Query
 from fedcausal.protocol.roster import Cohort, WaitingRecords
@@ -45,6 +47,8 @@ CONTENT_TYPE = "application/msgpack"
 LEDGER_FORMAT_VERSION = 1
 # Of an entry with `member_ids`. A release that ignored them would undercount, so it must refuse the entry.
 POOL_ENTRY_FORMAT_VERSION = 2
+# Versions 1 and 2 precede epochs: their charges have only a rho. Releases without epochs refuse this one.
+ENTRY_FORMAT_VERSION = 3
 
 # Limits on request bodies.
 MAX_OFFER_BYTES = 32 << 20
@@ -79,6 +83,7 @@ RefusalReason = Literal[
     "quota_exhausted",
     "withdrawn",
     "not_approved",
+    "no_export",
     "unknown_cohort",
     "invalid_query",
     "site_error",
@@ -99,6 +104,9 @@ RECOVERY_DETAILS: dict[RecoveryReason, str] = {
 _Identifier = Annotated[str, Meta(min_length=1, max_length=128)]
 _Bytes32 = Annotated[bytes, Meta(min_length=32, max_length=32)]
 _Cost = Annotated[float, Meta(ge=0, le=1e9)]
+_Epoch = Annotated[int, Meta(ge=0, lt=40_000)]
+_SnapshotIndex = Annotated[int, Meta(ge=0, le=1 << 53)]
+_Variables = Annotated[tuple[Variable, ...], Meta(max_length=MAX_VARIABLE_COUNT)]
 
 
 class LeaderWatch(msgspec.Struct, frozen=True):
@@ -128,6 +136,8 @@ class UploadReceipt(msgspec.Struct, frozen=True):
 
 class Study(msgspec.Struct, frozen=True):
     dictionary: Dictionary
+    # The consortium's first epoch. It only aligns the sites' periods.
+    origin_epoch: _Epoch = 0
 
 
 class CohortQuota(msgspec.Struct, frozen=True):
@@ -139,14 +149,31 @@ class CohortQuota(msgspec.Struct, frozen=True):
     exploratory_rho: _Cost
 
 
+class OfferedExport(msgspec.Struct, frozen=True):
+    # Mutually disjoint, with the full export first. Each noise plan has the price of its cohort.
+    cohorts: Annotated[tuple[Cohort, ...], Meta(min_length=1, max_length=MAX_COHORT_COUNT)]
+    # The definitions of the cohorts' variables.
+    variables: _Variables
+    # Of the newest cohort. No record that was added later counts yet.
+    sealed_on: date
+
+    @property
+    def first_cohort_id(self) -> str:
+        return self.cohorts[0].cohort_id
+
+
 class Offer(msgspec.Struct, frozen=True):
-    """Replaces the site's previous offer. Only an "approved" offer has cohorts."""
+    """Replaces the site's previous offer. Only an "approved" offer has cohorts.
+
+    It says nothing about additions that are not sealed yet.
+    """
 
     # Pinned by the first offer under each token: another key gets 403 until a new invitation is issued.
     # Cohort ids depend on the same secret as the key, so each cohort's answers have one key.
     public_key: _Bytes32
-    status: Literal["approved", "not_approved", "withdrawn"]
-    # Mutually disjoint. A cohort that is refused as too_few_records is left out, and the rest are used.
+    status: Literal["approved", "not_approved", "withdrawn", "no_export"]
+    # Of the export in service, as in OfferedExport.
+    # A cohort that is refused as too_few_records is left out, and the rest are used.
     cohorts: Annotated[tuple[Cohort, ...], Meta(max_length=MAX_COHORT_COUNT)]
     # `compute_dictionary_digest` of the dictionary that the cohorts were frozen and approved under.
     dictionary_digest: str
@@ -171,10 +198,33 @@ class Offer(msgspec.Struct, frozen=True):
     # Only with the status "not_approved". A process with "missing_records" does not poll. The leader ignores
     # its offer while another process of the site does, because that one has the records.
     recovery_reason: RecoveryReason | None = None
+    # Of the export in service, as in OfferedExport. `sealed_on` is None in an offer from before epochs.
+    variables: _Variables = ()
+    sealed_on: date | None = None
+    # It repeats its paid answers, and gives no others. A roster has at most one of a site's exports.
+    previous_export: OfferedExport | None = None
+    # `compute_dictionary_digest` of each dictionary whose definitions the steward has approved.
+    dictionary_digests: Annotated[tuple[_Identifier, ...], Meta(max_length=10_000)] = ()
+    # From this epoch the calendar includes a refresh. None if it has no further period.
+    refresh_epoch: _Epoch | None = None
+    # A newer full export is frozen, and not yet in service.
+    has_waiting_refresh: bool = False
+    # For all fits on the exports of one year, and the most that further fits on `cohorts` may cost.
+    fit_allowance: Price = Price(0.0, 0.0)
+    fit_remaining: Price = Price(0.0, 0.0)
+
+    @property
+    def exports(self) -> tuple[OfferedExport, ...]:
+        """The export in service, and then the previous one."""
+        if not self.cohorts or self.sealed_on is None:
+            return ()
+        current = OfferedExport(self.cohorts, self.variables, self.sealed_on)
+        return (current, self.previous_export) if self.previous_export else (current,)
 
     @property
     def answerable_ids(self) -> tuple[str, ...]:
-        ids = [cohort.cohort_id for cohort in self.cohorts] + [quota.cohort_id for quota in self.quotas]
+        cohorts = (*self.cohorts, *(self.previous_export.cohorts if self.previous_export else ()))
+        ids = [cohort.cohort_id for cohort in cohorts] + [quota.cohort_id for quota in self.quotas]
         return tuple(dict.fromkeys(ids))
 
 
@@ -230,6 +280,26 @@ class HistoryPage(msgspec.Struct, frozen=True):
     history: SealedHistory | None
 
 
+class Reservation(msgspec.Struct, frozen=True):
+    """The price that an export was put into service at. Each of its disjoint cohorts may use all of it."""
+
+    snapshot_index: _SnapshotIndex
+    study: _Identifier
+    # Every release of the export counts against this epoch's floor, whenever it is requested.
+    epoch: _Epoch
+    price: Price
+
+    def __post_init__(self) -> None:
+        if not (0 <= self.price.rho <= 1e9 and 0 <= self.price.floor_share <= 1):
+            raise ValueError(
+                f"a reservation needs 0 <= rho <= 1e9 and 0 <= floor_share <= 1, not {self.price}"
+            )
+
+
+# "size" is the noisy count that selects the default calendar, and "legacy" any charge before epochs.
+ChargePurpose = Purpose | Literal["size", "legacy"]
+
+
 class Charge(msgspec.Struct, frozen=True, array_like=True):
     cohort_id: _Identifier
     query_id: _Identifier
@@ -237,6 +307,8 @@ class Charge(msgspec.Struct, frozen=True, array_like=True):
     delta: _Cost
     # `compute_answer_commitment`. It reveals nothing about an answer whose charge is never committed.
     commitment: _Bytes32
+    purpose: ChargePurpose = "legacy"
+    floor_share: _Cost = 0.0
 
 
 class LedgerEntry(msgspec.Struct, frozen=True):
@@ -247,12 +319,17 @@ class LedgerEntry(msgspec.Struct, frozen=True):
     # Unix time in seconds, by the site's clock.
     created_at: Annotated[int, Meta(ge=0, le=1 << 37)]
     # Cohorts that are charged under one index are mutually disjoint.
-    snapshot_index: Annotated[int, Meta(ge=0, le=1 << 53)]
-    kind: SearchKind
+    snapshot_index: _SnapshotIndex
     charges: Annotated[tuple[Charge, ...], Meta(max_length=MAX_ENTRY_CHARGE_COUNT)]
     # The most that any one patient has been charged, including this entry. For display only.
     spent_rho: _Cost
+    kind: SearchKind = "official"
     format_version: int = LEDGER_FORMAT_VERSION
+    # Of all `charges`. None if their purpose is "size" or "legacy".
+    reservation: Reservation | None = None
+    # By query id: `encode_message` of each query of a plan that no earlier entry lists.
+    # With it, a restored coordinator can request a paid answer again.
+    encoded_queries: Annotated[dict[_Identifier, bytes], Meta(max_length=len(PLAN_ROUNDS))] = {}
     # If the charged cohort is a pool: the frozen cohorts in it, each of whose patients pays the charges.
     member_ids: Annotated[tuple[_Identifier, ...], Meta(max_length=MAX_COHORT_COUNT)] = ()
     # Those of `charges`, and any that an entry of release 0.4.0 or earlier charged without listing them.
@@ -324,12 +401,12 @@ class WorkBatch(msgspec.Struct, frozen=True):
 
     # Chosen by the coordinator. A hash of the batch as first issued lets a pass survive a failover.
     batch_id: _Identifier
-    kind: SearchKind
     cohort_id: _Identifier
     # Only those whose answers the coordinator still lacks.
     queries: Annotated[tuple[Query, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)]
     # The leader's ANSWER_CODE_VERSION. A site of another version refuses the batch without a charge.
     answer_code_version: int = 1
+    kind: SearchKind = "official"
     # The queries that the site's ledger has only as ids. Its noise floor assumes the worst of any other.
     paid_queries: Annotated[tuple[RowLevelQuery, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)] = ()
 
@@ -423,5 +500,6 @@ def verify_ledger_entry(signed_entry: SignedLedgerEntry) -> LedgerEntry:
     if not verify_signature(signed_entry.public_key, signed_entry.signature, signed_content):
         raise InputError("ledger entry has an invalid signature")
     entry = decode_message(signed_entry.content, LedgerEntry)
-    check_format_version("ledger entry", entry.format_version, get_entry_format_version(entry.member_ids))
+    if entry.format_version != get_entry_format_version(entry.member_ids):
+        check_format_version("ledger entry", entry.format_version, ENTRY_FORMAT_VERSION)
     return entry

@@ -23,9 +23,11 @@ from fedcausal.api.site_messages import (
     get_entry_format_version,
     verify_ledger_entry,
 )
-from fedcausal.privacy.accounting import Accountant
+from fedcausal.privacy import reservations
+from fedcausal.privacy.accounting import ROUNDING_FACTOR, Accountant
 from fedcausal.privacy.database import DATABASE_ERRORS, is_corruption, open_database, set_aside_database
 from fedcausal.privacy.query_history import QueryHistory
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.transport.credentials import get_public_key, sign_content
@@ -45,6 +47,27 @@ class LedgerError(FedcausalError):
     """The site cannot establish what it has spent, so it releases nothing."""
 
 
+def convert_entry(entry: LedgerEntry, *, is_own: bool = True) -> list[reservations.Charge]:
+    """Return the charges of `entry`. That of a pool, from before epochs, is made to each of its members.
+
+    An entry under another key than the site's follows a lost secret, or is forged by the coordinator. It
+    counts against the budget and the floor. Its cohort ids get a prefix, so that it pays for nothing.
+    """
+    prefix = "" if is_own else "foreign "
+    return [
+        reservations.Charge(
+            entry.snapshot_index,
+            prefix + member_id,
+            charge.query_id,
+            charge.purpose,
+            Price(charge.rho * ROUNDING_FACTOR, charge.floor_share),
+            entry.reservation,
+        )
+        for charge in entry.charges
+        for member_id in entry.member_ids or (charge.cohort_id,)
+    ]
+
+
 class LedgerChain:
     """The verified state of a ledger, in memory."""
 
@@ -52,6 +75,7 @@ class LedgerChain:
         self.accountant = Accountant()
         self.query_history = QueryHistory()
         self.site_name = site_name
+        self.charges: list[reservations.Charge] = []
         # The sum of all charges, whichever patients they apply to.
         self.charged_rho = 0.0
         self._signing_key = signing_key
@@ -136,6 +160,7 @@ class LedgerChain:
 
     def add_entry(self, signed_entry: SignedLedgerEntry, entry: LedgerEntry) -> None:
         self._digests.append(signed_entry.digest)
+        self.charges += convert_entry(entry, is_own=signed_entry.public_key == self._public_key)
         self.charged_rho += sum(charge.rho for charge in entry.charges)
         self._foreign_item_count += self._count_foreign_items(signed_entry, entry)
         self.accountant.add_charges(

@@ -92,7 +92,9 @@ def test_pools_and_merges_cost_what_the_earlier_accountant_charged(releases):
         charges = (Charge(cohort_id, "query", rho, 0.0, bytes(32)),)
         accountant.add_charges(index, "exploratory", charges, member_ids)
         entries.append(
-            LedgerEntry("north", 1, "", 0, index, "exploratory", charges, 0.0, 2, tuple(member_ids))
+            LedgerEntry(
+                "north", 1, "", 0, index, charges, 0.0, format_version=2, member_ids=tuple(member_ids)
+            )
         )
     actual = get_charged_rho(compose_charges(convert_ledger(entries)).rho)
     assert actual == pytest.approx(accountant.get_spending().rho, rel=1e-12)

@@ -191,9 +191,9 @@ def _build_work_batch(batch: Batch) -> WorkBatch:
     queries = tuple(batch.unanswered.values())
     return WorkBatch(
         batch.batch_id,
-        batch.kind,
         batch.cohort_id,
         queries,  # type: ignore[arg-type]
         ANSWER_CODE_VERSION,
+        batch.kind,
         batch.paid_queries,
     )
