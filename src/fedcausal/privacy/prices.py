@@ -1,0 +1,131 @@
+"""The price table, which divides a site's remaining budget among purposes and periods."""
+
+import math
+from collections.abc import Mapping
+
+import msgspec
+
+from fedcausal.privacy.reservations import FLOOR_SHARE_PER_RHO, Account
+from fedcausal.protocol.epochs import EPOCH_EXPORT_FLOOR_SHARE, EPOCH_FIT_FLOOR_SHARE, EPOCHS_PER_YEAR, Price
+from fedcausal.protocol.errors import InputError
+
+ACCOUNT_SHARES: Mapping[Account, float] = {"graph": 0.75, "fits": 0.1, "studies": 0.15}
+# The part of the lifetime budget for one export in each period. The rest of "graph" is for corrections.
+_REFRESH_SHARE = 0.625
+# Leaves part of the epoch's floor for a correction.
+_MAX_EXPORT_FLOOR_SHARE = 0.625
+# In epochs. The default is the shortest at which the record count times the export's rho reaches the minimum.
+REFRESH_INTERVALS = (1, 2, 4)
+_MIN_RECORD_RHO_PRODUCT = 25_000
+# The default `export_rho` of `fedcausal run`.
+ONE_OFF_EXPORT_RHO = 0.125
+# A steward can raise `min_record_count`, but never lower it below this value.
+MIN_RECORD_COUNT = 10
+# A budget is positive. This one covers no answer.
+MIN_LIFETIME_RHO = 1e-12
+_MIN_EXPORT_RHO = 1e-6
+
+
+class BudgetOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The steward's options of `site approve`."""
+
+    lifetime_rho: float = 1.0
+    year_count: int = 5
+    min_record_count: int = MIN_RECORD_COUNT
+    # In epochs. By default it follows from the site's size.
+    refresh_interval: int | None = None
+    # `--search-rho`. By default it follows from `year_count`; a higher value shortens the calendar.
+    export_rho: float | None = None
+    # Set by `fedcausal run`, whose one export leaves no floor for a correction.
+    is_one_off: bool = False
+
+    def __post_init__(self) -> None:
+        for name, value, lower, upper in (
+            ("lifetime_rho", self.lifetime_rho, MIN_LIFETIME_RHO, 1e9),
+            ("years", self.year_count, 1, 50),
+            ("min_record_count", self.min_record_count, MIN_RECORD_COUNT, 1_000_000),
+            ("search_rho", self.export_rho, _MIN_EXPORT_RHO, 1e6),
+        ):
+            if value is not None and not lower <= value <= upper:
+                raise InputError(f"{name} must be {lower:.7g} to {upper:.7g}, not {value}")
+        if self.refresh_interval not in (None, *REFRESH_INTERVALS):
+            raise InputError(f"refresh_interval must be 1, 2 or 4 quarters, not {self.refresh_interval}")
+
+
+class PriceTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A calendar of `period_count` periods of `refresh_interval` epochs, and what each may cost."""
+
+    options: BudgetOptions
+    first_epoch: int
+    refresh_interval: int
+    period_count: int
+    # 0 if the budget is spent.
+    export_rho: float
+    # For all fitted effects on the exports that enter service in one year.
+    fit_allowance: Price
+    # The most rho of each account, including what it had committed before the table was built.
+    limits: dict[Account, float]
+    # The epoch after the `year_count` years. A high `export_rho` can end the periods before it.
+    horizon_epoch: int
+
+    @property
+    def end_epoch(self) -> int:
+        return self.get_first_epoch(self.period_count)
+
+    def get_period(self, epoch: int) -> int:
+        return (epoch - self.first_epoch) // self.refresh_interval
+
+    def get_year(self, epoch: int) -> int:
+        """Years are calendar years, so a new table starts no new allowance for fits."""
+        return epoch // EPOCHS_PER_YEAR
+
+    def get_first_epoch(self, period: int) -> int:
+        return self.first_epoch + period * self.refresh_interval
+
+    def get_export_price(self, rho: float) -> Price:
+        floor_share = min(FLOOR_SHARE_PER_RHO * rho, _MAX_EXPORT_FLOOR_SHARE)
+        return Price(rho, EPOCH_EXPORT_FLOOR_SHARE if self.options.is_one_off else floor_share)
+
+
+def build_price_table(
+    options: BudgetOptions,
+    committed_rhos: Mapping[Account, float],
+    noisy_record_count: int,
+    epoch: int,
+    earlier: PriceTable | None = None,
+) -> PriceTable:
+    """Divide what `committed_rhos` leave over a calendar that starts with the period of `epoch`.
+
+    Periods are aligned with calendar years, so that all sites refresh together each January. The calendar
+    ends with that of an `earlier` table, unless `year_count` has changed or that one is over.
+    """
+    remaining_rho = max(options.lifetime_rho - math.fsum(committed_rhos.values()), 0.0)
+    horizon_epoch = epoch + EPOCHS_PER_YEAR * options.year_count
+    if earlier and earlier.options.year_count == options.year_count and epoch < earlier.horizon_epoch:
+        horizon_epoch = min(horizon_epoch, earlier.horizon_epoch)
+    for interval in [options.refresh_interval] if options.refresh_interval else REFRESH_INTERVALS:
+        first_epoch = epoch - epoch % interval
+        period_count = math.ceil((horizon_epoch - first_epoch) / interval)
+        export_rho = _REFRESH_SHARE * remaining_rho / period_count
+        if export_rho >= (options.export_rho or _MIN_RECORD_RHO_PRODUCT / max(noisy_record_count, 1)):
+            break
+    graph_rho = ACCOUNT_SHARES["graph"] * remaining_rho
+    if options.export_rho:
+        export_rho = min(options.export_rho, remaining_rho)
+        graph_rho = max(graph_rho, export_rho)
+        period_count = min(period_count, max(math.floor(graph_rho / options.export_rho), 1))
+    unit_rho = (remaining_rho - graph_rho) / (1 - ACCOUNT_SHARES["graph"])
+    rhos = {
+        name: graph_rho if name == "graph" else share * unit_rho for name, share in ACCOUNT_SHARES.items()
+    }
+    fit_rho = rhos["fits"] / math.ceil(min(period_count * interval, horizon_epoch - epoch) / EPOCHS_PER_YEAR)
+    return PriceTable(
+        options,
+        first_epoch,
+        interval,
+        period_count,
+        export_rho if export_rho >= _MIN_EXPORT_RHO else 0.0,
+        Price(fit_rho, min(FLOOR_SHARE_PER_RHO * fit_rho, EPOCH_FIT_FLOOR_SHARE)),
+        {account: committed_rhos.get(account, 0.0) + rho for account, rho in rhos.items()},
+        horizon_epoch,
+    )
