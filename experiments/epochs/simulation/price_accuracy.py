@@ -65,9 +65,9 @@ def patch_floor(variant: str, variable_count: int) -> ExitStack:
         max_jump = MAX_JUMP_FACTOR * max(3.0, 0.22 * (1 + 1.7 * variable_count)) ** 0.5
         return limit_tied_features(build_continuous_map(marginal, *arguments), marginal, max_jump)
 
-    build_continuous_map = features._build_continuous_map
+    build_continuous_map = features.build_continuous_map
     if "tied" in variant:
-        stack.enter_context(patch.object(features, "_build_continuous_map", build_tied_map))
+        stack.enter_context(patch.object(features, "build_continuous_map", build_tied_map))
     if "cumulative" in variant:
         stack.enter_context(patch.object(reference, "create_keyed_factory", create_floored_factory))
     if "max_jump" in variant:

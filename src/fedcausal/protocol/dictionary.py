@@ -1,7 +1,7 @@
 """The variable dictionary that all sites of a study share."""
 
 import graphlib
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from functools import cached_property
 from typing import Literal
 
@@ -14,6 +14,7 @@ VariableType = Literal["continuous", "binary", "ordinal", "categorical"]
 MAX_VARIABLE_COUNT = 2000
 MAX_LEVEL_COUNT = 200
 MAX_TIER_NUMBER = 1_000_000
+MIN_HORIZON, MAX_HORIZON = 0.001, 1e6
 
 
 class Variable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -52,6 +53,17 @@ class Tier(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     number: int
 
 
+class FollowUp(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The event (binary) or count (continuous) `name` was observed for the duration in the column `time`.
+
+    That column is no variable of the graph. Follow-up beyond `horizon`, in the column's unit, is not used.
+    """
+
+    name: str
+    time: str
+    horizon: float
+
+
 # Without `omit_defaults`, a new field would change the version of every stored roster.
 class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, forbid_unknown_fields=True):
     """Variables sorted by name, so that no result depends on the order of rows in variables.csv.
@@ -60,10 +72,17 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
     """
 
     variables: tuple[Variable, ...]
-    # All ascending by name. No answer depends on them, so declaring one costs no budget.
+    # All ascending by name. Answers depend only on those that `select_definitions` keeps.
     derivations: tuple[Derivation, ...] = ()
     subgroups: tuple[Subgroup, ...] = ()
     tiers: tuple[Tier, ...] = ()
+    follow_ups: tuple[FollowUp, ...] = ()
+    # Continuous variables that count occurrences, with or without a follow-up.
+    counts: tuple[str, ...] = ()
+    # Continuous variables that an export holds as dates. Their values are days since 1970-01-01.
+    dates: tuple[str, ...] = ()
+    # Continuous variables whose values mean the same at every site, such as age. Dates always do.
+    common_scales: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         names = [variable.name for variable in self.variables]
@@ -71,6 +90,8 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
             raise ValueError("dictionary variables must have distinct names, in ascending order")
         if self.derivations or self.subgroups or self.tiers:
             _check_declarations(self)
+        if self.follow_ups or self.counts or self.dates or self.common_scales:
+            _check_types(self)
 
     @cached_property
     def names(self) -> tuple[str, ...]:
@@ -85,8 +106,37 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
             raise InputError(f"variable {name!r} is not in the dictionary")
         return self._indices[name]
 
+    @cached_property
+    def time_names(self) -> tuple[str, ...]:
+        """The columns of follow-up time, ascending. A table holds them, but they have no variable index."""
+        return tuple(sorted({follow_up.time for follow_up in self.follow_ups}))
+
     def get_variable(self, name: str) -> Variable:
+        """Return the definition of a variable, or of a column of follow-up time."""
+        if name in self.time_names:
+            return Variable(name, "continuous", lower=0.0)
         return self.variables[self.get_index(name)]
+
+    def get_follow_up(self, name: str) -> FollowUp | None:
+        return next((follow_up for follow_up in self.follow_ups if follow_up.name == name), None)
+
+    def list_time_names(self, variable_names: Collection[str]) -> list[str]:
+        """Return the columns of follow-up time that `variable_names` need, ascending."""
+        return sorted({item.time for item in self.follow_ups if item.name in variable_names})
+
+    def has_common_scale(self, name: str) -> bool:
+        return name in self.common_scales or name in self.dates
+
+    def select_definitions(self, names: Iterable[str]) -> "Dictionary":
+        """Return all that the answers of a cohort with the columns `names` depend on. Its id covers that."""
+        kept = set(names).difference(self.time_names)
+        return build_dictionary(
+            map(self.get_variable, kept),
+            subgroups=(item for item in self.subgroups if {item.name, item.selector} <= kept),
+            follow_ups=(item for item in self.follow_ups if item.name in kept),
+            counts=(name for name in self.counts if name in kept and self.get_follow_up(name)),
+            dates=kept.intersection(self.dates),
+        )
 
     def group_tiers(self) -> dict[int, list[str]]:
         """Return the variable names of each tier, by ascending tier number."""
@@ -125,6 +175,38 @@ def _check_declarations(dictionary: Dictionary) -> None:
     _check_tiers(dictionary.tiers, {name: causes[name] for name in order})
 
 
+def _check_types(dictionary: Dictionary) -> None:
+    types = {variable.name: variable.type for variable in dictionary.variables}
+    continuous_names = {name for name in types if types[name] == "continuous"}
+    for names in (dictionary.counts, dictionary.dates, dictionary.common_scales):
+        if list(names) != sorted(continuous_names.intersection(names)):
+            raise ValueError(
+                "counts, dates and common_scales must name distinct continuous variables, in ascending order"
+            )
+    for name in set(dictionary.counts).intersection(dictionary.dates):
+        raise ValueError(f"{name!r} is both a count and a date")
+    outcome_names = [follow_up.name for follow_up in dictionary.follow_ups]
+    if outcome_names != sorted(types.keys() & outcome_names):
+        raise ValueError("follow_ups must name distinct variables, in ascending order")
+    first_users: dict[str, FollowUp] = {}
+    for item in dictionary.follow_ups:
+        if types[item.name] != "binary" and item.name not in dictionary.counts:
+            raise ValueError(f"{item.name!r} has a time, but is neither an event nor a count")
+        if item.time in types:
+            raise ValueError(
+                f"{item.time!r} is the time of {item.name!r}, so it cannot also be a variable; remove its row"
+            )
+        if not MIN_HORIZON <= item.horizon <= MAX_HORIZON:
+            raise ValueError(
+                f"{item.name!r} has horizon {item.horizon:g}; expected {MIN_HORIZON:g} to {MAX_HORIZON:g}"
+            )
+        if (other := first_users.setdefault(item.time, item)).horizon != item.horizon:
+            raise ValueError(
+                f"{other.name!r} and {item.name!r} share the time {item.time!r}, so they need one horizon; "
+                f"found {other.horizon:g} and {item.horizon:g}"
+            )
+
+
 def _check_tiers(tiers: Iterable[Tier], causes: dict[str, list[str]]) -> None:
     """Refuse a tier before that of a declared ancestor. The keys of `causes` are in topological order."""
     tiers_by_name = {tier.name: tier for tier in tiers}
@@ -149,10 +231,19 @@ def build_dictionary(
     derivations: Iterable[Derivation] = (),
     subgroups: Iterable[Subgroup] = (),
     tiers: Iterable[Tier] = (),
+    *,
+    follow_ups: Iterable[FollowUp] = (),
+    counts: Iterable[str] = (),
+    dates: Iterable[str] = (),
+    common_scales: Iterable[str] = (),
 ) -> Dictionary:
     return Dictionary(
         tuple(sorted(variables, key=lambda variable: variable.name)),
         tuple(sorted(derivations, key=lambda derivation: derivation.name)),
         tuple(sorted(subgroups, key=lambda subgroup: subgroup.name)),
         tuple(sorted(tiers, key=lambda tier: tier.name)),
+        tuple(sorted(follow_ups, key=lambda follow_up: follow_up.name)),
+        tuple(sorted(counts)),
+        tuple(sorted(dates)),
+        tuple(sorted(common_scales)),
     )

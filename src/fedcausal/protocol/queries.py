@@ -19,7 +19,11 @@ class MomentQuery(msgspec.Struct, frozen=True, tag="moment", forbid_unknown_fiel
     """The noisy Gram matrix of the features that the cohort's marginal answer defines."""
 
 
-Query = CountQuery | MarginalQuery | MomentQuery | FamilyQuery | RowLevelQuery
+class ProfileQuery(msgspec.Struct, frozen=True, tag="profile", forbid_unknown_fields=True):
+    """The noisy sums of all first features along each date, and each variable with a flat marginal."""
+
+
+Query = CountQuery | MarginalQuery | MomentQuery | ProfileQuery | FamilyQuery | RowLevelQuery
 
 # Each query's share of `NoisePlan.search_rho`. The remaining 40% is for row-level queries.
 RHO_SHARES: dict[type, float] = {CountQuery: 0.01, MarginalQuery: 0.1, MomentQuery: 0.49}
@@ -31,4 +35,4 @@ def compute_query_id(query: Query) -> str:
 
 
 # By query id: the queries that every search asks of every cohort.
-SUMMARY_QUERIES = {compute_query_id(query): query for query in (CountQuery(), MarginalQuery(), MomentQuery())}
+SUMMARY_QUERIES = {compute_query_id(query): query for query in (CountQuery(), MarginalQuery(), MomentQuery(), ProfileQuery())}

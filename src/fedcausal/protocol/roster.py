@@ -13,7 +13,7 @@ from fedcausal.protocol.epochs import EPOCH_EXPORT_FLOOR_SHARE, Price
 
 # Increment when an answer's bytes can change for the same data. It is part of every cohort id, so the
 # next search is charged like a refresh. Increment TEST_CODE_VERSION with it, which retires stored rosters.
-ANSWER_CODE_VERSION = 3
+ANSWER_CODE_VERSION = 4
 # Increment when a test's record, or the graph, can change for the same answers. That costs no budget.
 TEST_CODE_VERSION = 7
 

@@ -1,5 +1,7 @@
 """Computes the answers to a batch of queries on one cohort, and holds every kind to the count gate."""
 
+from fedcausal.queries.follow_up import TruncatedTable
+from fedcausal.queries.subgroups import SubgroupTable, find_selectors
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -32,6 +34,7 @@ def compute_answers(
 ) -> list[Arrays]:
     """Return one answer for each query. A prerequisite that is not in `queries` comes from `get_released`."""
     answers: dict[Query, Arrays] = {}
+    table = apply_declarations(table, dictionary, cohort.variable_names)
 
     def get_answer(query: Query) -> Arrays:
         return answers[query] if query in answers else get_released(query)
@@ -45,6 +48,16 @@ def compute_answers(
             answers.update(zip(own_queries, kind.compute_answers(computation, own_queries), strict=True))
             monitor.check_count_gate()
     return [answers[query] for query in queries]
+
+
+def apply_declarations(table: CohortTable, dictionary: Dictionary, variable_names: Sequence[str]) -> CohortTable:
+    """Return the records that every kind reads: up to each horizon, and with values only in their subgroups."""
+    definitions = dictionary.select_definitions(variable_names)
+    if definitions.follow_ups:
+        table = TruncatedTable(table, definitions)
+    if definitions.subgroups:
+        table = SubgroupTable(table, find_selectors(definitions, variable_names))
+    return table
 
 
 class _Monitor:

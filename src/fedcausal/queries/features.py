@@ -1,5 +1,9 @@
 """The bounded integer features that a cohort's marginal answer defines for each variable."""
 
+from dataclasses import replace
+from fedcausal.protocol.encoding import Arrays
+from fedcausal.queries.follow_up import Residual
+from fedcausal.queries.marginal.answer import NoiseScales, get_noise_scales, has_tied_median
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -43,6 +47,11 @@ _FEATURE_WEIGHTS = np.array([1.0, 0.55, 0.4, 0.3, 0.25, 0.25, 0.25, 0.25])
 _MAX_SECONDARY_VALUE = 3.0
 _MAX_CATEGORICAL_SQUARED_NORM = 8.0
 _MAX_SQUARED_WEIGHT = 16.0
+# Rho's noise on a sum is about this times the squared norm and the noise factor (journal/family-queries.md).
+_JUMP_NOISE_RATIO, _MIN_JUMP_NORM = 0.77, 13.6
+# Without ties, neighbouring quantiles from 0.05 to 0.95 are about 60 or more of the 1,024 cells apart.
+_MAX_TIE_CELL_COUNT = 16
+_INNER_QUANTILES = slice(2, -2)
 
 # Whether a variable has an extra feature, and whether that is 1 on observed or on missing values.
 NO_MASK, MISSING_MASK, OBSERVED_MASK = 0, 1, 2
@@ -59,23 +68,25 @@ class FeatureMap:
     # Aligns features across cohorts: the polynomial degree minus 1, or the level of a categorical variable.
     slots: NDArray[np.int64]
     mask_kind: int = NO_MASK
-    # The most that a change of level adds to a product of features; 0 for a continuous variable.
+    # The most that a change of level, or from a tied value, adds to a product of features; 0 without ties.
     count_unit: int = 0
+    # The expected standard deviation of the first feature, in `FEATURE_UNIT`s.
+    deviation: float = 1.0
 
 
 def build_feature_maps(
-    marginals: Sequence[Marginal], noise_factor: float, indices: Sequence[int] | None = None
+    marginals: Sequence[Marginal], marginal_answer: Arrays, indices: Sequence[int] | None = None
 ) -> list[FeatureMap]:
     """Return the maps of the cohort's variables at `indices`, by default of all.
 
-    `noise_factor` is that of the marginal answer. A suppressed variable has no features.
+    `marginals` are all those of `marginal_answer`. A suppressed variable has no features.
     """
-    squared_norm = 1.0 + sum(1.7 for marginal in marginals if marginal.observed_count)
-    # A change of level moves a feature by at most this. More would raise the noise, which must hide
-    # min_record_count such changes, above what the sensitivity needs.
-    max_jump = math.sqrt(max(3.0, 0.22 * squared_norm))
+    scales, squared_norm = get_noise_scales(marginal_answer), _estimate_squared_norm(marginals)
+    max_jump = compute_max_jump(marginals, scales)
     # About the standard deviation of the noise on a sum of products of two primary features.
-    product_noise = 0.32 * noise_factor * (1.5 * squared_norm + 12)
+    product_noise = max(
+        0.707 * scales.moment_noise_factor * (1.5 * squared_norm + 12), scales.moment_floor_deviation
+    )
     basis_sizes = [_choose_basis_size(marginal, product_noise) for marginal in marginals]
     max_basis_size = max(basis_sizes, default=0)
     while 1 + sum(1 + min(size, max_basis_size) for size in basis_sizes) > MAX_FEATURE_COUNT:
@@ -86,10 +97,69 @@ def build_feature_maps(
         if marginal.variable.is_discrete:
             feature_map = _build_discrete_map(marginal, basis_size, max_jump, weights[index])
         else:
-            skew_ratio = _estimate_skew_ratio(marginal, noise_factor * math.sqrt(len(marginals)))
-            feature_map = _build_continuous_map(marginal, basis_size, skew_ratio, weights[index])
+            skew_ratio = estimate_skew_ratio(marginal, scales.noise_factor * math.sqrt(len(marginals)))
+            feature_map = build_continuous_map(marginal, basis_size, skew_ratio, weights[index])
+            feature_map = _limit_tied_features(feature_map, marginal, max_jump)
         feature_maps.append(_add_mask(feature_map, marginal))
     return feature_maps
+
+
+def compute_max_jump(marginals: Sequence[Marginal], scales: NoiseScales) -> float:
+    """Return the largest change of a feature between levels at which the floor adds no noise to other sums.
+
+    Rho needs noise in proportion to `moment_noise_factor` and the squared norm, and the floor needs
+    `moment_floor_deviation * jump**2`. A jump of 1 is that of the intercept.
+    """
+    noise = _JUMP_NOISE_RATIO * scales.moment_noise_factor * max(_MIN_JUMP_NORM, _estimate_squared_norm(marginals))
+    return math.sqrt(max(1.0, noise / scales.moment_floor_deviation))
+
+
+def build_residual_map(
+    feature_map: FeatureMap, marginal: Marginal, residual: Residual, max_jump: float
+) -> FeatureMap:
+    """Return the map of an outcome's residual: one linear feature, which replaces that of `feature_map`."""
+    if marginal.variable.is_discrete:
+        deviation = math.sqrt(marginal.outcome_mean * (1 - marginal.outcome_mean))
+    else:
+        deviation = max(math.sqrt(marginal.outcome_mean), float(marginal.quantiles[-2]) / 5)
+    jump = max(residual.max_outcome, residual.max_fitted_value)
+    slope = min(feature_map.deviation / deviation, max_jump / jump)
+    grid = Grid(0.0, residual.grid_scale, _CELL_COUNT, False)
+    values = np.append(grid.decode_positions(np.arange(_CELL_COUNT) + 0.5), [0.0, 0.0])
+    table = _quantize(slope * values.clip(-residual.max_fitted_value, residual.max_outcome))[None]
+    count_unit = (math.ceil(slope * jump * FEATURE_UNIT) + 1) ** 2
+    return _add_mask(FeatureMap(grid, table, feature_map.slots, NO_MASK, count_unit, slope * deviation), marginal)
+
+
+def _estimate_squared_norm(marginals: Sequence[Marginal]) -> float:
+    return 1.0 + 1.7 * sum(marginal.observed_count > 0 for marginal in marginals)
+
+
+def _limit_tied_features(feature_map: FeatureMap, marginal: Marginal, max_jump: float) -> FeatureMap:
+    """If the released quantiles show a tied value, scale the features to within `max_jump` of that value's.
+
+    Such a variable has cells like a discrete one. Its other values are unknown, so the bound covers them all.
+    """
+    if (grid := feature_map.grid) is None:
+        return feature_map
+    cells = grid.encode_values(marginal.quantiles[_INNER_QUANTILES])
+    if marginal.zero_count:
+        tied_cell = grid.cell_count + 1
+    elif np.diff(cells).min() <= _MAX_TIE_CELL_COUNT:
+        tied_cell = cells[np.diff(cells).argmin()]
+    elif has_tied_median(marginal.quantiles):
+        tied_cell = cells[len(cells) // 2]
+    else:
+        return feature_map
+
+    def compute_count_unit(table: NDArray[np.int16]) -> int:
+        return int(np.square(table.astype(np.int64) - table[:, tied_cell, None]).sum(axis=0).max())
+
+    scale = min(max_jump * FEATURE_UNIT / math.sqrt(max(compute_count_unit(feature_map.table), 1)), 1.0)
+    table = np.rint(feature_map.table * scale).astype(np.int16)
+    return replace(
+        feature_map, table=table, count_unit=compute_count_unit(table), deviation=scale * feature_map.deviation
+    )
 
 
 def _choose_weights(marginals: Sequence[Marginal], max_added_norm: float) -> NDArray[np.float64]:
@@ -116,13 +186,16 @@ def _choose_basis_size(marginal: Marginal, product_noise: float) -> int:
         return (
             contrast_count if marginal.variable.type == "categorical" else min(contrast_count, MAX_BASIS_SIZE)
         )
+    if marginal.time_mean:
+        # Higher powers of a residual depend on the follow-up time.
+        return 1
     for max_noise, basis_size in _BASIS_SIZES:
         if product_noise < max_noise * marginal.observed_count:
             return basis_size
     return _MIN_BASIS_SIZE
 
 
-def _build_continuous_map(
+def build_continuous_map(
     marginal: Marginal, basis_size: int, skew_ratio: float, weight: float
 ) -> FeatureMap:
     if not marginal.observed_count:
@@ -131,8 +204,8 @@ def _build_continuous_map(
     # Two more entries follow the cells: a missing value, whose weight is 0, and an exact 0.
     values = np.append(grid.decode_positions(np.arange(_CELL_COUNT) + 0.5), [0.0, 0.0])
     standardized = (values - grid.center) / (grid.scale / 2)
-    scores = _compute_scores(standardized, skew_ratio)
-    quantile_scores = _compute_scores((marginal.quantiles - grid.center) / (grid.scale / 2), skew_ratio)
+    scores = compute_scores(standardized, skew_ratio)
+    quantile_scores = compute_scores((marginal.quantiles - grid.center) / (grid.scale / 2), skew_ratio)
     # Polynomials are constant beyond the outer quantiles, where they would grow without fitting anything.
     bounded = scores.clip(min(quantile_scores[0], -1.5), max(quantile_scores[-1], 1.5))
     basis = _compute_powers(bounded / np.sqrt(bounded * bounded + _POLYNOMIAL_WIDTH**2), basis_size)
@@ -140,18 +213,18 @@ def _build_continuous_map(
     # Small bases belong to noisy cohorts, whose outer quantiles are unreliable.
     prior_share = 0.05 if basis_size > 3 else 0.7
     zero_share = marginal.zero_count / marginal.observed_count
-    weights = _estimate_cell_weights(scores[:-2], quantile_scores, prior_share)
+    weights = estimate_cell_weights(scores[:-2], quantile_scores, prior_share)
     weights = np.append(weights * (1 - zero_share), [0.0, zero_share])
     features, slots = _orthonormalize(basis, weights)
     features[:, _CELL_COUNT] = 0
     limits = np.where(slots == 0, 1.5 * _MAX_SCORE, _MAX_SECONDARY_VALUE)
     scales = np.minimum(_FEATURE_WEIGHTS[slots], limits / np.abs(features).max(axis=1))
     scales[0] *= weight
-    return FeatureMap(grid, _quantize(features * scales[:, None]), slots)
+    return FeatureMap(grid, _quantize(features * scales[:, None]), slots, deviation=float(scales[0]))
 
 
 @compile_cached(error_model="numpy")
-def _estimate_cell_weights(
+def estimate_cell_weights(
     scores: NDArray[np.float64], quantile_scores: NDArray[np.float64], prior_share: float
 ) -> NDArray[np.float64]:
     """Return each cell's probability: uniform between quantiles, mixed with a bell-shaped prior."""
@@ -185,7 +258,7 @@ def _compute_slope(values: NDArray[np.float64], index: int) -> float:
     return (values[upper] - values[lower]) / (upper - lower)
 
 
-def _estimate_skew_ratio(marginal: Marginal, count_noise: float) -> float:
+def estimate_skew_ratio(marginal: Marginal, count_noise: float) -> float:
     """Return exp(sigma) of the shifted log-normal distribution with the same three quantiles, or 1."""
     lower, median, upper = marginal.quantiles[[LOWER_INDEX, MEDIAN_INDEX, UPPER_INDEX]]
     shorter, longer = sorted([median - lower, upper - median])
@@ -197,7 +270,7 @@ def _estimate_skew_ratio(marginal: Marginal, count_noise: float) -> float:
 
 
 @compile_cached()
-def _compute_scores(standardized: NDArray[np.float64], skew_ratio: float) -> NDArray[np.float64]:
+def compute_scores(standardized: NDArray[np.float64], skew_ratio: float) -> NDArray[np.float64]:
     """Return the increasing function that maps a shifted log-normal distribution to the standard normal.
 
     Beyond three standard deviations on the short side it continues linearly, so it has no pole.
@@ -241,7 +314,7 @@ def _build_discrete_map(marginal: Marginal, basis_size: int, max_jump: float, we
     table = np.zeros((len(slots), _DISCRETE_CODE_COUNT), np.int16)
     table[:, : len(counts)] = _quantize(features * scales[:, None])[:, sources]
     jumps = table[:, levels].astype(np.int64) - table[:, levels[mode], None]
-    return FeatureMap(None, table, slots, count_unit=int((jumps * jumps).sum(axis=0).max()))
+    return FeatureMap(None, table, slots, count_unit=int((jumps * jumps).sum(axis=0).max()), deviation=float(scales[0]))
 
 
 def _add_mask(feature_map: FeatureMap, marginal: Marginal) -> FeatureMap:
@@ -255,7 +328,7 @@ def _add_mask(feature_map: FeatureMap, marginal: Marginal) -> FeatureMap:
     mask_kind = MISSING_MASK if 0 < marginal.missing_count < marginal.observed_count else OBSERVED_MASK
     mask = (is_missing == (mask_kind == MISSING_MASK)).astype(np.int16) * np.int16(FEATURE_UNIT)
     table = np.vstack([feature_map.table, mask])
-    return FeatureMap(feature_map.grid, table, feature_map.slots, mask_kind, feature_map.count_unit)
+    return replace(feature_map, table=table, mask_kind=mask_kind)
 
 
 def _compute_powers(values: NDArray[np.float64], count: int) -> NDArray[np.float64]:

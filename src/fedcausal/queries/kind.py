@@ -5,6 +5,9 @@ budget, the quota and the noise floor, and `executor` holds every kind to the co
 the most restrictive one, so a kind that overrides nothing gets no exemption.
 """
 
+from fedcausal.queries.summed_features import SummedFeatures, build_summed_features
+from fedcausal.runtime.cores import SHORT_CALL_LOCK
+from fedcausal.protocol.queries import MarginalQuery
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -42,6 +45,12 @@ class Computation(Generic[QueryType]):
     @property
     def variables(self) -> list[Variable]:
         return list_variables(self.cohort, self.dictionary)
+
+    def build_features(self) -> SummedFeatures:
+        """Return the features that the marginal answer defines. It must be a prerequisite."""
+        marginal_answer = self.get_answer(MarginalQuery())
+        with SHORT_CALL_LOCK:
+            return build_summed_features(self.table, self.dictionary, self.cohort.variable_names, marginal_answer)
 
 
 class QueryKind(ABC, Generic[QueryType]):

@@ -1,5 +1,6 @@
 """The kinds of query that a site answers. To add one, list it here and in `protocol.queries.Query`."""
 
+from fedcausal.queries.profile.kind import ProfileKind
 from typing import Any
 
 from fedcausal.protocol.dictionary import Dictionary
@@ -18,7 +19,7 @@ from fedcausal.queries.row_level.kind import RowLevelKind
 # By query type. Each kind follows those of its prerequisites.
 QUERY_KINDS: dict[type, QueryKind[Any]] = {
     kind.query_type: kind
-    for kind in (CountKind(), MarginalKind(), MomentKind(), FamilyKind(), RowLevelKind())
+    for kind in (CountKind(), MarginalKind(), MomentKind(), ProfileKind(), FamilyKind(), RowLevelKind())
 }
 
 

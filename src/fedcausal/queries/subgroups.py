@@ -35,7 +35,11 @@ class SubgroupTable:
     def __init__(self, source: CohortTable, selectors: Selectors) -> None:
         self.source, self.selectors = source, selectors
         self.variable_names = source.variable_names
-        self.row_count, self.block_count = source.row_count, source.block_count
+        self.block_count = source.block_count
+
+    @property
+    def row_count(self) -> int:
+        return self.source.row_count
 
     def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
         columns = self.source.read_block(block_index, variable_names)

@@ -102,12 +102,12 @@ def test_continuous_variables_with_few_values_stay_within_the_floor(shares, min_
     limit = get_round_price(price, "moments", min_record_count).floor_share
     # The unchanged features exceed the limit. At a `min_record_count` of 10, rho's noise can hide that.
     assert measure_information(records, with_cell, price, 50) > limit
-    build_map = features._build_continuous_map
+    build_map = features.build_continuous_map
 
     def build_limited_map(marginal, *arguments):
         return limit_tied_features(build_map(marginal, *arguments), marginal, max_jump=3.0)
 
-    monkeypatch.setattr(features, "_build_continuous_map", build_limited_map)
+    monkeypatch.setattr(features, "build_continuous_map", build_limited_map)
     assert 0 < measure_information(records, with_cell, price, min_record_count) <= limit
 
 

@@ -4,6 +4,7 @@ A sum covers the family's complete cases that also have its *partial* variables:
 missing values, and those with a subgroup. A record adds 0 or 1 to the count of each such group.
 """
 
+from fedcausal.queries.group_gate import apply_group_gate
 import math
 from collections.abc import Sequence
 
@@ -26,11 +27,6 @@ _INTERSECT, _STORE, _COUNT, _RESET = range(4)
 _EMPTY_GROUP = -1
 
 GATE_RHO_SHARE = 0.08
-_STAGE_RHO_SHARE = GATE_RHO_SHARE / 4
-# A set holds the groups whose noisy count exceeds the gate's threshold by this many of its deviations.
-_SET_MARGINS = (-math.inf, 0.0, 1.5, 3.0, 6.0)
-# About the margin of `Mechanism.apply_count_gate`, in deviations. It affects only which sets are tested.
-_GATE_MARGIN = 7.5
 
 
 class CompleteCases:
@@ -82,7 +78,7 @@ class CompleteCases:
         has_passed = np.ones(len(counts) + 1, np.bool_)
         for label, is_member in (("single", self._name_counts <= 1), ("joint", self._name_counts > 1)):
             if is_member.any():
-                has_passed[:-1][is_member] = _test_groups(label, counts[is_member], mechanism)
+                has_passed[:-1][is_member] = apply_group_gate(f"{label} group", counts[is_member], mechanism, GATE_RHO_SHARE / 2)
         return [has_passed[groups] for groups in self._entry_groups]
 
 
@@ -104,40 +100,6 @@ def _list_partial_sets(model: Model) -> tuple[list[tuple[str, ...]], NDArray[np.
     )
     rows, columns = get_triangle_indices(len(model.terms))
     return list(unions), matrix[term_indices[rows], term_indices[columns]]
-
-
-def _test_groups(label: str, exact_counts: Integers, mechanism: Mechanism) -> NDArray[np.bool_]:
-    """Return which groups pass the count gate.
-
-    A noisy count for each group has a sensitivity that grows with their number, and would need thousands of
-    records to pass. The least count of a set of groups has sensitivity 1. So the noisy counts only select a
-    few nested sets, and each set whose least count passes is released. No count leaves the site.
-    """
-    estimates, estimate_deviation = mechanism.add_noise(
-        f"{label} group counts",
-        exact_counts,
-        l2_sensitivity=math.sqrt(len(exact_counts)) * (1 + 1e-9),
-        rho_share=_STAGE_RHO_SHARE,
-        count_unit=0,
-    )
-    if not estimate_deviation:
-        # The reference's mechanism adds no noise.
-        return mechanism.apply_count_gate(exact_counts, exact_counts, 0.0)
-    sensitivity = math.sqrt(len(_SET_MARGINS)) * (1 + 1e-9)
-    gate_deviation = max(
-        sensitivity / math.sqrt(2 * _STAGE_RHO_SHARE * mechanism.rho), mechanism.min_record_count
-    )
-    threshold = mechanism.min_record_count + _GATE_MARGIN * gate_deviation
-    sets = (estimates - threshold) / (estimate_deviation + gate_deviation) >= np.array(_SET_MARGINS)[:, None]
-    least_counts = np.array([exact_counts[groups].min() if groups.any() else 0 for groups in sets], np.int64)
-    noisy_counts, deviation = mechanism.add_noise(
-        f"least {label} group counts",
-        least_counts,
-        l2_sensitivity=sensitivity,
-        rho_share=_STAGE_RHO_SHARE,
-        count_unit=0,
-    )
-    return np.asarray(sets[mechanism.apply_count_gate(least_counts, noisy_counts, deviation)].any(axis=0))
 
 
 @compile_subroutine

@@ -17,10 +17,10 @@ from fedcausal.ingest.table import MISSING_CODE
 from fedcausal.numerics.products import MAX_MAGNITUDE as MAX_INTEGER
 from fedcausal.protocol.family_queries import CURVE_BASIS_SIZE, Curve, Feature, Levels, Missing, Spline
 from fedcausal.queries.features import (
-    _build_continuous_map,
-    _compute_scores,
-    _estimate_cell_weights,
-    _estimate_skew_ratio,
+    build_continuous_map,
+    compute_scores,
+    estimate_cell_weights,
+    estimate_skew_ratio,
 )
 from fedcausal.queries.marginal.answer import (
     MAX_UNMASKED_SHARE,
@@ -97,9 +97,10 @@ class FeatureTables:
         marginals: Sequence[Marginal],
         noise_factor: float,
         selectors: Selectors,
+        time_marginals: Sequence[Marginal] = (),
     ) -> None:
         # A variable that fails the marginals' count gate is treated as absent.
-        self.marginals = {item.variable.name: item for item in marginals if item.observed_count}
+        self.marginals = {item.variable.name: item for item in (*marginals, *time_marginals) if item.observed_count}
         self._count_noise = noise_factor * math.sqrt(len(marginals))
         self.selectors = selectors
         self._tables: dict[Feature, FeatureTable | None] = {}
@@ -216,17 +217,17 @@ class FeatureTables:
 
 def _build_basis(marginal: Marginal, count_noise: float) -> _ContinuousBasis:
     """The curves are the features of the moment answer, with unit variance and always in full number."""
-    skew_ratio = _estimate_skew_ratio(marginal, count_noise)
-    feature_map = _build_continuous_map(marginal, CURVE_BASIS_SIZE, skew_ratio, 1.0)
+    skew_ratio = estimate_skew_ratio(marginal, count_noise)
+    feature_map = build_continuous_map(marginal, CURVE_BASIS_SIZE, skew_ratio, 1.0)
     grid = feature_map.grid
     assert grid is not None
     values = grid.decode_positions(np.arange(CELL_COUNT) + 0.5)
     scores, quantile_scores = (
-        _compute_scores((items - grid.center) / (grid.scale / 2), skew_ratio)
+        compute_scores((items - grid.center) / (grid.scale / 2), skew_ratio)
         for items in (values, marginal.quantiles)
     )
     zero_share = marginal.zero_count / marginal.observed_count
-    cell_probabilities = _estimate_cell_weights(scores, quantile_scores, 0.05)
+    cell_probabilities = estimate_cell_weights(scores, quantile_scores, 0.05)
     probabilities = np.append(cell_probabilities * (1 - zero_share), [0.0, zero_share])
     curves = [row / math.sqrt(sum_in_order(probabilities * row * row)) for row in feature_map.table]
     quantile_codes = np.sort(np.searchsorted(values, marginal.quantiles).clip(0, CELL_COUNT - 1))

@@ -35,7 +35,7 @@ from fedcausal.queries.family.kernel import LOW_RESIDUAL_DIVISOR
 from fedcausal.queries.family.models import Model, assign_chains, build_models
 from fedcausal.queries.family.noise_floor import Precisions, split_precisions
 from fedcausal.queries.family.sums import compute_exact_sums
-from fedcausal.queries.marginal.answer import decode_marginals
+from fedcausal.queries.marginal.answer import decode_marginals, decode_time_marginals
 from fedcausal.queries.subgroups import SubgroupTable, find_selectors
 
 _SUM_RHO_SHARE = 1 - GATE_RHO_SHARE
@@ -67,7 +67,8 @@ def build_design(
     """`max_cell_precision` is the query's part of the noise floor: `floor_share / min_record_count**2`."""
     marginals = decode_marginals([dictionary.get_variable(name) for name in variable_names], marginal_answer)
     selectors = find_selectors(dictionary, variable_names)
-    tables = FeatureTables(marginals, float(marginal_answer["noise_factor"][0]), selectors)
+    times = decode_time_marginals(dictionary, variable_names, marginal_answer)
+    tables = FeatureTables(marginals, float(marginal_answer["noise_factor"][0]), selectors, times)
     if not (models := build_models(query, tables)):
         return Design(query, tables, models, None)
     allocation = allocate_noise(

@@ -1,12 +1,13 @@
 """The content of a marginal answer, and the grid on which continuous values are binned."""
 
+from typing import NamedTuple
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.protocol.dictionary import Variable
+from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import Arrays
 
 QUANTILE_PROBABILITIES = np.array([0.001, 0.01, 0.05, 0.16, 0.3, 0.5, 0.7, 0.84, 0.95, 0.99, 0.999])
@@ -17,6 +18,8 @@ MAX_SKEW_RATIO = 12
 # A variable with no more missing values than this, for each observed one, needs no mask.
 MAX_UNMASKED_SHARE = 5e-4
 _TIED_SCALE_SHARE = 0.8
+# The arrays of the columns of follow-up time have the names of the variables' arrays, after this.
+TIME_PREFIX = "time_"
 
 
 @dataclass(frozen=True)
@@ -35,6 +38,9 @@ class Marginal:
     quantiles: NDArray[np.float64]
     # Whether the noisy counts show enough missing values to bias a covariance.
     needs_mask: bool = False
+    # For an event or a count with a follow-up, and otherwise 0: the means of the records that have it.
+    outcome_mean: float = 0.0
+    time_mean: float = 0.0
 
     def get_quantiles(self, probabilities: NDArray[np.float64]) -> NDArray[np.float64]:
         """Return quantiles of all observed values of a continuous variable, zeros included."""
@@ -51,11 +57,35 @@ class Marginal:
         return values[upper - 1] + fractions * (values[upper] - values[upper - 1])
 
 
-def encode_marginals(marginals: Sequence[Marginal], noise_factor: float) -> Arrays:
-    """`noise_factor` is 1 / sqrt(2 * rho), also without noise: the reference then has a site's features."""
+class NoiseScales(NamedTuple):
+    """What the features depend on. An answer without noise has a site's scales too, and so its features."""
+
+    # The deviation of the noise on a level's count, divided by the root of the number of variables.
+    noise_factor: float
+    # For the moments' round: 1 / sqrt(2 * rho), and the least deviation that the floor permits on a count.
+    moment_noise_factor: float
+    moment_floor_deviation: float
+
+
+def get_noise_scales(arrays: Arrays) -> NoiseScales:
+    return NoiseScales(float(arrays["noise_factor"][0]), *arrays["moment_scales"].tolist())
+
+
+def encode_marginals(
+    marginals: Sequence[Marginal], scales: NoiseScales, time_marginals: Sequence[Marginal] = ()
+) -> Arrays:
+    return {
+        "noise_factor": np.array(scales[:1]),
+        "moment_scales": np.array(scales[1:]),
+        **_encode_variables(marginals),
+        **{TIME_PREFIX + name: array for name, array in _encode_variables(time_marginals).items()},
+    }
+
+
+def _encode_variables(marginals: Sequence[Marginal]) -> Arrays:
     continuous = [marginal for marginal in marginals if not marginal.variable.is_discrete]
     return {
-        "noise_factor": np.array([noise_factor]),
+        "follow_up_means": np.array([(item.outcome_mean, item.time_mean) for item in marginals]).reshape(-1, 2),
         "observed_counts": np.array([marginal.observed_count for marginal in marginals], np.int64),
         "missing_counts": np.array([marginal.missing_count for marginal in marginals], np.int64),
         "needs_masks": np.array([marginal.needs_mask for marginal in marginals], np.uint8),
@@ -70,6 +100,8 @@ def encode_marginals(marginals: Sequence[Marginal], noise_factor: float) -> Arra
 def decode_marginals(variables: Sequence[Variable], arrays: Arrays) -> list[Marginal]:
     """`variables` are those of the cohort, in order."""
     level_counts, quantiles = np.array(arrays["level_counts"]), np.array(arrays["quantiles"])
+    # The answers of versions 1 to 3 have no follow-up.
+    means = arrays.get("follow_up_means", np.zeros((len(variables), 2))).tolist()
     marginals = []
     level_start = continuous_index = 0
     for index, variable in enumerate(variables):
@@ -83,11 +115,22 @@ def decode_marginals(variables: Sequence[Variable], arrays: Arrays) -> list[Marg
                 zero_count=0 if variable.is_discrete else int(arrays["zero_counts"][continuous_index]),
                 quantiles=np.empty(0) if variable.is_discrete else quantiles[continuous_index],
                 needs_mask=bool(arrays["needs_masks"][index]),
+                outcome_mean=means[index][0],
+                time_mean=means[index][1],
             )
         )
         level_start = level_stop
         continuous_index += not variable.is_discrete
     return marginals
+
+
+def decode_time_marginals(dictionary: Dictionary, variable_names: Sequence[str], arrays: Arrays) -> list[Marginal]:
+    """Return the marginals of `dictionary.list_time_names(variable_names)`, truncated at their horizons."""
+    times = [dictionary.get_variable(name) for name in dictionary.list_time_names(variable_names)]
+    own_arrays = {
+        name.removeprefix(TIME_PREFIX): array for name, array in arrays.items() if name.startswith(TIME_PREFIX)
+    }
+    return decode_marginals(times, own_arrays) if times else []
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,8 @@
 """Noisy histograms. A record falls in one bin of each, so every histogram has sensitivity 1.
 
 Each variable has an equal share of the query's rho. A continuous variable spends it on fixed logarithmic
-bins and then on grids that are fitted to the earlier noisy counts, so no bound or scale is needed.
+bins and then on grids that are fitted to the earlier noisy counts, so no bound or scale is needed. Only the
+counts of levels, zeros and missing values are released, and each is in one histogram.
 """
 
 import math
@@ -47,24 +48,26 @@ class _Estimator:
     noisy_counts: NDArray[np.int64]
     deviation: float
 
-    def __init__(self, variable: Variable, mechanism: Mechanism, rho_share: float) -> None:
+    def __init__(self, variable: Variable, mechanism: Mechanism, rho_share: float, floor_share: float) -> None:
+        """`floor_share` is the part of the query's floor that the released counts may use."""
         self.variable = variable
         # The grid of the next histogram. None before the first, and after the last.
         self.grid: Grid | None = None
         self._mechanism = mechanism
         self._rho_share = rho_share
+        self._count_unit = 1 / math.sqrt(floor_share)
         self._stage = 0
         self._is_converged = False
 
     def add_levels(self, counts: NDArray[np.int64]) -> None:
         exact = np.append(counts[: len(self.variable.levels)], counts[MISSING_CODE])
-        noisy, self.deviation = self._add_noise("levels", exact, 1.0)
+        noisy, self.deviation = self._add_noise("levels", exact, 1.0, self._count_unit)
         self.exact_counts, self.noisy_counts = exact, noisy
         missing_count = _denoise_count(noisy[-1], self.deviation)
         self.marginal = Marginal(self.variable, 0, missing_count, noisy[:-1], 0, np.empty(0))
 
     def add_magnitudes(self, exact: NDArray[np.int64], count_answer: Arrays) -> None:
-        noisy, deviation = self._add_noise("magnitudes", exact, _LOGARITHMIC_SHARE)
+        noisy, deviation = self._add_noise("magnitudes", exact, _LOGARITHMIC_SHARE, self._count_unit)
         record_count, count_deviation = (
             int(count_answer["record_count"][0]),
             count_answer["noise_deviation"][0],
@@ -100,7 +103,7 @@ class _Estimator:
         """Fit the next grid to this histogram. Once its scale has settled, the next one spends the rest."""
         is_last = self._is_converged or self._stage + 1 == len(_REFINEMENT_SHARES)
         share = math.fsum(_REFINEMENT_SHARES[self._stage :]) if is_last else _REFINEMENT_SHARES[self._stage]
-        noisy, deviation = self._add_noise(f"cells {self._stage}", exact[: grid.cell_count], share)
+        noisy, deviation = self._add_noise(f"cells {self._stage}", exact[: grid.cell_count], share, 0.0)
         count = self.marginal.observed_count - self.marginal.zero_count
         positions = _locate_quantiles(noisy, count, deviation)
         quantiles = grid.decode_positions(positions)
@@ -136,20 +139,26 @@ class _Estimator:
         )
 
     def _add_noise(
-        self, stage: str, counts: NDArray[np.int64], share: float
+        self, stage: str, counts: NDArray[np.int64], share: float, count_unit: float
     ) -> tuple[NDArray[np.int64], float]:
         label = f"{stage}:{self.variable.name}"
-        return self._mechanism.add_noise(label, counts, l2_sensitivity=1, rho_share=share * self._rho_share)
+        return self._mechanism.add_noise(label, counts, l2_sensitivity=1, rho_share=share * self._rho_share, count_unit=count_unit)
 
 
-def compute_marginal_answer(
+def estimate_marginals(
     table: CohortTable,
     variables: Sequence[Variable],
+    floor_shares: Sequence[float],
     count_answer: Arrays,
     mechanism: Mechanism,
+    rho_share: float,
     thread_count: int,
-) -> Arrays:
-    estimators = [_Estimator(variable, mechanism, 1 / len(variables)) for variable in variables]
+) -> list[Marginal]:
+    """Each variable spends `rho_share` of the query's rho, and its entry of `floor_shares` of the floor."""
+    estimators = [
+        _Estimator(variable, mechanism, rho_share, floor_share)
+        for variable, floor_share in zip(variables, floor_shares, strict=True)
+    ]
     histograms = _count_values(table, estimators, thread_count)
     with SHORT_CALL_LOCK:
         for estimator, counts in zip(estimators, histograms, strict=True):
@@ -167,8 +176,7 @@ def compute_marginal_answer(
     for deviation in sorted({estimator.deviation for estimator in estimators}):
         group = [estimator for estimator in estimators if estimator.deviation == deviation]
         marginals.update((marginal.variable.name, marginal) for marginal in _apply_gate(group, mechanism))
-    noise_factor = 1 / math.sqrt(2 * mechanism.rho)
-    return encode_marginals([marginals[variable.name] for variable in variables], noise_factor)
+    return [marginals[variable.name] for variable in variables]
 
 
 def _apply_gate(estimators: Sequence[_Estimator], mechanism: Mechanism) -> list[Marginal]:

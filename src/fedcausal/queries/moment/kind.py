@@ -28,18 +28,8 @@ class MomentKind(SummaryKind[MomentQuery]):
         self, computation: Computation[MomentQuery], queries: Sequence[MomentQuery]
     ) -> list[Arrays]:
         [query] = queries
-        count_answer = computation.get_answer(CountQuery())
-        marginal_answer = computation.get_answer(MarginalQuery())
-        table, variables, mechanism = (
-            computation.table,
-            computation.variables,
-            computation.get_mechanism(query),
-        )
-        return [
-            compute_moment_answer(
-                table, variables, count_answer, marginal_answer, mechanism, computation.thread_count
-            )
-        ]
+        count_answer, mechanism = computation.get_answer(CountQuery()), computation.get_mechanism(query)
+        return [compute_moment_answer(computation.build_features(), count_answer, mechanism, computation.thread_count)]
 
     def check_answer(
         self, cohort: Cohort, dictionary: Dictionary, query: MomentQuery, arrays: Arrays

@@ -6,6 +6,7 @@ record adds to the lower triangle a vector of squared length
 100 * sum(f_i**2 * f_j**2 for i > j) + 49 * sum(f_i**4) <= 50 * |f|**4.
 """
 
+from fedcausal.queries.summed_features import SummedFeatures
 import math
 from collections.abc import Sequence
 from dataclasses import replace
@@ -40,19 +41,12 @@ _SUM_UNIT = _OFF_DIAGONAL_WEIGHT * FEATURE_UNIT**2
 
 
 def compute_moment_answer(
-    table: CohortTable,
-    variables: Sequence[Variable],
-    count_answer: Arrays,
-    marginal_answer: Arrays,
-    mechanism: Mechanism,
-    thread_count: int,
+    features: SummedFeatures, count_answer: Arrays, mechanism: Mechanism, thread_count: int
 ) -> Arrays:
-    marginals = decode_marginals(variables, marginal_answer)
-    noise_factor = float(marginal_answer["noise_factor"][0])
+    variables, feature_maps = features.variables, features.maps
     with SHORT_CALL_LOCK:
-        feature_maps = build_feature_maps(marginals, noise_factor)
-        summed_maps = list(map(_choose_summed_map, feature_maps, marginals))
-        reader = FeatureReader(table, variables, summed_maps)
+        summed_maps = list(map(_choose_summed_map, feature_maps, features.marginals))
+        reader = FeatureReader(features.table, variables, summed_maps)
     has_features = np.array([len(feature_map.slots) > 0 for feature_map in feature_maps], np.bool_)
     first, second = np.tril_indices(len(variables))
     is_gated = ~(has_features[first] & has_features[second])

@@ -1,10 +1,6 @@
-"""The count gate for the sums of pairs of variables. See journal/pair-gate.md.
+"""The count gate for the sums of pairs of variables. The noisy Gram matrix selects the sets that it tests."""
 
-A noisy count for each pair would have a sensitivity in proportion to the number of variables. The least
-count in a set of pairs has sensitivity 1, because a record adds 0 or 1 to every count. So the gate tests
-a few nested sets, which the noisy Gram matrix alone selects, and releases the sets whose least count passes.
-"""
-
+from fedcausal.queries.group_gate import gate_nested_sets
 import math
 from collections.abc import Sequence
 
@@ -17,10 +13,6 @@ from fedcausal.queries.features import MISSING_MASK, NO_MASK, FeatureMap
 from fedcausal.queries.marginal.answer import MAX_UNMASKED_SHARE
 
 PAIR_GATE_RHO_SHARE = 0.03
-# A set holds the pairs whose estimated count exceeds the gate's threshold by this many deviations.
-_SET_MARGINS = (-math.inf, 0.0, 1.5, 3.0, 5.0, 9.0)
-# About the margin of `Mechanism.apply_count_gate`, in deviations. It affects only which sets are tested.
-_GATE_MARGIN = 7.5
 
 
 def apply_pair_gate(
@@ -40,15 +32,13 @@ def apply_pair_gate(
     mask_kinds = np.array([feature_map.mask_kind for feature_map in feature_maps], np.int64)
     # The marginal answer has gated each variable's own count.
     is_pair = first != second
-    if deviation:
-        counts = _estimate_pair_counts(gram, stops, mask_kinds, first, second)
-        # A count adds up one entry of the matrix, and twice as many for each mask of missing values.
-        entry_counts = 1 + (mask_kinds == MISSING_MASK)
-        deviations = deviation * np.sqrt(entry_counts[first] * entry_counts[second])
-        is_released = _test_nested_sets(pair_counts[is_pair], counts[is_pair], deviations[is_pair], mechanism)
-    else:
-        # The reference's mechanism adds no noise.
-        is_released = mechanism.apply_count_gate(pair_counts[is_pair], pair_counts[is_pair], 0.0)
+    counts = _estimate_pair_counts(gram, stops, mask_kinds, first, second)
+    # A count adds up one entry of the matrix, and twice as many for each mask of missing values.
+    entry_counts = 1 + (mask_kinds == MISSING_MASK)
+    deviations = deviation * np.sqrt(entry_counts[first] * entry_counts[second])
+    is_released = gate_nested_sets(
+        "pair", pair_counts[is_pair], counts[is_pair], deviations[is_pair], mechanism, PAIR_GATE_RHO_SHARE
+    )
     is_gated = np.zeros(len(first), np.bool_)
     is_gated[is_pair] = ~is_released
     _erase_pairs(gram, np.append(1, stops), mask_kinds == MISSING_MASK, first[is_gated], second[is_gated])
@@ -75,31 +65,6 @@ def _estimate_pair_counts(
         + signs[first] * (offsets[second] * sums[first] + signs[second] * products)
         - (unmasked[first] + unmasked[second])
     )
-
-
-def _test_nested_sets(
-    exact_counts: NDArray[np.int64],
-    estimated_counts: NDArray[np.float64],
-    deviations: NDArray[np.float64],
-    mechanism: Mechanism,
-) -> NDArray[np.bool_]:
-    """Return which pairs are in a set whose least count passes the gate."""
-    sensitivity = math.sqrt(len(_SET_MARGINS)) * (1 + 1e-9)
-    gate_deviation = max(
-        sensitivity / math.sqrt(2 * PAIR_GATE_RHO_SHARE * mechanism.rho), mechanism.min_record_count
-    )
-    threshold = mechanism.min_record_count + _GATE_MARGIN * gate_deviation
-    margins = (estimated_counts - threshold) / (deviations + gate_deviation)
-    sets = margins >= np.array(_SET_MARGINS)[:, None]
-    least_counts = np.array([exact_counts[pairs].min() if pairs.any() else 0 for pairs in sets], np.int64)
-    noisy_counts, deviation = mechanism.add_noise(
-        "least pair counts",
-        least_counts,
-        l2_sensitivity=sensitivity,
-        rho_share=PAIR_GATE_RHO_SHARE,
-        count_unit=0,
-    )
-    return np.asarray(sets[mechanism.apply_count_gate(least_counts, noisy_counts, deviation)].any(axis=0))
 
 
 @compile_cached()

@@ -1,0 +1,68 @@
+"""The arrays of a profile answer. An *owner* is a variable whose range is divided into `BIN_COUNT` bins.
+
+owners           The owners' indices among the cohort's variables, ascending.
+ranges           For each owner: the lower edge of its first bin, and the upper edge of its last.
+coefficients     With the axes (owner, frequency, variable): the first cosine coefficients of the sums over the
+                 bins of each variable's first feature. The owner's own column has those of the record counts.
+observed_shares  For each owner and variable: the share of the records with the variable. It is 0 for the owner,
+                 and where the records that have both fail the count gate.
+units            For each variable: the integer that stands for one standard deviation of its feature.
+noise_deviation  That of the noise on a coefficient.
+"""
+
+from collections.abc import Sequence
+from functools import cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.encoding import Arrays
+from fedcausal.queries.features import FEATURE_UNIT
+
+Floats = NDArray[np.float64]
+
+BIN_COUNT = 128
+# Enough for 40 seasons. No coefficient is a sum over one bin: each covers the owner's whole range.
+FREQUENCY_COUNT = 80
+MAX_OWNER_COUNT = 8
+# The integer that stands for 1 in the cosine basis.
+COSINE_UNIT = 1 << 14
+
+
+class Profile(NamedTuple):
+    """One site's noisy sums over the bins of one variable, without the frequencies that it omits."""
+
+    bin_centers: Floats
+    row_counts: Floats
+    # Shape (bin, variable): the sum of each variable's first slot, which has variance 1.
+    sums: Floats
+    # By variable: the deviation of the noise on a sum, and the share of the rows that have the variable.
+    noises: Floats
+    observed_shares: Floats
+
+
+@cache
+def get_cosine_basis() -> NDArray[np.int64]:
+    """Return the first rows of the orthonormal DCT-II. Rounding removes the bits that differ between CPUs."""
+    angles = np.pi / BIN_COUNT * np.outer(np.arange(FREQUENCY_COUNT), np.arange(BIN_COUNT) + 0.5)
+    scales = np.sqrt((2 - (np.arange(FREQUENCY_COUNT) == 0)) / BIN_COUNT)
+    return np.rint(COSINE_UNIT * scales[:, None] * np.cos(angles)).astype(np.int64)
+
+
+def decode_profiles(dictionary: Dictionary, variable_names: Sequence[str], arrays: Arrays) -> dict[int, Profile]:
+    """Return each owner's profile. Owners and columns have their indices in `dictionary`."""
+    indices, size = [dictionary.get_index(name) for name in variable_names], len(dictionary.variables)
+    units, profiles = np.full(size, float(FEATURE_UNIT)), {}
+    units[indices] = arrays["units"]
+    for owner, (lower, upper), coefficients, own_shares in zip(
+        arrays["owners"], arrays["ranges"], arrays["coefficients"], arrays["observed_shares"], strict=True
+    ):
+        sums, shares, index = np.zeros((BIN_COUNT, size)), np.zeros(size), indices[owner]
+        sums[:, indices] = get_cosine_basis().T @ coefficients.astype(np.int64) / COSINE_UNIT
+        shares[indices] = own_shares
+        centers = lower + (upper - lower) * ((np.arange(BIN_COUNT) + 0.5) / BIN_COUNT)
+        noises = arrays["noise_deviation"][0] / units
+        profiles[index] = Profile(centers, sums[:, index] / FEATURE_UNIT, sums / units, noises, shares)
+    return profiles

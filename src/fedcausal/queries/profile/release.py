@@ -1,0 +1,213 @@
+"""Computes a cohort's profiles: for each owner and bin, the noisy sum of every variable's first feature.
+
+Sensitivity. A record has one integer vector f of features, and `_add_block` scales it, by its own values alone
+and rounding toward 0, so that its squared norm with the count's `FEATURE_UNIT` is at most `squared_bound`. It is
+added to one bin of each owner that the record has, with the count in place of the owner's own feature. So the
+sums change by at most sqrt(owner_count * squared_bound). The owners, their bins, the features and the bound are
+functions of the released marginals. The cosine coefficients are computed from the noisy sums.
+
+Floor. Let J be the largest jump of a feature between levels, and at least the count's 1. Owners have no tied
+value, so the contrast for a bin and a level moves a record across the edge of a bin. That changes two adjacent
+sums by J with opposite signs, and the released frequencies hold under J**2 of that vector. The contrast for a
+level alone spreads J over each owner's bins, which is within J**2 unless a bin has over 1 / MAX_OWNER_COUNT of
+the records. So the count unit is J.
+
+Gate. A coefficient covers the records that have the owner and the variable, and `apply_group_gate` tests them.
+"""
+
+import math
+from collections.abc import Collection, Iterator, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.ingest.table import MISSING_CODE, Column
+from fedcausal.numerics.compilation import compile_kernel
+from fedcausal.privacy.interface import Mechanism
+from fedcausal.protocol.encoding import Arrays
+from fedcausal.queries.encoder import BlockEncoder
+from fedcausal.queries.features import FEATURE_UNIT, FeatureMap
+from fedcausal.queries.group_gate import apply_group_gate
+from fedcausal.queries.marginal.answer import LOWER_INDEX, UPPER_INDEX, Marginal
+from fedcausal.queries.passes import sum_over_blocks
+from fedcausal.queries.profile.answer import (
+    BIN_COUNT,
+    COSINE_UNIT,
+    FREQUENCY_COUNT,
+    MAX_OWNER_COUNT,
+    Floats,
+    get_cosine_basis,
+)
+from fedcausal.queries.summed_features import SummedFeatures
+
+Integers = NDArray[np.int64]
+
+_GATE_RHO_SHARE = 0.08
+_SUM_RHO_SHARE = 1 - _GATE_RHO_SHARE
+# The central 98% of a uniform distribution are 1.44 times as wide as the central 68%; of a normal one, 2.34.
+_MAX_WIDTH_RATIO = 1.7
+# The bound on a record's squared norm is this multiple of its expected value, plus the offset.
+_NORM_FACTOR, _NORM_OFFSET = 1.5, 10.0
+# The features of this many records are transposed at a time, in the CPU's cache.
+_TILE_ROW_COUNT = 128
+
+
+def compute_profile_answer(
+    features: SummedFeatures, date_names: Collection[str], mechanism: Mechanism, thread_count: int
+) -> Arrays:
+    marginals, variable_count = features.marginals, len(features.marginals)
+    owners = _choose_owners(marginals, features.maps, date_names)
+    ranges = np.array([_choose_range(marginals[owner]) for owner in owners]).reshape(-1, 2)
+    coefficients = np.zeros((len(owners), FREQUENCY_COUNT, variable_count), np.int64)
+    observed_shares, units = np.zeros((len(owners), variable_count)), np.full(variable_count, 1.0 * FEATURE_UNIT)
+    deviation = 0.0
+    if owners:
+        # A categorical variable's first slot is the indicator of its first level, which may be suppressed.
+        used = [index for index, item in enumerate(features.maps) if len(item.slots) and not item.slots[0]]
+        maps, own_columns = [features.maps[index] for index in used], np.searchsorted(used, owners)
+        shares = np.array([_get_observed_share(marginals[index]) for index in used])
+        scales, jump, squared_bound = _choose_scales(maps, shares, len(owners), mechanism)
+        exact_sums, pair_counts = _sum_bins(features, used, scales, own_columns, ranges, squared_bound, thread_count)
+        noisy_sums, deviation = mechanism.add_noise(
+            "sums",
+            exact_sums,
+            l2_sensitivity=math.sqrt(len(owners) * squared_bound) * (1 + 1e-9),
+            rho_share=_SUM_RHO_SHARE,
+            count_unit=jump,
+        )
+        is_released = apply_group_gate("pair", pair_counts.ravel(), mechanism, _GATE_RHO_SHARE)
+        is_released = is_released.reshape(pair_counts.shape)
+        coefficients[:, :, used] = get_cosine_basis() @ noisy_sums // COSINE_UNIT * is_released[:, None]
+        observed_shares[:, used] = shares * is_released
+        observed_shares[range(len(owners)), owners] = 0
+        units[used] *= scales * [item.deviation for item in maps]
+    return {
+        "owners": np.array(owners, np.int64),
+        "ranges": ranges,
+        "coefficients": coefficients.astype(np.float32),
+        "observed_shares": observed_shares,
+        "units": units,
+        "noise_deviation": np.array([deviation]),
+    }
+
+
+def _choose_owners(
+    marginals: Sequence[Marginal], maps: Sequence[FeatureMap], date_names: Collection[str]
+) -> list[int]:
+    """Return the dates, and then the variables whose released quantiles are most nearly uniform."""
+    ranks = {}
+    for index, (marginal, feature_map) in enumerate(zip(marginals, maps, strict=True)):
+        if feature_map.grid and not feature_map.count_unit:
+            quantiles, is_date = marginal.quantiles, marginal.variable.name in date_names
+            width, central_width = quantiles[-2] - quantiles[1], quantiles[UPPER_INDEX] - quantiles[LOWER_INDEX]
+            if min(width, central_width) > 0 and (is_date or width < _MAX_WIDTH_RATIO * central_width):
+                ranks[index] = (not is_date, width / central_width)
+    return sorted(sorted(ranks, key=ranks.__getitem__)[:MAX_OWNER_COUNT])
+
+
+def _choose_range(marginal: Marginal) -> tuple[float, float]:
+    """Extend the central 98% to the ends of a uniform distribution. The outer bins hold what lies beyond."""
+    lower, upper = marginal.quantiles[[1, -2]]
+    return 1.01 * lower - 0.01 * upper, 1.01 * upper - 0.01 * lower
+
+
+def _get_observed_share(marginal: Marginal) -> float:
+    return marginal.observed_count / (marginal.observed_count + marginal.missing_count)
+
+
+def _choose_scales(
+    maps: Sequence[FeatureMap], shares: Floats, owner_count: int, mechanism: Mechanism
+) -> tuple[Floats, float, int]:
+    """Return the factor on each feature, the largest jump, and the bound on a record's squared norm.
+
+    Jumps are scaled down to the size at which the floor needs no more noise than rho does.
+    """
+    deviations = np.array([item.deviation for item in maps])
+    jumps = np.array([min(math.sqrt(item.count_unit), int(np.ptp(item.table[0]))) for item in maps])
+
+    def compute_bound(scales: Floats) -> int:
+        mean = math.fsum(shares * np.square(scales * deviations))
+        return math.ceil(FEATURE_UNIT**2 * (_NORM_FACTOR * mean + _NORM_OFFSET))
+
+    noise = math.sqrt(owner_count * compute_bound(np.ones(len(maps))) / (2 * _SUM_RHO_SHARE * mechanism.rho))
+    max_jump = max(noise * math.sqrt(mechanism.floor_share) / mechanism.min_record_count, FEATURE_UNIT)
+    scales = max_jump / np.maximum(jumps, max_jump)
+    # Rounding the scaled features adds at most 1 to a jump.
+    return scales, max(float((scales * jumps).max()) + 1, FEATURE_UNIT), compute_bound(scales)
+
+
+def _sum_bins(
+    features: SummedFeatures,
+    used: Sequence[int],
+    scales: Floats,
+    own_columns: NDArray[np.intp],
+    ranges: Floats,
+    squared_bound: int,
+    thread_count: int,
+) -> tuple[Integers, Integers]:
+    """Return the sums by (owner, bin, variable of `used`), and the record counts by (owner, variable)."""
+    table, maps = features.table, [features.maps[index] for index in used]
+    variables = [features.variables[index] for index in used]
+    encoder = BlockEncoder(table, variables, [item.grid for item in maps])
+    missing_codes = np.array([item.grid.cell_count if item.grid else MISSING_CODE for item in maps], np.uint16)
+    lookups = np.zeros((len(maps), max(item.table.shape[1] for item in maps)), np.int16)
+    for lookup, item, scale in zip(lookups, maps, scales, strict=True):
+        lookup[: item.table.shape[1]] = np.rint(item.table[0] * scale)
+    owner_names = [variables[column].name for column in own_columns]
+
+    def sum_blocks(block_indices: Iterator[int]) -> Integers:
+        # The row after an owner's bins holds the record counts.
+        sums = np.zeros((len(owner_names), BIN_COUNT + 1, len(maps)), np.int64)
+        for block_index in block_indices:
+            bins = np.array(list(map(_find_bins, table.read_block(block_index, owner_names), ranges)))
+            _add_block(encoder.encode_block(block_index), missing_codes, lookups, bins, own_columns, squared_bound, sums)
+        return sums
+
+    sums = sum_over_blocks(table, sum_blocks, thread_count, encoder.working_bytes)
+    return np.ascontiguousarray(sums[:, :BIN_COUNT]), sums[:, BIN_COUNT]
+
+
+def _find_bins(values: Column, edges: Floats) -> NDArray[np.int16]:
+    """Return -1 for a missing value."""
+    positions = (values.astype(np.float64) - edges[0]) * (BIN_COUNT / (edges[1] - edges[0]))
+    return np.nan_to_num(positions.clip(0, BIN_COUNT - 1), nan=-1).astype(np.int16)
+
+
+@compile_kernel
+def _add_block(
+    codes: NDArray[np.uint16],
+    missing_codes: NDArray[np.uint16],
+    lookups: NDArray[np.int16],
+    bins: NDArray[np.int16],
+    own_columns: NDArray[np.intp],
+    squared_bound: int,
+    sums: Integers,
+) -> None:
+    variable_count = len(codes)
+    tile = np.zeros((_TILE_ROW_COUNT, variable_count), np.int16)
+    for start in range(0, codes.shape[1], _TILE_ROW_COUNT):
+        row_count = min(_TILE_ROW_COUNT, codes.shape[1] - start)
+        for variable in range(variable_count):
+            own_codes, lookup = codes[variable, start : start + row_count], lookups[variable]
+            for row in range(row_count):
+                tile[row, variable] = lookup[own_codes[row]]
+            for owner in range(len(bins)):
+                own_bins, count = bins[owner, start : start + row_count], 0
+                for row in range(row_count):
+                    count += (own_codes[row] != missing_codes[variable]) & (own_bins[row] >= 0)
+                sums[owner, BIN_COUNT, variable] += count
+        for row in range(row_count):
+            values, squared_norm, weight = tile[row], FEATURE_UNIT * FEATURE_UNIT, FEATURE_UNIT
+            for variable in range(variable_count):
+                squared_norm += np.int64(values[variable]) * values[variable]
+            if squared_norm > squared_bound:
+                factor = np.sqrt(squared_bound / squared_norm)
+                weight = np.int64(FEATURE_UNIT * factor)
+                for variable in range(variable_count):
+                    values[variable] = np.int16(values[variable] * factor)
+            for owner in range(len(bins)):
+                if bins[owner, start + row] >= 0:
+                    target = sums[owner, bins[owner, start + row]]
+                    for variable in range(variable_count):
+                        target[variable] += values[variable]
+                    target[own_columns[owner]] += weight - values[own_columns[owner]]
