@@ -93,7 +93,7 @@ class Site:
         self.threshold, self.bound = np.array(spy.call_args.args[1]) / FEATURE_UNIT**2
         marginal_answer = answers[MarginalQuery()]
         marginals = decode_marginals(variables, marginal_answer)
-        maps = build_feature_maps(marginals, marginal_answer["noise_factor"][0])
+        maps = build_feature_maps(marginals, marginal_answer)
         maps = list(map(_choose_summed_map, maps, marginals))
         used = [index for index, item in enumerate(maps) if len(item.slots)]
         encoder = BlockEncoder(table, [variables[i] for i in used], [maps[i].grid for i in used])

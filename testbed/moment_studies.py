@@ -11,7 +11,6 @@ from fedcausal.independence.verdicts import VerdictRule
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.dictionary import Variable, build_dictionary
-from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import Cohort, NoisePlan, Roster, RosterCohort, RosterSite
@@ -19,7 +18,7 @@ from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.protocol.test_keys import build_batch
 from fedcausal.queries.executor import compute_answers
-from fedcausal.queries.registry import check_answer, get_query_rho
+from fedcausal.queries.registry import check_answer, get_query_price
 from fedcausal.queries.row_level.answer import create_empty_answer
 from fedcausal.simulation.exact_mechanism import ExactMechanism
 
@@ -56,12 +55,10 @@ def answer_queries(table, dictionary, noise_seed=0, thread_count=1, wrap_mechani
     cohort = Cohort("cohort", table.variable_names, NoisePlan())
 
     def create_mechanism(query):
-        rho = get_query_rho(cohort, dictionary, query)
+        price = get_query_price(cohort, query)
         key = hashlib.sha256(repr((noise_seed, query)).encode()).digest()
         mechanism = (
-            ExactMechanism(Price(rho, 1.0), 10)
-            if noise_seed is None
-            else DiscreteGaussianMechanism(key, Price(rho, 1.0), 10)
+            ExactMechanism(price, 10) if noise_seed is None else DiscreteGaussianMechanism(key, price, 10)
         )
         return wrap_mechanism(mechanism) if wrap_mechanism else mechanism
 

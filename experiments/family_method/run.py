@@ -2,9 +2,6 @@
 
 from typing import NamedTuple
 
-import numpy as np
-
-from experiments.family_method.profile_release import release_profiles
 from experiments.family_queries.pooled import collect_family_sums
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.order.orders import find_precedence, sample_positions, summarize_orders
@@ -13,10 +10,13 @@ from fedcausal.discovery.skeleton.search import gather_evidence
 from fedcausal.independence.engine import TestEngine
 from fedcausal.independence.family.tester import Tester
 from fedcausal.independence.moment.profiles import LearnedShapes, Profile, learn_shapes
-from fedcausal.independence.moment.summary import build_summary, read_marginals
+from fedcausal.independence.moment.summary import build_summary
+from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.family_queries import FamilyQuery
+from fedcausal.protocol.queries import ProfileQuery
 from fedcausal.protocol.settings import Knowledge
 from fedcausal.queries.family.answer import FamilySums
+from fedcausal.queries.profile.answer import decode_profiles
 from fedcausal.simulation.reference import PooledSites
 
 
@@ -52,17 +52,14 @@ def search_sites(sites: PooledSites, knowledge: Knowledge = Knowledge(), price: 
 
 def _learn_all_shapes(sites: PooledSites, engine: TestEngine, price: Price) -> dict[int, LearnedShapes]:
     def ask_stratum(index: int) -> dict[int, Profile]:
-        stratum, has_noise = engine.strata[index], engine.moments[index].noise_deviation > 0
-        return release_profiles(
-            sites.dictionary,
-            sites._answerers[stratum.site_name].table,
-            read_marginals(engine, index),
-            float(engine.marginal_answers[index]["noise_factor"][0]),
-            price.rho * _PROFILE_SHARE,
-            price.floor_share * _PROFILE_SHARE,
-            np.random.default_rng(list(stratum.cohort.cohort_id.encode())) if has_noise else None,
-        )
+        stratum = engine.strata[index]
+        profiles = decode_profiles(sites.dictionary, stratum.cohort.variable_names, arrays[index])
+        return {
+            key: item for key, item in profiles.items() if sites.dictionary.names[key] not in derived_names
+        }
 
+    derived_names = {derivation.name for derivation in sites.dictionary.derivations}
+    arrays = sites.get_answers([AnswerKey(item.site_name, "", ProfileQuery()) for item in engine.strata])
     answers = list(engine.pool.map(ask_stratum, range(len(engine.strata))))
     return {
         variable: shapes

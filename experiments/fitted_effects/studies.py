@@ -18,12 +18,12 @@ from experiments.fitted_effects.sites import FitSite
 from fedcausal.effects.meta_analysis import Combination, Estimates, combine_sites
 from fedcausal.ingest.table import MISSING_CODE, MemoryTable
 from fedcausal.protocol.answers import AnswerKey
-from fedcausal.protocol.dictionary import Subgroup, Variable, build_dictionary
+from fedcausal.protocol.dictionary import FollowUp, Subgroup, Variable, build_dictionary
 from fedcausal.protocol.family_queries import Curve, Family, Levels, Spline
 from fedcausal.protocol.queries import MarginalQuery
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.queries.family.answer import Floats
-from fedcausal.queries.family.person_time import FollowUp, build_rate_family
+from fedcausal.queries.family.person_time import build_rate_family
 from fedcausal.simulation.reference import PooledSites
 
 SETTINGS = ("plain", "null", "interaction", "subgroup", "missing", "site_confounding", "site_effects")

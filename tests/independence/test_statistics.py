@@ -50,7 +50,7 @@ def expand_features(study, site):
     table = study.tables[site]
     variables = [study.dictionary.get_variable(name) for name in table.variable_names]
     answer = study.answers[site][MarginalQuery()]
-    feature_maps = build_feature_maps(decode_marginals(variables, answer), answer["noise_factor"][0])
+    feature_maps = build_feature_maps(decode_marginals(variables, answer), answer)
     encoder = BlockEncoder(table, variables, [feature_map.grid for feature_map in feature_maps])
     codes = np.hstack([encoder.encode_block(index) for index in range(table.block_count)])
     return {

@@ -11,7 +11,7 @@ from fedcausal.protocol.queries import MarginalQuery, MomentQuery
 from fedcausal.queries import features
 from fedcausal.queries.count import TooFewRecordsError
 from fedcausal.queries.features import FEATURE_UNIT, NO_MASK, OBSERVED_MASK, FeatureMap, build_feature_maps
-from fedcausal.queries.marginal.answer import decode_marginals
+from fedcausal.queries.marginal.answer import NoiseScales, decode_marginals, encode_marginals
 from fedcausal.queries.moment.gram import FeatureReader
 from fedcausal.queries.moment.gram_plan import plan_gram
 from fedcausal.queries.moment.norm_bound import NormBound
@@ -24,6 +24,8 @@ from testbed.moment_studies import (
 )
 
 DECLARED = (declare_discrete("level", 6), declare_discrete("stage", 4, "ordinal"))
+# Its scales permit the largest basis.
+PRECISE_ANSWER = encode_marginals([], NoiseScales(0.0, 1e-6, 1e-6))
 
 
 def sample_columns(row_count):
@@ -251,7 +253,7 @@ def test_noise_on_a_cross_count_is_at_least_the_minimum_record_count():
     marginal_answer = answers[MarginalQuery()]
 
     feature_maps = build_feature_maps(
-        decode_marginals(dictionary.variables, marginal_answer), marginal_answer["noise_factor"][0]
+        decode_marginals(dictionary.variables, marginal_answer), marginal_answer
     )
 
     jumps = [abs(int(item.table[0, 1]) - int(item.table[0, 0])) / FEATURE_UNIT for item in feature_maps]
@@ -274,7 +276,7 @@ def test_level_under_the_minimum_has_no_count_and_no_features_of_its_own(noise_s
         {"level": levels, "sparse": sparse}, [declare_discrete("level", 4, variable_type)], noise_seed
     )
 
-    table = build_feature_maps([level], 0.0)[0].table
+    table = build_feature_maps([level], PRECISE_ANSWER)[0].table
     assert (level.level_counts > 0).tolist() == [True, True, True, False]
     assert table[:, 3].tolist() == table[:, 0 if variable_type == "categorical" else 2].tolist()
     assert (sparse.observed_count, sparse.missing_count, sparse.quantiles.any()) == (0, 0, False)
@@ -313,4 +315,4 @@ def test_feature_count_is_bounded(monkeypatch):
     marginals = compute_marginals(columns, [declare_discrete("level", 50)], noise_seed=None)
     monkeypatch.setattr(features, "MAX_FEATURE_COUNT", 20)
 
-    assert [len(item.table) for item in build_feature_maps(marginals, 0.0)] == [9, 8]
+    assert [len(item.table) for item in build_feature_maps(marginals, PRECISE_ANSWER)] == [9, 8]

@@ -3,24 +3,21 @@
 python -m experiments.family_queries.measurements.feature_designs
 """
 
-from collections.abc import Callable, Sequence
-from unittest import mock
+from collections.abc import Sequence
 
 import numpy as np
 
 from benchmarks.clinical.development_generator import Registry
 from benchmarks.clinical.development_mechanisms import CURVES
-from experiments.family_queries.moment_features import compute_max_jump, limit_jump
 from fedcausal.ingest.table import CohortTable, MemoryTable, load_table
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.family_queries import Curve, Feature
-from fedcausal.protocol.queries import RHO_SHARES, MarginalQuery, MomentQuery
+from fedcausal.protocol.queries import MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.queries.family.features import FeatureTables
 from fedcausal.queries.family.shapes import list_hub_features
-from fedcausal.queries.features import FeatureMap, build_feature_maps
-from fedcausal.queries.marginal.answer import Marginal, decode_marginals
+from fedcausal.queries.marginal.answer import decode_marginals
 from fedcausal.simulation.reference import PooledSites
 
 
@@ -70,19 +67,12 @@ def draw_ages(shift_deviation: float) -> list[np.ndarray]:
 
 
 def measure_moment_noise(
-    dictionary: Dictionary, table: CohortTable, search_rho: float, limits_jump: bool
+    dictionary: Dictionary, table: CohortTable, search_rho: float
 ) -> tuple[float, float, float]:
     """Return the noise on a standardized sum of two common, two median and two rare variables."""
 
-    def build_limited_maps(marginals: Sequence[Marginal], noise_factor: float) -> list[FeatureMap]:
-        squared_norm = 1 + 1.7 * sum(item.observed_count > 0 for item in marginals)
-        max_jump = compute_max_jump(squared_norm, search_rho * RHO_SHARES[MomentQuery], 1.0, 10)
-        return [limit_jump(item, max_jump) for item in build_feature_maps(marginals, noise_factor)]
-
-    build_maps: Callable[..., list[FeatureMap]] = build_limited_maps if limits_jump else build_feature_maps
-    with mock.patch("fedcausal.queries.moment.noisy_gram.build_feature_maps", build_maps):
-        sites = PooledSites(dictionary, {"site": table}, 1, NoisePlan(search_rho))
-        [answer] = sites.get_answers([AnswerKey("site", "", MomentQuery())])
+    sites = PooledSites(dictionary, {"site": table}, 1, NoisePlan(search_rho))
+    [answer] = sites.get_answers([AnswerKey("site", "", MomentQuery())])
     sizes = answer["feature_counts"].astype(int) + (answer["mask_kinds"] > 0)
     first_features = (1 + np.cumsum(sizes) - sizes)[sizes > 0]
     variances = answer["gram"][first_features * (first_features + 3) // 2] / answer["gram"][0]
@@ -109,15 +99,9 @@ def main() -> None:
             print(f"| {label} | {name} |", " | ".join(cells), "|")
     registry = Registry(1, 120, 1, 1_000_000)
     table = load_table(*registry.tables.values())
-    print("Noise on a standardized moment (common, median, rare): version 3, version 4")
+    print("Noise on a standardized moment (common, median, rare)")
     for search_rho in (0.125, 0.5, 1.75):
-        print(
-            search_rho,
-            *(
-                np.round(measure_moment_noise(registry.dictionary, table, search_rho, flag))
-                for flag in (False, True)
-            ),
-        )
+        print(search_rho, np.round(measure_moment_noise(registry.dictionary, table, search_rho)))
 
 
 if __name__ == "__main__":

@@ -539,11 +539,12 @@ class EffectEstimator:
         if not new_names:
             return
         columns: dict[str, list[CohortVariable | None]] = {n: [None] * len(self._strata) for n in new_names}
+        answers = self._read_answers(MarginalQuery())
         for row, (marginals, noise_factor) in enumerate(self._marginals):
             indices = [i for i, marginal in enumerate(marginals) if marginal.variable.name in new_names]
             cohort, count_noise = self._strata[row].cohort, noise_factor * math.sqrt(len(marginals))
             for index, feature_map in zip(
-                indices, build_feature_maps(marginals, noise_factor, indices), strict=True
+                indices, build_feature_maps(marginals, answers[row], indices), strict=True
             ):
                 if len(feature_map.slots):
                     marginal = marginals[index]

@@ -32,10 +32,9 @@ class SiteKeys:
         noise_plan: NoisePlan,
     ) -> Cohort:
         """The id covers every input of an answer but the query, so an id and a query name one answer."""
-        names = tuple(sorted(variable_names))
-        variables = [dictionary.get_variable(name) for name in names]
-        key = self._derive_key("cohort", content_digest, variables, noise_plan, ANSWER_CODE_VERSION)
-        return Cohort(key[:16].hex(), names, noise_plan)
+        definitions = dictionary.select_definitions(variable_names)
+        key = self._derive_key("cohort", content_digest, definitions, noise_plan, ANSWER_CODE_VERSION)
+        return Cohort(key[:16].hex(), definitions.names, noise_plan)
 
     def derive_noise_key(self, cohort_id: str, query_id: str) -> bytes:
         return self._derive_key("noise", cohort_id, query_id)

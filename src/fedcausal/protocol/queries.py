@@ -35,4 +35,6 @@ def compute_query_id(query: Query) -> str:
 
 
 # By query id: the queries that every search asks of every cohort.
-SUMMARY_QUERIES = {compute_query_id(query): query for query in (CountQuery(), MarginalQuery(), MomentQuery(), ProfileQuery())}
+SUMMARY_QUERIES = {
+    compute_query_id(query): query for query in (CountQuery(), MarginalQuery(), MomentQuery(), ProfileQuery())
+}

@@ -1,7 +1,5 @@
 """Computes the answers to a batch of queries on one cohort, and holds every kind to the count gate."""
 
-from fedcausal.queries.follow_up import TruncatedTable
-from fedcausal.queries.subgroups import SubgroupTable, find_selectors
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -14,8 +12,10 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.queries import Query
 from fedcausal.protocol.roster import Cohort
+from fedcausal.queries.follow_up import TruncatedTable
 from fedcausal.queries.kind import Computation, QueryKind
 from fedcausal.queries.registry import QUERY_KINDS, get_query_kind
+from fedcausal.queries.subgroups import SubgroupTable, find_selectors
 
 
 class QueryKindError(RuntimeError):
@@ -50,8 +50,10 @@ def compute_answers(
     return [answers[query] for query in queries]
 
 
-def apply_declarations(table: CohortTable, dictionary: Dictionary, variable_names: Sequence[str]) -> CohortTable:
-    """Return the records that every kind reads: up to each horizon, and with values only in their subgroups."""
+def apply_declarations(
+    table: CohortTable, dictionary: Dictionary, variable_names: Sequence[str]
+) -> CohortTable:
+    """Return the records that every kind reads: up to each horizon, and with values only in subgroups."""
     definitions = dictionary.select_definitions(variable_names)
     if definitions.follow_ups:
         table = TruncatedTable(table, definitions)

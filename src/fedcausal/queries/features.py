@@ -1,12 +1,8 @@
 """The bounded integer features that a cohort's marginal answer defines for each variable."""
 
-from dataclasses import replace
-from fedcausal.protocol.encoding import Arrays
-from fedcausal.queries.follow_up import Residual
-from fedcausal.queries.marginal.answer import NoiseScales, get_noise_scales, has_tied_median
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,6 +10,8 @@ from numpy.typing import NDArray
 from fedcausal.numerics.arithmetic import compute_logarithm
 from fedcausal.numerics.compilation import compile_subroutine
 from fedcausal.numerics.kernels import compile_cached
+from fedcausal.protocol.encoding import Arrays
+from fedcausal.queries.follow_up import Residual
 from fedcausal.queries.marginal.answer import (
     LOWER_INDEX,
     MAX_SKEW_RATIO,
@@ -22,7 +20,10 @@ from fedcausal.queries.marginal.answer import (
     UPPER_INDEX,
     Grid,
     Marginal,
+    NoiseScales,
     fit_feature_grid,
+    get_noise_scales,
+    has_tied_median,
 )
 
 # The integer that stands for 1: the intercept, and one standard deviation of a primary feature.
@@ -110,7 +111,11 @@ def compute_max_jump(marginals: Sequence[Marginal], scales: NoiseScales) -> floa
     Rho needs noise in proportion to `moment_noise_factor` and the squared norm, and the floor needs
     `moment_floor_deviation * jump**2`. A jump of 1 is that of the intercept.
     """
-    noise = _JUMP_NOISE_RATIO * scales.moment_noise_factor * max(_MIN_JUMP_NORM, _estimate_squared_norm(marginals))
+    noise = (
+        _JUMP_NOISE_RATIO
+        * scales.moment_noise_factor
+        * max(_MIN_JUMP_NORM, _estimate_squared_norm(marginals))
+    )
     return math.sqrt(max(1.0, noise / scales.moment_floor_deviation))
 
 
@@ -128,7 +133,9 @@ def build_residual_map(
     values = np.append(grid.decode_positions(np.arange(_CELL_COUNT) + 0.5), [0.0, 0.0])
     table = _quantize(slope * values.clip(-residual.max_fitted_value, residual.max_outcome))[None]
     count_unit = (math.ceil(slope * jump * FEATURE_UNIT) + 1) ** 2
-    return _add_mask(FeatureMap(grid, table, feature_map.slots, NO_MASK, count_unit, slope * deviation), marginal)
+    return _add_mask(
+        FeatureMap(grid, table, feature_map.slots, NO_MASK, count_unit, slope * deviation), marginal
+    )
 
 
 def _estimate_squared_norm(marginals: Sequence[Marginal]) -> float:
@@ -158,7 +165,10 @@ def _limit_tied_features(feature_map: FeatureMap, marginal: Marginal, max_jump: 
     scale = min(max_jump * FEATURE_UNIT / math.sqrt(max(compute_count_unit(feature_map.table), 1)), 1.0)
     table = np.rint(feature_map.table * scale).astype(np.int16)
     return replace(
-        feature_map, table=table, count_unit=compute_count_unit(table), deviation=scale * feature_map.deviation
+        feature_map,
+        table=table,
+        count_unit=compute_count_unit(table),
+        deviation=scale * feature_map.deviation,
     )
 
 
@@ -195,9 +205,7 @@ def _choose_basis_size(marginal: Marginal, product_noise: float) -> int:
     return _MIN_BASIS_SIZE
 
 
-def build_continuous_map(
-    marginal: Marginal, basis_size: int, skew_ratio: float, weight: float
-) -> FeatureMap:
+def build_continuous_map(marginal: Marginal, basis_size: int, skew_ratio: float, weight: float) -> FeatureMap:
     if not marginal.observed_count:
         return FeatureMap(None, np.zeros((0, _CELL_COUNT + 2), np.int16), np.empty(0, np.int64))
     grid = fit_feature_grid(marginal.quantiles, _CELL_COUNT, marginal.zero_count > 0)
@@ -314,7 +322,9 @@ def _build_discrete_map(marginal: Marginal, basis_size: int, max_jump: float, we
     table = np.zeros((len(slots), _DISCRETE_CODE_COUNT), np.int16)
     table[:, : len(counts)] = _quantize(features * scales[:, None])[:, sources]
     jumps = table[:, levels].astype(np.int64) - table[:, levels[mode], None]
-    return FeatureMap(None, table, slots, count_unit=int((jumps * jumps).sum(axis=0).max()), deviation=float(scales[0]))
+    return FeatureMap(
+        None, table, slots, count_unit=int((jumps * jumps).sum(axis=0).max()), deviation=float(scales[0])
+    )
 
 
 def _add_mask(feature_map: FeatureMap, marginal: Marginal) -> FeatureMap:

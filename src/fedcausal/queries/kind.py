@@ -5,9 +5,6 @@ budget, the quota and the noise floor, and `executor` holds every kind to the co
 the most restrictive one, so a kind that overrides nothing gets no exemption.
 """
 
-from fedcausal.queries.summed_features import SummedFeatures, build_summed_features
-from fedcausal.runtime.cores import SHORT_CALL_LOCK
-from fedcausal.protocol.queries import MarginalQuery
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -19,8 +16,10 @@ from fedcausal.privacy.round_prices import get_round_price
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.epochs import Price, Purpose, Round
-from fedcausal.protocol.queries import RHO_SHARES, CountQuery, Query
+from fedcausal.protocol.queries import RHO_SHARES, CountQuery, MarginalQuery, Query
 from fedcausal.protocol.roster import Cohort
+from fedcausal.queries.summed_features import SummedFeatures, build_summed_features
+from fedcausal.runtime.cores import SHORT_CALL_LOCK
 
 QueryType = TypeVar("QueryType")
 
@@ -50,7 +49,9 @@ class Computation(Generic[QueryType]):
         """Return the features that the marginal answer defines. It must be a prerequisite."""
         marginal_answer = self.get_answer(MarginalQuery())
         with SHORT_CALL_LOCK:
-            return build_summed_features(self.table, self.dictionary, self.cohort.variable_names, marginal_answer)
+            return build_summed_features(
+                self.table, self.dictionary, self.cohort.variable_names, marginal_answer
+            )
 
 
 class QueryKind(ABC, Generic[QueryType]):

@@ -1,6 +1,5 @@
 """The kinds of query that a site answers. To add one, list it here and in `protocol.queries.Query`."""
 
-from fedcausal.queries.profile.kind import ProfileKind
 from typing import Any
 
 from fedcausal.protocol.dictionary import Dictionary
@@ -14,6 +13,7 @@ from fedcausal.queries.family.kind import FamilyKind
 from fedcausal.queries.kind import QueryKind
 from fedcausal.queries.marginal.kind import MarginalKind
 from fedcausal.queries.moment.kind import MomentKind
+from fedcausal.queries.profile.kind import ProfileKind
 from fedcausal.queries.row_level.kind import RowLevelKind
 
 # By query type. Each kind follows those of its prerequisites.

@@ -14,7 +14,6 @@ from fedcausal.protocol.family_queries import build_family_query, validate_famil
 from fedcausal.protocol.queries import MarginalQuery
 from fedcausal.queries.family.answer import check_family_answer, decode_family_answer
 from fedcausal.queries.family.release import build_design, compute_family_answer, remove_clipping
-from fedcausal.queries.subgroups import SubgroupTable, find_selectors
 from fedcausal.simulation.exact_mechanism import ExactMechanism
 from fedcausal.simulation.reference import PooledSites
 
@@ -78,8 +77,7 @@ class RecordingMechanism(ExactMechanism):
 class Site:
     def __init__(self, columns, dictionary=DICTIONARY, seed=None):
         self.dictionary, self.table = dictionary, create_table(columns)
-        records = SubgroupTable(self.table, find_selectors(dictionary, self.table.variable_names))
-        sites = PooledSites(dictionary, {"site": records}, seed, thread_count=1)
+        sites = PooledSites(dictionary, {"site": self.table}, seed, thread_count=1)
         [self.marginal_answer] = sites.get_answers([AnswerKey("site", "", MarginalQuery())])
 
     def build_design(self, families, rho=RHO, max_cell_precision=MAX_CELL_PRECISION, **options):
@@ -108,7 +106,7 @@ def compute_sums(table, design, mechanism=None):
 
 
 def record_stages(table, design):
-    mechanism = RecordingMechanism(RHO, MIN_RECORD_COUNT)
+    mechanism = RecordingMechanism(Price(RHO, 1.0), MIN_RECORD_COUNT)
     compute_family_answer(table, design, mechanism)
     return mechanism.stages
 

@@ -13,11 +13,12 @@ from experiments.family_queries.measurements.feature_designs import (
     measure_moment_noise,
 )
 from fedcausal.ingest.table import MISSING_CODE
-from fedcausal.protocol.dictionary import Subgroup, build_dictionary
+from fedcausal.protocol.dictionary import FollowUp, Subgroup, build_dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.family_queries import Curve, Family, Levels
-from fedcausal.queries.family.person_time import FollowUp, build_rate_family, truncate_follow_up
+from fedcausal.queries.family.person_time import build_rate_family
 from fedcausal.queries.family.shapes import DAYS_PER_YEAR, list_season_features
+from fedcausal.queries.follow_up import truncate_follow_up
 from fedcausal.queries.subgroups import SubgroupTable, find_selectors
 from testbed.accuracy_harness import Case, search_case
 from tests.queries.family.cohorts import Site, create_binary_dictionary, create_table
@@ -121,11 +122,8 @@ def test_shorter_follow_up_does_not_make_a_drug_protective():
         generator.exponential(20_000, row_count),
         generator.uniform(0, np.where(drug, 1500, 3000)),
     )
-    events, days = truncate_follow_up(
-        (event_days < censoring_days).astype(np.uint8),
-        np.minimum(event_days, censoring_days).astype(np.float32),
-        1825.0,
-    )
+    days = np.minimum(event_days, censoring_days).astype(np.float32)
+    events = truncate_follow_up((event_days < censoring_days).astype(np.uint8), days, 1825.0)
     terms = ((Levels("drug"),),)
     by_risk, by_rate = Site({"drug": drug, "stroke": events, "days": days}).compute_exact_sums(
         Family(Levels("stroke"), terms, "logit"), build_rate_family(FollowUp("stroke", "days", 1825.0), terms)
@@ -135,11 +133,11 @@ def test_shorter_follow_up_does_not_make_a_drug_protective():
 
 def test_truncation_censors_late_events_and_keeps_the_rate_of_a_count():
     times = np.array([50, 200, np.nan, -1, 50], np.float32)
-    events, event_times = truncate_follow_up(np.array([1, 1, 1, 1, MISSING_CODE], np.uint8), times, 100.0)
-    counts, _ = truncate_follow_up(np.array([4, 4, 4, 4, np.nan], np.float32), times, 100.0)
+    events = truncate_follow_up(np.array([1, 1, 1, 1, MISSING_CODE], np.uint8), times, 100.0)
+    counts = truncate_follow_up(np.array([4, 4, 4, 4, np.nan], np.float32), times, 100.0)
     assert events.tolist() == [1, 0, *[MISSING_CODE] * 3]
-    np.testing.assert_array_equal([event_times, counts], [[50, 100, *[np.nan] * 3], [4, 2, *[np.nan] * 3]])
-    assert (events.dtype, counts.dtype, event_times.dtype) == (np.uint8, np.float32, np.float32)
+    np.testing.assert_array_equal(counts, [4, 2, *[np.nan] * 3])
+    assert (events.dtype, counts.dtype) == (np.uint8, np.float32)
 
 
 def test_nested_subgroup_applies_the_outer_selector_too():

@@ -15,7 +15,7 @@ from fedcausal.protocol.queries import MarginalQuery, Query
 from fedcausal.protocol.roster import NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.settings import SearchSettings
-from fedcausal.queries.marginal.answer import QUANTILE_PROBABILITIES
+from fedcausal.queries.marginal.answer import Marginal, NoiseScales, encode_marginals
 from fedcausal.queries.registry import check_answer
 from fedcausal.queries.row_level.answer import create_empty_answer
 
@@ -48,15 +48,11 @@ def _build_answer(query: Query) -> Arrays:
     if isinstance(query, RowLevelQuery):
         return create_empty_answer(_DICTIONARY, query)
     if isinstance(query, MarginalQuery):
-        return {
-            "noise_factor": np.ones(1),
-            "observed_counts": np.full(count, _RECORD_COUNT),
-            "missing_counts": np.zeros(count, np.int64),
-            "needs_masks": np.zeros(count, np.uint8),
-            "level_counts": np.full(2 * count, _RECORD_COUNT // 2),
-            "zero_counts": np.zeros(0, np.int64),
-            "quantiles": np.zeros((0, len(QUANTILE_PROBABILITIES))),
-        }
+        level_counts = np.full(2, _RECORD_COUNT // 2)
+        marginals = [
+            Marginal(item, _RECORD_COUNT, 0, level_counts, 0, np.empty(0)) for item in _DICTIONARY.variables
+        ]
+        return encode_marginals(marginals, NoiseScales(1.0, 1.0, 1.0))
     moments = np.eye(1 + count)
     moments[1:, 1:] = _COVARIANCES
     return {

@@ -34,7 +34,7 @@ def measure_clipped_shares(dictionary: Dictionary, cohort: Cohort, marginal_answ
     """
     marginals = decode_marginals(list(map(dictionary.get_variable, cohort.variable_names)), marginal_answer)
     indices = [index for index, marginal in enumerate(marginals) if _has_long_tail(marginal)]
-    feature_maps = build_feature_maps(marginals, float(marginal_answer["noise_factor"][0]), indices)
+    feature_maps = build_feature_maps(marginals, marginal_answer, indices)
     shares, probabilities = np.zeros(len(dictionary.names)), (np.arange(_POINT_COUNT) + 0.5) / _POINT_COUNT
     for index, feature_map in zip(indices, feature_maps, strict=True):
         marginal, grid, table = marginals[index], feature_map.grid, feature_map.table[0].astype(np.int64)

@@ -10,13 +10,10 @@ import numpy as np
 
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.protocol.family_queries import Spline
-from fedcausal.queries.marginal.answer import LOWER_INDEX, UPPER_INDEX, Marginal
+from fedcausal.queries.profile.answer import BIN_COUNT, Profile
 
-BIN_COUNT = 128
 _FREQUENCY_COUNT = 64
 _MAX_SHAPE_COUNT = 3
-# The central 98% of a uniform distribution are 1.44 times as wide as the central 68%; of a normal one, 2.34.
-_MAX_WIDTH_RATIO = 1.7
 # Pure noise exceeds a singular value of its expected maximum plus this with a probability under 1e-4.
 _SINGULAR_VALUE_MARGIN = 3.0
 
@@ -42,33 +39,11 @@ class Shapes(NamedTuple):
         ]
 
 
-class Profile(NamedTuple):
-    """One site's noisy sums over the bins of one variable."""
-
-    bin_centers: Floats
-    row_counts: Floats
-    # Shape (bin, variable): the sum of each variable's first slot, which has variance 1.
-    sums: Floats
-    # By variable: the deviation of the noise on a sum, and the share of the rows that have the variable.
-    noises: Floats
-    observed_shares: Floats
-
-
 class LearnedShapes(NamedTuple):
     shapes: Shapes
     # Shape (function, variable): the correlation with each variable's first slot. `errors` is by variable.
     correlations: Floats
     errors: Floats
-
-
-def has_profile(marginal: Marginal) -> bool:
-    """Return whether the released quantiles are nearly uniform, as those of a calendar time are."""
-    if marginal.variable.is_discrete or marginal.zero_count:
-        return False
-    quantiles = marginal.quantiles
-    return bool(
-        quantiles[-2] - quantiles[1] < _MAX_WIDTH_RATIO * (quantiles[UPPER_INDEX] - quantiles[LOWER_INDEX])
-    )
 
 
 def learn_shapes(profiles: Sequence[Profile]) -> LearnedShapes | None:

@@ -63,7 +63,7 @@ def correct_selection(
             _select_anchors(covariances, shifts[panel].max(axis=0) * is_complete) for panel in panels
         ]
         anchors = sorted({anchor for anchor_list in anchor_lists for anchor in anchor_list})
-        feature_maps = build_feature_maps(marginals, float(marginal_answer["noise_factor"][0]), anchors)
+        feature_maps = build_feature_maps(marginals, marginal_answer, anchors)
         distributions = {
             anchor: FeatureDistribution(
                 marginals[anchor], feature_map, covariances.slots[_list_features(covariances, [anchor])]

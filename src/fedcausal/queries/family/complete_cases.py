@@ -4,8 +4,6 @@ A sum covers the family's complete cases that also have its *partial* variables:
 missing values, and those with a subgroup. A record adds 0 or 1 to the count of each such group.
 """
 
-from fedcausal.queries.group_gate import apply_group_gate
-import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -17,6 +15,7 @@ from fedcausal.privacy.interface import Mechanism
 from fedcausal.queries.family.answer import get_triangle_indices
 from fedcausal.queries.family.features import OUTSIDE_CODE, UNKNOWN_CODE, FeatureTables
 from fedcausal.queries.family.models import Model
+from fedcausal.queries.group_gate import apply_group_gate
 
 Integers = NDArray[np.int64]
 Bitmaps = NDArray[np.uint64]
@@ -78,7 +77,9 @@ class CompleteCases:
         has_passed = np.ones(len(counts) + 1, np.bool_)
         for label, is_member in (("single", self._name_counts <= 1), ("joint", self._name_counts > 1)):
             if is_member.any():
-                has_passed[:-1][is_member] = apply_group_gate(f"{label} group", counts[is_member], mechanism, GATE_RHO_SHARE / 2)
+                has_passed[:-1][is_member] = apply_group_gate(
+                    f"{label} group", counts[is_member], mechanism, GATE_RHO_SHARE / 2
+                )
         return [has_passed[groups] for groups in self._entry_groups]
 
 

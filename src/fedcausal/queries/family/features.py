@@ -100,7 +100,9 @@ class FeatureTables:
         time_marginals: Sequence[Marginal] = (),
     ) -> None:
         # A variable that fails the marginals' count gate is treated as absent.
-        self.marginals = {item.variable.name: item for item in (*marginals, *time_marginals) if item.observed_count}
+        self.marginals = {
+            item.variable.name: item for item in (*marginals, *time_marginals) if item.observed_count
+        }
         self._count_noise = noise_factor * math.sqrt(len(marginals))
         self.selectors = selectors
         self._tables: dict[Feature, FeatureTable | None] = {}

@@ -1,8 +1,8 @@
 """The content of a marginal answer, and the grid on which continuous values are binned."""
 
-from typing import NamedTuple
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -85,7 +85,9 @@ def encode_marginals(
 def _encode_variables(marginals: Sequence[Marginal]) -> Arrays:
     continuous = [marginal for marginal in marginals if not marginal.variable.is_discrete]
     return {
-        "follow_up_means": np.array([(item.outcome_mean, item.time_mean) for item in marginals]).reshape(-1, 2),
+        "follow_up_means": np.array([(item.outcome_mean, item.time_mean) for item in marginals]).reshape(
+            -1, 2
+        ),
         "observed_counts": np.array([marginal.observed_count for marginal in marginals], np.int64),
         "missing_counts": np.array([marginal.missing_count for marginal in marginals], np.int64),
         "needs_masks": np.array([marginal.needs_mask for marginal in marginals], np.uint8),
@@ -124,11 +126,15 @@ def decode_marginals(variables: Sequence[Variable], arrays: Arrays) -> list[Marg
     return marginals
 
 
-def decode_time_marginals(dictionary: Dictionary, variable_names: Sequence[str], arrays: Arrays) -> list[Marginal]:
+def decode_time_marginals(
+    dictionary: Dictionary, variable_names: Sequence[str], arrays: Arrays
+) -> list[Marginal]:
     """Return the marginals of `dictionary.list_time_names(variable_names)`, truncated at their horizons."""
     times = [dictionary.get_variable(name) for name in dictionary.list_time_names(variable_names)]
     own_arrays = {
-        name.removeprefix(TIME_PREFIX): array for name, array in arrays.items() if name.startswith(TIME_PREFIX)
+        name.removeprefix(TIME_PREFIX): array
+        for name, array in arrays.items()
+        if name.startswith(TIME_PREFIX)
     }
     return decode_marginals(times, own_arrays) if times else []
 

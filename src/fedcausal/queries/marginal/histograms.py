@@ -24,7 +24,6 @@ from fedcausal.queries.marginal.answer import (
     QUANTILE_PROBABILITIES,
     Grid,
     Marginal,
-    encode_marginals,
     fit_grid,
 )
 from fedcausal.queries.passes import sum_over_blocks
@@ -48,7 +47,9 @@ class _Estimator:
     noisy_counts: NDArray[np.int64]
     deviation: float
 
-    def __init__(self, variable: Variable, mechanism: Mechanism, rho_share: float, floor_share: float) -> None:
+    def __init__(
+        self, variable: Variable, mechanism: Mechanism, rho_share: float, floor_share: float
+    ) -> None:
         """`floor_share` is the part of the query's floor that the released counts may use."""
         self.variable = variable
         # The grid of the next histogram. None before the first, and after the last.
@@ -142,7 +143,9 @@ class _Estimator:
         self, stage: str, counts: NDArray[np.int64], share: float, count_unit: float
     ) -> tuple[NDArray[np.int64], float]:
         label = f"{stage}:{self.variable.name}"
-        return self._mechanism.add_noise(label, counts, l2_sensitivity=1, rho_share=share * self._rho_share, count_unit=count_unit)
+        return self._mechanism.add_noise(
+            label, counts, l2_sensitivity=1, rho_share=share * self._rho_share, count_unit=count_unit
+        )
 
 
 def estimate_marginals(

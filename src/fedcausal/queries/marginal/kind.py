@@ -1,24 +1,27 @@
 """The `QueryKind` of marginal queries."""
 
 import math
-from typing import Any
-from fedcausal.protocol.dictionary import Variable
-from fedcausal.privacy.round_prices import get_round_price
-from fedcausal.queries.marginal.answer import TIME_PREFIX, NoiseScales, encode_marginals
-from fedcausal.queries.marginal.rates import RATE_FLOOR_SHARE, add_rates
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 
-from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.privacy.round_prices import get_round_price
+from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import CountQuery, MarginalQuery
 from fedcausal.protocol.roster import Cohort
 from fedcausal.queries.answer_checks import MAX_MAGNITUDE, check_layout, check_range
 from fedcausal.queries.kind import Computation, SummaryKind, list_variables
-from fedcausal.queries.marginal.answer import QUANTILE_PROBABILITIES
+from fedcausal.queries.marginal.answer import (
+    QUANTILE_PROBABILITIES,
+    TIME_PREFIX,
+    NoiseScales,
+    encode_marginals,
+)
 from fedcausal.queries.marginal.histograms import estimate_marginals
+from fedcausal.queries.marginal.rates import RATE_FLOOR_SHARE, add_rates
 
 
 class MarginalKind(SummaryKind[MarginalQuery]):
@@ -39,7 +42,10 @@ class MarginalKind(SummaryKind[MarginalQuery]):
             computation.cohort.noise_plan,
         )
         definitions = computation.dictionary.select_definitions(computation.cohort.variable_names)
-        follow_ups, times = definitions.follow_ups, list(map(definitions.get_variable, definitions.time_names))
+        follow_ups, times = (
+            definitions.follow_ups,
+            list(map(definitions.get_variable, definitions.time_names)),
+        )
         rate_names = {name for item in follow_ups for name in (item.name, item.time)}
         rho_share = 1 / (len(variables) + len(times) + len(follow_ups))
         estimates = estimate_marginals(
@@ -63,7 +69,8 @@ class MarginalKind(SummaryKind[MarginalQuery]):
             )
             marginals |= {item.variable.name: item for item in outcomes}
         count_noise = max(
-            1 / math.sqrt(2 * mechanism.rho * rho_share), plan.min_record_count / math.sqrt(mechanism.floor_share)
+            1 / math.sqrt(2 * mechanism.rho * rho_share),
+            plan.min_record_count / math.sqrt(mechanism.floor_share),
         )
         moment_price = get_round_price(plan.price, "moments", plan.min_record_count)
         scales = NoiseScales(
@@ -71,7 +78,11 @@ class MarginalKind(SummaryKind[MarginalQuery]):
             1 / math.sqrt(2 * moment_price.rho),
             plan.min_record_count / math.sqrt(moment_price.floor_share),
         )
-        return [encode_marginals([marginals[item.name] for item in variables], scales, estimates[len(variables) :])]
+        return [
+            encode_marginals(
+                [marginals[item.name] for item in variables], scales, estimates[len(variables) :]
+            )
+        ]
 
     def check_answer(
         self, cohort: Cohort, dictionary: Dictionary, query: MarginalQuery, arrays: Arrays

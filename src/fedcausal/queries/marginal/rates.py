@@ -19,7 +19,8 @@ from fedcausal.queries.follow_up import clip_outcomes, get_max_outcome
 from fedcausal.queries.marginal.answer import Marginal
 from fedcausal.queries.passes import sum_over_blocks
 
-# Of the query's floor. The histograms of the outcomes and their times, which have the same counts, get the rest.
+# Of the query's floor. The histograms of the outcomes and their times, which have the same counts, get the
+# rest.
 RATE_FLOOR_SHARE = 0.2
 # The integer that stands for the horizon, and for the largest outcome.
 _UNIT = 1 << 16

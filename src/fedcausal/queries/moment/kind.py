@@ -29,7 +29,11 @@ class MomentKind(SummaryKind[MomentQuery]):
     ) -> list[Arrays]:
         [query] = queries
         count_answer, mechanism = computation.get_answer(CountQuery()), computation.get_mechanism(query)
-        return [compute_moment_answer(computation.build_features(), count_answer, mechanism, computation.thread_count)]
+        return [
+            compute_moment_answer(
+                computation.build_features(), count_answer, mechanism, computation.thread_count
+            )
+        ]
 
     def check_answer(
         self, cohort: Cohort, dictionary: Dictionary, query: MomentQuery, arrays: Arrays

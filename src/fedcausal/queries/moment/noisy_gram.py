@@ -6,7 +6,6 @@ record adds to the lower triangle a vector of squared length
 100 * sum(f_i**2 * f_j**2 for i > j) + 49 * sum(f_i**4) <= 50 * |f|**4.
 """
 
-from fedcausal.queries.summed_features import SummedFeatures
 import math
 from collections.abc import Sequence
 from dataclasses import replace
@@ -14,21 +13,19 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.ingest.table import CohortTable
 from fedcausal.privacy.interface import Mechanism
-from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.queries.features import (
     FEATURE_UNIT,
     MISSING_MASK,
     OBSERVED_MASK,
     FeatureMap,
-    build_feature_maps,
 )
-from fedcausal.queries.marginal.answer import Marginal, decode_marginals
+from fedcausal.queries.marginal.answer import Marginal
 from fedcausal.queries.moment.gram import FeatureReader
 from fedcausal.queries.moment.norm_bound import NormBound, choose_norm_bound
 from fedcausal.queries.moment.pair_gate import PAIR_GATE_RHO_SHARE, apply_pair_gate
+from fedcausal.queries.summed_features import SummedFeatures
 from fedcausal.runtime.cores import SHORT_CALL_LOCK
 
 _NORM_RHO_SHARE = 0.05

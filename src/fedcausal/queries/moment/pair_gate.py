@@ -1,7 +1,5 @@
 """The count gate for the sums of pairs of variables. The noisy Gram matrix selects the sets that it tests."""
 
-from fedcausal.queries.group_gate import gate_nested_sets
-import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -10,6 +8,7 @@ from numpy.typing import NDArray
 from fedcausal.numerics.kernels import compile_cached
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.queries.features import MISSING_MASK, NO_MASK, FeatureMap
+from fedcausal.queries.group_gate import gate_nested_sets
 from fedcausal.queries.marginal.answer import MAX_UNMASKED_SHARE
 
 PAIR_GATE_RHO_SHARE = 0.03

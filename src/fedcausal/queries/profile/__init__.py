@@ -1,1 +1,1 @@
-"""The profile query: how every variable changes along a date, or another variable with a flat distribution."""
+"""The profile query: how every variable changes along a date, or along another flat variable."""

@@ -2,10 +2,10 @@
 
 owners           The owners' indices among the cohort's variables, ascending.
 ranges           For each owner: the lower edge of its first bin, and the upper edge of its last.
-coefficients     With the axes (owner, frequency, variable): the first cosine coefficients of the sums over the
-                 bins of each variable's first feature. The owner's own column has those of the record counts.
-observed_shares  For each owner and variable: the share of the records with the variable. It is 0 for the owner,
-                 and where the records that have both fail the count gate.
+coefficients     With the axes (owner, frequency, variable): the first cosine coefficients of each variable's
+                 sums over the bins. The owner's own column has those of the record counts.
+observed_shares  For each owner and variable: the share of the records with the variable. It is 0 for the
+                 owner, and where the records that have both fail the count gate.
 units            For each variable: the integer that stands for one standard deviation of its feature.
 noise_deviation  That of the noise on a coefficient.
 """
@@ -51,7 +51,9 @@ def get_cosine_basis() -> NDArray[np.int64]:
     return np.rint(COSINE_UNIT * scales[:, None] * np.cos(angles)).astype(np.int64)
 
 
-def decode_profiles(dictionary: Dictionary, variable_names: Sequence[str], arrays: Arrays) -> dict[int, Profile]:
+def decode_profiles(
+    dictionary: Dictionary, variable_names: Sequence[str], arrays: Arrays
+) -> dict[int, Profile]:
     """Return each owner's profile. Owners and columns have their indices in `dictionary`."""
     indices, size = [dictionary.get_index(name) for name in variable_names], len(dictionary.variables)
     units, profiles = np.full(size, float(FEATURE_UNIT)), {}

@@ -32,7 +32,11 @@ class ProfileKind(SummaryKind[ProfileQuery]):
     ) -> list[Arrays]:
         [query] = queries
         features, mechanism = computation.build_features(), computation.get_mechanism(query)
-        return [compute_profile_answer(features, computation.dictionary.dates, mechanism, computation.thread_count)]
+        return [
+            compute_profile_answer(
+                features, computation.dictionary.dates, mechanism, computation.thread_count
+            )
+        ]
 
     def check_answer(
         self, cohort: Cohort, dictionary: Dictionary, query: ProfileQuery, arrays: Arrays
@@ -55,8 +59,10 @@ class ProfileKind(SummaryKind[ProfileQuery]):
         check_range(arrays, "units", 1e-9, MAX_MAGNITUDE)
         check_range(arrays, "noise_deviation", 0, MAX_MAGNITUDE)
         owners = arrays["owners"].tolist()
-        continuous = [item for item in owners if not dictionary.get_variable(cohort.variable_names[item]).is_discrete]
+        continuous = [
+            item for item in owners if not dictionary.get_variable(cohort.variable_names[item]).is_discrete
+        ]
         if owners != sorted(set(continuous)) or (arrays["ranges"][:, 0] >= arrays["ranges"][:, 1]).any():
             raise InputError(
-                "array 'owners' of the answer must list distinct continuous variables, each with a positive range"
+                "array 'owners' of the answer must list distinct continuous variables with positive ranges"
             )

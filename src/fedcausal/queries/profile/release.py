@@ -1,18 +1,20 @@
 """Computes a cohort's profiles: for each owner and bin, the noisy sum of every variable's first feature.
 
-Sensitivity. A record has one integer vector f of features, and `_add_block` scales it, by its own values alone
-and rounding toward 0, so that its squared norm with the count's `FEATURE_UNIT` is at most `squared_bound`. It is
-added to one bin of each owner that the record has, with the count in place of the owner's own feature. So the
-sums change by at most sqrt(owner_count * squared_bound). The owners, their bins, the features and the bound are
-functions of the released marginals. The cosine coefficients are computed from the noisy sums.
+Sensitivity. A record has one integer vector f of features, and `_add_block` scales it, by its own values
+alone and rounding toward 0, so that its squared norm with the count's `FEATURE_UNIT` is at most
+`squared_bound`. It is added to one bin of each owner that the record has, with the count in place of the
+owner's own feature. So the sums change by at most sqrt(owner_count * squared_bound). The owners, their bins,
+the features and the bound are functions of the released marginals. The cosine coefficients are computed from
+the noisy sums.
 
 Floor. Let J be the largest jump of a feature between levels, and at least the count's 1. Owners have no tied
-value, so the contrast for a bin and a level moves a record across the edge of a bin. That changes two adjacent
-sums by J with opposite signs, and the released frequencies hold under J**2 of that vector. The contrast for a
-level alone spreads J over each owner's bins, which is within J**2 unless a bin has over 1 / MAX_OWNER_COUNT of
-the records. So the count unit is J.
+value, so the contrast for a bin and a level moves a record across the edge of a bin. That changes two
+adjacent sums by J with opposite signs, and the released frequencies hold under J**2 of that vector. The
+contrast for a level alone spreads J over each owner's bins, which is within J**2 unless a bin has over 1 /
+MAX_OWNER_COUNT of the records. So the count unit is J.
 
-Gate. A coefficient covers the records that have the owner and the variable, and `apply_group_gate` tests them.
+Gate. A coefficient covers the records that have the owner and the variable, and `apply_group_gate` tests
+them.
 """
 
 import math
@@ -59,7 +61,10 @@ def compute_profile_answer(
     owners = _choose_owners(marginals, features.maps, date_names)
     ranges = np.array([_choose_range(marginals[owner]) for owner in owners]).reshape(-1, 2)
     coefficients = np.zeros((len(owners), FREQUENCY_COUNT, variable_count), np.int64)
-    observed_shares, units = np.zeros((len(owners), variable_count)), np.full(variable_count, 1.0 * FEATURE_UNIT)
+    observed_shares, units = (
+        np.zeros((len(owners), variable_count)),
+        np.full(variable_count, 1.0 * FEATURE_UNIT),
+    )
     deviation = 0.0
     if owners:
         # A categorical variable's first slot is the indicator of its first level, which may be suppressed.
@@ -67,7 +72,9 @@ def compute_profile_answer(
         maps, own_columns = [features.maps[index] for index in used], np.searchsorted(used, owners)
         shares = np.array([_get_observed_share(marginals[index]) for index in used])
         scales, jump, squared_bound = _choose_scales(maps, shares, len(owners), mechanism)
-        exact_sums, pair_counts = _sum_bins(features, used, scales, own_columns, ranges, squared_bound, thread_count)
+        exact_sums, pair_counts = _sum_bins(
+            features, used, scales, own_columns, ranges, squared_bound, thread_count
+        )
         noisy_sums, deviation = mechanism.add_noise(
             "sums",
             exact_sums,
@@ -99,7 +106,10 @@ def _choose_owners(
     for index, (marginal, feature_map) in enumerate(zip(marginals, maps, strict=True)):
         if feature_map.grid and not feature_map.count_unit:
             quantiles, is_date = marginal.quantiles, marginal.variable.name in date_names
-            width, central_width = quantiles[-2] - quantiles[1], quantiles[UPPER_INDEX] - quantiles[LOWER_INDEX]
+            width, central_width = (
+                quantiles[-2] - quantiles[1],
+                quantiles[UPPER_INDEX] - quantiles[LOWER_INDEX],
+            )
             if min(width, central_width) > 0 and (is_date or width < _MAX_WIDTH_RATIO * central_width):
                 ranks[index] = (not is_date, width / central_width)
     return sorted(sorted(ranks, key=ranks.__getitem__)[:MAX_OWNER_COUNT])
@@ -149,7 +159,9 @@ def _sum_bins(
     table, maps = features.table, [features.maps[index] for index in used]
     variables = [features.variables[index] for index in used]
     encoder = BlockEncoder(table, variables, [item.grid for item in maps])
-    missing_codes = np.array([item.grid.cell_count if item.grid else MISSING_CODE for item in maps], np.uint16)
+    missing_codes = np.array(
+        [item.grid.cell_count if item.grid else MISSING_CODE for item in maps], np.uint16
+    )
     lookups = np.zeros((len(maps), max(item.table.shape[1] for item in maps)), np.int16)
     for lookup, item, scale in zip(lookups, maps, scales, strict=True):
         lookup[: item.table.shape[1]] = np.rint(item.table[0] * scale)
@@ -160,7 +172,15 @@ def _sum_bins(
         sums = np.zeros((len(owner_names), BIN_COUNT + 1, len(maps)), np.int64)
         for block_index in block_indices:
             bins = np.array(list(map(_find_bins, table.read_block(block_index, owner_names), ranges)))
-            _add_block(encoder.encode_block(block_index), missing_codes, lookups, bins, own_columns, squared_bound, sums)
+            _add_block(
+                encoder.encode_block(block_index),
+                missing_codes,
+                lookups,
+                bins,
+                own_columns,
+                squared_bound,
+                sums,
+            )
         return sums
 
     sums = sum_over_blocks(table, sum_blocks, thread_count, encoder.working_bytes)
@@ -202,7 +222,7 @@ def _add_block(
                 squared_norm += np.int64(values[variable]) * values[variable]
             if squared_norm > squared_bound:
                 factor = np.sqrt(squared_bound / squared_norm)
-                weight = np.int64(FEATURE_UNIT * factor)
+                weight = int(FEATURE_UNIT * factor)
                 for variable in range(variable_count):
                     values[variable] = np.int16(values[variable] * factor)
             for owner in range(len(bins)):
