@@ -210,7 +210,7 @@ class StageRecorder:
             mechanism.rho,
             mechanism.min_record_count,
         )
-        self.apply_count_gate = mechanism.apply_count_gate
+        self.floor_share, self.apply_count_gate = mechanism.floor_share, mechanism.apply_count_gate
         return self
 
     def add_noise(self, label, exact_sums, **options):

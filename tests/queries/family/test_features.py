@@ -108,11 +108,8 @@ def test_noise_on_the_moments_of_common_variables_falls_with_the_root_of_rho():
     }
     dictionary, table = create_binary_dictionary(columns), create_table(columns)
 
-    def measure_gain(limits_jump):
-        low, high = (measure_moment_noise(dictionary, table, rho, limits_jump)[0] for rho in (0.125, 0.5))
-        return low / high
-
-    assert measure_gain(limits_jump=False) < 1.1 and measure_gain(limits_jump=True) > 1.8
+    low, high = (measure_moment_noise(dictionary, table, rho)[0] for rho in (0.125, 0.5))
+    assert low / high > 1.8
 
 
 def test_shorter_follow_up_does_not_make_a_drug_protective():
