@@ -11,6 +11,7 @@ from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.order.orders import Orders
 from fedcausal.discovery.skeleton.alternatives import Neighbourhoods, list_alternative_sets
 from fedcausal.discovery.skeleton.parent_selection import Parents, list_moment_keys
+from fedcausal.discovery.skeleton.smaller_sets import list_smaller_sets
 from fedcausal.graph.bitsets import compute_closure
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.tester import Tester
@@ -44,6 +45,26 @@ class Evidence:
 
     @cached_property
     def tests(self) -> Mapping[Pair, Test]:
+        """The test given the parents, or if that has no power, a separation by a smaller set."""
+        tests, positions = dict(self.parent_tests), np.argsort(self.order, kind="stable")
+        keys = [
+            TestKey(x, y, given)
+            for (x, y), test in tests.items()
+            if test.verdict != Verdict.INDEPENDENT
+            and not self.neighbourhoods.is_linked[x, y]
+            and self.summary.observed_shares[x, y]
+            for given in list_smaller_sets(
+                self.summary,
+                x,
+                y,
+                self.neighbourhoods.is_linked[[x, y]].any(axis=0) & (positions < positions[y]),
+            )
+        ]
+        separations = [test for test in self.tester.run_tests(keys) if test.verdict == Verdict.INDEPENDENT]
+        return tests | {test.key.pair: test for test in sorted(separations, key=lambda test: -test.upper)}
+
+    @cached_property
+    def parent_tests(self) -> Mapping[Pair, Test]:
         """The deciding test of each pair given the parents of its later variable."""
         keys = [
             key
@@ -59,9 +80,13 @@ class Evidence:
     @cached_property
     def neighbourhoods(self) -> Neighbourhoods:
         is_linked = np.zeros_like(self.knowledge.is_required)
-        for (x, y), test in self.tests.items():
-            if x in self.parents[y] or test.verdict != Verdict.INDEPENDENT:
-                is_linked[x, y] = True
+        for (x, y), test in self.parent_tests.items():
+            is_significant = abs(test.effect) > parameters.INDEPENDENT_Z * test.error
+            is_linked[x, y] = (
+                x in self.parents[y]
+                or test.verdict == Verdict.DEPENDENT
+                or (test.verdict == Verdict.INCONCLUSIVE and is_significant)
+            )
         is_linked |= self.orders.edge_shares > parameters.MIN_LINK_SHARE
         is_ancestor = compute_closure(self.knowledge.is_required)
         return Neighbourhoods(

@@ -54,11 +54,9 @@ def decide_skeleton(
             if test.verdict == Verdict.INDEPENDENT
             else find_separating_challenge(evidence, pair)
         ):
-            statuses[pair], tests[pair], bounds[pair] = (
-                "separated",
-                separation,
-                max(separation.upper, test.upper),
-            )
+            statuses[pair], tests[pair], bounds[pair] = "separated", separation, separation.upper
+            if (first := evidence.parent_tests[pair]).verdict != Verdict.UNTESTABLE:
+                bounds[pair] = max(separation.upper, first.upper)
         else:
             statuses[pair] = "adjacent"
     unresolved = {pair: items for pair, items in findings.items() if statuses[pair] == "unresolved"}

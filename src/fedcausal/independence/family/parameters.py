@@ -50,6 +50,10 @@ CANDIDATE_SHARE = 0.7
 CANDIDATE_BIAS_SHARE = 0.5
 # A variable becomes a parent, and an edge passes a challenge, from this z-score on.
 PARENT_Z = 4.0
+# The terms of all families in the first round, and in the repair round. A term takes 0.5 ns for each row.
+TERM_BUDGETS = (8000, 5000)
+# The repair round omits a dependence whose threshold is under this share of its effect.
+SETTLED_VALUE = 0.5
 # For each child.
 MAX_PARENT_COUNT = 24
 MAX_CANDIDATE_COUNT = 12

@@ -1,0 +1,128 @@
+"""Chooses the regressions of a family round: those that are most likely to change a pair's status.
+
+A regression's value is about the number of statuses that it could change.
+"""
+
+from collections import defaultdict
+
+from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.discovery.skeleton.plan import Regression, plan_regressions
+from fedcausal.discovery.skeleton.term_budget import select_regressions
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.verdicts import Test, compute_notable_effect
+from fedcausal.independence.moment.summary import Summary
+from fedcausal.protocol.tester import Verdict
+
+# The value of a test that repeats an independence.
+_INDEPENDENCE_VALUE = 0.2
+
+
+def plan_round(evidence: Evidence, is_repair: bool) -> tuple[list[Regression], list[Regression]]:
+    """Return the regressions given the parents, and those given other sets, each in causal order."""
+    children = [variable for variable in evidence.order if variable not in evidence.summary.inputs]
+    regressions = {
+        item: value for y in children for item, value in _plan_parent_tests(evidence, y, is_repair).items()
+    }
+    challenges = {
+        item: value for y in children if is_repair for item, value in _plan_challenges(evidence, y).items()
+    }
+    selected = select_regressions(
+        evidence.summary, challenges | regressions, parameters.TERM_BUDGETS[is_repair]
+    )
+    return [item for item in regressions if item in selected], [
+        item for item in challenges if item in selected
+    ]
+
+
+def _plan_parent_tests(evidence: Evidence, y: int, is_repair: bool) -> dict[Regression, float]:
+    """Test the parents of `y`, and the earlier variables that are most likely to be further ones."""
+    summary, parents = evidence.summary, evidence.parents[y]
+    rivals = set().union(*map(summary.list_block_rivals, parents))
+    ranks = {
+        x: _rank_candidate(
+            summary,
+            evidence.tests[x, y],
+            x in rivals or evidence.orders.edge_shares[x, y] > parameters.MIN_PLAUSIBLE_SHARE,
+        )
+        for x in evidence.order[: evidence.order.index(y)]
+        if x not in parents and summary.observed_shares[y, x]
+    }
+    candidates = sorted((x for x in ranks if ranks[x] > parameters.CANDIDATE_Z), key=lambda x: -ranks[x])
+    tested = [x for x in sorted(parents) if not evidence.knowledge.is_required[x, y]]
+    tests = {x: evidence.tests[x, y] for x in tested + candidates[: parameters.MAX_CANDIDATE_COUNT]}
+    if is_repair:
+        tests = {x: test for x, test in tests.items() if not _is_settled(evidence, test)}
+    return {
+        item: sum(_rate_parent_test(tests[x]) for x in sorted(item.tested))
+        for item in plan_regressions(summary, y, parents, tests)
+    }
+
+
+def _is_settled(evidence: Evidence, test: Test) -> bool:
+    """A family with all of the current parents shows a dependence by a wide margin."""
+    x, y, _, index = test.key
+    return (
+        index is not None
+        and evidence.parents[y] - {x} <= evidence.tester.regressions[index].members
+        and test.verdict == Verdict.DEPENDENT
+        and _rate_parent_test(test) < parameters.SETTLED_VALUE
+    )
+
+
+def _rate_parent_test(test: Test) -> float:
+    if test.verdict == Verdict.INDEPENDENT:
+        return _INDEPENDENCE_VALUE
+    threshold = parameters.MOMENT_BIAS_RATIO * test.lack_of_fit + parameters.DEPENDENT_Z * test.error
+    return threshold / max(abs(test.effect), threshold)
+
+
+def _rank_candidate(summary: Summary, test: Test, is_plausible: bool) -> float:
+    """Return the z-score of `test`, raised where a moment test may miss a notable effect."""
+    if test.key.regression is not None:
+        return (
+            0.0
+            if test.verdict == Verdict.INDEPENDENT
+            and test.upper < compute_notable_effect(summary, *test.key.pair)
+            else abs(test.effect) / test.error
+        )
+    if is_plausible or summary.has_shapes(test.key.x):
+        return parameters.DEPENDENT_Z
+    notable_effect = compute_notable_effect(summary, *test.key.pair)
+    is_biased = test.lack_of_fit > parameters.CANDIDATE_BIAS_SHARE * notable_effect
+    if (
+        test.verdict == Verdict.INDEPENDENT
+        and test.upper < parameters.CANDIDATE_SHARE * notable_effect
+        and not is_biased
+    ):
+        return 0.0
+    hidden_z = min(
+        (abs(test.effect) + parameters.BIAS_SHARE * test.lack_of_fit) / test.error, parameters.INDEPENDENT_Z
+    )
+    return max(abs(test.effect) / test.error, hidden_z * is_biased)
+
+
+def _plan_challenges(evidence: Evidence, y: int) -> dict[Regression, float]:
+    """Repeat in a family the moment tests of other sets that their lack of fit leaves open."""
+    tests_by_members, values = defaultdict[frozenset[int], dict[int, Test]](dict), {}
+    for x in evidence.order[: evidence.order.index(y)]:
+        challenges = evidence.open_challenges.get((x, y), [])
+        for test in challenges[: parameters.MAX_CHALLENGE_COUNT]:
+            # Moments cannot test a flag given its inputs, but a family can.
+            is_flag = evidence.summary.is_binary(x) and x in evidence.summary.inputs
+            if is_flag or abs(evidence.tests[x, y].effect) > parameters.MIN_CHALLENGE_Z * test.error:
+                members = test.key.given | {x}
+                tests_by_members[members][x] = test._replace(effect=evidence.tests[x, y].effect / 2)
+                values[members, x] = min(map(_rate_challenge, challenges)) / len(challenges)
+    return {
+        item: sum(values[members, x] for x in sorted(item.tested))
+        for members, tests in tests_by_members.items()
+        for item in plan_regressions(evidence.summary, y, members, tests)
+    }
+
+
+def _rate_challenge(test: Test) -> float:
+    """Return about the probability that a family shows the dependence which the moment test does not."""
+    margin = abs(test.effect) - parameters.PARENT_Z * test.error
+    if margin > 0 or test.verdict == Verdict.UNTESTABLE:
+        return 1.0
+    return _INDEPENDENCE_VALUE * (1 if margin + test.lack_of_fit > 0 else _INDEPENDENCE_VALUE)

@@ -1,0 +1,55 @@
+"""Proposes small conditioning sets for a pair whose test given the parents has no power.
+
+That happens if no site holds the pair with all parents, if few records do, or if they nearly fix an end.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.independence.moment.summary import Summary
+
+# The number of sites, from the largest, whose variables each give a set.
+_MAX_SITE_COUNT = 6
+_MAX_SET_SIZE = 8
+# A set is complete once the predicted partial correlations are within this many standard errors.
+_TARGET_Z = 1.5
+# A member leaves this share of its own variance, and of that of each end.
+_MIN_RESIDUAL_SHARE = 0.05
+
+
+def list_smaller_sets(
+    summary: Summary, x: int, y: int, is_candidate: NDArray[np.bool_]
+) -> list[frozenset[int]]:
+    """Return the empty set, and subsets of the candidates that are predicted to separate the pair."""
+    counts = summary.pair_counts[:, x, y]
+    sites = np.argsort(-counts, kind="stable")[: np.count_nonzero(counts)]
+    is_held = (summary.pair_counts[sites, x] > 0) & (summary.pair_counts[sites, y] > 0) & is_candidate
+    is_held[:, [x, y]] = False
+    pools = list(dict.fromkeys(tuple(np.flatnonzero(row).tolist()) for row in is_held))[:_MAX_SITE_COUNT]
+    sets = [summary.add_selectors(_select_members(summary, x, y, pool)) - {x, y} for pool in pools]
+    return list(dict.fromkeys([frozenset(), *sets]))
+
+
+def _select_members(summary: Summary, x: int, y: int, pool: tuple[int, ...]) -> frozenset[int]:
+    """Add the feature of `pool` that leaves the least partial covariance, until that is within its error."""
+    starts, _, errors = summary.correlations
+    x_count, end_count = len(summary.list_rows([x])), len(summary.list_rows([x, y]))
+    rows = summary.list_rows([x, y, *pool])
+    owners = np.repeat(pool, np.diff(starts)[list(pool)])
+    matrix, members = summary.get_matrix(y, x)[np.ix_(rows, rows)], set[int]()
+    limit = x_count * (end_count - x_count) * (_TARGET_Z * errors[starts[x], starts[y]]) ** 2
+    for _ in range(_MAX_SET_SIZE if pool else 0):
+        cells, variances = matrix[:x_count, x_count:end_count], matrix.diagonal()
+        if (square_sum := (cells**2).sum()) < limit * variances[0] * variances[x_count]:
+            break
+        loadings = matrix[end_count:, :end_count] / np.sqrt(variances[end_count:, None].clip(1e-9))
+        remaining = (cells - loadings[:, :x_count, None] * loadings[:, None, x_count:]) ** 2
+        end_variances = (variances[:end_count] - loadings**2)[:, [0, x_count]].min(axis=1)
+        is_usable = np.minimum(end_variances, variances[end_count:]) > _MIN_RESIDUAL_SHARE
+        costs = np.where(is_usable, remaining.sum(axis=(1, 2)), np.inf)
+        if costs[best := int(costs.argmin())] >= square_sum:
+            break
+        members.add(int(owners[best]))
+        column = matrix[end_count + best]
+        matrix = matrix - np.outer(column, column / column[end_count + best])
+    return frozenset(members)
