@@ -1,0 +1,194 @@
+"""Decides which charges a site may commit. Every release passes through here, whatever its query kind."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+from fedcausal.api.site_messages import OfferStatus, RefusalReason
+from fedcausal.privacy.accounting import ROUNDING_FACTOR
+from fedcausal.privacy.prices import PriceTable
+from fedcausal.privacy.reservations import FLOOR_SHARE_PER_RHO, Charge, Reservation, compose_charges
+from fedcausal.privacy.round_prices import get_round_price
+from fedcausal.protocol.epochs import EPOCH_FIT_FLOOR_SHARE, Price, Purpose
+from fedcausal.site.lifecycle.state import Export, SiteConfig
+
+# A fit can be almost free, so only this bounds the ledger entries and passes that a coordinator can cause.
+MAX_FIT_QUERY_COUNT = 1000
+
+
+class RefusalError(Exception):
+    """`detail` is sent to the coordinator, so it must not depend on records."""
+
+    def __init__(self, reason: RefusalReason, detail: str = "") -> None:
+        super().__init__(reason, detail)
+        self.reason = reason
+        self.detail = detail
+
+
+@dataclass(frozen=True)
+class Request:
+    cohort_id: str
+    # The site derives the remaining fields from the query's content.
+    purpose: Purpose
+    query_id: str
+    # What a fit takes of its year's allowance.
+    fit_price: Price | None = None
+
+
+@dataclass(frozen=True)
+class Authority:
+    """What the steward's commands permit."""
+
+    config: SiteConfig
+    # `config.list_offered_exports`: the export in service, and then the previous one.
+    exports: Sequence[Export]
+    # Then `exports` is empty.
+    has_missing_records: bool = False
+
+    def check_cohort(self, cohort_id: str) -> None:
+        """Raise RefusalError unless the cohort is offered."""
+        if (status := self.status) != "approved":
+            raise RefusalError(status)
+        if all(item.cohort_id != cohort_id for export in self.exports for item in export.list_valid_cohorts()):
+            raise RefusalError("unknown_cohort", f"the site does not offer cohort {cohort_id}")
+
+    @property
+    def status(self) -> OfferStatus:
+        if self.exports:
+            return "approved"
+        if self.config.is_withdrawn:
+            return "withdrawn"
+        is_approved = self.config.approval and not self.config.has_conflict and not self.has_missing_records
+        return "no_export" if is_approved else "not_approved"
+
+
+def authorize_offers(authority: Authority, charges: Sequence[Charge]) -> list[Charge]:
+    """Return the unpaid charges for the noisy counts that the offer depends on, or raise RefusalError.
+
+    The full export's schedule charge also covers the waiting patients, who are disjoint from it.
+    """
+    if not authority.exports:
+        return []
+    export, size_charge = authority.exports[0], authority.config.size_charge
+    reservation = export.reservation
+    price = get_round_price(reservation.price, "schedule", export.min_record_count)
+    query_id = f"schedule {reservation.snapshot_index}"
+    required = [size_charge] if size_charge else []
+    required += (
+        Charge(reservation.snapshot_index, cohort.cohort_id, query_id, "schedule", price, reservation)
+        for cohort in export.cohorts
+    )
+    paid_keys = {(charge.cohort_id, charge.query_id) for charge in charges}
+    if unpaid := [charge for charge in required if (charge.cohort_id, charge.query_id) not in paid_keys]:
+        _check_ledger_limits(authority, charges, unpaid)
+    return unpaid
+
+
+def authorize_request(authority: Authority, charges: Sequence[Charge], request: Request) -> Charge | None:
+    """Return the charge for the answer, or None if `charges` has paid for it. Raise RefusalError."""
+    authority.check_cohort(cohort_id := request.cohort_id)
+    paid = [charge for charge in charges if charge.cohort_id == cohort_id]
+    if any(charge.query_id == request.query_id for charge in paid):
+        return None
+    export = authority.exports[0]
+    cohort = next((item for item in export.list_valid_cohorts() if item.cohort_id == cohort_id), None)
+    if cohort is None:
+        raise RefusalError("unknown_cohort", f"cohort {cohort_id} was replaced, and repeats only paid answers")
+    reservation, purpose = cohort.reservation, request.purpose
+    answered_count = sum(charge.purpose == purpose for charge in paid)
+    if purpose == "fit":
+        price = _get_fit_price(request, answered_count)
+    elif answered_count:
+        raise RefusalError("invalid_query", f"cohort {cohort_id} has answered another {purpose} query")
+    else:
+        price = get_round_price(reservation.price, purpose, export.min_record_count)
+    charge = Charge(reservation.snapshot_index, cohort_id, request.query_id, purpose, price, reservation)
+    if purpose == "fit":
+        for description, total, limit in _list_fit_totals(authority, [*charges, charge], reservation):
+            _check_limit(f"the rho of {description}", total.rho, limit.rho)
+            _check_limit(f"the floor share of {description}", total.floor_share, limit.floor_share)
+    _check_ledger_limits(authority, charges, [charge])
+    return charge
+
+
+def authorize_requests(
+    authority: Authority, charges: Sequence[Charge], requests: Iterable[Request]
+) -> list[Charge]:
+    """Return the charges for the unpaid `requests`. Raise RefusalError unless all are permitted together."""
+    combined = list(charges)
+    for request in requests:
+        combined += filter(None, [authorize_request(authority, combined, request)])
+    return combined[len(charges) :]
+
+
+def compute_remaining_fit_price(authority: Authority, charges: Sequence[Charge]) -> Price:
+    """Return the most that further fits may cost, if each cohort in service answers them."""
+    reservations = {cohort.reservation for cohort in authority.exports[0].list_valid_cohorts()}
+    totals = [item for reservation in reservations for item in _list_fit_totals(authority, charges, reservation)]
+    return Price(
+        max(min(limit.rho - total.rho for _, total, limit in totals), 0.0),
+        max(min(limit.floor_share - total.floor_share for _, total, limit in totals), 0.0),
+    )
+
+
+def _get_fit_price(request: Request, answered_count: int) -> Price:
+    if (price := request.fit_price) is None or not (price.rho > 0 and price.floor_share > 0):
+        raise RefusalError("invalid_query", f"a fit needs a positive rho and floor_share, not {price}")
+    if answered_count >= MAX_FIT_QUERY_COUNT:
+        raise RefusalError(
+            "over_budget", f"cohort {request.cohort_id} has answered the limit of {answered_count} fit queries"
+        )
+    return price
+
+
+def _list_fit_totals(
+    authority: Authority, charges: Sequence[Charge], reservation: Reservation
+) -> list[tuple[str, Price, Price]]:
+    """Return the description, the total and the limit of each group of fits that `reservation` is in."""
+    table: PriceTable | None = authority.config.table
+    assert table, "an export enters service only under a price table"
+    fits = [(item, item.reservation.epoch) for item in charges if item.purpose == "fit" and item.reservation]
+    year, account_rho = table.get_year(reservation.epoch), table.limits["fits"]
+    return [
+        (
+            "the fits on this year's exports",
+            compose_charges(item for item, epoch in fits if table.get_year(epoch) == year),
+            table.fit_allowance,
+        ),
+        (
+            "the fits on this epoch's exports",
+            compose_charges(item for item, epoch in fits if epoch == reservation.epoch),
+            Price(account_rho, EPOCH_FIT_FLOOR_SHARE),
+        ),
+        (
+            "all fits",
+            compose_charges(item for item, _ in fits),
+            Price(account_rho, FLOOR_SHARE_PER_RHO * account_rho),
+        ),
+    ]
+
+
+def _check_ledger_limits(authority: Authority, charges: Sequence[Charge], unpaid: Sequence[Charge]) -> None:
+    """Check the guarantees against the ledger, which also has the charges of any other copy of the site.
+
+    Reservations keep a single copy within them, unless the steward has lowered the budget since.
+    """
+    combined, approval = [*charges, *unpaid], authority.config.approval
+    lifetime_rho = approval.options.lifetime_rho if approval else 0.0
+    _check_limit("the lifetime rho", compose_charges(combined).rho, lifetime_rho)
+    for epoch in {charge.reservation.epoch for charge in unpaid if charge.reservation}:
+        total = compose_charges(item for item in combined if item.reservation and item.reservation.epoch == epoch)
+        _check_limit("the epoch's floor share", total.floor_share, 1.0)
+    export = authority.exports[0]
+    index = export.reservation.snapshot_index
+    old_ids, new_ids = (
+        {item.cohort_id for item in items if item.snapshot_index == index} for items in (charges, unpaid)
+    )
+    if new_ids - old_ids and old_ids - {cohort.cohort_id for cohort in export.cohorts}:
+        detail = f"snapshot {index} has a charged cohort that the manifest lacks; freeze a full export"
+        raise RefusalError("site_error", detail)
+
+
+def _check_limit(description: str, value: float, limit: float) -> None:
+    # The ledger and the noise both use a price's rho divided by ROUNDING_FACTOR.
+    if value / ROUNDING_FACTOR > limit:
+        raise RefusalError("over_budget", f"{description} would reach {value:.6g}; the limit is {limit:.6g}")
