@@ -27,7 +27,7 @@ from msgspec import Meta
 from fedcausal.protocol.answers import SignedAnswer
 from fedcausal.protocol.dictionary import MAX_VARIABLE_COUNT, Dictionary, Variable
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
-from fedcausal.protocol.epochs import PLAN_ROUNDS, Price, Purpose
+from fedcausal.protocol.epochs import Price, Purpose
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import Query
 from fedcausal.protocol.roster import Cohort, WaitingRecords
@@ -76,6 +76,8 @@ POLL_DURATION = 1.0
 LEADER_WATCH_DURATION = 20.0
 
 SearchKind = Literal["official", "exploratory"]
+# "no_export" is an approved site whose export waits for its period, or was retracted.
+OfferStatus = Literal["approved", "not_approved", "withdrawn", "no_export"]
 RefusalReason = Literal[
     "too_few_records",
     "over_budget",
@@ -136,8 +138,6 @@ class UploadReceipt(msgspec.Struct, frozen=True):
 
 class Study(msgspec.Struct, frozen=True):
     dictionary: Dictionary
-    # The consortium's first epoch. It only aligns the sites' periods.
-    origin_epoch: _Epoch = 0
 
 
 class CohortQuota(msgspec.Struct, frozen=True):
@@ -171,7 +171,7 @@ class Offer(msgspec.Struct, frozen=True):
     # Pinned by the first offer under each token: another key gets 403 until a new invitation is issued.
     # Cohort ids depend on the same secret as the key, so each cohort's answers have one key.
     public_key: _Bytes32
-    status: Literal["approved", "not_approved", "withdrawn", "no_export"]
+    status: OfferStatus
     # Of the export in service, as in OfferedExport.
     # A cohort that is refused as too_few_records is left out, and the rest are used.
     cohorts: Annotated[tuple[Cohort, ...], Meta(max_length=MAX_COHORT_COUNT)]
@@ -327,9 +327,6 @@ class LedgerEntry(msgspec.Struct, frozen=True):
     format_version: int = LEDGER_FORMAT_VERSION
     # Of all `charges`. None if their purpose is "size" or "legacy".
     reservation: Reservation | None = None
-    # By query id: `encode_message` of each query of a plan that no earlier entry lists.
-    # With it, a restored coordinator can request a paid answer again.
-    encoded_queries: Annotated[dict[_Identifier, bytes], Meta(max_length=len(PLAN_ROUNDS))] = {}
     # If the charged cohort is a pool: the frozen cohorts in it, each of whose patients pays the charges.
     member_ids: Annotated[tuple[_Identifier, ...], Meta(max_length=MAX_COHORT_COUNT)] = ()
     # Those of `charges`, and any that an entry of release 0.4.0 or earlier charged without listing them.

@@ -1,36 +1,37 @@
 """A site's local copy of its signed, hash-chained ledger of charges."""
 
 import logging
+import math
 import threading
 import time
-from collections.abc import Generator, Sequence
+from collections import defaultdict
+from collections.abc import Generator, Mapping, Sequence
 from contextlib import closing
 from pathlib import Path
 
 from msgspec.structs import asdict
 
+from fedcausal.api import site_messages as messages
 from fedcausal.api.site_messages import (
-    LEDGER_FORMAT_VERSION,
-    Charge,
+    ENTRY_FORMAT_VERSION,
     EndorsedLedgerEntry,
     LedgerEntry,
-    SearchKind,
     SignedLedgerEntry,
     decode_message,
     encode_endorsement,
     encode_message,
     encode_signed_entry,
-    get_entry_format_version,
     verify_ledger_entry,
 )
-from fedcausal.privacy import reservations
-from fedcausal.privacy.accounting import ROUNDING_FACTOR, Accountant
+from fedcausal.privacy.accounting import ROUNDING_FACTOR, Spending, get_charged_rho, get_gate_delta
 from fedcausal.privacy.database import DATABASE_ERRORS, is_corruption, open_database, set_aside_database
-from fedcausal.privacy.query_history import QueryHistory
+from fedcausal.privacy.reservations import Charge, compose_charges
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import FedcausalError, InputError
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.transport.credentials import get_public_key, sign_content
+
+# Of the database. Each entry has its own version.
+LEDGER_FORMAT_VERSION = 1
 
 _SCHEMA = (
     "CREATE TABLE IF NOT EXISTS entries (sequence_number INTEGER PRIMARY KEY, signed_entry BLOB NOT NULL)"
@@ -39,6 +40,8 @@ _SCHEMA = (
 # Entries, charges and members under other keys. A coordinator can forge them, and each takes memory.
 _MAX_FOREIGN_ITEM_COUNT = 1_000_000
 _BYTES_PER_ITEM = 256
+# Of a charge whose noisy count stays at the site. No answer matches it.
+_NO_COMMITMENT = bytes(32)
 
 _logger = logging.getLogger(__name__)
 
@@ -47,24 +50,34 @@ class LedgerError(FedcausalError):
     """The site cannot establish what it has spent, so it releases nothing."""
 
 
-def convert_entry(entry: LedgerEntry, *, is_own: bool = True) -> list[reservations.Charge]:
+def convert_entry(entry: LedgerEntry, *, is_own: bool = True) -> list[Charge]:
     """Return the charges of `entry`. That of a pool, from before epochs, is made to each of its members.
 
     An entry under another key than the site's follows a lost secret, or is forged by the coordinator. It
     counts against the budget and the floor. Its cohort ids get a prefix, so that it pays for nothing.
     """
-    prefix = "" if is_own else "foreign "
+    prefix, index = "" if is_own else "foreign ", entry.snapshot_index
+    if entry.format_version == ENTRY_FORMAT_VERSION:
+        return [
+            Charge(
+                index,
+                prefix + item.cohort_id,
+                item.query_id,
+                item.purpose,
+                Price(item.rho * ROUNDING_FACTOR, item.floor_share),
+                entry.reservation,
+            )
+            for item in entry.charges
+        ]
+    # One charge for each cohort, because such an entry can have hundreds of queries and members.
+    rhos = defaultdict[str, list[float]](list)
+    for item in entry.charges:
+        rhos["" if entry.member_ids else item.cohort_id].append(item.rho)
+    prices = {cohort_id: Price(math.fsum(items) * ROUNDING_FACTOR, 0.0) for cohort_id, items in rhos.items()}
     return [
-        reservations.Charge(
-            entry.snapshot_index,
-            prefix + member_id,
-            charge.query_id,
-            charge.purpose,
-            Price(charge.rho * ROUNDING_FACTOR, charge.floor_share),
-            entry.reservation,
-        )
-        for charge in entry.charges
-        for member_id in entry.member_ids or (charge.cohort_id,)
+        Charge(index, prefix + member_id, "", "legacy", price)
+        for cohort_id, price in prices.items()
+        for member_id in entry.member_ids or (cohort_id,)
     ]
 
 
@@ -72,10 +85,9 @@ class LedgerChain:
     """The verified state of a ledger, in memory."""
 
     def __init__(self, site_name: str, signing_key: bytes) -> None:
-        self.accountant = Accountant()
-        self.query_history = QueryHistory()
         self.site_name = site_name
-        self.charges: list[reservations.Charge] = []
+        # Only ever extended.
+        self.charges: list[Charge] = []
         # The sum of all charges, whichever patients they apply to.
         self.charged_rho = 0.0
         self._signing_key = signing_key
@@ -105,30 +117,36 @@ class LedgerChain:
         """Return the commitment to the answer that was charged for the query, if any."""
         return self._commitments.get(cohort_id, {}).get(query_id)
 
-    def build_entry(
-        self,
-        snapshot_index: int,
-        kind: SearchKind,
-        charges: Sequence[Charge],
-        member_ids: tuple[str, ...] = (),
-        row_level_queries: tuple[RowLevelQuery, ...] = (),
-        dense_sets: tuple[tuple[str, ...], ...] = (),
-    ) -> SignedLedgerEntry:
-        """Return a signed successor of the head for charges to one cohort. The chain is not changed."""
-        rhos = (charge.rho for charge in charges)
+    def get_spending(self) -> Spending:
+        return Spending(get_charged_rho(compose_charges(self.charges).rho))
+
+    def build_entry(self, charges: Sequence[Charge], commitments: Mapping[str, bytes]) -> SignedLedgerEntry:
+        """Return a signed successor of the head. The chain is not changed.
+
+        `charges` share one snapshot index and reservation. `commitments` has their answers', by query id.
+        """
+        ((snapshot_index, reservation),) = {(item.snapshot_index, item.reservation) for item in charges}
         entry = LedgerEntry(
             site=self.site_name,
             sequence_number=self.head_sequence_number + 1,
             previous_digest=self.head_digest,
             created_at=int(time.time()),
             snapshot_index=snapshot_index,
-            kind=kind,
-            charges=tuple(charges),
-            spent_rho=self.accountant.project_rho(snapshot_index, member_ids or [charges[0].cohort_id], rhos),
-            format_version=get_entry_format_version(member_ids),
-            member_ids=member_ids,
-            row_level_queries=row_level_queries,
-            dense_sets=dense_sets,
+            charges=tuple(
+                messages.Charge(
+                    item.cohort_id,
+                    item.query_id,
+                    get_charged_rho(item.price.rho),
+                    get_gate_delta(item.price.rho),
+                    commitments.get(item.query_id, _NO_COMMITMENT),
+                    item.purpose,
+                    item.price.floor_share,
+                )
+                for item in charges
+            ),
+            spent_rho=get_charged_rho(compose_charges([*self.charges, *charges]).rho),
+            format_version=ENTRY_FORMAT_VERSION,
+            reservation=reservation,
         )
         content = encode_message(entry)
         signature = sign_content(self._signing_key, encode_signed_entry(content))
@@ -160,15 +178,11 @@ class LedgerChain:
 
     def add_entry(self, signed_entry: SignedLedgerEntry, entry: LedgerEntry) -> None:
         self._digests.append(signed_entry.digest)
-        self.charges += convert_entry(entry, is_own=signed_entry.public_key == self._public_key)
         self.charged_rho += sum(charge.rho for charge in entry.charges)
         self._foreign_item_count += self._count_foreign_items(signed_entry, entry)
-        self.accountant.add_charges(
-            entry.snapshot_index, entry.kind, entry.charges, entry.member_ids, entry.created_at
-        )
-        # An entry under another key (a lost secret, or a forgery) counts as spent but pays for nothing.
-        if signed_entry.public_key == self._public_key:
-            self.query_history.add_entry(entry)
+        is_own = signed_entry.public_key == self._public_key
+        self.charges += convert_entry(entry, is_own=is_own)
+        if is_own:
             for charge in entry.charges:
                 self._commitments.setdefault(charge.cohort_id, {})[charge.query_id] = charge.commitment
 

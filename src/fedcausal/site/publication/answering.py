@@ -1,21 +1,21 @@
 """Answers to queries and their prerequisites, free of the ledger. The pooled reference shares this code."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache
 
-from fedcausal.ingest.table import CohortTable
+from fedcausal.ingest.table import CohortTable, Column
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays, decode_arrays, encode_arrays
 from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import CountQuery, Query, compute_query_id
-from fedcausal.protocol.roster import Cohort, NoisePlan
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery, get_cell_query_rho_share, is_cell_query
+from fedcausal.protocol.roster import Cohort
 from fedcausal.queries import executor
-from fedcausal.queries.registry import get_query_kind, get_query_price, get_query_rho
+from fedcausal.queries.registry import get_query_kind, get_query_price
 
 # Called with the cohort, the query and the query's price.
 MechanismFactory = Callable[[Cohort, Query, Price], Mechanism]
@@ -46,6 +46,28 @@ def add_prerequisites(queries: Iterable[Query]) -> list[Query]:
     return list(ordered)
 
 
+class ApprovedTable:
+    """A cohort's approved columns. No query can read any other column."""
+
+    def __init__(
+        self, table: CohortTable, approved_names: tuple[str, ...], on_read: Callable[[], None]
+    ) -> None:
+        self.variable_names = approved_names
+        self.row_count = table.row_count
+        self.block_count = table.block_count
+        self._table = table
+        self._approved_names = frozenset(approved_names)
+        self._on_read = on_read
+
+    def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
+        if not self._approved_names.issuperset(variable_names):
+            raise InputError(
+                f"variables {sorted(set(variable_names) - self._approved_names)} are not approved"
+            )
+        self._on_read()
+        return self._table.read_block(block_index, variable_names)
+
+
 @dataclass(frozen=True)
 class CohortAnswerer:
     table: CohortTable
@@ -53,19 +75,6 @@ class CohortAnswerer:
     cohort: Cohort
     create_mechanism: MechanismFactory
     thread_count: int = 1
-    # The steward's plan, if `cohort` is a pool or a merge and so has only a part of its `search_rho`.
-    approved_plan: NoisePlan | None = None
-    # Release 0.4.0 or earlier charged these, so their answers use all of their rho.
-    uncapped_queries: frozenset[Query] = frozenset()
-
-    @property
-    def cell_query_rho_share(self) -> float:
-        return get_cell_query_rho_share(self.approved_plan or self.cohort.noise_plan)
-
-    def get_rho_share(self, query: Query) -> float:
-        """Return the share of the query's charged rho that its noise is scaled to."""
-        is_capped = isinstance(query, RowLevelQuery) and is_cell_query(self.dictionary, query)
-        return self.cell_query_rho_share if is_capped and query not in self.uncapped_queries else 1.0
 
     def compute_bodies(self, queries: Iterable[Query], known: Mapping[Query, bytes]) -> dict[Query, bytes]:
         """Return the encoded answer to each query and prerequisite that is not in `known`.
@@ -92,7 +101,4 @@ class CohortAnswerer:
         return {query: encode_arrays(arrays) for query, arrays in zip(missing, answers, strict=True)}
 
     def _create_query_mechanism(self, query: Query) -> Mechanism:
-        if isinstance(query, RowLevelQuery):
-            rho = get_query_rho(self.cohort, self.dictionary, query)
-            return self.create_mechanism(self.cohort, query, Price(rho * self.get_rho_share(query), 1.0))
         return self.create_mechanism(self.cohort, query, get_query_price(self.cohort, query))

@@ -5,11 +5,10 @@ from dataclasses import dataclass
 
 from fedcausal.api.site_messages import OfferStatus, RefusalReason
 from fedcausal.privacy.accounting import ROUNDING_FACTOR
-from fedcausal.privacy.prices import PriceTable
 from fedcausal.privacy.reservations import FLOOR_SHARE_PER_RHO, Charge, Reservation, compose_charges
 from fedcausal.privacy.round_prices import get_round_price
 from fedcausal.protocol.epochs import EPOCH_FIT_FLOOR_SHARE, Price, Purpose
-from fedcausal.site.lifecycle.state import Export, SiteConfig
+from fedcausal.site.lifecycle.state import Export, SealedCohort, SiteConfig
 
 # A fit can be almost free, so only this bounds the ledger entries and passes that a coordinator can cause.
 MAX_FIT_QUERY_COUNT = 1000
@@ -30,8 +29,8 @@ class Request:
     # The site derives the remaining fields from the query's content.
     purpose: Purpose
     query_id: str
-    # What a fit takes of its year's allowance.
-    fit_price: Price | None = None
+    # Only a fit states its price. That of a round follows from the cohort's reservation.
+    price: Price | None = None
 
 
 @dataclass(frozen=True)
@@ -44,12 +43,18 @@ class Authority:
     # Then `exports` is empty.
     has_missing_records: bool = False
 
-    def check_cohort(self, cohort_id: str) -> None:
+    def get_cohort(self, cohort_id: str) -> tuple[Export, SealedCohort]:
         """Raise RefusalError unless the cohort is offered."""
         if (status := self.status) != "approved":
             raise RefusalError(status)
-        if all(item.cohort_id != cohort_id for export in self.exports for item in export.list_valid_cohorts()):
-            raise RefusalError("unknown_cohort", f"the site does not offer cohort {cohort_id}")
+        for export in self.exports:
+            for cohort in export.list_valid_cohorts():
+                if cohort.cohort_id == cohort_id:
+                    return export, cohort
+        raise RefusalError("unknown_cohort", f"the site does not offer cohort {cohort_id}")
+
+    def list_cohort_ids(self) -> set[str]:
+        return {cohort.cohort_id for export in self.exports for cohort in export.list_valid_cohorts()}
 
     @property
     def status(self) -> OfferStatus:
@@ -85,14 +90,14 @@ def authorize_offers(authority: Authority, charges: Sequence[Charge]) -> list[Ch
 
 def authorize_request(authority: Authority, charges: Sequence[Charge], request: Request) -> Charge | None:
     """Return the charge for the answer, or None if `charges` has paid for it. Raise RefusalError."""
-    authority.check_cohort(cohort_id := request.cohort_id)
+    export, cohort = authority.get_cohort(cohort_id := request.cohort_id)
     paid = [charge for charge in charges if charge.cohort_id == cohort_id]
     if any(charge.query_id == request.query_id for charge in paid):
         return None
-    export = authority.exports[0]
-    cohort = next((item for item in export.list_valid_cohorts() if item.cohort_id == cohort_id), None)
-    if cohort is None:
-        raise RefusalError("unknown_cohort", f"cohort {cohort_id} was replaced, and repeats only paid answers")
+    if export is not authority.exports[0]:
+        raise RefusalError(
+            "unknown_cohort", f"cohort {cohort_id} was replaced, and repeats only paid answers"
+        )
     reservation, purpose = cohort.reservation, request.purpose
     answered_count = sum(charge.purpose == purpose for charge in paid)
     if purpose == "fit":
@@ -122,20 +127,24 @@ def authorize_requests(
 
 def compute_remaining_fit_price(authority: Authority, charges: Sequence[Charge]) -> Price:
     """Return the most that further fits may cost, if each cohort in service answers them."""
+    # There are two if the full export was released before, and the costs of two add up.
     reservations = {cohort.reservation for cohort in authority.exports[0].list_valid_cohorts()}
-    totals = [item for reservation in reservations for item in _list_fit_totals(authority, charges, reservation)]
+    totals = [
+        item for reservation in reservations for item in _list_fit_totals(authority, charges, reservation)
+    ]
     return Price(
         max(min(limit.rho - total.rho for _, total, limit in totals), 0.0),
         max(min(limit.floor_share - total.floor_share for _, total, limit in totals), 0.0),
-    )
+    ).scale_by(1 / len(reservations))
 
 
 def _get_fit_price(request: Request, answered_count: int) -> Price:
-    if (price := request.fit_price) is None or not (price.rho > 0 and price.floor_share > 0):
+    if (price := request.price) is None or not (price.rho > 0 and price.floor_share > 0):
         raise RefusalError("invalid_query", f"a fit needs a positive rho and floor_share, not {price}")
     if answered_count >= MAX_FIT_QUERY_COUNT:
         raise RefusalError(
-            "over_budget", f"cohort {request.cohort_id} has answered the limit of {answered_count} fit queries"
+            "over_budget",
+            f"cohort {request.cohort_id} has answered the limit of {answered_count} fit queries",
         )
     return price
 
@@ -144,7 +153,7 @@ def _list_fit_totals(
     authority: Authority, charges: Sequence[Charge], reservation: Reservation
 ) -> list[tuple[str, Price, Price]]:
     """Return the description, the total and the limit of each group of fits that `reservation` is in."""
-    table: PriceTable | None = authority.config.table
+    table = authority.config.table
     assert table, "an export enters service only under a price table"
     fits = [(item, item.reservation.epoch) for item in charges if item.purpose == "fit" and item.reservation]
     year, account_rho = table.get_year(reservation.epoch), table.limits["fits"]
@@ -176,7 +185,9 @@ def _check_ledger_limits(authority: Authority, charges: Sequence[Charge], unpaid
     lifetime_rho = approval.options.lifetime_rho if approval else 0.0
     _check_limit("the lifetime rho", compose_charges(combined).rho, lifetime_rho)
     for epoch in {charge.reservation.epoch for charge in unpaid if charge.reservation}:
-        total = compose_charges(item for item in combined if item.reservation and item.reservation.epoch == epoch)
+        total = compose_charges(
+            item for item in combined if item.reservation and item.reservation.epoch == epoch
+        )
         _check_limit("the epoch's floor share", total.floor_share, 1.0)
     export = authority.exports[0]
     index = export.reservation.snapshot_index

@@ -53,7 +53,9 @@ def build_offer(authority: Authority, charges: Sequence[Charge], keys: SiteKeys)
         sealed_on=current.sealed_on,
         previous_export=previous[0] if previous else None,
         cohort_signatures={
-            cohort.cohort_id: sign_cohort(keys.signing_key, config.site_name, cohort, Dictionary(item.variables))
+            cohort.cohort_id: sign_cohort(
+                keys.signing_key, config.site_name, cohort, Dictionary(item.variables)
+            )
             for item in offered_exports
             for cohort in item.cohorts
         },

@@ -7,7 +7,6 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -18,12 +17,10 @@ from fedcausal.api.site_messages import (
     POLL_DURATION,
     TARGET_PAGE_BYTES,
     ChargedAnswer,
-    Offer,
     Refusal,
     Submission,
     WorkBatch,
     WorkPoll,
-    compute_dictionary_digest,
 )
 from fedcausal.protocol.errors import (
     AuthorizationError,
@@ -32,19 +29,20 @@ from fedcausal.protocol.errors import (
     NotFoundError,
     UnavailableError,
 )
-from fedcausal.site.publication.offer import OfferedSnapshot, RefusalError, SnapshotLoader
+from fedcausal.site.publication.authorization import RefusalError
+from fedcausal.site.publication.computation import AnswerComputer
+from fedcausal.site.publication.loader import AuthorityLoader
 from fedcausal.site.publication.release import ComputedBatch, Releaser
+from fedcausal.site.publication.timing import ActivityMonitor
 from fedcausal.site.service.coordinator_link import CoordinatorLink
 from fedcausal.site.service.held_batches import HeldBatches
-from fedcausal.site.service.replicated_history import ReplicatedHistory
-from fedcausal.site.service.replicated_ledger import ReplicatedLedger
+from fedcausal.site.service.offer_publisher import OfferPublisher
 
 _RETRY_DELAY = 0.2
 _REJECTION_DELAY = 2.0
 _RETRIED_ERRORS = (UnavailableError, AuthorizationError, NotFoundError)
-# The offer is also repeated unasked, in case a clone of the site has replaced it.
-_OFFER_INTERVAL = 30.0
-_STUDY_CHECK_INTERVAL = 600.0
+# Without a batch, the computing thread looks for a new cohort to prepare at this interval, in seconds.
+_PREPARATION_INTERVAL = 1.0
 # Bounds the memory of answers that wait for a slow upload.
 _MAX_PENDING_UPLOAD_COUNT = 4
 # What an answer's key, signature and salt add to its body, at most.
@@ -56,10 +54,6 @@ _SIGNAL_CHECK_INTERVAL = 0.5
 _logger = logging.getLogger(__name__)
 
 
-class _RejectedCountError(InputError):
-    """The charge for a count that the offer depends on was refused, as over the storage quota."""
-
-
 class _StoppedError(Exception):
     """Unwinds a thread once the agent is stopping."""
 
@@ -68,32 +62,27 @@ class SiteAgent:
     def __init__(
         self,
         link: CoordinatorLink,
-        loader: SnapshotLoader,
-        ledger: ReplicatedLedger,
-        history: ReplicatedHistory,
-        recover_cohorts: Callable[[], bool],
+        loader: AuthorityLoader,
+        publisher: OfferPublisher,
+        computer: AnswerComputer,
         releaser: Releaser,
+        activity: ActivityMonitor,
         stop_event: threading.Event,
     ) -> None:
         self._link = link
         self._loader = loader
-        self._ledger = ledger
-        self._history = history
-        self._recover_cohorts = recover_cohorts
+        self._publisher = publisher
+        self._computer = computer
         self._releaser = releaser
+        self._activity = activity
         self._stop_event = stop_event
         self._held_batches = HeldBatches()
         self._upload_queue: queue.Queue[tuple[WorkBatch, list[ChargedAnswer] | RefusalError] | None] = (
             queue.Queue()
         )
         self._upload_slots = threading.Semaphore(_MAX_PENDING_UPLOAD_COUNT)
-        self._sent_offer: Offer | None = None
-        # Unlike `_sent_offer`, it outlasts a failed request.
-        self._last_committed_offer: Offer | None = None
         self._progress_count = 0
         self._boot_id = secrets.token_hex(8)
-        self._next_offer_time = 0.0
-        self._next_study_check = 0.0
         self._failure: BaseException | None = None
 
     def run(self, stop_timeout: float) -> None:
@@ -120,13 +109,7 @@ class SiteAgent:
             for thread in threads:
                 thread.join(max(deadline - time.monotonic(), 0))
             if self._failure:
-                self._retract_outdated_offer()
-
-    def _retract_outdated_offer(self) -> None:
-        """The failure, such as a full checkpoint disk, may have kept a restriction from the coordinator."""
-        with suppress(FedcausalError):
-            if self._last_committed_offer and self._loader.is_outdated_consent(self._last_committed_offer):
-                self._history.put_offer(self._loader.build_empty_offer)
+                self._publisher.retract_outdated_offer()
 
     def _run_loop(self, loop: Callable[[], None]) -> None:
         try:
@@ -153,7 +136,7 @@ class SiteAgent:
         else:
             _logger.error("credential_rejected", extra={"cause": str(error)})
             self._stop_event.wait(_REJECTION_DELAY)
-        self._next_offer_time = 0.0
+        self._publisher.request_offer()
         self._link.reload_credential()
 
     def _poll_continuously(self) -> None:
@@ -161,27 +144,21 @@ class SiteAgent:
             self._retry_request(self._poll_once)
 
     def _poll_once(self) -> None:
-        snapshot = self._loader.get_snapshot()
-        if self._loader.activity.is_set():
-            self._loader.activity.clear()
-            self._progress_count += 1
+        self._progress_count += self._activity.take_progress()
         try:
-            if snapshot.offer.recovery_reason == "missing_records":
-                return self._handle_missing_records(snapshot)
-            self._publish_offer(snapshot)
-            poll = WorkPoll(
-                self._held_batches.list_ids(),
-                self._progress_count,
-                self._boot_id,
-                self._history.included_digest,
-            )
+            if not self._publisher.publish_offer():
+                # The leader ignores the offer of a site without its records while another copy polls.
+                self._stop_event.wait(POLL_DURATION)
+                return
+            held_ids, history_digest = self._held_batches.list_ids(), self._publisher.history_digest
+            poll = WorkPoll(held_ids, self._progress_count, self._boot_id, history_digest)
             update, refusals = self._link.poll_work(poll)
         except InputError as error:
             _logger.error("message_rejected", extra={"cause": str(error)})
             self._stop_event.wait(_REJECTION_DELAY)
             return
         if update.needs_offer:
-            self._next_offer_time = 0.0
+            self._publisher.request_offer()
         for batch_id in update.dropped_batch_ids:
             self._held_batches.drop_batch(batch_id)
         if not all(map(self._held_batches.add_batch, update.batches)):
@@ -189,80 +166,6 @@ class SiteAgent:
             self._stop_event.wait(_RETRY_DELAY)
         for refusal in refusals:
             self._upload_refusal(refusal)
-
-    def _handle_missing_records(self, snapshot: OfferedSnapshot) -> None:
-        """Take no work. Repeat the offer, which the leader ignores while another copy of the site polls."""
-        if self._recover_cohorts():
-            self._loader.discard_snapshot()
-            return
-        self._next_offer_time = 0.0
-        self._publish_offer(snapshot)
-        self._stop_event.wait(POLL_DURATION)
-
-    def _publish_offer(self, snapshot: OfferedSnapshot) -> None:
-        if self._loader.take_offer_request():
-            self._sent_offer = None
-        offer, previous_offer = snapshot.offer, self._sent_offer
-        if offer != previous_offer or time.monotonic() >= self._next_offer_time:
-            # After a failure, the coordinator may hold either offer.
-            self._sent_offer = None
-            try:
-                self._sent_offer = offer = self._send_ledger_and_offer(offer, previous_offer)
-            except _RejectedCountError:
-                # The stored offer may be wider than the steward's approval.
-                build_offer = self._loader.build_empty_offer
-                self._sent_offer = self._history.put_offer(build_offer, repeated_offer=previous_offer)
-                raise
-            self._last_committed_offer = offer
-            self._next_offer_time = time.monotonic() + _OFFER_INTERVAL
-        if offer != previous_offer:
-            _logger.info(
-                "offer_published", extra={"status": offer.status, "cohort_count": len(offer.cohorts)}
-            )
-        if offer.cohorts and time.monotonic() >= self._next_study_check:
-            if compute_dictionary_digest(self._link.get_study().dictionary) != offer.dictionary_digest:
-                _logger.warning("dictionary_changed", extra={"action": "run `fedcausal site snapshot` again"})
-            self._next_study_check = time.monotonic() + _STUDY_CHECK_INTERVAL
-
-    def _prepare_offer(self) -> Offer:
-        """Return the offer of the current site.json, once the counts that it depends on are charged."""
-        while not self._stop_event.is_set():
-            snapshot = self._loader.get_snapshot()
-            try:
-                if not snapshot.offer.cohorts or self._releaser.charge_counts(snapshot):
-                    return snapshot.offer
-            except RefusalError as refusal:
-                if refusal.reason == "spending_unconfirmed":
-                    return replace(self._loader.build_empty_offer(), recovery_reason=refusal.reason)
-                # A clone has spent the budget since the plan was made.
-                self._loader.discard_snapshot()
-                raise UnavailableError(f"the additions cannot be counted: {refusal.detail}") from None
-            except InputError as error:
-                raise _RejectedCountError(str(error)) from error
-        raise _StoppedError
-
-    def _send_ledger_and_offer(self, offer: Offer, repeated_offer: Offer | None) -> Offer:
-        """The ledger comes first, because a restored coordinator takes an approved offer as confirming it."""
-        put_offer = partial(
-            self._history.put_offer, self._prepare_offer, check_ledger=self._ledger.check_replicas
-        )
-        if offer.status == "approved":
-            # Under a new token, entries are accepted only once an offer has pinned the key.
-            with suppress(AuthorizationError):
-                self._ledger.repair_replicas()
-                return put_offer(repeated_offer=repeated_offer)
-        try:
-            offer = put_offer(
-                repeated_offer=repeated_offer,
-                ledger_head_digest=self._ledger.chain.head_digest,
-            )
-        except AuthorizationError:
-            # The offer depends on counts, whose charges need a pinned key too.
-            self._history.put_offer(self._loader.build_empty_offer)
-            self._ledger.repair_replicas()
-            return put_offer()
-        self._ledger.repair_replicas()
-        return offer
 
     def _is_held(self, batch: WorkBatch) -> bool:
         return self._held_batches.contains_batch(batch)
@@ -272,7 +175,7 @@ class SiteAgent:
         uncharged: list[ComputedBatch] = []
         while not self._stop_event.is_set():
             if self._upload_slots.acquire(blocking=not uncharged):
-                batch = self._held_batches.take_batch(blocking=not uncharged)
+                batch = self._held_batches.take_batch(0) if uncharged else self._wait_for_batch()
                 if batch is None or self._stop_event.is_set():
                     self._upload_slots.release()
                 else:
@@ -282,6 +185,24 @@ class SiteAgent:
                     except RefusalError as refusal:
                         self._queue_upload(batch, refusal.with_traceback(None))
             uncharged = [computed for computed in uncharged if not self._try_release_batch(computed)]
+
+    def _wait_for_batch(self) -> WorkBatch | None:
+        """Compute the summaries of new cohorts until a batch arrives. Return None once the agent stops."""
+        timeout = 0.0
+        while not (batch := self._held_batches.take_batch(timeout)) and not self._stop_event.is_set():
+            timeout = 0.0 if self._prepare_summaries() else _PREPARATION_INTERVAL
+        return batch
+
+    def _prepare_summaries(self) -> bool:
+        """A failure is only logged, because a request for the summaries computes them again."""
+        authority = self._loader.get_authority()
+        try:
+            return self._computer.prepare_summaries(authority)
+        except RefusalError:
+            return False
+        except Exception as error:
+            _logger.warning("preparation_failed", extra=_describe_failure(error))
+            return False
 
     def _try_release_batch(self, computed: ComputedBatch) -> bool:
         """Queue the batch's answers or its refusal. Return False if the charge must be sent again."""
@@ -300,7 +221,7 @@ class SiteAgent:
 
     def _queue_upload(self, batch: WorkBatch, outcome: list[ChargedAnswer] | RefusalError) -> None:
         self._upload_queue.put((batch, outcome))
-        self._loader.activity.set()
+        self._activity.record_activity()
 
     def _compute_batch(self, batch: WorkBatch) -> ComputedBatch:
         try:
@@ -309,7 +230,9 @@ class SiteAgent:
             raise
         except Exception as error:
             # A refresh may have deleted the cohort during the pass.
-            self._loader.get_snapshot().get_answerer(batch.cohort_id)
+            authority = self._loader.get_authority()
+            if authority.get_cohort(batch.cohort_id)[0] is not authority.exports[0]:
+                raise RefusalError("unknown_cohort", f"cohort {batch.cohort_id} was replaced") from None
             _logger.error("computation_failed", extra=_describe_failure(error))
             raise RefusalError("site_error", "the computation failed; see the site's log") from None
 
@@ -321,18 +244,18 @@ class SiteAgent:
                     raise outcome
                 self._upload_answers(batch, outcome)
             except RefusalError as error:
-                self._upload_refusal(Refusal(batch.batch_id, error.reason, error.detail, error.query_ids))
+                self._upload_refusal(Refusal(batch.batch_id, error.reason, error.detail))
             if self._is_held(batch):
                 self._held_batches.drop_batch(batch.batch_id)
             self._upload_slots.release()
-            self._loader.activity.set()
+            self._activity.record_activity()
 
     def _upload_answers(self, batch: WorkBatch, answers: list[ChargedAnswer]) -> None:
         def check_consent() -> None:
             if self._stop_event.is_set():
                 raise _StoppedError
             # A withdrawal also stops answers that are already charged.
-            self._loader.get_snapshot().get_answerer(batch.cohort_id)
+            self._loader.get_authority().get_cohort(batch.cohort_id)
 
         def send_page(page: tuple[ChargedAnswer, ...]) -> None:
             try:
@@ -343,7 +266,7 @@ class SiteAgent:
 
         for page in _split_pages(answers):
             self._retry_request(partial(send_page, page))
-            self._loader.activity.set()
+            self._activity.record_activity()
         if answers:
             _logger.info("answers_released", extra={"batch_id": batch.batch_id, "answer_count": len(answers)})
 

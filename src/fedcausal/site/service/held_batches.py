@@ -51,10 +51,10 @@ class HeldBatches:
                 self._byte_count -= self._batches.pop(batch_id)[1]
                 self._waiting_batches.pop(batch_id, None)
 
-    def take_batch(self, blocking: bool = True) -> WorkBatch | None:
-        """Return the next batch to compute, which stays held. Return None once closed, or if none waits."""
+    def take_batch(self, timeout: float) -> WorkBatch | None:
+        """Return the next batch to compute, which stays held. Return None once closed or at `timeout`."""
         with self._condition:
-            self._condition.wait_for(lambda: self._is_closed or self._waiting_batches or not blocking)
+            self._condition.wait_for(lambda: self._is_closed or self._waiting_batches, timeout)
             if self._is_closed or not self._waiting_batches:
                 return None
             return self._waiting_batches.pop(next(iter(self._waiting_batches)))

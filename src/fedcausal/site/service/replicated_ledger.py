@@ -13,18 +13,18 @@ The steward's confirmation overrides all three.
 
 import logging
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedcausal.api.site_messages import RECOVERY_DETAILS, Charge, LedgerPage, SearchKind, SignedLedgerEntry
+from fedcausal.api.site_messages import RECOVERY_DETAILS, LedgerPage, SignedLedgerEntry
 from fedcausal.privacy.ledger import Ledger, LedgerChain, LedgerError, read_chain
+from fedcausal.privacy.reservations import Charge
 from fedcausal.protocol.errors import AuthorizationError, UnavailableError
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.site.lifecycle.commands import ConfirmSpending
-from fedcausal.site.publication.offer import RefusalError
+from fedcausal.site.publication.authorization import RefusalError
 from fedcausal.site.service.coordinator_link import CoordinatorLink
 from fedcausal.site.service.replicated_history import open_link
 from fedcausal.site.storage.checkpoint import Checkpoint, write_checkpoint
@@ -195,32 +195,16 @@ class ReplicatedLedger:
         if not is_confirmed_chain(self._directory, self.chain, checkpoints):
             raise RefusalError("spending_unconfirmed", RECOVERY_DETAILS["spending_unconfirmed"])
 
-    def try_commit(
-        self,
-        snapshot_index: int,
-        kind: SearchKind,
-        charges: Sequence[Charge],
-        member_ids: tuple[str, ...],
-        row_level_queries: tuple[RowLevelQuery, ...] = (),
-        dense_sets: tuple[tuple[str, ...], ...] = (),
-    ) -> None:
+    def try_commit(self, charges: Sequence[Charge], commitments: Mapping[str, bytes]) -> None:
         """Commit the charges or, if the chain head has moved, catch up. The caller then checks the chain.
 
         The replicas come first, because their compare-and-swap decides between clones of the site. A
         crash between the two commits loses nothing: no answer is released, and the next boot fetches it.
         """
         previous_digest = self.chain.head_digest
-        arguments = (
-            previous_digest,
-            snapshot_index,
-            kind,
-            tuple(charges),
-            member_ids,
-            row_level_queries,
-            dense_sets,
-        )
+        arguments = previous_digest, tuple(charges), commitments
         if self._built_entry is None or self._built_entry[0] != arguments:
-            self._built_entry = arguments, self.chain.build_entry(*arguments[1:])
+            self._built_entry = arguments, self.chain.build_entry(charges, commitments)
         entry = self._built_entry[1]
         if self._link.append_ledger_entry(entry):
             self._ledger.append_entry(entry)

@@ -10,12 +10,14 @@ from fedcausal.privacy.ledger import Ledger
 from fedcausal.protocol.errors import AuthorizationError, UnavailableError
 from fedcausal.runtime.json_logging import configure_json_logging
 from fedcausal.runtime.stack_dumps import enable_stack_dumps
-from fedcausal.site.lifecycle.unlisted_additions import record_unlisted_additions
-from fedcausal.site.publication.offer import SnapshotLoader, build_empty_offer
+from fedcausal.site.publication.computation import AnswerComputer
+from fedcausal.site.publication.loader import AuthorityLoader
+from fedcausal.site.publication.offer import build_empty_offer
 from fedcausal.site.publication.release import Releaser
+from fedcausal.site.publication.timing import ActivityMonitor
 from fedcausal.site.service.agent import SiteAgent
-from fedcausal.site.service.automatic_recovery import AutomaticRecovery
 from fedcausal.site.service.coordinator_link import CoordinatorLink
+from fedcausal.site.service.offer_publisher import OfferPublisher
 from fedcausal.site.service.replicated_history import ReplicatedHistory, open_link
 from fedcausal.site.service.replicated_ledger import ReplicatedLedger
 from fedcausal.site.storage.answer_store import AnswerStore
@@ -53,20 +55,18 @@ def serve_site(site_directory: Path, stop_event: threading.Event, thread_count: 
         ledger = stack.enter_context(
             closing(Ledger(directory.ledger_path, config.site_name, keys.signing_key))
         )
-        loader = SnapshotLoader(directory, keys, ledger.chain.accountant, thread_count, stop_event)
+        loader, activity = AuthorityLoader(directory, keys), ActivityMonitor(stop_event)
         replicated_ledger = ReplicatedLedger(ledger, link, directory)
-        releaser = Releaser(keys, replicated_ledger, store, loader.get_snapshot)
+        computer = AnswerComputer(directory, keys, ledger.chain, store, activity, thread_count)
+        releaser = Releaser(keys, replicated_ledger, computer, loader.get_authority)
         history = ReplicatedHistory(directory, link)
         if _wait_until_caught_up(replicated_ledger, history, link, directory, stop_event):
-            record_unlisted_additions(directory)
             _logger.info(
                 "site_started",
                 extra={"site": config.site_name, "ledger_entry_count": ledger.chain.head_sequence_number},
             )
-            recover_cohorts = AutomaticRecovery(directory).recover_cohorts
-            SiteAgent(link, loader, replicated_ledger, history, recover_cohorts, releaser, stop_event).run(
-                _STOP_TIMEOUT
-            )
+            publisher = OfferPublisher(directory, keys, link, loader, replicated_ledger, history, releaser)
+            SiteAgent(link, loader, publisher, computer, releaser, activity, stop_event).run(_STOP_TIMEOUT)
 
 
 def _wait_until_caught_up(

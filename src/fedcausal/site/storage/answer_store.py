@@ -10,7 +10,7 @@ from fedcausal.privacy.database import DATABASE_ERRORS, is_corruption, open_data
 
 ANSWER_STORE_FORMAT_VERSION = 1
 # Uncharged answers save a pass after a failover. They cost no budget, so only this bounds their number.
-MAX_UNPAID_COUNT = 4096
+MAX_UNPAID_COUNT = 64
 
 _SCHEMA = """CREATE TABLE IF NOT EXISTS answers (
     cohort_id TEXT NOT NULL, query_id TEXT NOT NULL, checksum BLOB NOT NULL, body BLOB NOT NULL,

@@ -1,0 +1,119 @@
+"""Computes a running site's answers, each once, and the summaries before they are requested."""
+
+import time
+from collections import Counter
+from collections.abc import Mapping
+
+from fedcausal.privacy.keys import SiteKeys
+from fedcausal.privacy.ledger import LedgerChain
+from fedcausal.protocol.encoding import decode_arrays
+from fedcausal.protocol.queries import SUMMARY_QUERIES, CountQuery, Query
+from fedcausal.queries.count import TooFewRecordsError
+from fedcausal.site.publication.answering import ApprovedTable, CohortAnswerer, create_keyed_factory
+from fedcausal.site.publication.authorization import Authority, RefusalError
+from fedcausal.site.publication.offer import describe_cohort
+from fedcausal.site.publication.timing import ActivityMonitor, draw_delay
+from fedcausal.site.storage.answer_store import AnswerStore
+from fedcausal.site.storage.cohort_files import open_sealed_cohort
+from fedcausal.site.storage.directory import SiteDirectory
+
+# The body that is charged for CountQuery when its gate fails: the refusal, too, depends on the records.
+GATED_BODY = b""
+
+
+class AnswerComputer:
+    """Used by one thread. It charges nothing, so no body may leave the site except through a `Releaser`."""
+
+    def __init__(
+        self,
+        directory: SiteDirectory,
+        keys: SiteKeys,
+        chain: LedgerChain,
+        store: AnswerStore,
+        activity: ActivityMonitor,
+        thread_count: int,
+    ) -> None:
+        self._directory = directory
+        self._keys = keys
+        self._chain = chain
+        self._store = store
+        self._activity = activity
+        self._thread_count = thread_count
+        self._retained_ids: set[str] = set()
+        # The cohorts whose summaries `prepare_summaries` has attempted.
+        self._prepared_ids: set[str] = set()
+        self._pass_counts = Counter[str]()
+
+    def prepare_summaries(self, authority: Authority) -> bool:
+        """Compute the summaries of one cohort in service. Return False if each has been attempted."""
+        query_ids = {query: query_id for query_id, query in SUMMARY_QUERIES.items()}
+        for cohort in authority.exports[0].list_valid_cohorts() if authority.exports else ():
+            if (cohort_id := cohort.cohort_id) not in self._prepared_ids:
+                self._prepared_ids.add(cohort_id)
+                # The coordinator has the paid ones.
+                if not all(self._chain.get_commitment(cohort_id, query_id) for query_id in SUMMARY_QUERIES):
+                    self.get_bodies(authority, cohort_id, query_ids)
+                    return True
+        return False
+
+    def get_bodies(
+        self, authority: Authority, cohort_id: str, query_ids: Mapping[Query, str]
+    ) -> dict[Query, bytes]:
+        """Return the body of each query, or only GATED_BODY. `query_ids` includes the prerequisites."""
+        self._prune_store(authority)
+        stored = self._store.get_bodies(cohort_id, query_ids.values())
+        bodies = {query: stored[query_id] for query, query_id in query_ids.items() if query_id in stored}
+        if len(bodies) < len(query_ids):
+            try:
+                computed = self._compute_bodies(
+                    self._create_answerer(authority, cohort_id), query_ids, bodies
+                )
+            except TooFewRecordsError:
+                return {CountQuery(): GATED_BODY}
+            self._store.put_bodies(cohort_id, {query_ids[query]: body for query, body in computed.items()})
+            bodies |= computed
+        return {query: bodies[query] for query in query_ids}
+
+    def discard_bodies(self, authority: Authority, cohort_id: str) -> None:
+        self._store.retain_cohorts(authority.list_cohort_ids() - {cohort_id})
+
+    def _create_answerer(self, authority: Authority, cohort_id: str) -> CohortAnswerer:
+        export, cohort = authority.get_cohort(cohort_id)
+        if export is not authority.exports[0]:
+            raise RefusalError(
+                "unknown_cohort", f"cohort {cohort_id} was replaced, and its records are deleted"
+            )
+        table = open_sealed_cohort(self._directory, export, cohort)
+        return CohortAnswerer(
+            ApprovedTable(table, export.variable_names, self._activity.record_read),
+            export.snapshot.dictionary,
+            describe_cohort(export, cohort),
+            create_keyed_factory(self._keys),
+            self._thread_count,
+        )
+
+    def _compute_bodies(
+        self, answerer: CohortAnswerer, query_ids: Mapping[Query, str], known: Mapping[Query, bytes]
+    ) -> dict[Query, bytes]:
+        """The count takes no pass over the records. Any other query's is followed by a random delay."""
+        computed = answerer.compute_bodies([CountQuery()], known)
+        started_at, known = time.monotonic(), {**known, **computed}
+        if bodies := answerer.compute_bodies(query_ids, known):
+            duration, count = time.monotonic() - started_at, decode_arrays(known[CountQuery()])
+            self._pass_counts[cohort_id := answerer.cohort.cohort_id] += 1
+            record_count, deviation = int(count["record_count"][0]), float(count["noise_deviation"][0])
+            self._activity.wait_as_active(
+                draw_delay(duration, record_count, deviation, self._pass_counts[cohort_id])
+            )
+        return computed | bodies
+
+    def _prune_store(self, authority: Authority) -> None:
+        if (cohort_ids := authority.list_cohort_ids()) != self._retained_ids:
+            self._store.retain_cohorts(cohort_ids)
+            self._retained_ids = cohort_ids
+            self._prepared_ids &= cohort_ids
+        self._store.limit_unpaid_bodies(
+            lambda cohort_id, query_id: (
+                query_id in SUMMARY_QUERIES or bool(self._chain.get_commitment(cohort_id, query_id))
+            )
+        )
