@@ -21,8 +21,8 @@ class SiteKeys:
         self.identifier_key = self._derive_key("identifier")
         # Encrypts the copies of the site's history that leave its directory.
         self.history_key = self._derive_key("history") + self._derive_key("history", 1)
-        # Selects the site's release days, so that few sites share a night. It is not confidential.
-        self.schedule_number = int.from_bytes(self._derive_key("schedule")[:8])
+        # Equal exactly for those secrets and releases that give a cohort the same id and the same answers.
+        self.answer_scope = self._derive_key("scope", ANSWER_CODE_VERSION)[:8].hex()
 
     def describe_cohort(
         self,

@@ -7,10 +7,9 @@ import argparse
 import sys
 from pathlib import Path
 
-from fedcausal.privacy.accounting import Budget
+from fedcausal.privacy.prices import ONE_OFF_EXPORT_RHO, BudgetOptions
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.errors import FedcausalError
-from fedcausal.protocol.roster import NoisePlan
 from fedcausal.site.lifecycle.enrolment import approve_study
 from fedcausal.site.lifecycle.state import Approval
 from fedcausal.site.service.startup import serve_until_signal
@@ -23,8 +22,8 @@ def main() -> None:
     parser.add_argument("data_path", type=Path)
     parser.add_argument("--dictionary", type=Path, help="variables.csv; by default the coordinator's")
     parser.add_argument("--threads", type=int, default=1)
-    parser.add_argument("--lifetime-rho", type=float, default=Budget().lifetime_rho)
-    parser.add_argument("--search-rho", type=float, default=NoisePlan().search_rho)
+    parser.add_argument("--lifetime-rho", type=float, default=BudgetOptions().lifetime_rho)
+    parser.add_argument("--search-rho", type=float, default=ONE_OFF_EXPORT_RHO)
     arguments = parser.parse_args()
     try:
         _prepare_site(arguments)
@@ -39,7 +38,7 @@ def main() -> None:
 def _prepare_site(arguments: argparse.Namespace) -> None:
     """Do only the steps that an earlier start has not done."""
     directory = SiteDirectory(arguments.site_directory)
-    if directory.read_config().snapshot is None:
+    if directory.read_config().newest_snapshot is None:
         from fedcausal.ingest.sources.source import open_source
         from fedcausal.site.lifecycle.snapshots import fetch_dictionary, take_snapshot
 
@@ -47,10 +46,9 @@ def _prepare_site(arguments: argparse.Namespace) -> None:
         dictionary = read_dictionary(path) if path else fetch_dictionary(directory.path)
         take_snapshot(directory.path, open_source(arguments.data_path, dictionary), dictionary)
     config = directory.read_config()
-    if config.snapshot and config.approval is None and not config.is_withdrawn:
-        budget, noise_plan = Budget(arguments.lifetime_rho), NoisePlan(arguments.search_rho)
-        names = config.snapshot.dictionary.names
-        approve_study(directory.path, Approval(names, budget, noise_plan))
+    if (snapshot := config.newest_snapshot) and config.approval is None and not config.is_withdrawn:
+        options = BudgetOptions(arguments.lifetime_rho, export_rho=arguments.search_rho, is_one_off=True)
+        approve_study(directory.path, Approval(snapshot.dictionary.names, options))
 
 
 if __name__ == "__main__":

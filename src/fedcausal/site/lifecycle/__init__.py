@@ -1,5 +1,5 @@
 """A site's life cycle.
 
-`state`, `commands`, `transitions`, `history` and `recovery` are a state machine without I/O. The other
-modules carry out the steward's commands: they read exports, decide on a command, and commit it.
+`state`, `commands`, `transitions`, `exports`, `additions`, `quotes`, `history` and `recovery` are a state
+machine without I/O. The other modules carry out commands: they read exports or the ledger, and commit one.
 """

@@ -26,14 +26,13 @@ from fedcausal.ingest.validation.identifiers import (
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import sync_directory
-from fedcausal.site.lifecycle.equal_cohorts import (
+from fedcausal.site.lifecycle.state import CohortEntry, SiteConfig, Snapshot
+from fedcausal.site.storage.cohort_files import (
     IDENTIFIERS_FILE_NAME,
-    has_other_identifiers,
+    change_cohorts,
+    compute_identifier_digest,
     is_lost_cohort,
-    was_rewritten,
 )
-from fedcausal.site.lifecycle.state import CohortEntry, Snapshot
-from fedcausal.site.storage.cohort_files import change_cohorts, compute_identifier_digest
 from fedcausal.site.storage.directory import SiteDirectory
 
 
@@ -63,11 +62,9 @@ def recover_cohorts(
     """
     with change_cohorts(directory, is_recovery=True):
         config, failures = directory.read_config(), []
-        recoveries = [
-            _SnapshotRecovery(directory, snapshot, is_attended) for snapshot in config.list_snapshots()
-        ]
-        lost_count = sum(len(recovery.lost) for recovery in recoveries)
-        for recovery in recoveries:
+        earlier_lost = _list_lost_entries(directory, config)
+        for snapshot in config.list_snapshots():
+            recovery = _SnapshotRecovery(directory, snapshot, is_attended)
             # A repeated `snapshot` gives the same records a directory name that a backup does not have.
             for path in sorted(directory.cohorts_directory.glob("[!.]*")):
                 if recovery.lost and path.name not in config.list_directory_names():
@@ -77,17 +74,21 @@ def recover_cohorts(
                 with suppress(InputError):
                     recovery.install_cohort(directory.get_cohort_path(entry), may_move=False)
             if is_attended and recovery.lost:
-                recovery.install_cohort(
-                    freeze_empty_cohort(directory, recovery.dictionary, recovery.dictionary.names)
-                )
+                recovery.install_cohort(_freeze_empty_cohort(directory, snapshot.dictionary))
             failures += recovery.install_exports(exports)
-    lost = [entry for recovery in recoveries for entry in recovery.lost]
-    return RecoveryResult(lost_count - len(lost), lost, list(dict.fromkeys(failures)))
+    lost = _list_lost_entries(directory, config)
+    return RecoveryResult(len(earlier_lost) - len(lost), lost, list(dict.fromkeys(failures)))
 
 
-def freeze_empty_cohort(directory: SiteDirectory, dictionary: Dictionary, names: Sequence[str]) -> Path:
-    """Return a new cohort directory with the columns `names`, and neither records nor identifiers."""
-    variables = map(dictionary.get_variable, names)
+def _list_lost_entries(directory: SiteDirectory, config: SiteConfig) -> list[CohortEntry]:
+    """An addition can be in both snapshots. A retracted one is recovered if possible, but is not needed."""
+    snapshots = filter(None, (config.export and config.export.valid_snapshot, config.waiting_snapshot))
+    entries = {entry.directory_name: entry for snapshot in snapshots for entry in snapshot.cohorts}
+    return [entry for entry in entries.values() if is_lost_cohort(directory, entry)]
+
+
+def _freeze_empty_cohort(directory: SiteDirectory, dictionary: Dictionary) -> Path:
+    variables = dictionary.variables
     columns = {item.name: np.empty(0, np.uint8 if item.is_discrete else np.float32) for item in variables}
     return _freeze_table(directory, MemoryTable(columns), np.empty(0, np.uint64))
 
@@ -154,7 +155,7 @@ class _SnapshotRecovery:
         mapping = read_mapping(export.mapping_path, self.dictionary) if export.mapping_path else SiteMapping()
         source = open_source(export.path, self.dictionary, mapping)
         newest = self._newest_entries.get(export)
-        own_entry = newest if newest and not was_rewritten(source, newest) else None
+        own_entry = newest if newest and int(source.provenance.modified_at or 0) <= newest.frozen_at else None
         key = self._directory.read_keys().identifier_key
         path = _freeze_table(
             self._directory, source, hash_identifiers(source, key) if source.has_identifiers else None
@@ -171,5 +172,6 @@ class _SnapshotRecovery:
     def _has_identifiers(self, entry: CohortEntry, hashes: Hashes | None) -> bool:
         if hashes is None:
             return not entry.has_identifiers
-        fingerprint = self._directory.read_key_fingerprint()
-        return not has_other_identifiers(entry, compute_identifier_digest(hashes), fingerprint)
+        if entry.key_fingerprint != self._directory.read_key_fingerprint():
+            return True
+        return entry.identifier_digest in ("", compute_identifier_digest(hashes))

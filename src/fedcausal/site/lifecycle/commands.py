@@ -1,7 +1,12 @@
 """Every change that a site's configuration can undergo. The history stores each command's class name."""
 
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
+from datetime import date
 
+from fedcausal.privacy.keys import SiteKeys
+from fedcausal.privacy.reservations import Charge
+from fedcausal.protocol.epochs import Price
 from fedcausal.site.lifecycle.state import Approval, CohortEntry, Section, Snapshot
 
 
@@ -36,10 +41,11 @@ class MoveCheckpoint:
 
 @dataclass(frozen=True)
 class Approve:
-    """Approves the variables as the snapshot defines them, and ends a withdrawal."""
+    """Approves the variables as the newest snapshot defines them, and ends a withdrawal."""
 
     approval: Approval
-    installs_waiting_snapshot: bool = False
+    # Also a `Replace`, for an approval that does not permit the export in service.
+    replacement_price: Price | None = None
 
 
 @dataclass(frozen=True)
@@ -55,33 +61,59 @@ class Withdraw:
 
 
 @dataclass(frozen=True)
-class ReplaceSnapshot:
-    snapshot: Snapshot
-    keeps_waiting_snapshot: bool = False
+class Refresh:
+    """A new full export. It waits until its period has released no other one.
 
-
-@dataclass(frozen=True)
-class DeferSnapshot:
-    """Makes a refresh that the budget does not cover the waiting snapshot."""
+    To repeat the export in service and keep its additions, list them in `snapshot`.
+    """
 
     snapshot: Snapshot
 
 
 @dataclass(frozen=True)
-class AddCohort:
-    """Adds to the waiting snapshot if there is one: patients who are new since a refresh wait with it."""
+class Replace:
+    """Lets the waiting export enter service within the period, for at most the quoted `price`."""
+
+    price: Price
+
+
+@dataclass(frozen=True)
+class Add:
+    """New patients. They join each snapshot whose entries are all among `disjoint_names`."""
 
     entry: CohortEntry
-    # The cohorts that `entry` is known to be disjoint from.
-    compared_cohorts: tuple[CohortEntry, ...]
+    # The directory names of the entries that have none of these patients.
+    disjoint_names: Collection[str]
+    today: date
+    keys: SiteKeys
 
 
 @dataclass(frozen=True)
-class RenewCohort:
-    """Replaces the cohort in `directory_name` by another frozen copy of the same patients."""
+class Retract:
+    """Stops offering a full export with its additions, or the cohort that contains an addition."""
 
     directory_name: str
-    entry: CohortEntry
+
+
+@dataclass(frozen=True)
+class Projection:
+    """The columns of a frozen entry that are among some variable names."""
+
+    variable_names: tuple[str, ...]
+    content_digest: str
+    row_count: int
+
+
+@dataclass(frozen=True)
+class AdvanceDate:
+    """The service sends it each day and after each decision. No other command reserves budget."""
+
+    today: date
+    # The whole ledger. The service commits no charge until this command is stored.
+    charges: Sequence[Charge]
+    keys: SiteKeys
+    # Returns None if the entry's files are lost.
+    project_entry: Callable[[CohortEntry, tuple[str, ...]], Projection | None]
 
 
 @dataclass(frozen=True)
@@ -97,10 +129,11 @@ Command = (
     | Approve
     | LowerBudget
     | Withdraw
-    | ReplaceSnapshot
-    | DeferSnapshot
-    | AddCohort
-    | RenewCohort
+    | Refresh
+    | Replace
+    | Add
+    | Retract
+    | AdvanceDate
     | DiscardConflictingSnapshot
 )
 
@@ -114,7 +147,7 @@ def list_decided_sections(command: Command) -> tuple[Section, ...]:
             return "cluster", "withdrawal"
         case MoveCheckpoint():
             return ("checkpoint",)
-        case Approve(installs_waiting_snapshot=True):
+        case Approve(replacement_price=Price()):
             return "withdrawal", "approval", "records"
         case Approve():
             return "withdrawal", "approval"
@@ -122,5 +155,7 @@ def list_decided_sections(command: Command) -> tuple[Section, ...]:
             return ("approval",)
         case Withdraw():
             return ("withdrawal",)
-        case ReplaceSnapshot() | DeferSnapshot() | AddCohort() | RenewCohort() | DiscardConflictingSnapshot():
+        case Refresh() | Replace() | Add() | Retract() | DiscardConflictingSnapshot():
             return ("records",)
+        case AdvanceDate():
+            return ()

@@ -109,22 +109,18 @@ def get_default_approval(site_directory: Path) -> Approval:
     """
     directory = SiteDirectory(site_directory)
     return directory.read_config().approval or Approval(
-        directory.open_cohort(directory.read_snapshot().cohorts[0]).variable_names
+        directory.open_cohort(directory.read_newest_snapshot().cohorts[0]).variable_names
     )
 
 
 def list_frozen_variables(directory: SiteDirectory, snapshot: Snapshot) -> tuple[str, ...]:
-    tables = (directory.open_cohort(entry) for entry in snapshot.cohorts)
-    return tuple(sorted({name for table in tables for name in table.variable_names}))
+    """Only the full export's variables are released."""
+    return directory.open_cohort(snapshot.cohorts[0]).variable_names
 
 
 def approve_study(site_directory: Path, approval: Approval) -> None:
     """Replace the approval and end a withdrawal. What has been spent still counts against the budget."""
-    directory = SiteDirectory(site_directory)
-    dictionary = directory.read_snapshot().dictionary
-    for name in approval.variable_names:
-        dictionary.get_index(name)
-    directory.commit_command(commands.Approve(approval))
+    SiteDirectory(site_directory).commit_command(commands.Approve(approval))
 
 
 def withdraw_site(site_directory: Path, retry_timeout: float = 30.0) -> None:
@@ -219,9 +215,8 @@ def wait_for_delivery(directory: SiteDirectory, retry_timeout: float) -> bool:
             time.sleep(_DELIVERY_CHECK_INTERVAL)
         if is_pending or not _wait_for_restriction(directory, link, deadline):
             raise UnavailableError(f"the service sent no offer within {_DELIVERY_TIMEOUT:g} s")
-        config = directory.read_config()
-        needs_approval = config.is_withdrawn or config.list_changed_variables(directory.read_snapshot())
-        if not (needs_approval or link.get_consent().variable_names):
+        has_export = directory.read_config().list_offered_exports(directory.read_keys())
+        if has_export and not link.get_consent().variable_names:
             raise UnavailableError("its offer of this site has no cohort; the service's log names the cause")
     return True
 

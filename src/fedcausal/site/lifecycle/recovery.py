@@ -7,9 +7,10 @@ only one side made, and never guesses between two that differ: it records a conf
 
 from msgspec.structs import replace
 
+from fedcausal.privacy.prices import BudgetOptions
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.site.lifecycle.history import IMPORT_NAME, MERGE_NAME, History, HistoryEntry
-from fedcausal.site.lifecycle.state import SECTION_FIELDS, Section, SiteConfig, Snapshot
+from fedcausal.site.lifecycle.state import SECTION_FIELDS, Approval, Section, SiteConfig, Snapshot
 
 
 def merge_histories(local: History, other: History | None) -> History:
@@ -35,7 +36,7 @@ def merge_histories(local: History, other: History | None) -> History:
     entry_id = compute_digest(encode_canonical([local.compute_head_digest(), other.compute_head_digest()]))
     created_at = max(entry.created_at for entry in (*local_entries, *other_entries))
     merge_entry = HistoryEntry(entry_id[:16], MERGE_NAME, created_at, contested_sections)
-    return History(config, (*other.entries, *local_entries, merge_entry))
+    return History(replace(config, has_pending_decision=True), (*other.entries, *local_entries, merge_entry))
 
 
 def _copy_section(source: SiteConfig, target: SiteConfig, section: Section) -> SiteConfig:
@@ -70,24 +71,54 @@ def _merge_approvals(local: SiteConfig, other: SiteConfig) -> SiteConfig:
         local.approved_variables or other.approved_variables,
     )
     if local.approval and other.approval:
-        approval = local.approval.intersect_approval(other.approval)
+        approval = _intersect_approvals(local.approval, other.approval)
         variables = tuple(item for item in other.approved_variables if item in local.approved_variables)
     return replace(other, approval=approval, approved_variables=variables, has_approval_conflict=True)
 
 
+def _intersect_approvals(first: Approval, second: Approval) -> Approval:
+    """Return the stricter value of each field. Without a shared variable, keep the variables of `first`."""
+    options = first.options, second.options
+    return Approval(
+        tuple(name for name in first.variable_names if name in second.variable_names) or first.variable_names,
+        BudgetOptions(
+            min(item.lifetime_rho for item in options),
+            max(item.year_count for item in options),
+            max(item.min_record_count for item in options),
+            min((item.refresh_interval for item in options if item.refresh_interval), default=None),
+            min((item.export_rho for item in options if item.export_rho), default=None),
+            all(item.is_one_off for item in options),
+        ),
+        first.allows_evidence_bundles and second.allows_evidence_bundles,
+    )
+
+
 def _merge_records(local: SiteConfig, other: SiteConfig, is_new_directory: bool) -> SiteConfig:
     """Additions are never united, because no command has checked those of both sides for shared patients."""
-    if other.snapshot is None:
-        return _copy_section(local, other, "records")
-    newest, recorded = local.waiting_snapshot or local.snapshot, other.list_snapshots()
-    if (
-        newest is None
-        or list(map(_describe_records, local.list_snapshots())) == list(map(_describe_records, recorded))
+    newest, recorded = local.newest_snapshot, _list_valid_snapshots(other)
+    items, recorded_items = (
+        list(map(_describe_records, item)) for item in (_list_valid_snapshots(local), recorded)
+    )
+    # The side that has sealed more of the same records may have been charged for them.
+    if items == recorded_items and _count_cohorts(local) > _count_cohorts(other):
+        local, other = other, _copy_section(local, other, "records")
+    if items == recorded_items or (
         # A new directory repeats the exports one at a time. An old one may have dropped some on purpose.
-        or (is_new_directory and any(_is_partial_repeat(newest, snapshot) for snapshot in recorded))
+        is_new_directory and newest and any(_is_partial_repeat(newest, snapshot) for snapshot in recorded)
     ):
         return replace(other, conflicting_snapshot=other.conflicting_snapshot or local.conflicting_snapshot)
+    if newest is None:
+        # The local side has retracted its records, which holds like a withdrawal.
+        return replace(_copy_section(local, other, "records"), conflicting_snapshot=other.newest_snapshot)
     return replace(other, conflicting_snapshot=newest)
+
+
+def _list_valid_snapshots(config: SiteConfig) -> list[Snapshot]:
+    return list(filter(None, (config.export and config.export.valid_snapshot, config.waiting_snapshot)))
+
+
+def _count_cohorts(config: SiteConfig) -> int:
+    return len(config.export.cohorts) if config.export else 0
 
 
 def _describe_records(snapshot: Snapshot) -> list[object]:

@@ -1,66 +1,46 @@
-"""What the steward has decided: the cluster, the approval, and the manifest of the frozen cohorts."""
+"""What the steward has decided, and the manifest of the exports and cohorts that follow from it."""
 
 from collections.abc import Iterable
+from datetime import date
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import replace
 
-from fedcausal.privacy.accounting import Budget
+from fedcausal.privacy.keys import SiteKeys
+from fedcausal.privacy.prices import BudgetOptions, PriceTable
+from fedcausal.privacy.reservations import Charge, Reservation
 from fedcausal.protocol.dictionary import Dictionary, Variable
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.roster import NoisePlan
-
-# A steward can raise a plan's `min_record_count`, but never lower it below this value.
-MIN_RECORD_COUNT = 10
 
 
-class Approval(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class _Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class Approval(_Record, frozen=True):
     variable_names: tuple[str, ...]
-    budget: Budget = Budget()
-    noise_plan: NoisePlan = NoisePlan()
+    options: BudgetOptions = BudgetOptions()
     allows_evidence_bundles: bool = True
 
     def __post_init__(self) -> None:
         if not self.variable_names:
             raise InputError("an approval needs at least one variable")
-        plan, lifetime_rho = self.noise_plan, self.budget.lifetime_rho
-        if not MIN_RECORD_COUNT <= plan.min_record_count <= 1_000_000:
-            raise InputError(
-                f"min_record_count must be {MIN_RECORD_COUNT} to 1000000, not {plan.min_record_count}"
-            )
-        if not 1e-6 <= plan.search_rho <= 1e6:
-            raise InputError(f"search_rho must be 1e-06 to 1e+06, not {plan.search_rho}")
-        if not 0 < lifetime_rho <= 1e9:
-            raise InputError(f"lifetime_rho must be above 0 and at most 1e+09, not {lifetime_rho}")
-        if not 0 <= (fraction := self.budget.exploratory_fraction) <= 1:
-            raise InputError(f"exploratory_fraction must be 0 to 1, not {fraction}")
-        if not 0 <= (refresh_count := self.budget.planned_refresh_count) <= 1000:
-            raise InputError(f"planned_refresh_count must be 0 to 1000, not {refresh_count}")
 
     def restricts_consent(self, variable_names: Iterable[str], allows_evidence_bundles: bool) -> bool:
         """Return whether it withholds a variable or the evidence that the arguments permit."""
         is_evidence_withheld = allows_evidence_bundles and not self.allows_evidence_bundles
         return is_evidence_withheld or not set(variable_names).issubset(self.variable_names)
 
-    def intersect_approval(self, other: "Approval") -> "Approval":
-        """Return the stricter value of each field. Without a shared variable, keep this one's variables."""
-        budgets, plans = (self.budget, other.budget), (self.noise_plan, other.noise_plan)
-        return Approval(
-            tuple(name for name in self.variable_names if name in other.variable_names)
-            or self.variable_names,
-            Budget(
-                min(budget.lifetime_rho for budget in budgets),
-                min(budget.exploratory_fraction for budget in budgets),
-                max(budget.planned_refresh_count for budget in budgets),
-            ),
-            NoisePlan(min(plan.search_rho for plan in plans), max(plan.min_record_count for plan in plans)),
-            self.allows_evidence_bundles and other.allows_evidence_bundles,
-        )
+    def permits_export(self, export: "Export") -> bool:
+        is_gate_kept = export.min_record_count >= self.options.min_record_count
+        return is_gate_kept and set(export.variable_names).issubset(self.variable_names)
 
 
-class CohortEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Identifies a frozen cohort, and says how to freeze it again if its files are lost."""
+class CohortEntry(_Record, frozen=True):
+    """Identifies the frozen copy of one file, and says how to freeze it again if it is lost."""
 
     # Under the site's cohorts/ directory.
     directory_name: Annotated[str, Meta(pattern=r"\A[0-9a-f]+\Z")]
@@ -75,23 +55,80 @@ class CohortEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     key_fingerprint: str = ""
     # Of the identifier hashes. Empty without identifiers, and if a release before 0.7.0 froze the cohort.
     identifier_digest: str = ""
-    # Whether an addition's id comes from `compute_addition_digest`.
-    is_salted: bool = False
     # The variables that the frozen copy lacks, whether or not the export has them.
     omitted_names: tuple[str, ...] = ()
-    # Other variables may have been approved since it was frozen, so the ledger may have it under another id.
-    has_earlier_approval: bool = False
+    # Exact. An entry of a release before 0.8.0 has 0 until its export enters service.
+    row_count: int = 0
 
 
-class Snapshot(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    # As it was when the first cohort was frozen. A running site never takes one from the coordinator.
+class Snapshot(_Record, frozen=True):
+    # As it was when the full export was frozen. A running site never takes one from the coordinator.
     dictionary: Dictionary
-    # Mutually disjoint, oldest first.
+    # The full export, and then the additions. They are mutually disjoint.
     cohorts: tuple[CohortEntry, ...]
 
 
-class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The result of the steward's commands. `SECTION_FIELDS` lists every field but `site_name`."""
+class SealedCohort(_Record, frozen=True):
+    """Frozen entries that are released together, as one stratum. Its records never change."""
+
+    cohort_id: str
+    # Into `Export.snapshot.cohorts`.
+    entry_indices: tuple[int, ...]
+    sealed_on: date
+    # That of its export, unless the same records were released under an earlier one.
+    reservation: Reservation
+
+
+class WaitingAdditions(_Record, frozen=True):
+    uncounted_indices: tuple[int, ...] = ()
+    counted_indices: tuple[int, ...] = ()
+    # The sum of `draw_count` noisy counts, one for each count date since the last sealed group.
+    noisy_record_count: int = 0
+    draw_count: int = 0
+
+
+class Export(_Record, frozen=True):
+    """A full export in service, and the patients who were added to it."""
+
+    snapshot: Snapshot
+    # Those of `approved_names` that the full export has a column for.
+    variables: tuple[Variable, ...]
+    min_record_count: int
+    reservation: Reservation
+    # The full export is first.
+    cohorts: tuple[SealedCohort, ...]
+    approved_names: tuple[str, ...]
+    # The `SiteKeys.answer_scope` of its cohort ids.
+    answer_scope: str
+    last_count_date: date = date.min
+    # The number of count dates that have been processed.
+    count_date_count: int = 0
+    # Of `cohorts`.
+    noisy_record_count: int = 0
+    waiting: WaitingAdditions = WaitingAdditions()
+    # Their identifiers stay known, so that their patients cannot be added, and charged, a second time.
+    retracted_indices: tuple[int, ...] = ()
+
+    @property
+    def variable_names(self) -> tuple[str, ...]:
+        return tuple(variable.name for variable in self.variables)
+
+    @property
+    def valid_snapshot(self) -> Snapshot:
+        """Its snapshot without the retracted additions."""
+        entries = enumerate(self.snapshot.cohorts)
+        valid_entries = (entry for index, entry in entries if index not in self.retracted_indices)
+        return replace(self.snapshot, cohorts=tuple(valid_entries))
+
+    def list_valid_cohorts(self) -> list[SealedCohort]:
+        return [item for item in self.cohorts if set(item.entry_indices).isdisjoint(self.retracted_indices)]
+
+    def list_entries(self, cohort: SealedCohort) -> list[CohortEntry]:
+        return [self.snapshot.cohorts[index] for index in cohort.entry_indices]
+
+
+class SiteConfig(_Record, frozen=True):
+    """The result of the site's commands. `SECTION_FIELDS` lists the fields that the steward decides."""
 
     site_name: str
     # Of the authority of the one cluster that the site talks to. Empty if it is unknown.
@@ -106,11 +143,24 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     approved_variables: tuple[Variable, ...] = ()
     # Two copies of the directory got different approvals. `approval` is only the default for the next one.
     has_approval_conflict: bool = False
-    snapshot: Snapshot | None = None
-    # A refresh that the budget does not cover. It replaces `snapshot` at an approval that does.
+    # Frozen, and not yet in service.
     waiting_snapshot: Snapshot | None = None
-    # What an outdated copy of the directory froze, without knowing of `snapshot` and `waiting_snapshot`.
+    # The most that the steward has agreed to pay for it, if its period already has an export.
+    replacement_price: Price | None = None
+    export: Export | None = None
+    # It has no entries and takes no charge. Its stored answers serve until the consortium changes its plan.
+    previous_export: Export | None = None
+    # What an outdated copy of the directory froze, without knowing of `export` and `waiting_snapshot`.
     conflicting_snapshot: Snapshot | None = None
+    # Of each dictionary that a snapshot was frozen under, and whose definitions the steward has approved.
+    dictionary_digests: tuple[str, ...] = ()
+    table: PriceTable | None = None
+    # Drawn once in the site's life to select the default calendar, and paid for by `size_charge`.
+    noisy_record_count: int = 0
+    size_charge: Charge | None = None
+    # The date of the last AdvanceDate, and whether a decision that it must apply has followed it.
+    advanced_on: date | None = None
+    has_pending_decision: bool = False
 
     @property
     def has_conflict(self) -> bool:
@@ -122,9 +172,40 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             self.approval and self.approval.allows_evidence_bundles and not self.has_approval_conflict
         )
 
+    @property
+    def effective_approval(self) -> Approval | None:
+        """The approval, unless a withdrawal or a conflict suspends it."""
+        return None if self.is_withdrawn or self.has_conflict else self.approval
+
+    @property
+    def newest_snapshot(self) -> Snapshot | None:
+        return self.waiting_snapshot or (self.export and self.export.valid_snapshot)
+
+    def is_advance_due(self, today: date, keys: SiteKeys) -> bool:
+        export = None if self.waiting_snapshot else self.export
+        has_other_scope = export is not None and export.answer_scope != keys.answer_scope
+        return self.advanced_on != today or self.has_pending_decision or has_other_scope
+
+    def list_offered_exports(self, keys: SiteKeys) -> list[Export]:
+        """Return the export in service and then the previous one, as far as the site may release them."""
+        approval = self.effective_approval
+        exports = [
+            export
+            for export in (self.export, self.previous_export)
+            if export and approval and approval.permits_export(export)
+            if export.answer_scope == keys.answer_scope
+        ]
+        return exports if exports and exports[0] is self.export else []
+
     def list_snapshots(self) -> list[Snapshot]:
-        """Return the snapshot in service and the waiting one, as far as they exist."""
-        return list(filter(None, (self.snapshot, self.waiting_snapshot)))
+        """Return the snapshot in service, with its retracted additions, and the waiting one."""
+        return list(filter(None, (self.export and self.export.snapshot, self.waiting_snapshot)))
+
+    def list_required_entries(self) -> list[CohortEntry]:
+        """Return those without which the site releases nothing. Waiting additions must not affect that."""
+        if export := self.export:
+            return [entry for cohort in export.list_valid_cohorts() for entry in export.list_entries(cohort)]
+        return list(self.waiting_snapshot.cohorts if self.waiting_snapshot else ())
 
     def list_directory_names(self) -> set[str]:
         snapshots = filter(None, (*self.list_snapshots(), self.conflicting_snapshot))
@@ -144,5 +225,15 @@ SECTION_FIELDS: dict[Section, tuple[str, ...]] = {
     "checkpoint": ("checkpoint_path",),
     "withdrawal": ("is_withdrawn",),
     "approval": ("approval", "approved_variables", "has_approval_conflict"),
-    "records": ("snapshot", "waiting_snapshot", "conflicting_snapshot"),
+    "records": (
+        "waiting_snapshot",
+        "replacement_price",
+        "export",
+        "previous_export",
+        "conflicting_snapshot",
+        "dictionary_digests",
+        "table",
+        "noisy_record_count",
+        "size_charge",
+    ),
 }

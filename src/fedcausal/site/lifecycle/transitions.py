@@ -2,13 +2,12 @@
 
 from msgspec.structs import replace
 
+from fedcausal.privacy.prices import MIN_LIFETIME_RHO
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
-from fedcausal.site.lifecycle import commands
-from fedcausal.site.lifecycle.state import Approval, CohortEntry, SiteConfig, Snapshot
-
-# An approval's budget is positive. This one covers no answer.
-_EXHAUSTED_LIFETIME_RHO = 1e-12
-_CONCURRENT_CHANGE = "another copy of the site has changed the snapshot meanwhile; repeat the command"
+from fedcausal.site.lifecycle import additions, commands
+from fedcausal.site.lifecycle.exports import advance_calendar
+from fedcausal.site.lifecycle.state import Approval, SiteConfig, Snapshot
 
 
 def apply_command(config: SiteConfig, command: commands.Command) -> SiteConfig:
@@ -26,41 +25,45 @@ def apply_command(config: SiteConfig, command: commands.Command) -> SiteConfig:
             return replace(config, confirmed_generation=max(config.confirmed_generation, generation))
         case commands.MoveCheckpoint(path):
             return replace(config, checkpoint_path=path)
-        case commands.Approve(approval, installs_waiting_snapshot):
-            return _approve_study(config, approval, installs_waiting_snapshot)
+        case commands.Approve(approval, replacement_price):
+            return _approve_study(config, approval, replacement_price)
         case commands.LowerBudget(missing_rho):
             return _lower_budget(config, missing_rho)
         case commands.Withdraw():
             return replace(config, is_withdrawn=True)
-        case commands.ReplaceSnapshot(snapshot, keeps_waiting_snapshot):
-            waiting = config.waiting_snapshot if keeps_waiting_snapshot else None
-            return replace(config, snapshot=snapshot, waiting_snapshot=waiting, conflicting_snapshot=None)
-        case commands.DeferSnapshot(snapshot):
-            return replace(config, waiting_snapshot=snapshot, conflicting_snapshot=None)
-        case commands.AddCohort(entry, compared_cohorts):
-            return _add_cohort(config, entry, compared_cohorts)
-        case commands.RenewCohort(directory_name, entry):
-            return _renew_cohort(config, directory_name, entry)
+        case commands.Refresh(snapshot):
+            return _record_decision(
+                config, waiting_snapshot=snapshot, replacement_price=None, conflicting_snapshot=None
+            )
+        case commands.Replace(price):
+            return _record_decision(config, replacement_price=price)
+        case commands.Add():
+            return _add_entry(config, command)
+        case commands.Retract(directory_name):
+            return _retract_entry(config, directory_name)
+        case commands.AdvanceDate():
+            return advance_calendar(config, command)
         case commands.DiscardConflictingSnapshot():
-            return replace(config, conflicting_snapshot=None)
+            return _record_decision(config, conflicting_snapshot=None)
 
 
-def _approve_study(config: SiteConfig, approval: Approval, installs_waiting_snapshot: bool) -> SiteConfig:
-    if installs_waiting_snapshot:
-        config = replace(config, snapshot=config.waiting_snapshot, waiting_snapshot=None)
-    if (snapshot := config.snapshot) is None:
+def _record_decision(config: SiteConfig, **changes: object) -> SiteConfig:
+    return replace(config, has_pending_decision=True, **changes)
+
+
+def _approve_study(config: SiteConfig, approval: Approval, replacement_price: Price | None) -> SiteConfig:
+    if not (snapshots := config.list_snapshots()):
         raise InputError("the site has no snapshot to approve; run `fedcausal site snapshot` first")
-    names = set(approval.variable_names)
-    if config.approval and set(config.approval.variable_names) != names:
-        additions = (replace(entry, has_earlier_approval=True) for entry in snapshot.cohorts[1:])
-        snapshot = replace(snapshot, cohorts=(snapshot.cohorts[0], *additions))
-    return replace(
+    variables = {item.name: item for snapshot in snapshots for item in snapshot.dictionary.variables}
+    for name in set(approval.variable_names).difference(variables):
+        snapshots[-1].dictionary.get_index(name)
+    return _record_decision(
         config,
-        snapshot=snapshot,
         approval=approval,
-        approved_variables=tuple(item for item in snapshot.dictionary.variables if item.name in names),
+        approved_variables=tuple(variables[name] for name in sorted(set(approval.variable_names))),
         has_approval_conflict=False,
         is_withdrawn=False,
+        replacement_price=replacement_price or config.replacement_price,
     )
 
 
@@ -71,45 +74,46 @@ def _lower_budget(config: SiteConfig, missing_rho: float) -> SiteConfig:
         )
     if not missing_rho >= 0:
         raise InputError(f"missing_rho must be at least 0, not {missing_rho}")
-    lifetime_rho = max(approval.budget.lifetime_rho - missing_rho, _EXHAUSTED_LIFETIME_RHO)
-    return replace(
-        config, approval=replace(approval, budget=replace(approval.budget, lifetime_rho=lifetime_rho))
-    )
+    lifetime_rho = max(approval.options.lifetime_rho - missing_rho, MIN_LIFETIME_RHO)
+    options = replace(approval.options, lifetime_rho=lifetime_rho)
+    return _record_decision(config, approval=replace(approval, options=options))
 
 
-def _add_cohort(
-    config: SiteConfig, entry: CohortEntry, compared_cohorts: tuple[CohortEntry, ...]
-) -> SiteConfig:
-    newest = config.waiting_snapshot or config.snapshot
-    compared_names = [cohort.directory_name for cohort in compared_cohorts]
-    if newest is None or [cohort.directory_name for cohort in newest.cohorts] != compared_names:
-        raise InputError(_CONCURRENT_CHANGE)
-    extended = replace(newest, cohorts=(*newest.cohorts, entry))
-    if config.waiting_snapshot:
-        return replace(config, waiting_snapshot=extended)
-    return replace(config, snapshot=extended)
+def _add_entry(config: SiteConfig, command: commands.Add) -> SiteConfig:
+    """It records no pending decision, because the time of the next AdvanceDate would show that it ran."""
 
+    def is_disjoint(snapshot: Snapshot) -> bool:
+        return {entry.directory_name for entry in snapshot.cohorts}.issubset(command.disjoint_names)
 
-def _renew_cohort(config: SiteConfig, directory_name: str, entry: CohortEntry) -> SiteConfig:
-    def renew_snapshot(snapshot: Snapshot | None) -> Snapshot | None:
-        return snapshot and replace(snapshot, cohorts=tuple(map(renew_entry, snapshot.cohorts)))
-
-    def renew_entry(earlier: CohortEntry) -> CohortEntry:
-        """The fields that determine the cohort's id and release day stay."""
-        if earlier.directory_name != directory_name:
-            return earlier
-        return replace(
-            entry,
-            frozen_at=min(entry.frozen_at, earlier.frozen_at),
-            export_path=earlier.export_path or entry.export_path,
-            is_salted=earlier.is_salted,
-            has_earlier_approval=earlier.has_earlier_approval,
+    export, waiting = additions.get_extensible_export(config), config.waiting_snapshot
+    if (newest := waiting or (export and export.snapshot)) is None:
+        raise InputError("the site has no export to add to at the approved price; freeze a full export")
+    if not is_disjoint(newest):
+        raise InputError("another copy of the site has changed the snapshot meanwhile; repeat the command")
+    # The entry's codes have the meaning that the newest dictionary gives them.
+    if export and is_disjoint(export.snapshot) and set(export.variables) <= set(newest.dictionary.variables):
+        config = replace(
+            config, export=additions.add_entry(export, command.entry, command.today, command.keys)
         )
+    return replace(config, waiting_snapshot=waiting and additions.append_entry(waiting, command.entry))
 
-    if directory_name not in config.list_directory_names():
-        raise InputError(_CONCURRENT_CHANGE)
-    return replace(
-        config,
-        snapshot=renew_snapshot(config.snapshot),
-        waiting_snapshot=renew_snapshot(config.waiting_snapshot),
-    )
+
+def _retract_entry(config: SiteConfig, directory_name: str) -> SiteConfig:
+    def find_index(snapshot: Snapshot | None) -> int | None:
+        entries = enumerate(snapshot.cohorts if snapshot else ())
+        return next((index for index, entry in entries if entry.directory_name == directory_name), None)
+
+    export, waiting = config.export, config.waiting_snapshot
+    export_index, waiting_index = find_index(export and export.snapshot), find_index(waiting)
+    if export_index is None and waiting_index is None:
+        raise InputError(f"the manifest has no cohort {directory_name!r}")
+    if waiting and waiting_index is not None:
+        entries = (*waiting.cohorts[:waiting_index], *waiting.cohorts[waiting_index + 1 :])
+        config = replace(
+            config, waiting_snapshot=replace(waiting, cohorts=entries) if waiting_index else None
+        )
+    if export and export_index is not None:
+        export = replace(export, retracted_indices=tuple(sorted({*export.retracted_indices, export_index})))
+        # The previous export does not return to service: it has records that were corrected or deleted.
+        config = replace(config, export=export if export_index else None, previous_export=None)
+    return _record_decision(config)

@@ -17,7 +17,7 @@ class AutomaticRecovery:
         self._attempted: set[tuple[CohortEntry, bool]] = set()
 
     def recover_cohorts(self) -> bool:
-        """Return whether the snapshot in service has all its cohorts."""
+        """Return whether the site has every cohort that it needs to serve."""
         # It loads the file readers, which a service otherwise never needs.
         from fedcausal.site.lifecycle.cohort_recovery import recover_cohorts
 
@@ -41,4 +41,4 @@ class AutomaticRecovery:
         return True
 
     def _list_missing_cohorts(self) -> list[CohortEntry]:
-        return self._directory.list_missing_cohorts(self._directory.read_snapshot())
+        return self._directory.list_missing_cohorts(self._directory.read_config().list_required_entries())

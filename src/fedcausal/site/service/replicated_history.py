@@ -43,7 +43,7 @@ class ReplicatedHistory:
         self._merge_history = merge_history or directory.merge_history
 
     def synchronize(self) -> History:
-        """Merge the coordinator's copy into the local history, upload the result if newer, and return it.
+        """Merge the coordinator's copy into the local history, upload the result if it is due, and return it.
 
         A refused upload raises no error, because it must not hold up a restriction. The coordinator refuses
         one over the storage quota, and one under a new secret until an offer has pinned its key.
@@ -58,7 +58,7 @@ class ReplicatedHistory:
             self.included_digest, self.stored_history = page.digest, stored
             if stored and (entries := stored.list_entries_missing_from(local)):
                 _logger.info("history_caught_up", extra={"command_count": len(entries)})
-            if stored and stored.includes_history(history):
+            if not history.needs_upload(stored):
                 return history
             sealed = seal_history(history, keys)
             try:

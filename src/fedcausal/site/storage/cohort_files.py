@@ -1,21 +1,65 @@
-"""Changes to a site's cohorts/ directory."""
+"""Reads and changes a site's cohorts/ directory."""
 
 import re
 import shutil
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 
 import numpy as np
-from numpy.typing import NDArray
 
+from fedcausal.ingest.table import CohortTable, Column, ConcatenatedTable
+from fedcausal.ingest.validation.identifiers import Hashes, read_identifier_hashes
 from fedcausal.protocol.encoding import compute_digest
-from fedcausal.site.storage.directory import SiteDirectory
+from fedcausal.protocol.errors import FedcausalError
+from fedcausal.site.lifecycle.state import CohortEntry, Export, SealedCohort
+from fedcausal.site.storage.directory import LockedError, SiteDirectory
 
+IDENTIFIERS_FILE_NAME = "identifiers.bin"
 # A complete cohort, or the staging directory of an interrupted freeze.
 _COHORT_DIRECTORY_NAME = re.compile(r"[0-9a-f]{16}|\.[0-9a-f]{16}\..*\.incomplete")
 
 
-def compute_identifier_digest(hashes: NDArray[np.uint64]) -> str:
+class _ReopenedTable:
+    """Holds no descriptor between reads, because a sealed group can have hundreds of entries."""
+
+    def __init__(self, directory: SiteDirectory, entry: CohortEntry) -> None:
+        table = directory.open_cohort(entry)
+        self.variable_names = table.variable_names
+        self.row_count, self.block_count = table.row_count, table.block_count
+        self._directory, self._entry = directory, entry
+
+    def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
+        return self._directory.open_cohort(self._entry).read_block(block_index, variable_names)
+
+
+def open_sealed_cohort(directory: SiteDirectory, export: Export, cohort: SealedCohort) -> CohortTable:
+    """Return its records. They have a column for each of the export's variables, and may have others."""
+    entries = export.list_entries(cohort)
+    if cohort.entry_indices == (0,):
+        return directory.open_cohort(entries[0])
+    tables = [
+        directory.open_cohort(entry) if len(entries) == 1 else _ReopenedTable(directory, entry)
+        for entry in entries
+    ]
+    return ConcatenatedTable(tables, export.snapshot.dictionary, export.variable_names)
+
+
+def read_hashes(directory: SiteDirectory, entry: CohortEntry) -> Hashes:
+    return read_identifier_hashes(directory.get_cohort_path(entry) / IDENTIFIERS_FILE_NAME)
+
+
+def is_lost_cohort(directory: SiteDirectory, entry: CohortEntry) -> bool:
+    """Return whether its records or its identifier hashes cannot be read."""
+    try:
+        directory.open_cohort(entry)
+        if entry.has_identifiers:
+            read_hashes(directory, entry)
+    except FedcausalError:
+        return True
+    return False
+
+
+def compute_identifier_digest(hashes: Hashes) -> str:
     return compute_digest(np.sort(hashes).astype("<u8", copy=False).tobytes())
 
 
@@ -38,11 +82,18 @@ def change_cohorts(directory: SiteDirectory, *, is_recovery: bool = False) -> It
         try:
             yield
         finally:
-            config = directory.read_config()
+            history = directory.read_history()
+            config, has_records = history.config, any("records" in item.sections for item in history.entries)
             kept_names = config.list_directory_names()
             # These may be the only copies of the missing records.
-            if config.snapshot is None or directory.list_missing_cohorts(config.snapshot):
+            if not has_records or directory.list_missing_cohorts(config.list_required_entries()):
                 kept_names |= earlier_names
             for path in directory.cohorts_directory.iterdir():
                 if path.name not in kept_names and _COHORT_DIRECTORY_NAME.fullmatch(path.name):
                     shutil.rmtree(path)
+
+
+def delete_unlisted_cohorts(directory: SiteDirectory) -> None:
+    """A change that is in progress deletes them when it ends."""
+    with suppress(LockedError), change_cohorts(directory, is_recovery=True):
+        pass

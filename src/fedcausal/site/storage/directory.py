@@ -5,7 +5,7 @@ import os
 import secrets
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -103,10 +103,10 @@ class SiteDirectory:
             raise InputError(f"{path} is not the cohort that {self.config_path} lists")
         return table
 
-    def list_missing_cohorts(self, snapshot: Snapshot) -> list[CohortEntry]:
+    def list_missing_cohorts(self, entries: Iterable[CohortEntry]) -> list[CohortEntry]:
         """Return the entries whose records cannot be opened."""
         missing = []
-        for entry in snapshot.cohorts:
+        for entry in entries:
             try:
                 self.open_cohort(entry)
             except InputError:
@@ -135,14 +135,11 @@ class SiteDirectory:
     def read_config(self) -> SiteConfig:
         return self.read_history().config
 
-    def read_snapshot(self) -> Snapshot:
-        snapshot = self.read_config().snapshot
+    def read_newest_snapshot(self) -> Snapshot:
+        snapshot = self.read_config().newest_snapshot
         if snapshot is None:
             raise InputError(f"{self.path} has no snapshot; run `fedcausal site snapshot` first")
         return snapshot
-
-    def read_newest_snapshot(self) -> Snapshot:
-        return self.read_config().waiting_snapshot or self.read_snapshot()
 
     def complete_history(self, history: History, markers: list[Path]) -> History:
         """Return `history` with the commands of the readable checkpoints and of the withdrawal `markers`."""
@@ -167,14 +164,14 @@ class SiteDirectory:
             return history
         return merge_histories(history, unseal_history(checkpoint.history, keys, history.config.site_name))
 
-    def commit_command(self, command: Command, expected: SiteConfig | None = None) -> bool:
-        """Append `command` to the history, unless the configuration is no longer `expected`.
+    def commit_command(self, command: Command, expected: History | None = None) -> bool:
+        """Append `command` to the history, unless that has gained a decision since `expected`.
 
         Return whether it did.
         """
         with self.hold_lock("config"):
             history = self.read_history()
-            if is_current := expected in (None, history.config):
+            if is_current := expected is None or not history.has_decision_since(expected):
                 self.write_history(append_command(history, command))
             return is_current
 

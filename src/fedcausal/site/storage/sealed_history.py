@@ -1,5 +1,6 @@
 """The encodings of a history: plain in site.json, and elsewhere compressed, padded, encrypted and signed."""
 
+import secrets
 import zlib
 
 import msgspec
@@ -10,16 +11,22 @@ from msgspec.structs import asdict
 from fedcausal.api.site_messages import SealedHistory, encode_signed_history
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.encoding import check_format_version
+from fedcausal.protocol.epochs import get_epoch_start
+from fedcausal.site.lifecycle.additions import MAX_ADDITION_COUNT
 from fedcausal.site.lifecycle.history import History, HistoryEntry
 from fedcausal.site.lifecycle.state import SiteConfig
+from fedcausal.site.storage import earlier_formats
 from fedcausal.transport.credentials import get_public_key, sign_content
 
-# Of site.json and of a sealed history. Versions 1 and 2 held only a configuration.
-SITE_FORMAT_VERSION = 3
+# Of site.json and of a sealed history. Versions 1 and 2 held only a configuration, and 3 no epochs.
+SITE_FORMAT_VERSION = 4
 # Upper estimates of compressed sizes, in bytes.
 _BASE_SIZE = 4096
 _COHORT_SIZE = 320
 _ENTRY_SIZE = 32
+# The padding has room for this many additions, and this many more for each day.
+_BASE_ADDITION_COUNT = 64
+_DAILY_ADDITION_COUNT = 2
 
 
 class VersionedFile(msgspec.Struct):
@@ -39,6 +46,8 @@ def encode_history(history: History) -> bytes:
 
 def decode_history(content: bytes, description: str) -> History:
     version = msgspec.json.decode(content, type=VersionedFile).format_version
+    if version == 3:
+        return earlier_formats.import_history(content)
     check_format_version(description, version, SITE_FORMAT_VERSION)
     stored = msgspec.json.decode(content, type=_HistoryFile)
     config = SiteConfig(**{name: getattr(stored, name) for name in SiteConfig.__struct_fields__})
@@ -46,14 +55,13 @@ def decode_history(content: bytes, description: str) -> History:
 
 
 def seal_history(history: History, keys: SiteKeys) -> SealedHistory:
-    """AES-SIV is deterministic, so two processes that upload one history send the same bytes."""
+    """The padding is random, so two uploads do not show whether the history has changed."""
     compressed, size = zlib.compress(encode_history(history)), _compute_padded_size(history)
-    # Only paths with hundreds of random characters each exceed the estimate.
-    while size < len(compressed):
+    # Only far more additions, or paths with hundreds of random characters each, exceed the estimate.
+    while size < len(compressed) + _BASE_SIZE // 2:
         size *= 2
-    content = AESSIV(keys.history_key).encrypt(
-        compressed.ljust(size, b"\0"), [history.config.site_name.encode()]
-    )
+    padded = compressed + secrets.token_bytes(size - len(compressed))
+    content = AESSIV(keys.history_key).encrypt(padded, [history.config.site_name.encode()])
     signature = sign_content(keys.signing_key, encode_signed_history(content))
     return SealedHistory(content, get_public_key(keys.signing_key), signature)
 
@@ -68,16 +76,15 @@ def unseal_history(sealed: SealedHistory, keys: SiteKeys, site_name: str) -> His
 
 
 def _compute_padded_size(history: History) -> int:
-    """Return a size that depends only on the dictionaries and on the numbers of commands and cohorts.
-
-    The compressed size would show which columns an addition has, and whether it equals another.
-    """
-    config = history.config
+    """Return a size that depends on neither the records nor the deferred entries."""
+    config, day_count = history.config, 0
+    if config.export and config.advanced_on:
+        day_count = max((config.advanced_on - get_epoch_start(config.export.reservation.epoch)).days, 0)
+    addition_count = min(_BASE_ADDITION_COUNT + _DAILY_ADDITION_COUNT * day_count, MAX_ADDITION_COUNT)
+    public_count = sum(not entry.is_deferred for entry in history.entries)
     snapshots = filter(None, (*config.list_snapshots(), config.conflicting_snapshot))
     return (
         _BASE_SIZE
-        + _ENTRY_SIZE * len(history.entries)
-        + sum(
-            len(msgspec.json.encode(item.dictionary)) + _COHORT_SIZE * len(item.cohorts) for item in snapshots
-        )
+        + _ENTRY_SIZE * (_BASE_ADDITION_COUNT + (1 + _DAILY_ADDITION_COUNT) * public_count)
+        + sum(len(msgspec.json.encode(item.dictionary)) + _COHORT_SIZE * addition_count for item in snapshots)
     )

@@ -1,0 +1,117 @@
+"""Applies the date and the ledger to the steward's decisions, or predicts the result."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from datetime import date
+from functools import partial
+from pathlib import Path
+
+from fedcausal.ingest.frozen.cohort import compute_projection_digest
+from fedcausal.privacy.reservations import Charge
+from fedcausal.protocol.epochs import Price, get_epoch, get_epoch_start
+from fedcausal.protocol.errors import InputError
+from fedcausal.runtime.calendar_clock import get_today
+from fedcausal.site.lifecycle import commands
+from fedcausal.site.lifecycle.quotes import is_refresh_included, quote_export
+from fedcausal.site.lifecycle.state import CohortEntry, SiteConfig
+from fedcausal.site.lifecycle.transitions import apply_command
+from fedcausal.site.service.replicated_ledger import read_intact_chain
+from fedcausal.site.storage.cohort_files import delete_unlisted_cohorts
+from fedcausal.site.storage.directory import LockedError, SiteDirectory
+
+
+@dataclass(frozen=True)
+class Forecast:
+    """What the service makes of a configuration today, by the local ledger."""
+
+    config: SiteConfig
+    charges: Sequence[Charge]
+    today: date
+
+    def quote_replacement(self) -> Price | None:
+        table = self.config.table
+        return table and quote_export(table, self.charges, get_epoch(self.today))
+
+    def find_start_date(self) -> date | None:
+        """Return the first day of the next period that can pay for the waiting export."""
+        if (table := self.config.table) is None:
+            return None
+        first_period = table.get_period(get_epoch(self.today)) + 1
+        for period in range(first_period, max(table.period_count, first_period) + 1):
+            epoch = table.get_first_epoch(period)
+            if is_refresh_included(table, self.charges, epoch) and quote_export(table, self.charges, epoch):
+                return get_epoch_start(epoch)
+        return None
+
+
+def advance_date(directory: SiteDirectory, charges: Sequence[Charge]) -> None:
+    """Commit AdvanceDate if it is due. `charges` is the caught-up ledger, which must not grow meanwhile."""
+    while True:
+        history = directory.read_history()
+        command, config = _build_command(directory, charges), history.config
+        if not config.is_advance_due(command.today, command.keys):
+            return
+        snapshot = config.newest_snapshot
+        if snapshot and directory.list_missing_cohorts(snapshot.cohorts):
+            # The service's own recovery comes first, and the command stays due.
+            if directory.list_missing_cohorts(config.list_required_entries()):
+                return
+            # It loads the file readers, which a service otherwise never needs.
+            from fedcausal.site.lifecycle.cohort_recovery import recover_cohorts
+
+            with suppress(LockedError):
+                recover_cohorts(directory)
+        # This pass over the records fills their digest caches, so the commit holds its lock only briefly.
+        advanced = apply_command(config, command)
+        if directory.commit_command(command, expected=history):
+            break
+    if advanced.list_directory_names() != config.list_directory_names():
+        delete_unlisted_cohorts(directory)
+
+
+def build_forecast(directory: SiteDirectory, config: SiteConfig | None = None) -> Forecast:
+    """`config` need not be the stored one. Nothing is stored or sent."""
+    config = config or directory.read_config()
+    command = _build_command(directory, read_intact_chain(directory, config.site_name).charges)
+    return Forecast(apply_command(config, command), command.charges, command.today)
+
+
+def quote_replacement(forecast: Forecast) -> Price:
+    """Return the price of the waiting export today, or raise InputError with the reason why it has none."""
+    config = forecast.config
+    if config.waiting_snapshot is None:
+        raise InputError("no export is waiting; freeze the corrected one with `fedcausal site snapshot`")
+    if config.effective_approval is None or config.list_changed_variables(config.waiting_snapshot):
+        raise InputError("the waiting export is not approved; run `fedcausal site approve`")
+    if (price := forecast.quote_replacement()) is None:
+        start_date = forecast.find_start_date()
+        remedy = f"It enters service on {start_date}" if start_date else "Raise --lifetime-rho to buy more"
+        raise InputError(
+            "the budget for corrections or this quarter's noise floor has no room for another export. "
+            + remedy
+        )
+    return price
+
+
+def replace_export(site_directory: Path) -> None:
+    """Accept the quote for the waiting export, unless its period includes it."""
+    directory = SiteDirectory(site_directory)
+    if (forecast := build_forecast(directory)).config.waiting_snapshot:
+        directory.commit_command(commands.Replace(quote_replacement(forecast)))
+
+
+def _build_command(directory: SiteDirectory, charges: Sequence[Charge]) -> commands.AdvanceDate:
+    project_entry = partial(_project_entry, directory)
+    return commands.AdvanceDate(get_today(), tuple(charges), directory.read_keys(), project_entry)
+
+
+def _project_entry(
+    directory: SiteDirectory, entry: CohortEntry, variable_names: tuple[str, ...]
+) -> commands.Projection | None:
+    with suppress(InputError):
+        table = directory.open_cohort(entry)
+        names = tuple(sorted(set(table.variable_names).intersection(variable_names)))
+        digest = compute_projection_digest(directory.get_cohort_path(entry), table, names)
+        return commands.Projection(names, digest, table.row_count)
+    return None

@@ -1,0 +1,189 @@
+"""The effect of AdvanceDate: it builds the price table, starts a waiting export, and counts additions."""
+
+from msgspec.structs import replace
+
+from fedcausal.api.site_messages import compute_dictionary_digest
+from fedcausal.privacy.prices import BudgetOptions, PriceTable, build_price_table
+from fedcausal.privacy.reservations import (
+    MAIN_STUDY,
+    Charge,
+    Reservation,
+    list_released_reservations,
+    sum_committed_rhos,
+)
+from fedcausal.protocol.epochs import PLAN_ROUNDS, Price, get_epoch
+from fedcausal.site.lifecycle import additions
+from fedcausal.site.lifecycle.commands import AdvanceDate, Projection
+from fedcausal.site.lifecycle.quotes import is_refresh_included, quote_export
+from fedcausal.site.lifecycle.state import (
+    Approval,
+    Export,
+    SealedCohort,
+    SiteConfig,
+    Snapshot,
+    WaitingAdditions,
+)
+
+# The count that selects the default calendar has this share of a floor: a deviation of 1,000 by default.
+_SIZE_FLOOR_SHARE = 1e-4
+
+
+def advance_calendar(config: SiteConfig, command: AdvanceDate) -> SiteConfig:
+    config = replace(config, advanced_on=command.today, has_pending_decision=False)
+    export, approval = config.export, config.effective_approval
+    if export and config.waiting_snapshot is None and _is_outdated(export, config.approval, command):
+        config = replace(config, waiting_snapshot=export.valid_snapshot)
+    if approval is None:
+        return config
+    if config.table is None or config.table.options != approval.options:
+        config = _rebuild_table(config, approval.options, command)
+    waiting = config.waiting_snapshot
+    if config.table and waiting and not config.list_changed_variables(waiting):
+        digests = {*config.dictionary_digests, compute_dictionary_digest(waiting.dictionary)}
+        config = _start_export(replace(config, dictionary_digests=tuple(sorted(digests))), approval, command)
+    if config.waiting_snapshot is None:
+        config = replace(config, replacement_price=None)
+    if export := additions.get_extensible_export(config):
+        return replace(config, export=additions.process_count_date(export, command.today, command.keys))
+    return config
+
+
+def _is_outdated(export: Export, approval: Approval | None, command: AdvanceDate) -> bool:
+    """Return whether its records may now give other cohort ids. They then wait as a refresh."""
+    return export.answer_scope != command.keys.answer_scope or (
+        approval is not None
+        and (export.approved_names, export.min_record_count)
+        != (approval.variable_names, approval.options.min_record_count)
+    )
+
+
+def _rebuild_table(config: SiteConfig, options: BudgetOptions, command: AdvanceDate) -> SiteConfig:
+    export = config.export
+    if export and export.reservation not in list_released_reservations(command.charges):
+        # An export that has answered nothing starts again, at the price of the new table.
+        config = replace(config, export=None, waiting_snapshot=config.newest_snapshot)
+    if config.size_charge is None:
+        snapshot = config.newest_snapshot
+        if not (projection := snapshot and command.project_entry(snapshot.cohorts[0], ())):
+            return config
+        price = Price(_SIZE_FLOOR_SHARE / (2 * options.min_record_count**2), 0.0)
+        noise_key = command.keys.derive_noise_key("size", "size")
+        config = replace(
+            config,
+            noisy_record_count=additions.draw_noisy_count(noise_key, projection.row_count, price.rho),
+            size_charge=Charge(_choose_snapshot_index(config, command), "size", "size", "size", price),
+        )
+    charges = {*command.charges, *filter(None, [config.size_charge])}
+    committed_rhos = sum_committed_rhos(list(charges), ())
+    epoch = get_epoch(command.today)
+    table = build_price_table(options, committed_rhos, config.noisy_record_count, epoch, config.table)
+    return replace(config, table=table)
+
+
+def _choose_price(table: PriceTable, replacement_price: Price | None, command: AdvanceDate) -> Price | None:
+    epoch = get_epoch(command.today)
+    quote = quote_export(table, command.charges, epoch)
+    if quote is None or is_refresh_included(table, command.charges, epoch):
+        return quote
+    return replacement_price and Price(
+        min(quote.rho, replacement_price.rho), min(quote.floor_share, replacement_price.floor_share)
+    )
+
+
+def _start_export(config: SiteConfig, approval: Approval, command: AdvanceDate) -> SiteConfig:
+    """Put the waiting export into service if its period includes it, or at the steward's price."""
+    snapshot, table, current, keys = config.waiting_snapshot, config.table, config.export, command.keys
+    assert snapshot and table
+    projection = command.project_entry(snapshot.cohorts[0], approval.variable_names)
+    if projection is None:
+        return config
+    if current and (unchanged := _renew_export(current, snapshot, projection, approval, command)):
+        has_retraction = unchanged.retracted_indices != current.retracted_indices
+        previous = None if has_retraction else config.previous_export
+        return replace(config, waiting_snapshot=None, export=unchanged, previous_export=previous)
+    if (price := _choose_price(table, config.replacement_price, command)) is None:
+        return config
+    entries = []
+    for entry in snapshot.cohorts:
+        if (counted := command.project_entry(entry, ())) is None:
+            return config
+        entries.append(replace(entry, row_count=counted.row_count))
+    index = _choose_snapshot_index(config, command)
+    reservation = Reservation(index, MAIN_STUDY, get_epoch(command.today), price)
+    export = _describe_export(
+        replace(snapshot, cohorts=(entries[0],)), projection, approval, reservation, command
+    )
+    # Records that were released before keep their price, and so their id, their answers and their noise.
+    cohort_id = additions.derive_cohort_id(keys, export, projection.content_digest, price)
+    for charge in command.charges:
+        if charge.purpose == "count" and (earlier := charge.reservation):
+            if charge.cohort_id == additions.derive_cohort_id(
+                keys, export, projection.content_digest, earlier.price
+            ):
+                cohort_id, reservation = charge.cohort_id, earlier
+    export = replace(export, cohorts=(SealedCohort(cohort_id, (0,), command.today, reservation),))
+    export = replace(export, noisy_record_count=additions.count_entries(export, (0,), "entry 0", keys))
+    for entry in entries[1:]:
+        export = additions.add_entry(export, entry, command.today, keys)
+    previous = _choose_previous_export(config, command)
+    if previous and previous.cohorts[0].cohort_id == cohort_id:
+        previous = None
+    return replace(config, waiting_snapshot=None, export=export, previous_export=previous)
+
+
+def _describe_export(
+    snapshot: Snapshot,
+    projection: Projection,
+    approval: Approval,
+    reservation: Reservation,
+    command: AdvanceDate,
+) -> Export:
+    """Return an export without cohorts."""
+    variables = tuple(map(snapshot.dictionary.get_variable, projection.variable_names))
+    min_record_count, scope = approval.options.min_record_count, command.keys.answer_scope
+    return Export(snapshot, variables, min_record_count, reservation, (), approval.variable_names, scope)
+
+
+def _renew_export(
+    export: Export, snapshot: Snapshot, projection: Projection, approval: Approval, command: AdvanceDate
+) -> Export | None:
+    """Return `export` with the copy in `snapshot` if that gives the same answers, and otherwise None.
+
+    The additions that `snapshot` lacks are retracted.
+    """
+    first, entries = export.cohorts[0], {entry.directory_name: entry for entry in snapshot.cohorts[1:]}
+    renewed = _describe_export(snapshot, projection, approval, export.reservation, command)
+    cohort_id = additions.derive_cohort_id(
+        command.keys, renewed, projection.content_digest, first.reservation.price
+    )
+    added_entries = export.snapshot.cohorts[1:]
+    if cohort_id != first.cohort_id or entries.keys() - {entry.directory_name for entry in added_entries}:
+        return None
+    absent = (index for index, entry in enumerate(added_entries, 1) if entry.directory_name not in entries)
+    cohorts = (snapshot.cohorts[0], *(entries.get(entry.directory_name, entry) for entry in added_entries))
+    return replace(
+        export,
+        snapshot=replace(snapshot, cohorts=cohorts),
+        approved_names=approval.variable_names,
+        retracted_indices=tuple(sorted({*export.retracted_indices, *absent})),
+    )
+
+
+def _choose_previous_export(config: SiteConfig, command: AdvanceDate) -> Export | None:
+    """Return the newest replaced export that has answered a plan. Its records are deleted."""
+    answered_ids = {charge.cohort_id for charge in command.charges if charge.purpose in PLAN_ROUNDS}
+    if (export := config.export) is None or export.cohorts[0].cohort_id not in answered_ids:
+        return config.previous_export
+    cohorts = (replace(cohort, entry_indices=()) for cohort in export.list_valid_cohorts())
+    return replace(
+        export,
+        snapshot=replace(export.snapshot, cohorts=()),
+        cohorts=tuple(cohorts),
+        waiting=WaitingAdditions(),
+        retracted_indices=(),
+    )
+
+
+def _choose_snapshot_index(config: SiteConfig, command: AdvanceDate) -> int:
+    holders = (*command.charges, config.size_charge, config.export and config.export.reservation)
+    return max((item.snapshot_index for item in holders if item), default=-1) + 1
