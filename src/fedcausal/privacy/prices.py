@@ -87,6 +87,12 @@ class PriceTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return Price(rho, EPOCH_EXPORT_FLOOR_SHARE if self.options.is_one_off else floor_share)
 
 
+def choose_refresh_interval(refresh_count: int) -> int:
+    """Return the interval that comes closest to `refresh_count` refreshes in the default number of years."""
+    epoch_count = EPOCHS_PER_YEAR * BudgetOptions().year_count / (1 + refresh_count)
+    return min(REFRESH_INTERVALS, key=lambda interval: abs(interval - epoch_count))
+
+
 def build_price_table(
     options: BudgetOptions,
     committed_rhos: Mapping[Account, float],

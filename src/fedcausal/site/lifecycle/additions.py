@@ -75,14 +75,14 @@ def add_entry(export: Export, entry: CohortEntry, today: date, keys: SiteKeys) -
     index, waiting = len(export.snapshot.cohorts), export.waiting
     export = replace(export, snapshot=append_entry(export.snapshot, entry))
     noisy_count = count_entries(export, (index,), f"entry {index}", keys)
-    if noisy_count >= max(_get_min_cohort_size(export, 0), _LARGE_ADDITION_SHARE * export.noisy_record_count):
+    if noisy_count >= max(get_min_cohort_size(export, 0), _LARGE_ADDITION_SHARE * export.noisy_record_count):
         return _seal_cohort(export, (index,), noisy_count, today, keys)
     return replace(export, waiting=replace(waiting, uncounted_indices=(*waiting.uncounted_indices, index)))
 
 
 def get_group_threshold(export: Export, count_date: date) -> float:
     """Return the noisy count at which the next count, on `count_date`, seals the waiting additions."""
-    threshold = _get_min_cohort_size(export, export.waiting.draw_count + 1)
+    threshold = get_min_cohort_size(export, export.waiting.draw_count + 1)
     if get_epoch(count_date) != get_epoch(export.last_count_date):
         return threshold
     return max(threshold, _WAITING_GROUP_SHARE * export.noisy_record_count)
@@ -121,6 +121,6 @@ def _get_draw_rho(export: Export) -> float:
     return get_round_price(export.reservation.price, "schedule", export.min_record_count).rho / 2
 
 
-def _get_min_cohort_size(export: Export, summed_draw_count: int) -> float:
+def get_min_cohort_size(export: Export, summed_draw_count: int) -> float:
     margin = _MIN_COHORT_MARGIN + _WAITING_SUM_MARGIN * math.sqrt(summed_draw_count)
     return export.min_record_count + margin * compute_noise_scale(1.0, _get_draw_rho(export))

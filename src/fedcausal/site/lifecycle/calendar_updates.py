@@ -31,7 +31,12 @@ class Forecast:
 
     def quote_replacement(self) -> Price | None:
         table = self.config.table
-        return table and quote_export(table, self.charges, get_epoch(self.today))
+        return quote_export(table, self.charges, get_epoch(self.today)) if table else None
+
+    def has_released_export(self) -> bool:
+        """Return whether the current period has."""
+        table = self.config.table
+        return table is not None and not is_refresh_included(table, self.charges, get_epoch(self.today))
 
     def find_start_date(self) -> date | None:
         """Return the first day of the next period that can pay for the waiting export."""

@@ -82,7 +82,7 @@ def recover_cohorts(
 
 def _list_lost_entries(directory: SiteDirectory, config: SiteConfig) -> list[CohortEntry]:
     """An addition can be in both snapshots. A retracted one is recovered if possible, but is not needed."""
-    snapshots = filter(None, (config.export and config.export.valid_snapshot, config.waiting_snapshot))
+    snapshots = config.list_valid_snapshots()
     entries = {entry.directory_name: entry for snapshot in snapshots for entry in snapshot.cohorts}
     return [entry for entry in entries.values() if is_lost_cohort(directory, entry)]
 

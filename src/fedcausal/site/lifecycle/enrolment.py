@@ -1,7 +1,6 @@
 """The steward's changes that read no records: enrolment, approval and withdrawal."""
 
 import secrets
-import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -10,29 +9,23 @@ from msgspec.structs import replace
 from fedcausal.api.site_messages import Offer
 from fedcausal.privacy.keys import SECRET_BYTE_COUNT, SiteKeys
 from fedcausal.privacy.ledger import LedgerError
-from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError, UnavailableError
+from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.protocol.files import write_atomically
 from fedcausal.site.lifecycle import commands
 from fedcausal.site.lifecycle.history import History
 from fedcausal.site.lifecycle.recovery import merge_histories
-from fedcausal.site.lifecycle.state import Approval, SiteConfig, Snapshot
+from fedcausal.site.lifecycle.state import Approval, SiteConfig
 from fedcausal.site.publication.offer import build_empty_offer
-from fedcausal.site.service.coordinator_link import CoordinatorLink
 from fedcausal.site.service.replicated_history import ReplicatedHistory, open_link
 from fedcausal.site.storage.checkpoint import Checkpoint, read_checkpoint, write_checkpoint
 from fedcausal.site.storage.directory import (
     DamagedConfigError,
-    LockedError,
     SiteDirectory,
     append_command,
     read_secret,
 )
 from fedcausal.transport.connection import Credential, write_credential
 from fedcausal.transport.credentials import compute_authority_fingerprint
-
-# In seconds: how long a running service gets to send a changed approval or snapshot.
-_DELIVERY_TIMEOUT = 30.0
-_DELIVERY_CHECK_INTERVAL = 0.1
 
 
 class _ApprovedAgainError(InputError):
@@ -113,11 +106,6 @@ def get_default_approval(site_directory: Path) -> Approval:
     )
 
 
-def list_frozen_variables(directory: SiteDirectory, snapshot: Snapshot) -> tuple[str, ...]:
-    """Only the full export's variables are released."""
-    return directory.open_cohort(snapshot.cohorts[0]).variable_names
-
-
 def approve_study(site_directory: Path, approval: Approval) -> None:
     """Replace the approval and end a withdrawal. What has been spent still counts against the budget."""
     SiteDirectory(site_directory).commit_command(commands.Approve(approval))
@@ -173,76 +161,6 @@ def withdraw_site(site_directory: Path, retry_timeout: float = 30.0) -> None:
         raise InputError(
             f"{local_status}. Repeat this command after the stop, and before the next start"
         ) from write_error
-
-
-def retract_offer(directory: SiteDirectory, retry_timeout: float, *, can_serve: bool) -> bool:
-    """Replace the coordinator's offer by an empty one, unless a running service sends the new one in time.
-
-    Return whether it did. New graphs would otherwise use stored answers that the approval now withholds.
-    """
-    with directory.hold_lock("ledger"), ExitStack() as stack:
-        link = stack.enter_context(open_link(directory, retry_timeout))
-        try:
-            stack.enter_context(directory.hold_lock("serve", should_wait=False))
-        except LockedError:
-            if can_serve and _wait_for_restriction(directory, link, time.monotonic() + _DELIVERY_TIMEOUT):
-                return False
-        ReplicatedHistory(directory, link).put_offer(
-            lambda: build_empty_offer(directory.read_config(), directory.read_keys())
-        )
-        return True
-
-
-def wait_for_delivery(directory: SiteDirectory, retry_timeout: float) -> bool:
-    """Wait until a running service has sent the offer of site.json. Return False if no service runs."""
-    with (
-        suppress(LockedError),
-        directory.hold_lock("ledger"),
-        directory.hold_lock("serve", should_wait=False),
-    ):
-        return False
-    with open_link(directory, retry_timeout) as link:
-        deadline = time.monotonic() + _DELIVERY_TIMEOUT
-        try:
-            link.get_consent()
-            directory.offer_request_path.touch()
-        except NotFoundError as error:
-            raise NotFoundError("the replicas run an earlier release, which cannot confirm it") from error
-        except OSError as error:
-            raise InputError(f"cannot create {directory.offer_request_path}: {error.strerror}") from error
-        # Until the service takes the request, it may be sending an offer from before the change.
-        while (is_pending := directory.offer_request_path.exists()) and time.monotonic() < deadline:
-            time.sleep(_DELIVERY_CHECK_INTERVAL)
-        if is_pending or not _wait_for_restriction(directory, link, deadline):
-            raise UnavailableError(f"the service sent no offer within {_DELIVERY_TIMEOUT:g} s")
-        has_export = directory.read_config().list_offered_exports(directory.read_keys())
-        if has_export and not link.get_consent().variable_names:
-            raise UnavailableError("its offer of this site has no cohort; the service's log names the cause")
-    return True
-
-
-def _wait_for_restriction(directory: SiteDirectory, link: CoordinatorLink, deadline: float) -> bool:
-    """Return whether the coordinator committed a new offer that permits no more than the approval.
-
-    Until the offer tag changes, a wider offer that is in flight can still replace the stored one.
-    """
-    # A coordinator of an earlier release cannot tell, and a full disk may refuse the request file.
-    with suppress(NotFoundError, OSError):
-        earlier_tag = link.get_offer_tag()
-        directory.offer_request_path.touch()
-        while True:
-            has_new_offer = link.get_offer_tag() != earlier_tag
-            consent, approval = link.get_consent(), directory.read_config().approval
-            if (
-                has_new_offer
-                and approval
-                and not approval.restricts_consent(consent.variable_names, consent.allows_evidence_bundles)
-            ):
-                return True
-            if time.monotonic() >= deadline:
-                break
-            time.sleep(_DELIVERY_CHECK_INTERVAL)
-    return False
 
 
 def _read_remaining_history(directory: SiteDirectory, site_name: str) -> History:

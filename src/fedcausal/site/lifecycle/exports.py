@@ -67,14 +67,19 @@ def _rebuild_table(config: SiteConfig, options: BudgetOptions, command: AdvanceD
         if not (projection := snapshot and command.project_entry(snapshot.cohorts[0], ())):
             return config
         price = Price(_SIZE_FLOOR_SHARE / (2 * options.min_record_count**2), 0.0)
-        noise_key = command.keys.derive_noise_key("size", "size")
+        index = _choose_snapshot_index(config, command)
+        noise_key = command.keys.derive_noise_key("size", query_id := f"size {index}")
         config = replace(
             config,
             noisy_record_count=additions.draw_noisy_count(noise_key, projection.row_count, price.rho),
-            size_charge=Charge(_choose_snapshot_index(config, command), "size", "size", "size", price),
+            size_charge=Charge(index, "size", query_id, "size", price),
         )
-    charges = {*command.charges, *filter(None, [config.size_charge])}
-    committed_rhos = sum_committed_rhos(list(charges), ())
+    # The ledger may not have the size charge yet.
+    size_index = config.size_charge and config.size_charge.snapshot_index
+    charges = [
+        item for item in command.charges if (item.purpose, item.snapshot_index) != ("size", size_index)
+    ]
+    committed_rhos = sum_committed_rhos([*charges, *filter(None, [config.size_charge])], ())
     epoch = get_epoch(command.today)
     table = build_price_table(options, committed_rhos, config.noisy_record_count, epoch, config.table)
     return replace(config, table=table)

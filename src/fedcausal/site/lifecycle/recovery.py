@@ -95,9 +95,9 @@ def _intersect_approvals(first: Approval, second: Approval) -> Approval:
 
 def _merge_records(local: SiteConfig, other: SiteConfig, is_new_directory: bool) -> SiteConfig:
     """Additions are never united, because no command has checked those of both sides for shared patients."""
-    newest, recorded = local.newest_snapshot, _list_valid_snapshots(other)
+    newest, recorded = local.newest_snapshot, other.list_valid_snapshots()
     items, recorded_items = (
-        list(map(_describe_records, item)) for item in (_list_valid_snapshots(local), recorded)
+        list(map(_describe_records, item)) for item in (local.list_valid_snapshots(), recorded)
     )
     # The side that has sealed more of the same records may have been charged for them.
     if items == recorded_items and _count_cohorts(local) > _count_cohorts(other):
@@ -111,10 +111,6 @@ def _merge_records(local: SiteConfig, other: SiteConfig, is_new_directory: bool)
         # The local side has retracted its records, which holds like a withdrawal.
         return replace(_copy_section(local, other, "records"), conflicting_snapshot=other.newest_snapshot)
     return replace(other, conflicting_snapshot=newest)
-
-
-def _list_valid_snapshots(config: SiteConfig) -> list[Snapshot]:
-    return list(filter(None, (config.export and config.export.valid_snapshot, config.waiting_snapshot)))
 
 
 def _count_cohorts(config: SiteConfig) -> int:

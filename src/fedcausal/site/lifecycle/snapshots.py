@@ -74,12 +74,8 @@ def take_snapshot(
             check_one_row_per_patient(table, directory.open_cohort(entry))
         while True:
             history, snapshot = directory.read_history(), Snapshot(dictionary, (entry,))
-            config = history.config
             if not may_shrink:
-                earlier = filter(
-                    None, (config.newest_snapshot, config.export and config.export.valid_snapshot)
-                )
-                snapshot = _keep_additions(directory, table, snapshot, list(earlier))
+                snapshot = _keep_additions(directory, table, snapshot, history.config.list_valid_snapshots())
             if directory.commit_command(commands.Refresh(snapshot), expected=history):
                 return entry
 
@@ -113,7 +109,7 @@ def add_cohort(
         compared = [newest.cohorts[0], *newest.cohorts[1:][-_MAX_COMPARED_ADDITION_COUNT:]]
         earlier_records = _open_intact_cohorts(directory, compared)
         entry = _freeze_entry(directory, table, mapping_path, next(iter(earlier_records), None))
-        valid_entries = (*newest.cohorts, *(config.export.valid_snapshot.cohorts if config.export else ()))
+        valid_entries = (other for snapshot in config.list_valid_snapshots() for other in snapshot.cohorts)
         if entry.row_count and any(_is_same_addition(directory, entry, other) for other in valid_entries):
             return None
         disjoint_names = set[str]()
@@ -255,12 +251,12 @@ def _is_same_addition(directory: SiteDirectory, entry: CohortEntry, other: Cohor
 def _keep_additions(
     directory: SiteDirectory, table: MappedSource, snapshot: Snapshot, earlier: Sequence[Snapshot]
 ) -> Snapshot:
-    """Return `snapshot` with the additions of the first of `earlier` that has the same full export.
+    """Return `snapshot` with the additions of the last of `earlier` that has the same full export.
 
     So a new dictionary or a new column removes no record. Raise InputError if records would be dropped.
     """
     (entry,), dictionary = snapshot.cohorts, snapshot.dictionary
-    for item in earlier:
+    for item in reversed(earlier):
         first, *additions = item.cohorts
         # The frozen codes have the meaning that the earlier dictionary gave them.
         changed_names = {
@@ -278,7 +274,7 @@ def _keep_additions(
             )
             return replace(snapshot, cohorts=(entry, *kept))
     if earlier:
-        _check_dropped_records(directory, entry, earlier[0])
+        _check_dropped_records(directory, entry, earlier[-1])
     if not entry.row_count:
         raise InputError(
             f"{entry.export_path or 'the export'} has no records; only --add and --replace accept that"

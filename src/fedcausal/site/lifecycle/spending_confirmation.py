@@ -53,9 +53,7 @@ def review_spending(directory: SiteDirectory, timeout: float) -> SpendingReview:
         causes.append(
             "the site was restored without its checkpoint, so the coordinator could be hiding charges"
         )
-    return SpendingReview(
-        chain.accountant.get_spending().rho, chain.head_sequence_number, missing_rho, causes
-    )
+    return SpendingReview(chain.get_spending().rho, chain.head_sequence_number, missing_rho, causes)
 
 
 def confirm_spending(directory: SiteDirectory, missing_rho: float, timeout: float) -> None:

@@ -179,7 +179,7 @@ class SiteConfig(_Record, frozen=True):
 
     @property
     def newest_snapshot(self) -> Snapshot | None:
-        return self.waiting_snapshot or (self.export and self.export.valid_snapshot)
+        return next(reversed(self.list_valid_snapshots()), None)
 
     def is_advance_due(self, today: date, keys: SiteKeys) -> bool:
         export = None if self.waiting_snapshot else self.export
@@ -199,7 +199,12 @@ class SiteConfig(_Record, frozen=True):
 
     def list_snapshots(self) -> list[Snapshot]:
         """Return the snapshot in service, with its retracted additions, and the waiting one."""
-        return list(filter(None, (self.export and self.export.snapshot, self.waiting_snapshot)))
+        return list(filter(None, (self.export.snapshot if self.export else None, self.waiting_snapshot)))
+
+    def list_valid_snapshots(self) -> list[Snapshot]:
+        return list(
+            filter(None, (self.export.valid_snapshot if self.export else None, self.waiting_snapshot))
+        )
 
     def list_required_entries(self) -> list[CohortEntry]:
         """Return those without which the site releases nothing. Waiting additions must not affect that."""

@@ -86,7 +86,7 @@ def _add_entry(config: SiteConfig, command: commands.Add) -> SiteConfig:
         return {entry.directory_name for entry in snapshot.cohorts}.issubset(command.disjoint_names)
 
     export, waiting = additions.get_extensible_export(config), config.waiting_snapshot
-    if (newest := waiting or (export and export.snapshot)) is None:
+    if (newest := waiting or (export.snapshot if export else None)) is None:
         raise InputError("the site has no export to add to at the approved price; freeze a full export")
     if not is_disjoint(newest):
         raise InputError("another copy of the site has changed the snapshot meanwhile; repeat the command")
@@ -104,7 +104,7 @@ def _retract_entry(config: SiteConfig, directory_name: str) -> SiteConfig:
         return next((index for index, entry in entries if entry.directory_name == directory_name), None)
 
     export, waiting = config.export, config.waiting_snapshot
-    export_index, waiting_index = find_index(export and export.snapshot), find_index(waiting)
+    export_index, waiting_index = find_index(export.snapshot if export else None), find_index(waiting)
     if export_index is None and waiting_index is None:
         raise InputError(f"the manifest has no cohort {directory_name!r}")
     if waiting and waiting_index is not None:

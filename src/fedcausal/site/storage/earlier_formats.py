@@ -13,10 +13,9 @@ from msgspec.structs import replace
 
 from fedcausal.ingest.frozen.cohort import open_cohort
 from fedcausal.privacy.ledger import LedgerError
-from fedcausal.privacy.prices import MIN_LIFETIME_RHO, REFRESH_INTERVALS, BudgetOptions
+from fedcausal.privacy.prices import MIN_LIFETIME_RHO, BudgetOptions, choose_refresh_interval
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import compute_digest
-from fedcausal.protocol.epochs import EPOCHS_PER_YEAR
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import read_input
 from fedcausal.site.lifecycle.history import IMPORT_NAME, History, HistoryEntry
@@ -106,8 +105,7 @@ def _convert_approval(approval: _EarlierApproval) -> Approval:
     budget, plan, refresh_interval = approval.budget, approval.noise_plan, None
     default_rhos = _EarlierBudget().lifetime_rho, _EarlierNoisePlan().search_rho
     if budget.planned_refresh_count != _EarlierBudget().planned_refresh_count:
-        epoch_count = EPOCHS_PER_YEAR * BudgetOptions().year_count / (1 + budget.planned_refresh_count)
-        refresh_interval = min(REFRESH_INTERVALS, key=lambda interval: abs(interval - epoch_count))
+        refresh_interval = choose_refresh_interval(budget.planned_refresh_count)
     options = BudgetOptions(
         lifetime_rho=max(budget.lifetime_rho, MIN_LIFETIME_RHO),
         min_record_count=plan.min_record_count,

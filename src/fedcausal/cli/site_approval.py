@@ -1,0 +1,187 @@
+"""The steward's approval of the study's variables and budget."""
+
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+
+import typer
+
+from fedcausal.cli import site_output, site_recovery
+from fedcausal.cli.analyst_options import split_names
+from fedcausal.cli.analyst_output import print_line, print_warning
+from fedcausal.cli.site_recovery import OPTIONAL_STEP_TIMEOUT, SiteArgument, YesOption
+from fedcausal.protocol.errors import FedcausalError, InputError
+
+if TYPE_CHECKING:
+    import msgspec
+
+    from fedcausal.site.lifecycle.commands import Approve
+    from fedcausal.site.lifecycle.state import Approval, SiteConfig
+    from fedcausal.site.storage.directory import SiteDirectory
+
+_Struct = TypeVar("_Struct", bound="msgspec.Struct")
+
+
+def approve_study(
+    site_directory: SiteArgument,
+    variables: Annotated[
+        list[str] | None, typer.Option(help="The variables to release, separated by commas, or 'all'.")
+    ] = None,
+    exclude: Annotated[
+        list[str] | None, typer.Option(help="Variables to withhold, separated by commas.")
+    ] = None,
+    lifetime_rho: Annotated[float | None, typer.Option(help="The most any patient is ever charged.")] = None,
+    years: Annotated[int | None, typer.Option(help="The number of years that the budget lasts.")] = None,
+    refresh_interval: Annotated[
+        int | None, typer.Option(help="The quarters between full exports: 1, 2 or 4. By default by size.")
+    ] = None,
+    search_rho: Annotated[
+        float | None, typer.Option(help="The price of a full export. By default it follows from --years.")
+    ] = None,
+    min_record_count: Annotated[int | None, typer.Option(help="The fewest records behind a summary.")] = None,
+    evidence: Annotated[
+        bool | None, typer.Option("--evidence/--no-evidence", help="Allow answers in evidence bundles.")
+    ] = None,
+    yes: YesOption = False,
+    planned_refreshes: Annotated[int | None, typer.Option(min=0, hidden=True)] = None,
+    # It has no effect, because no search costs anything.
+    exploratory_fraction: Annotated[float | None, typer.Option(min=0, max=1, hidden=True)] = None,
+) -> None:
+    """Approve the study's variables and budget. An option that is left out keeps its current value."""
+    from fedcausal.privacy.prices import choose_refresh_interval
+    from fedcausal.site.lifecycle import enrolment
+    from fedcausal.site.storage.directory import SiteDirectory
+
+    directory = SiteDirectory(site_directory)
+    site_recovery.catch_up_history(directory)
+    is_stated_restriction = bool(exclude or evidence is False or (variables and variables != ["all"]))
+    # It reads whole exports, which must not delay a restriction.
+    if not is_stated_restriction:
+        site_recovery.catch_up_cohorts(directory)
+    history = directory.read_history()
+    site_recovery.catch_up_ledger(directory, should_wait=history.config.approval is not None)
+    # site.json may have a restriction that the coordinator never received, or may be new.
+    may_be_undelivered = is_stated_restriction and bool(
+        history.config.approval or directory.read_local_checkpoint().digest
+    )
+    if refresh_interval is None and planned_refreshes is not None:
+        refresh_interval = choose_refresh_interval(planned_refreshes)
+    while True:
+        config = history.config
+        current = config.approval or enrolment.get_default_approval(site_directory)
+        options = _override_fields(
+            current.options,
+            lifetime_rho=lifetime_rho,
+            year_count=years,
+            refresh_interval=refresh_interval,
+            export_rho=search_rho,
+            min_record_count=min_record_count,
+        )
+        if search_rho is not None and search_rho > options.lifetime_rho:
+            raise InputError(
+                f"--search-rho {search_rho:g} exceeds --lifetime-rho {options.lifetime_rho:g}; lower "
+                "--search-rho"
+            )
+        names = _select_variables(directory, config, current, variables, exclude or [])
+        approval = _override_fields(
+            current, variable_names=names, options=options, allows_evidence_bundles=evidence
+        )
+        is_restriction = may_be_undelivered or (
+            config.approval is not None
+            and (
+                approval.restricts_consent(current.variable_names, current.allows_evidence_bundles)
+                or options.min_record_count > current.options.min_record_count
+            )
+        )
+        command = _review_approval(directory, config, approval)
+        if not yes:
+            typer.confirm("Approve?", abort=True)
+        if directory.commit_command(command, expected=history):
+            break
+        history = directory.read_history()
+        if not yes or (history.config.is_withdrawn and not config.is_withdrawn):
+            raise InputError(
+                f"another command has changed {directory.config_path} meanwhile, so nothing was approved; "
+                "repeat the command"
+            )
+    _deliver_approval(directory, is_restriction)
+
+
+def _review_approval(directory: "SiteDirectory", config: "SiteConfig", approval: "Approval") -> "Approve":
+    """Print what `approval` means, and return its command.
+
+    If the site would be left without an export, the command also replaces that, at the printed price.
+    """
+    from fedcausal.site.lifecycle.calendar_updates import build_forecast
+    from fedcausal.site.lifecycle.commands import Approve
+    from fedcausal.site.lifecycle.transitions import apply_command
+
+    command = Approve(approval)
+    forecast = build_forecast(directory, apply_command(config, command))
+    site_output.print_approval(approval)
+    changed_names = config.list_changed_variables(directory.read_newest_snapshot())
+    site_output.print_names(
+        "Defined otherwise than at the last approval",
+        sorted(set(changed_names) & set(approval.variable_names)),
+    )
+    site_output.print_forecast_calendar(forecast)
+    is_offered = forecast.config.list_offered_exports(directory.read_keys())
+    if not is_offered and forecast.config.waiting_snapshot and forecast.has_released_export():
+        if price := forecast.quote_replacement():
+            print_line(
+                f"The export is released again under this approval, as a correction for rho {price.rho:.4g}."
+            )
+            return Approve(approval, price)
+    site_output.print_waiting_export(forecast, directory)
+    return command
+
+
+def _deliver_approval(directory: "SiteDirectory", is_restriction: bool) -> None:
+    from fedcausal.site.lifecycle.delivery import retract_offer
+
+    site_recovery.publish_history(directory)
+    needs_recovery = site_recovery.warn_about_recovery(directory)
+    serve_command = f"`fedcausal site serve {directory.path}`"
+    if is_restriction:
+        try:
+            if retract_offer(directory, OPTIONAL_STEP_TIMEOUT, can_serve=not needs_recovery):
+                return print_line(f"Approved. No new graph uses this site until {serve_command} has sent it.")
+            return print_line("Approved, and the coordinator has confirmed the restriction.")
+        except FedcausalError as error:
+            print_warning(f"the coordinator still has the earlier approval: {error}")
+    elif needs_recovery:
+        return None
+    elif site_recovery.confirm_delivery(directory):
+        return print_line("Approved, and the coordinator has confirmed it.")
+    return print_line(f"Approved. The coordinator learns of it only while {serve_command} runs.")
+
+
+def _select_variables(
+    directory: "SiteDirectory",
+    config: "SiteConfig",
+    approval: "Approval",
+    variables: list[str] | None,
+    exclude: list[str],
+) -> tuple[str, ...]:
+    snapshot = directory.read_newest_snapshot()
+    known_names = {name for item in config.list_snapshots() for name in item.dictionary.names}
+    if not variables:
+        if config.has_approval_conflict and not config.approved_variables:
+            raise InputError("the conflicting approvals share no variable; pass --variables")
+        names = known_names.intersection(approval.variable_names)
+    elif variables == ["all"]:
+        names = set(directory.open_cohort(snapshot.cohorts[0]).variable_names)
+    else:
+        names = set(split_names(",".join(variables)))
+    excluded_names = set(split_names(",".join(exclude)))
+    # A misspelled exclusion would otherwise release the variable.
+    for name in sorted((names | excluded_names) - known_names):
+        snapshot.dictionary.get_index(name)
+    return tuple(sorted(names - excluded_names))
+
+
+def _override_fields(struct: _Struct, **fields: Any) -> _Struct:
+    """Construct the struct again, so that its checks run, with each field that is not None replaced."""
+    from msgspec.structs import asdict
+
+    return type(struct)(
+        **asdict(struct) | {name: value for name, value in fields.items() if value is not None}
+    )

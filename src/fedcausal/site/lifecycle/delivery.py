@@ -1,0 +1,87 @@
+"""Makes sure that the coordinator has an offer that follows the steward's last command."""
+
+import time
+from contextlib import ExitStack, suppress
+
+from fedcausal.protocol.errors import InputError, NotFoundError, UnavailableError
+from fedcausal.site.publication.offer import build_empty_offer
+from fedcausal.site.service.coordinator_link import CoordinatorLink
+from fedcausal.site.service.replicated_history import ReplicatedHistory, open_link
+from fedcausal.site.storage.directory import (
+    LockedError,
+    SiteDirectory,
+)
+
+# In seconds: how long a running service gets to send a changed approval or snapshot.
+_DELIVERY_TIMEOUT = 30.0
+_DELIVERY_CHECK_INTERVAL = 0.1
+
+
+def retract_offer(directory: SiteDirectory, retry_timeout: float, *, can_serve: bool) -> bool:
+    """Replace the coordinator's offer by an empty one, unless a running service sends the new one in time.
+
+    Return whether it did. New graphs would otherwise use stored answers that the approval now withholds.
+    """
+    with directory.hold_lock("ledger"), ExitStack() as stack:
+        link = stack.enter_context(open_link(directory, retry_timeout))
+        try:
+            stack.enter_context(directory.hold_lock("serve", should_wait=False))
+        except LockedError:
+            if can_serve and _wait_for_restriction(directory, link, time.monotonic() + _DELIVERY_TIMEOUT):
+                return False
+        ReplicatedHistory(directory, link).put_offer(
+            lambda: build_empty_offer(directory.read_config(), directory.read_keys())
+        )
+        return True
+
+
+def wait_for_delivery(directory: SiteDirectory, retry_timeout: float) -> bool:
+    """Wait until a running service has sent the offer of site.json. Return False if no service runs."""
+    with (
+        suppress(LockedError),
+        directory.hold_lock("ledger"),
+        directory.hold_lock("serve", should_wait=False),
+    ):
+        return False
+    with open_link(directory, retry_timeout) as link:
+        deadline = time.monotonic() + _DELIVERY_TIMEOUT
+        try:
+            link.get_consent()
+            directory.offer_request_path.touch()
+        except NotFoundError as error:
+            raise NotFoundError("the replicas run an earlier release, which cannot confirm it") from error
+        except OSError as error:
+            raise InputError(f"cannot create {directory.offer_request_path}: {error.strerror}") from error
+        # Until the service takes the request, it may be sending an offer from before the change.
+        while (is_pending := directory.offer_request_path.exists()) and time.monotonic() < deadline:
+            time.sleep(_DELIVERY_CHECK_INTERVAL)
+        if is_pending or not _wait_for_restriction(directory, link, deadline):
+            raise UnavailableError(f"the service sent no offer within {_DELIVERY_TIMEOUT:g} s")
+        has_export = directory.read_config().list_offered_exports(directory.read_keys())
+        if has_export and not link.get_consent().variable_names:
+            raise UnavailableError("its offer of this site has no cohort; the service's log names the cause")
+    return True
+
+
+def _wait_for_restriction(directory: SiteDirectory, link: CoordinatorLink, deadline: float) -> bool:
+    """Return whether the coordinator committed a new offer that permits no more than the approval.
+
+    Until the offer tag changes, a wider offer that is in flight can still replace the stored one.
+    """
+    # A coordinator of an earlier release cannot tell, and a full disk may refuse the request file.
+    with suppress(NotFoundError, OSError):
+        earlier_tag = link.get_offer_tag()
+        directory.offer_request_path.touch()
+        while True:
+            has_new_offer = link.get_offer_tag() != earlier_tag
+            consent, approval = link.get_consent(), directory.read_config().approval
+            if (
+                has_new_offer
+                and approval
+                and not approval.restricts_consent(consent.variable_names, consent.allows_evidence_bundles)
+            ):
+                return True
+            if time.monotonic() >= deadline:
+                break
+            time.sleep(_DELIVERY_CHECK_INTERVAL)
+    return False
