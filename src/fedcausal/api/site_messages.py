@@ -209,6 +209,8 @@ class Offer(msgspec.Struct, frozen=True):
     refresh_epoch: _Epoch | None = None
     # A newer full export is frozen, and not yet in service.
     has_waiting_refresh: bool = False
+    # The site serves one run of local files, whose graph states no date.
+    is_one_off: bool = False
     # For all fits on the exports of one year, and the most that further fits on `cohorts` may cost.
     fit_allowance: Price = Price(0.0, 0.0)
     fit_remaining: Price = Price(0.0, 0.0)

@@ -62,6 +62,7 @@ def build_offer(authority: Authority, charges: Sequence[Charge], keys: SiteKeys)
         noisy_record_count=0 if is_count_gated else export.noisy_record_count,
         dictionary_digests=config.dictionary_digests,
         refresh_epoch=refresh_epoch if refresh_epoch < table.end_epoch else None,
+        is_one_off=table.options.is_one_off,
         fit_allowance=table.fit_allowance,
         fit_remaining=compute_remaining_fit_price(authority, charges),
     )
