@@ -71,8 +71,13 @@ class FakeCoordinator:
         return Credential("north", "site", self.token, "test", urls, create_certificates()[0].certificate_pem)
 
     @property
-    def charges(self):
+    def all_charges(self):
         return [charge for entry in self.entries for charge in messages.verify_ledger_entry(entry).charges]
+
+    @property
+    def charges(self):
+        """Those for answers. The noisy counts that precede an offer have none."""
+        return [charge for charge in self.all_charges if charge.purpose not in ("size", "schedule")]
 
     @property
     def spent_rho(self):
@@ -86,13 +91,13 @@ class FakeCoordinator:
         self.wait_until(lambda: self.offer and predicate(self.offer))
         return self.offer
 
-    def issue_batch(self, queries, cohort_id=None, kind="official"):
+    def issue_batch(self, queries, cohort_id=None):
         cohort_id = cohort_id or self.wait_for_offer().cohorts[0].cohort_id
         with self.condition:
             self._batch_count += 1
             batch_id = f"batch-{self._batch_count}"
             self.batches[batch_id] = messages.WorkBatch(
-                batch_id, cohort_id, tuple(queries), self.answer_code_version, kind
+                batch_id, cohort_id, tuple(queries), self.answer_code_version
             )
             self.outcomes[batch_id] = {}
             self.condition.notify_all()
@@ -103,8 +108,8 @@ class FakeCoordinator:
         self.wait_until(lambda: batch_id not in self.batches)
         return self.outcomes[batch_id]
 
-    def request_answers(self, queries, cohort_id=None, kind="official"):
-        return self.wait_for_outcome(self.issue_batch(queries, cohort_id, kind))
+    def request_answers(self, queries, cohort_id=None):
+        return self.wait_for_outcome(self.issue_batch(queries, cohort_id))
 
     def handle_request(self, method, target, token, content):
         url = urlsplit(target)
@@ -224,7 +229,7 @@ class FakeCoordinator:
     def check_promises(self):
         """Each answer was charged before its release, was charged once, and has one value."""
         assert not self.violations, self.violations
-        assert len(self.charges) == len(self._get_commitments())
+        assert len(self.all_charges) == len(self._get_commitments())
         assert all(len(bodies) == 1 for bodies in self.released_bodies.values())
 
     def _start_server(self, directory):

@@ -21,8 +21,8 @@ def start_site_with_kind(network, monkeypatch, kind, table=None, **approval):
     [cohort] = network.coordinator.wait_for_offer().cohorts
     releaser = releasers.get_nowait()
 
-    def release_answers(queries, search_kind="official"):
-        batch = WorkBatch("batch", cohort.cohort_id, tuple(queries), kind=search_kind)
+    def release_answers(queries):
+        batch = WorkBatch("batch", cohort.cohort_id, tuple(queries))
         return releaser.release_batch(releaser.compute_batch(batch))
 
     return site, release_answers

@@ -1,18 +1,17 @@
 """Real sites, run in threads, against a fake coordinator."""
 
-import itertools
 import shutil
 import threading
 
 import numpy as np
 
 from fedcausal.ingest.table import MemoryTable
-from fedcausal.privacy.accounting import Budget
 from fedcausal.privacy.ledger import read_chain
+from fedcausal.privacy.prices import BudgetOptions
 from fedcausal.protocol.dictionary import Variable, build_dictionary
-from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
-from fedcausal.protocol.roster import NoisePlan
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery, is_permuted_table
+from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.family_queries import Curve, Family, Levels, build_family_query
+from fedcausal.protocol.queries import SUMMARY_QUERIES
 from fedcausal.site.lifecycle.enrolment import approve_study, enrol_site
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from fedcausal.site.lifecycle.state import Approval
@@ -28,14 +27,22 @@ DICTIONARY = build_dictionary(
         Variable("grade", "ordinal", ("low", "middle", "high")),
     ]
 )
-SCREENING_QUERIES = (CountQuery(), MarginalQuery(), MomentQuery())
-ROW_LEVEL_QUERIES = tuple(
-    query
-    for size in (0, 1, 2)
-    for x, y in itertools.combinations(DICTIONARY.names, 2)
-    for given in itertools.combinations([name for name in DICTIONARY.names if name not in (x, y)], size)
-    if not is_permuted_table(DICTIONARY, query := RowLevelQuery(x, y, given))
-)
+SCREENING_QUERIES = tuple(SUMMARY_QUERIES.values())
+
+
+def build_event_query(round_name, draw=0, price=None, regressor="age"):
+    """Each `draw` gives another query, with fresh noise on nearly the same sums."""
+    terms = ((Levels("diabetes"),), (Curve(regressor),))
+    family = Family(Levels("event"), terms, "logit", (0.0, 0.5, draw / 1e4))
+    return build_family_query([family], round_name, price)
+
+
+PLAN_QUERIES = (build_event_query("families"), build_event_query("follow_up"))
+# One query for each round.
+SEARCH_QUERIES = (*SCREENING_QUERIES, *PLAN_QUERIES)
+# Each takes a hundredth of the default yearly allowance.
+FIT_PRICE = Price(0.0002, 0.001)
+FIT_QUERIES = tuple(build_event_query("fit", draw, FIT_PRICE) for draw in range(120))
 
 
 def generate_columns(seed=0, row_count=20_000):
@@ -63,8 +70,8 @@ class Site:
         self.error = None
         self._thread = None
 
-    def approve(self, lifetime_rho=1.0, variable_names=DICTIONARY.names, **plan):
-        approve_study(self.path, Approval(variable_names, Budget(lifetime_rho), NoisePlan(**plan)))
+    def approve(self, lifetime_rho=1.0, variable_names=DICTIONARY.names, **options):
+        approve_study(self.path, Approval(variable_names, BudgetOptions(lifetime_rho, **options)))
 
     def start(self):
         self.error, self._stop_event = None, threading.Event()
@@ -85,7 +92,7 @@ class Site:
 
     def get_spending(self):
         signing_key = self.directory.read_keys().signing_key
-        return read_chain(self.directory.ledger_path, "north", signing_key).accountant.get_spending()
+        return read_chain(self.directory.ledger_path, "north", signing_key).get_spending()
 
     def _serve(self):
         try:
@@ -106,7 +113,7 @@ class Network:
         site = self._add_site()
         enrol_site(site.path, self.coordinator.invitation, secret, checkpoint_path)
         # An existing checkpoint lists the additions, which the first export must not replace.
-        is_new = site.directory.read_config().snapshot is None
+        is_new = site.directory.read_config().newest_snapshot is None
         take_snapshot(site.path, table or generate_table(), DICTIONARY, may_shrink=is_new)
         site.approve(**approval)
         return site

@@ -77,9 +77,9 @@ class OfferPublisher:
             if self._recovery.recover_cohorts():
                 self._loader.discard_authority()
             self.request_offer()
-        self._advance_calendar()
         if self._loader.take_offer_request():
             self._sent_offer = None
+        self._advance_calendar()
         offer, previous_offer = self._build_offer(self._loader.get_authority()), self._sent_offer
         if offer != previous_offer or time.monotonic() >= self._next_offer_time:
             # After a failure, the coordinator may hold either offer.
@@ -136,6 +136,7 @@ class OfferPublisher:
 
     def _prepare_offer(self) -> Offer:
         """Return the offer of the current site.json, once the counts that it depends on are charged."""
+        self._advance_calendar()
         try:
             return self._build_offer(self._releaser.charge_offer())
         except RefusalError as refusal:
