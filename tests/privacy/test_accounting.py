@@ -3,13 +3,15 @@ import random
 import opendp.prelude as dp
 import pytest
 
-from fedcausal.api.site_messages import Charge
-from fedcausal.privacy.accounting import Accountant, Budget, convert_rho_to_epsilon, get_charged_rho
+from fedcausal.api import site_messages as messages
+from fedcausal.privacy.accounting import Spending, convert_rho_to_epsilon, get_charged_rho
+from fedcausal.privacy.ledger import convert_entry
+from fedcausal.privacy.reservations import Charge, Reservation, compose_charges, sum_committed_rhos
+from fedcausal.protocol.epochs import Price
 
 
-def add_charge(accountant, snapshot_ids, cohort_id, rho, kind="official"):
-    index = accountant.choose_snapshot_index(snapshot_ids)
-    accountant.add_charges(index, kind, [Charge(cohort_id, "query", rho, rho * 1e-9, bytes(32))])
+def create_charge(snapshot_index, cohort_id, rho, floor_share=0.0):
+    return Charge(snapshot_index, cohort_id, "query", "count", Price(rho, floor_share))
 
 
 def create_gaussian(scale):
@@ -27,83 +29,48 @@ def test_epsilon_agrees_with_opendp(scale, delta):
 
 def test_sequential_composition_agrees_with_opendp():
     gaussians = [create_gaussian(scale) for scale in (3.0, 20.0, 6.5, 150.0)]
-    accountant = Accountant()
-    for gaussian in gaussians:
-        add_charge(accountant, ["a"], "a", gaussian.map(1))
-    assert accountant.get_spending().rho == pytest.approx(dp.c.make_composition(gaussians).map(1), rel=1e-12)
+    charges = [create_charge(0, "a", gaussian.map(1)) for gaussian in gaussians]
+    assert compose_charges(charges).rho == pytest.approx(dp.c.make_composition(gaussians).map(1), rel=1e-12)
 
 
 def test_cohorts_compose_in_parallel_and_snapshots_in_sequence():
-    accountant = Accountant()
-    add_charge(accountant, ["a"], "a", 0.125)
-    add_charge(accountant, ["a", "b"], "b", 0.25)
-    assert accountant.get_spending().rho == 0.25
-    add_charge(accountant, ["c"], "c", 0.125)
-    assert accountant.get_spending().rho == 0.375
-    assert accountant.get_spending().gate_delta == pytest.approx(0.375e-9)
-
-
-def test_cohorts_added_by_different_clones_compose_in_sequence():
-    accountant = Accountant()
-    add_charge(accountant, ["a", "b"], "b", 0.25)
-    add_charge(accountant, ["a", "c"], "c", 0.25)
-    assert accountant.get_spending().rho == 0.5
+    charges = [create_charge(0, "a", 0.125, 0.5), create_charge(0, "b", 0.25, 0.25)]
+    assert compose_charges(charges) == Price(0.25, 0.5)
+    assert compose_charges([*charges, create_charge(1, "c", 0.125, 0.25)]) == Price(0.375, 0.75)
+    assert Spending(0.375).gate_delta == pytest.approx(0.375e-9)
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_spending_bounds_the_total_of_every_patient(seed):
-    generator = random.Random(seed)
-    cohorts = {str(index): set(generator.sample(range(12), 3)) for index in range(10)}
-    accountant, patient_totals = Accountant(), [0.0] * 12
+def test_composition_bounds_the_total_of_every_patient(seed):
+    generator, charges, patient_totals = random.Random(seed), [], [0.0] * 12
+    # For each snapshot index, the cohort of each patient.
+    partitions = [generator.choices("abcd", k=12) for _ in range(4)]
     for _ in range(40):
-        snapshot_ids = []
-        for cohort_id in generator.sample(sorted(cohorts), 5):
-            if all(cohorts[cohort_id].isdisjoint(cohorts[other]) for other in snapshot_ids):
-                snapshot_ids.append(cohort_id)
-        cohort_id, rho = generator.choice(snapshot_ids), generator.randrange(1, 64) / 1024
-        projected_rho = accountant.project_rho(
-            accountant.choose_snapshot_index(snapshot_ids), [cohort_id], [rho]
-        )
-        add_charge(accountant, snapshot_ids, cohort_id, rho)
-        for patient in cohorts[cohort_id]:
-            patient_totals[patient] += rho
-        assert max(patient_totals) <= accountant.get_spending().rho == projected_rho
-
-
-def test_exploratory_quota_leaves_the_official_reserve():
-    accountant, budget = Accountant(), Budget()
-    add_charge(accountant, ["a"], "a", 0.25, "exploratory")
-    assert "exploratory quota" in accountant.find_exceeded_limit(budget, 0, ["a"], "exploratory", [1e-9])
-    assert accountant.find_exceeded_limit(budget, 0, ["a"], "official", [0.75]) is None
-    assert "lifetime budget" in accountant.find_exceeded_limit(budget, 0, ["a"], "official", [0.75, 1e-9])
-
-
-def test_plan_that_fills_the_budget_exactly_fits_and_nothing_more_does():
-    rhos = [get_charged_rho(0.1)] * 3
-    assert Accountant().find_exceeded_limit(Budget(0.3), 0, ["a"], "official", rhos) is None
-    assert Accountant().find_exceeded_limit(Budget(0.3), 0, ["a"], "official", [0.1] * 3)
-
-
-def test_lowered_budget_still_allows_answers_that_cost_nothing():
-    accountant = Accountant()
-    add_charge(accountant, ["a"], "a", 0.5)
-    assert accountant.find_exceeded_limit(Budget(0.1), 0, ["a"], "official", []) is None
-    assert accountant.find_exceeded_limit(Budget(0.1), 0, ["a"], "official", [1e-9])
+        index, cohort_id = generator.randrange(4), generator.choice("abcd")
+        charges.append(create_charge(index, cohort_id, rho := generator.randrange(1, 64) / 1024))
+        for patient in range(12):
+            patient_totals[patient] += rho * (partitions[index][patient] == cohort_id)
+        assert max(patient_totals) <= compose_charges(charges).rho
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_pools_charge_each_patient_exactly(seed):
-    generator, accountant = random.Random(seed), Accountant()
-    totals = dict.fromkeys("abcdefgh", 0.0)
-    for index in range(40):
-        member_ids, rho = (
-            generator.sample(sorted(totals), generator.randrange(1, 5)),
-            generator.randrange(1, 64) / 1024,
+def test_pools_of_earlier_releases_charge_each_patient_exactly(seed):
+    generator, charges, totals = random.Random(seed), [], dict.fromkeys("abcdefgh", 0.0)
+    for _ in range(40):
+        member_ids = tuple(generator.sample(sorted(totals), generator.randrange(5)))
+        cohort_id = "pool" if member_ids else generator.choice(sorted(totals))
+        rhos = [generator.randrange(1, 64) / 1024 for _ in range(generator.randrange(1, 4))]
+        items = tuple(messages.Charge(cohort_id, "query", rho, 0, bytes(32)) for rho in rhos)
+        version = 2 if member_ids else 1
+        charges += convert_entry(
+            messages.LedgerEntry("north", 1, "", 0, 0, items, 0.0, format_version=version, member_ids=member_ids)
         )
-        projected_rho = accountant.project_rho(0, member_ids, [rho])
-        accountant.add_charges(
-            0, "official", [Charge(f"pool-{index}", "query", rho, 0, bytes(32))], member_ids
-        )
-        totals |= {key: totals[key] + rho for key in member_ids}
-        assert max(totals.values()) == accountant.get_spending().rho == projected_rho
-        assert accountant.choose_snapshot_index(totals) == 0
+        totals |= {key: totals[key] + sum(rhos) for key in member_ids or [cohort_id]}
+        assert get_charged_rho(compose_charges(charges).rho) == pytest.approx(max(totals.values()), rel=1e-12)
+    assert {(charge.purpose, charge.query_id) for charge in charges} == {("legacy", "")}
+
+
+def test_fit_commits_the_rho_that_buys_its_floor_share():
+    reservation = Reservation(0, "default", 8108, Price(0.125, 0.625))
+    charges = [Charge(0, "a", "query", "fit", Price(0.0025, 0.1), reservation)]
+    assert sum_committed_rhos(charges, [])["fits"] == pytest.approx(0.02)

@@ -46,7 +46,7 @@ class AnswerComputer:
 
     def prepare_summaries(self, authority: Authority) -> bool:
         """Compute the summaries of one cohort in service. Return False if each has been attempted."""
-        query_ids = {query: query_id for query_id, query in SUMMARY_QUERIES.items()}
+        query_ids: dict[Query, str] = {query: query_id for query_id, query in SUMMARY_QUERIES.items()}
         for cohort in authority.exports[0].list_valid_cohorts() if authority.exports else ():
             if (cohort_id := cohort.cohort_id) not in self._prepared_ids:
                 self._prepared_ids.add(cohort_id)
