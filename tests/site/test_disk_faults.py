@@ -149,7 +149,7 @@ def test_full_checkpoint_disk_delays_answers_and_causes_no_second_charge(
         assert isinstance(site.wait_for_exit(), OSError) and isinstance(site.start().wait_for_exit(), OSError)
         assert not coordinator.released_bodies
     site.start()
-    assert len(coordinator.wait_for_outcome(batch_id)) == len(coordinator.charges) == 3
+    assert len(coordinator.wait_for_outcome(batch_id)) == len(coordinator.charges) == len(SCREENING_QUERIES)
 
 
 def test_lost_configuration_undoes_no_withdrawal_on_a_full_disk(network, coordinator, monkeypatch):

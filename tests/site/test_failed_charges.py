@@ -5,7 +5,7 @@ import threading
 from fedcausal.api.site_messages import LEDGER_PATH
 from tests.support.fake_coordinator import WAIT_TIMEOUT, DroppedConnectionError
 from tests.support.site_harness import (
-    ROW_LEVEL_QUERIES,
+    FIT_QUERIES,
     SCREENING_QUERIES,
 )
 
@@ -21,7 +21,7 @@ def test_coordinator_that_drops_a_charge_does_not_stall_other_batches(network, c
             raise DroppedConnectionError
 
     coordinator.hook = drop_charge
-    unpaid_batch_id = coordinator.issue_batch(ROW_LEVEL_QUERIES[:1])
+    unpaid_batch_id = coordinator.issue_batch(FIT_QUERIES[:1])
     assert attempts.acquire(timeout=WAIT_TIMEOUT)
     paid_batch_id = coordinator.issue_batch(SCREENING_QUERIES)
     assert all(attempts.acquire(timeout=WAIT_TIMEOUT) for _ in range(10))

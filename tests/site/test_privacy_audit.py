@@ -2,6 +2,7 @@
 
 import json
 import logging
+import math
 import random
 import shutil
 import struct
@@ -10,22 +11,26 @@ import numpy as np
 import pytest
 
 from fedcausal.api import site_messages as messages
+from fedcausal.ingest.frozen.cohort import FrozenTable
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.encoding import decode_arrays
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.family_queries import Curve, Family, Levels, build_family_query
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
-from fedcausal.protocol.roster import NoisePlan
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.queries import executor
 from fedcausal.runtime.json_logging import JsonFormatter
-from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
 from tests.support.fake_coordinator import get_refusal_reason
 from tests.support.site_harness import (
     DICTIONARY,
-    ROW_LEVEL_QUERIES,
+    FIT_PRICE,
+    FIT_QUERIES,
+    PLAN_QUERIES,
     SCREENING_QUERIES,
+    SEARCH_QUERIES,
     SECRET,
+    build_event_query,
     generate_columns,
 )
 
@@ -35,10 +40,10 @@ CANARY = np.float32(7654.321)
 def test_repeated_reordered_and_regrouped_requests_gain_nothing(network, coordinator):
     """Overlapping rosters and searches reach a site as the same queries in other batches."""
     site = network.create_site().start()
-    queries, generator = [*SCREENING_QUERIES, *ROW_LEVEL_QUERIES[::12]], random.Random(0)
+    queries, generator = [*SEARCH_QUERIES, *FIT_QUERIES[:12]], random.Random(0)
     for round_index in range(6):
         batch = generator.choices(queries, k=20)
-        coordinator.request_answers(batch, kind=generator.choice(["official", "exploratory"]))
+        coordinator.request_answers(batch)
         if round_index % 2:
             site.stop()
             shutil.rmtree(site.directory.state_directory)
@@ -48,49 +53,57 @@ def test_repeated_reordered_and_regrouped_requests_gain_nothing(network, coordin
     assert [len(bodies) for bodies in coordinator.released_bodies.values()] == [1] * len(queries)
 
 
-def test_subtracting_nested_tables_adds_noise():
-    """If the tables shared noise, or had none, a margin of the larger would reveal the smaller's cells."""
-    table = MemoryTable(generate_columns())
-    outer, inner = RowLevelQuery("diabetes", "event", ("female",)), RowLevelQuery("diabetes", "event")
-    standardized_differences = []
-    for seed in range(60):
-        keys = SiteKeys(bytes([seed]) * 32)
-        cohort = keys.describe_cohort("digest", DICTIONARY, DICTIONARY.names, NoisePlan())
-        bodies = CohortAnswerer(table, DICTIONARY, cohort, create_keyed_factory(keys)).compute_bodies(
-            [outer, inner], {}
-        )
-        outer_answer, inner_answer = decode_arrays(bodies[outer]), decode_arrays(bodies[inner])
-        deviation = np.hypot(outer_answer["noise_deviation"] * np.sqrt(2), inner_answer["noise_deviation"])
-        assert inner_answer["noise_deviation"] >= 10
-        standardized_differences.append(
-            (outer_answer["counts"].sum(axis=2) - inner_answer["counts"]) / deviation
-        )
-    assert np.std(standardized_differences) == pytest.approx(1, abs=0.15)
-
-
-def test_equivalent_spellings_of_a_query_are_refused(network, coordinator):
-    """Each spelling would be another draw of the noise on the same sums."""
+def test_equivalent_spellings_of_a_query_are_charged_as_other_queries(network, coordinator):
+    """Each spelling is another draw of the noise on the same sums, so none may be free."""
     network.create_site().start()
-    for query in (
-        RowLevelQuery("event", "age"),
-        RowLevelQuery("age", "event", ("crp", "bmi")),
-        RowLevelQuery("age", "event", ("bmi", "bmi")),
-        RowLevelQuery("age", "event", ("age",)),
-        RowLevelQuery("Age", "event"),
-        RowLevelQuery("diabetes", "female", ("event",)),
-        RowLevelQuery("event", "female", ("diabetes",)),
-    ):
-        assert get_refusal_reason(coordinator.request_answers([CountQuery(), query])) == "invalid_query"
-    assert not coordinator.entries
+
+    def list_spellings(round_name, price=None):
+        terms = ((Levels("diabetes"),), (Curve("age"),))
+        families = [
+            Family(Levels("event"), terms),
+            Family(Levels("event"), terms[::-1]),
+            Family(Levels("event"), terms, coefficients=(0.0, 0.0, 0.0)),
+            Family(Levels("event", (0.0, 2.0)), terms),
+        ]
+        return [build_family_query([family], round_name, price) for family in families]
+
+    outcomes = [coordinator.request_answers([query]) for query in list_spellings("families")]
+    assert list(map(get_refusal_reason, outcomes)) == [None, *["invalid_query"] * 3]
+    bodies = coordinator.request_answers(list_spellings("fit", FIT_PRICE))
+    assert len(set(bodies.values())) == [charge.purpose for charge in coordinator.charges].count("fit") == 4
 
 
-def test_unapproved_variable_is_never_read(network, coordinator):
-    approved_names = tuple(name for name in DICTIONARY.names if name != "bmi")
+@pytest.mark.parametrize(
+    ("round_name", "price"),
+    [
+        ("families", Price(0.5, 1.0)),
+        ("fit", None),
+        *(("fit", Price(value, 0.001)) for value in (0.0, -0.001, math.nan, math.inf)),
+        *(("fit", Price(0.001, value)) for value in (0.0, -0.001, math.nan, 2.0)),
+    ],
+)
+def test_query_cannot_choose_a_price_that_is_not_charged(network, coordinator, round_name, price):
+    network.create_site().start()
+    query = build_event_query(round_name, 0, price)
+    assert get_refusal_reason(coordinator.request_answers([CountQuery(), query])) == "invalid_query"
+    assert not coordinator.charges
+
+
+def test_unapproved_variable_is_never_read(network, coordinator, monkeypatch):
+    approved_names, read_names = tuple(name for name in DICTIONARY.names if name != "bmi"), set()
     network.create_site(variable_names=approved_names).start()
     assert coordinator.wait_for_offer().cohorts[0].variable_names == approved_names
-    assert get_refusal_reason(coordinator.request_answers([RowLevelQuery("age", "bmi")])) == "invalid_query"
-    bodies = coordinator.request_answers([*SCREENING_QUERIES, RowLevelQuery("age", "crp")])
+    read_block = FrozenTable.read_block
+
+    def record_names(table, block_index, variable_names):
+        read_names.update(variable_names)
+        return read_block(table, block_index, variable_names)
+
+    monkeypatch.setattr(FrozenTable, "read_block", record_names)
+    queries = [build_event_query("families", regressor="bmi"), build_event_query("follow_up", regressor="crp")]
+    bodies = coordinator.request_answers([*SCREENING_QUERIES, *queries])
     assert len(decode_arrays(bodies[MarginalQuery()])["observed_counts"]) == len(approved_names)
+    assert "crp" in read_names and "bmi" not in read_names
 
 
 @pytest.mark.parametrize(
@@ -98,11 +111,12 @@ def test_unapproved_variable_is_never_read(network, coordinator):
     [
         [{"type": "rows"}],
         [{"type": "count", "rho": 1000}],
-        [{"type": "row_level", "x": "age", "y": 3}],
-        [{"type": "row_level", "x": "a" * 1_000_000, "y": "b"}],
+        [{"type": "row_level", "x": "age", "y": "bmi"}],
+        [{"type": "family", "families": 3}],
+        [build_event_query("families", regressor="a" * 1_000_000)],
         [{"type": "count"}] * (messages.MAX_BATCH_QUERY_COUNT + 1),
     ],
-    ids=["unknown_type", "own_rho", "wrong_field_type", "long_name", "oversized_batch"],
+    ids=["unknown_type", "own_rho", "earlier_type", "wrong_field_type", "long_name", "oversized_batch"],
 )
 def test_hostile_batch_is_refused_and_the_site_keeps_serving(network, coordinator, queries):
     network.create_site().start()
@@ -122,18 +136,18 @@ def test_no_raw_value_is_in_any_message_or_log(network, coordinator, caplog, mon
     columns["age"][17] = CANARY
     caplog.set_level(logging.DEBUG, "fedcausal")
     site = network.create_site(MemoryTable(columns)).start()
-    coordinator.request_answers([*SCREENING_QUERIES, *ROW_LEVEL_QUERIES[:30]])
+    coordinator.request_answers([*SEARCH_QUERIES, *FIT_QUERIES[:5]])
 
     def fail_with_a_value(table, *arguments, **options):
         raise ValueError(f"cannot convert {table.read_block(0, ['age'])[0][17]} of {table.row_count} rows")
 
     monkeypatch.setattr(executor, "compute_answers", fail_with_a_value)
-    assert get_refusal_reason(coordinator.request_answers(ROW_LEVEL_QUERIES[30:31])) == "site_error"
+    assert get_refusal_reason(coordinator.request_answers(FIT_QUERIES[5:6])) == "site_error"
     site.stop()
     log = "\n".join(map(JsonFormatter().format, caplog.records))
     assert "computation_failed" in [json.loads(line)["event"] for line in log.splitlines()]
     sent = b"".join(target.encode() + content for _, target, content in coordinator.requests) + log.encode()
-    content_digest = site.directory.read_snapshot().cohorts[0].content_digest
+    content_digest = site.directory.read_newest_snapshot().cohorts[0].content_digest
     forbidden = [b"7654.3", b"23456 ", struct.pack("<q", 23_456), SECRET, SECRET.hex().encode()]
     forbidden += [content_digest.encode(), bytes.fromhex(content_digest)]
     for value in (CANARY, columns["age"].min(), *columns["bmi"][:20]):
@@ -148,15 +162,15 @@ def test_ledger_entry_does_not_reveal_an_answer_before_its_release(network, coor
     keys, charge = SiteKeys(SECRET), coordinator.charges[0]
     salt = keys.derive_salt(charge.cohort_id, charge.query_id)
     assert messages.compute_answer_commitment(salt, body) == charge.commitment
-    assert salt not in coordinator.entries[0].content
+    assert salt not in coordinator.entries[-1].content
     assert salt not in (keys.derive_noise_key(charge.cohort_id, charge.query_id), keys.signing_key)
     assert salt != SiteKeys(bytes(32)).derive_salt(charge.cohort_id, charge.query_id)
 
 
 def test_mutated_messages_decode_or_raise_input_error(network, coordinator):
     network.create_site().start()
-    coordinator.request_answers([CountQuery(), ROW_LEVEL_QUERIES[40]])
-    batch = messages.WorkBatch("batch", "official", "cohort", (MomentQuery(), ROW_LEVEL_QUERIES[40]))
+    coordinator.request_answers([CountQuery(), PLAN_QUERIES[0]])
+    batch = messages.WorkBatch("batch", "cohort", (MomentQuery(), FIT_QUERIES[0]))
     submission = next(
         content for _, target, content in coordinator.requests if target == messages.ANSWERS_PATH
     )
@@ -165,7 +179,7 @@ def test_mutated_messages_decode_or_raise_input_error(network, coordinator):
         messages.Study(DICTIONARY),
         messages.WorkUpdate((batch,), ("dropped",)),
         messages.LedgerPage(tuple(coordinator.entries), 1, "digest"),
-        messages.verify_ledger_entry(coordinator.entries[0]),
+        messages.verify_ledger_entry(coordinator.entries[-1]),
         messages.decode_message(submission, messages.Submission),
     ]
     generator, rejected_count = random.Random(0), 0

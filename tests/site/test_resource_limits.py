@@ -10,18 +10,20 @@ import pytest
 
 from fedcausal.api import site_messages as messages
 from fedcausal.privacy.ledger import LedgerChain, LedgerError
+from fedcausal.privacy.reservations import Charge
+from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.family_queries import Curve, Family, build_family_query
 from fedcausal.protocol.queries import CountQuery
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from fedcausal.site.publication.release import Releaser
+from fedcausal.site.publication.release import MAX_DISTINCT_QUERY_COUNT, Releaser
 from fedcausal.site.service.leader_connection import LeaderConnection
 from fedcausal.site.storage import answer_store
 from fedcausal.transport.connection import Connection, Request, Route
 from tests.support.fake_coordinator import WAIT_TIMEOUT, get_refusal_reason
-from tests.support.site_harness import ROW_LEVEL_QUERIES
+from tests.support.site_harness import FIT_QUERIES, SCREENING_QUERIES
 
 # About 1 KB each, when encoded.
-LARGE_QUERY = RowLevelQuery("w" * 250, "x" * 250, ("y" * 250, "z" * 250))
+LARGE_QUERY = build_family_query([Family(Curve("w" * 225), tuple((Curve(name * 225),) for name in "xyz"))])
 
 
 @pytest.mark.parametrize("is_dropped", [False, True])
@@ -41,7 +43,7 @@ def test_batches_that_wait_for_a_long_pass_take_bounded_memory(network, coordina
         messages.WorkUpdate(
             (
                 messages.WorkBatch(
-                    str(index), "official", "cohort", (LARGE_QUERY,) * 2000, ANSWER_CODE_VERSION
+                    str(index), "cohort", (LARGE_QUERY,) * 2000, ANSWER_CODE_VERSION
                 ),
             ),
             (str(index + 1),) * is_dropped,
@@ -68,27 +70,34 @@ def test_batch_is_deferred_or_refused_by_its_size(network, coordinator):
     site.stop()
     batch_ids = [coordinator.issue_batch([LARGE_QUERY] * count, cohort_id) for count in (6000, 6000, 6000)]
     site.start()
-    details = [coordinator.wait_for_outcome(batch_id).detail for batch_id in batch_ids]
-    assert all("which the cohort lacks" in detail for detail in details)
+    details = [getattr(coordinator.wait_for_outcome(batch_id), "detail", "") for batch_id in batch_ids]
+    assert not any("bytes" in detail for detail in details)
+
+
+def test_batch_with_too_many_distinct_queries_is_refused(network, coordinator):
+    network.create_site().start()
+    assert "distinct queries" in coordinator.request_answers(FIT_QUERIES[: MAX_DISTINCT_QUERY_COUNT + 1]).detail
+    assert not coordinator.charges
 
 
 def test_rejected_charges_do_not_fill_the_answer_store(network, coordinator, monkeypatch):
     monkeypatch.setattr(answer_store, "MAX_UNPAID_COUNT", 8, raising=False)
     site = network.create_site().start()
-    coordinator.request_answers(ROW_LEVEL_QUERIES[:20])
+    coordinator.request_answers(FIT_QUERIES[:20])
     monkeypatch.setattr(coordinator, "_append_entry", lambda entry: (400, b'{"detail": "rejected"}'))
     for start in range(20, 80, 4):
-        assert get_refusal_reason(coordinator.request_answers(ROW_LEVEL_QUERIES[start : start + 4]))
+        assert get_refusal_reason(coordinator.request_answers(FIT_QUERIES[start : start + 4]))
     with closing(sqlite3.connect(site.directory.answers_path)) as database:
-        assert 22 <= database.execute("SELECT COUNT(*) FROM answers").fetchone()[0] <= 22 + 20
+        (answer_count,) = database.execute("SELECT COUNT(*) FROM answers").fetchone()
+    assert 0 <= answer_count - 20 - len(SCREENING_QUERIES) <= 20
 
 
 def test_forged_ledger_entries_are_bounded():
     chain, forged_chain = LedgerChain("north", b"k" * 32), LedgerChain("north", b"x" * 32)
-    charges = [messages.Charge("cohort", "query", 0.0, 0.0, bytes(32))] * messages.MAX_ENTRY_CHARGE_COUNT
+    charges = [Charge(0, "cohort", "query", "count", Price(0.0, 0.0))] * messages.MAX_ENTRY_CHARGE_COUNT
     with pytest.raises(LedgerError, match="other keys"):
         for _ in range(70):
-            signed_entry = forged_chain.build_entry(0, "official", charges)
+            signed_entry = forged_chain.build_entry(charges, {})
             chain.add_entry(signed_entry, chain.verify_successor(signed_entry))
             forged_chain._digests.append(signed_entry.digest)
 
