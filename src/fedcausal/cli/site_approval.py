@@ -124,12 +124,10 @@ def _review_approval(directory: "SiteDirectory", config: "SiteConfig", approval:
     )
     site_output.print_forecast_calendar(forecast)
     is_offered = forecast.config.list_offered_exports(directory.read_keys())
-    if not is_offered and forecast.config.waiting_snapshot and forecast.has_released_export():
-        if price := forecast.quote_replacement():
-            print_line(
-                f"The export is released again under this approval, as a correction for rho {price.rho:.4g}."
-            )
-            return Approve(approval, price)
+    price = forecast.quote_replacement() if forecast.has_released_export() else None
+    if price and forecast.config.waiting_snapshot and not is_offered:
+        print_line(f"The export is released under this approval as a correction, for rho {price.rho:.4g}.")
+        return Approve(approval, price)
     site_output.print_waiting_export(forecast, directory)
     return command
 

@@ -6,19 +6,26 @@ from typing import TYPE_CHECKING
 from fedcausal.cli.analyst_output import format_time, print_line, print_table, print_warning
 
 if TYPE_CHECKING:
+    from fedcausal.protocol.dictionary import Dictionary
+    from fedcausal.protocol.epochs import Price
+    from fedcausal.site.calendar_report import Calendar
+    from fedcausal.site.lifecycle.calendar_updates import Forecast
     from fedcausal.site.lifecycle.history import History
-    from fedcausal.site.lifecycle.state import Approval, CohortEntry
+    from fedcausal.site.lifecycle.state import Approval, CohortEntry, SiteConfig
     from fedcausal.site.publication.preview import CohortPreview, VariablePreview
-    from fedcausal.site.publication.release_plan import ReleasePlan
-    from fedcausal.site.reports import BudgetOutlook, LedgerReport
+    from fedcausal.site.reports import LedgerReport
+    from fedcausal.site.storage.directory import SiteDirectory
 
 TOO_FEW_RECORDS_WARNING = "the cohort has too few records to pass the count gate, so it would release nothing"
 
 _ANSWER_CONTENTS = {
+    "schedule": "counts of additions, which decide when they count",
     "count": "the number of records",
     "marginals": "quantiles, level counts and missing counts",
     "moments": "sums of products of two variables' features",
-    "row_level": "a contingency table or regression sums for one test",
+    "profiles": "sums that show the shape of each association",
+    "families": "sums of the plan's regressions",
+    "follow_up": "sums of the plan's second round of regressions",
 }
 # By the class name of a command.
 _COMMAND_LINES = {
@@ -26,8 +33,13 @@ _COMMAND_LINES = {
     "Approve": "approve",
     "LowerBudget": "confirm-spending",
     "Withdraw": "withdraw",
+    "Refresh": "snapshot",
+    "Add": "snapshot --add",
+    "Replace": "replace",
+    "Retract": "retract",
+    # Of release 0.7.0.
     "ReplaceSnapshot": "snapshot",
-    "DeferSnapshot": "snapshot (waiting)",
+    "DeferSnapshot": "snapshot",
     "AddCohort": "snapshot --add",
 }
 
@@ -62,20 +74,19 @@ def print_preview(preview: "CohortPreview", ignored_columns: Sequence[str]) -> N
         ),
     )
     print_line()
-    if preview.noisy_record_count is None:
+    if preview.noisy_record_count is not None:
+        print_table(
+            ("Round", "Content, always with noise", "rho"),
+            ((cost.name, _ANSWER_CONTENTS[cost.name], f"{cost.total_rho:.4g}") for cost in preview.costs),
+        )
+        print_line(
+            f"An export costs at most rho {preview.search_rho:.4g} (epsilon {preview.search_epsilon:.2f}), "
+            "however often it is searched."
+        )
+    elif preview.search_rho:
         print_warning(TOO_FEW_RECORDS_WARNING)
-        return
-    print_table(
-        ("Answer", "Content, always with noise", "Most in a search", "rho"),
-        (
-            (cost.name, _ANSWER_CONTENTS[cost.name], cost.max_answer_count, f"{cost.total_rho:.4g}")
-            for cost in preview.costs
-        ),
-    )
-    print_line(
-        f"A first search costs at most rho {preview.search_rho:.4g} (epsilon {preview.search_epsilon:.2f}). "
-        "An answer is never charged twice."
-    )
+    print_line()
+    print_calendar(preview.calendar)
 
 
 def _describe_release(variable: "VariablePreview") -> str:
@@ -91,43 +102,162 @@ def _describe_release(variable: "VariablePreview") -> str:
 
 def print_approval(approval: "Approval") -> None:
     print_names(f"Variables ({len(approval.variable_names)})", approval.variable_names)
-    print_line(f"Minimum record count: {approval.noise_plan.min_record_count}")
+    print_line(f"Minimum record count: {approval.options.min_record_count}")
     print_line(
         f"Answers in evidence bundles: {'allowed' if approval.allows_evidence_bundles else 'not allowed'}"
     )
-    print_line(f"Planned cost of searching a snapshot: rho {approval.noise_plan.search_rho:g}")
-    print_line(f"Quota for exploratory searches: rho {approval.budget.exploratory_rho:g}")
 
 
-def print_outlook(outlook: "BudgetOutlook") -> None:
-    print_line(f"Lifetime budget: rho {outlook.lifetime_rho:g} (epsilon {outlook.lifetime_epsilon:.2f})")
-    print_line(
-        f"Spent: rho {outlook.spent_rho:.4g}; after a search of this snapshot: {outlook.projected_rho:.4g}"
-    )
-    if not outlook.is_affordable:
-        print_warning("the budget does not cover this snapshot's moments; searches would exclude the site")
-    elif outlook.remaining_refresh_count < 0:
-        print_warning(
-            "the budget does not cover a full search of this snapshot; it would skip row-level tests"
-        )
-    else:
+def print_calendar(calendar: "Calendar") -> None:
+    export_rho, dates = calendar.export_price.rho, calendar.export_dates
+    print_line(f"Lifetime budget: rho {calendar.lifetime_rho:g} (epsilon {calendar.lifetime_epsilon:.2f})")
+    if not export_rho:
+        return print_warning("the budget is spent, so no further export is released; raise --lifetime-rho")
+    for label, rho in {
+        "Spent or reserved": calendar.committed_rho,
+        f"Full exports: {len(dates)} at rho {export_rho:.4g}": len(dates) * export_rho,
+        "Corrections within a period": calendar.correction_rho,
+        f"Fitted effects, rho {calendar.yearly_fit_allowance.rho:.4g} a year": calendar.fit_rho,
+        "Kept for populations and further studies": calendar.study_rho,
+    }.items():
+        print_line(f"  {label:<44}{rho:.4f}")
+    if dates:
+        print_line("One full export is included from each of these dates:")
+    for index in range(0, len(dates), 4):
+        print_line("  " + "  ".join(map(str, dates[index : index + 4])))
+    print_line(f"The budget ends on {calendar.end_date}. The last export stays in service.")
+    if calendar.correlation_noise is not None:
         print_line(
-            f"Refreshes remaining: {outlook.remaining_refresh_count}, of which "
-            f"{outlook.reserved_refresh_count} are reserved and the rest depend on row-level queries"
+            f"Noise on a correlation: about {calendar.correlation_noise:.2g}, beside a sampling error of "
+            f"{calendar.correlation_sampling_error:.2g}."
         )
-
-
-def warn_about_waiting_refresh(outlook: "BudgetOutlook") -> None:
-    print_warning(
-        f"the refresh is waiting for budget: rho {outlook.spent_rho:.4g} of {outlook.lifetime_rho:g} is "
-        "spent, and the rest does not cover it. The previous snapshot stays in service, and every graph says "
-        "so. To put the refresh into service, raise --lifetime-rho or lower --search-rho with "
-        "`fedcausal site approve`"
+    return print_line(
+        f"Noise on a small count: at least {calendar.count_noise:g} records in a quarter, and "
+        f"{calendar.averaged_count_noise:.1f} in an average of all quarters."
     )
 
 
-def warn_about_lost_refresh(error: Exception) -> None:
-    print_warning(f"the waiting refresh is lost until `fedcausal site recover` restores it: {error}")
+def print_forecast_calendar(forecast: "Forecast") -> None:
+    from fedcausal.site.calendar_report import build_calendar
+
+    config = forecast.config
+    if config.table and config.approval and (snapshot := config.newest_snapshot):
+        entry = snapshot.cohorts[0]
+        variable_count = len(set(config.approval.variable_names).difference(entry.omitted_names))
+        record_count = max(entry.row_count or config.noisy_record_count, 0)
+        print_calendar(
+            build_calendar(config.table, forecast.charges, forecast.today, record_count, variable_count)
+        )
+
+
+def print_entry(entry: "CohortEntry", dictionary: "Dictionary") -> None:
+    variable_count = len(set(dictionary.names).difference(entry.omitted_names))
+    print_line(
+        f"Frozen: {entry.row_count:,} records of {variable_count} variables, id {entry.directory_name}."
+    )
+
+
+def print_export_status(forecast: "Forecast", directory: "SiteDirectory", entry: "CohortEntry") -> None:
+    """Say when the full export `entry` will count, and what it costs."""
+    from fedcausal.privacy.reservations import list_released_reservations
+    from fedcausal.site.lifecycle.additions import get_min_cohort_size
+
+    config, export = forecast.config, forecast.config.export
+    if config.approval and (snapshot := config.newest_snapshot):
+        names = set(snapshot.dictionary.names).difference(entry.omitted_names, config.approval.variable_names)
+        print_names("Not approved", sorted(names))
+    if config.waiting_snapshot or export is None:
+        return print_waiting_export(forecast, directory)
+    if addition_count := len(export.valid_snapshot.cohorts) - 1:
+        print_line(f"Additions that are kept: {addition_count}.")
+    if (reservation := export.cohorts[0].reservation) in list_released_reservations(forecast.charges):
+        return print_line("These records have been released before, so they keep their answers at no cost.")
+    if entry.row_count < get_min_cohort_size(export, 0):
+        print_warning("the export may have too few records to pass the count gate, and then releases nothing")
+    return print_line(f"The export counts from the next search, for rho {reservation.price.rho:.4g}.")
+
+
+def print_waiting_export(forecast: "Forecast", directory: "SiteDirectory") -> None:
+    """Say what the waiting export, if there is one, waits for."""
+    config, approve_command = forecast.config, f"fedcausal site approve {directory.path}"
+    if (snapshot := config.waiting_snapshot) is None or config.has_conflict:
+        return None
+    if config.effective_approval is None:
+        return print_line(f"Next: {approve_command}")
+    if changed_names := config.list_changed_variables(snapshot):
+        return print_warning(
+            f"the dictionary has changed the definition of {', '.join(changed_names)}, so the export waits "
+            f"for `{approve_command}`"
+        )
+    if directory.list_missing_cohorts(snapshot.cohorts):
+        return print_warning("the waiting export is lost until `fedcausal site recover` restores it")
+    start_date, price = forecast.find_start_date(), forecast.quote_replacement()
+    has_offer = config.list_offered_exports(directory.read_keys())
+    cause = f"until {start_date}, when the next period starts" if start_date else "for budget"
+    message = f"the export is NOT IN SERVICE: it waits {cause}. "
+    message += "The previous one stays in service." if has_offer else "No graph uses this site meanwhile."
+    if price:
+        message += f" `fedcausal site replace {directory.path}` starts it now, for rho {price.rho:.4g}"
+    elif not start_date:
+        message += f" Raise --lifetime-rho with `{approve_command}`"
+    return print_warning(message)
+
+
+def print_addition_status(forecast: "Forecast", directory: "SiteDirectory", entry: "CohortEntry") -> None:
+    """Say when the added records will count."""
+    from fedcausal.site.calendar_report import predict_additions
+
+    if not entry.row_count:
+        return None
+    if (export := forecast.config.export) is None or entry not in export.snapshot.cohorts:
+        print_line("The new records count with the waiting export.")
+        return print_waiting_export(forecast, directory)
+    if entry in forecast.config.list_required_entries():
+        return print_line("The new records count from the next search.")
+    outlook = predict_additions(export, forecast.today)
+    print_line(f"Added records that are waiting: {outlook.waiting_record_count:,}.")
+    if not outlook.missing_record_count:
+        return print_line(f"They count from {outlook.next_count_date}.")
+    condition = f"from {outlook.next_count_date} if about {outlook.missing_record_count:,} more are added"
+    if outlook.expected_date:
+        return print_line(f"They count from {outlook.expected_date}, or {condition}.")
+    return print_line(
+        f"They are too few for the privacy noise. They count with the next full export, or {condition}."
+    )
+
+
+def print_replacement(forecast: "Forecast", price: "Price") -> None:
+    config = forecast.config
+    assert config.table and config.waiting_snapshot
+    print_line(f"Waiting: {describe_cohort(config.waiting_snapshot.cohorts[0])}")
+    print_line(
+        f"Price: rho {price.rho:.4g} of the budget for corrections, and {price.floor_share:.0%} of this "
+        "quarter's noise floor."
+    )
+    full_price = config.table.get_export_price(config.table.export_rho)
+    if (share := min(price.rho / full_price.rho, price.floor_share / full_price.floor_share)) < 0.9:
+        print_line(f"Its answers have up to {share**-0.5:.1f} times the noise of a regular export.")
+    if start_date := forecast.find_start_date():
+        print_line(f"Otherwise it enters service on {start_date}, as that period's export.")
+
+
+def print_retraction(config: "SiteConfig", entry: "CohortEntry") -> bool:
+    """Say what goes with `entry`, and return whether it is offered."""
+    print_line(f"To be retracted: {describe_cohort(entry)}")
+    for snapshot in config.list_valid_snapshots():
+        if snapshot.cohorts[0] == entry and snapshot.cohorts[1:]:
+            print_line(f"Additions that go with it: {len(snapshot.cohorts) - 1}.")
+    if (export := config.export) is None:
+        return False
+    for cohort in export.list_valid_cohorts():
+        entries = export.list_entries(cohort)
+        if entry.directory_name in {item.directory_name for item in entries}:
+            if cohort.entry_indices == (0,):
+                print_line("No graph uses this site until another export enters service.")
+            elif entries[1:]:
+                print_line(f"Additions of its cohort, which wait for the next export: {len(entries) - 1}.")
+            return True
+    return False
 
 
 def describe_cohort(entry: "CohortEntry") -> str:
@@ -144,62 +274,28 @@ def print_decisions(history: "History") -> None:
             for entry in entries
         )
         print_table(("Time", "Last commands"), rows)
-    if config.snapshot:
-        first, *additions = config.snapshot.cohorts
-        print_line(f"Snapshot: {describe_cohort(first)}. Additions: {len(additions)}.")
+    for snapshot in config.list_valid_snapshots():
+        first, *additions = snapshot.cohorts
+        label = "Waiting export" if snapshot is config.waiting_snapshot else "Export in service"
+        print_line(f"{label}: {describe_cohort(first)}. Additions: {len(additions)}.")
     if config.approval:
         print_approval(config.approval)
-        print_line(f"Lifetime budget: rho {config.approval.budget.lifetime_rho:g}")
+        print_line(f"Lifetime budget: rho {config.approval.options.lifetime_rho:g}")
     if config.is_withdrawn:
         print_line("The site is withdrawn.")
-
-
-def print_release_plan(plan: "ReleasePlan") -> None:
-    """Say when the added records will count."""
-    from fedcausal.site.publication.release_schedule import POLICY
-
-    schedule = plan.schedule
-    if schedule is None and not plan.waiting.addition_count:
-        return print_line("The added records count from the next search.")
-    if schedule is None and plan.waiting.reason != "budget":
-        return print_warning(
-            "the added records wait until --add is repeated for each addition in the ledger, or until "
-            f"{format_time(plan.expires_at)}. If one is still absent then, new patients cost a refresh"
-        )
-    if schedule is None:
-        return print_warning(
-            "the added records are waiting for budget; raise --lifetime-rho with `fedcausal site approve`"
-        )
-    if len(plan.frozen) - 1 not in schedule.waiting:
-        print_line("The new records count from the next search.")
-    if not schedule.waiting:
-        return None
-    record_count = sum(plan.frozen[index].table.row_count for index in schedule.waiting)
-    print_line(f"Additions that are waiting: {len(schedule.waiting)}, with {record_count:,} records.")
-    if schedule.missing_record_count:
-        return print_line(
-            f"They are too few for the privacy noise. They count at the first release after about "
-            f"{schedule.missing_record_count:,} more records are added, or at the next refresh. The next "
-            f"release is at {format_time(schedule.due_at)}, and then every {POLICY.interval} days."
-        )
-    return print_line(
-        f"They count from {format_time(schedule.due_at)}, or sooner after "
-        f"{schedule.missing_addition_count} more additions or a refresh."
-    )
 
 
 def print_ledger(report: "LedgerReport") -> None:
     print_line(f"Site {report.site}, key fingerprint {report.key_fingerprint}")
     if report.entries:
         print_table(
-            ("Entry", "Time", "Snapshot", "Cohort", "Search", "Answers", "rho", "Total"),
+            ("Entry", "Time", "Snapshot", "Cohort", "Answers", "rho", "Total"),
             (
                 (
                     entry.sequence_number,
                     format_time(entry.created_at),
                     entry.snapshot_index,
                     entry.cohort_id[:8],
-                    entry.kind,
                     ", ".join(f"{count} {name}" for name, count in entry.answer_counts.items()),
                     f"{entry.rho:.4g}",
                     f"{entry.spent_rho:.4g}",
@@ -210,8 +306,4 @@ def print_ledger(report: "LedgerReport") -> None:
     print_line(
         f"Spent for any one patient: rho {report.spent_rho:.4g} of {report.lifetime_rho:g} "
         f"(epsilon {report.epsilon:.2f}, delta {report.delta:.2g})"
-    )
-    print_line(
-        f"Exploratory searches: rho {report.exploratory_spent_rho:.4g} of {report.exploratory_quota_rho:g}"
-        " for the lifetime"
     )

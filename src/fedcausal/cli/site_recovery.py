@@ -10,6 +10,7 @@ from fedcausal.cli.analyst_output import print_line, print_warning
 from fedcausal.protocol.errors import FedcausalError, InputError
 
 if TYPE_CHECKING:
+    from fedcausal.site.lifecycle.state import SiteConfig
     from fedcausal.site.storage.directory import SiteDirectory
 
 SiteArgument = Annotated[
@@ -22,7 +23,8 @@ YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for con
 
 # In seconds, for a command that fails without the coordinator, and for a step that only warns.
 COORDINATOR_TIMEOUT = 30.0
-_OPTIONAL_STEP_TIMEOUT = 2.0
+OPTIONAL_STEP_TIMEOUT = 2.0
+_LEDGER_TIMEOUT = 10.0
 
 
 def recover_site(
@@ -45,7 +47,7 @@ def recover_site(
 
     directory = SiteDirectory(site_directory)
     review = review_spending(directory, COORDINATOR_TIMEOUT)
-    if directory.read_config().snapshot is None:
+    if directory.read_config().newest_snapshot is None and not directory.read_config().has_conflict:
         raise InputError(
             "neither a checkpoint nor the coordinator has a snapshot of this site under this secret. If "
             "there was one, check --secret and --checkpoint of `fedcausal site enrol`, and compare "
@@ -77,7 +79,8 @@ def _discard_conflicting_snapshot(directory: "SiteDirectory", is_confirmed: bool
     from fedcausal.site.lifecycle.commands import DiscardConflictingSnapshot
     from fedcausal.site.storage.cohort_files import change_cohorts
 
-    config = directory.read_config()
+    history = directory.read_history()
+    config = history.config
     if config.conflicting_snapshot is None:
         return
     kept_names = {entry.directory_name for snapshot in config.list_snapshots() for entry in snapshot.cohorts}
@@ -89,7 +92,7 @@ def _discard_conflicting_snapshot(directory: "SiteDirectory", is_confirmed: bool
     if not is_confirmed:
         typer.confirm("Discard them, and serve the snapshot above?", abort=True)
     with change_cohorts(directory):
-        if not directory.commit_command(DiscardConflictingSnapshot(), expected=config):
+        if not directory.commit_command(DiscardConflictingSnapshot(), expected=history):
             raise InputError(
                 f"another command has changed {directory.config_path} meanwhile; repeat this one"
             )
@@ -135,24 +138,23 @@ def confirm_spending(
 
 def catch_up_history(directory: "SiteDirectory") -> None:
     """Precedes a command, so that it continues from the latest decisions even in a restored backup."""
-    from fedcausal.site.lifecycle.unlisted_additions import record_unlisted_additions
     from fedcausal.site.service.replicated_history import synchronize_history
 
     earlier = directory.read_history()
     try:
-        synchronize_history(directory, _OPTIONAL_STEP_TIMEOUT)
+        synchronize_history(directory, OPTIONAL_STEP_TIMEOUT)
     except FedcausalError as error:
         print_warning(f"cannot check whether the coordinator has later commands than this directory: {error}")
-    if not earlier.includes_history(directory.read_history()):
+    if directory.read_history().has_decision_since(earlier):
         print_warning("the directory lacked earlier commands of this site, and has caught up with them")
-    record_unlisted_additions(directory)
 
 
 def catch_up_cohorts(directory: "SiteDirectory") -> None:
     """Precedes a command that compares an export with the frozen records."""
     from fedcausal.site.lifecycle.cohort_recovery import recover_cohorts
 
-    if any(map(directory.list_missing_cohorts, directory.read_config().list_snapshots())):
+    snapshots = directory.read_config().list_valid_snapshots()
+    if any(directory.list_missing_cohorts(snapshot.cohorts) for snapshot in snapshots):
         print_line(
             f"Missing cohorts recovered from their exports: {recover_cohorts(directory).recovered_count}."
         )
@@ -163,15 +165,36 @@ def publish_history(directory: "SiteDirectory") -> None:
     from fedcausal.site.service.replicated_history import synchronize_history
 
     try:
-        synchronize_history(directory, _OPTIONAL_STEP_TIMEOUT)
+        synchronize_history(directory, OPTIONAL_STEP_TIMEOUT)
     except (FedcausalError, OSError) as error:
         print_warning(f"the coordinator has no copy of this command until the service connects: {error}")
 
 
-def warn_about_recovery(directory: "SiteDirectory") -> bool:
+def confirm_delivery(directory: "SiteDirectory") -> bool:
+    """Return whether the next search sees the command's change, which is saved in any case."""
+    from fedcausal.site.lifecycle.delivery import wait_for_delivery
+
+    try:
+        return wait_for_delivery(directory, OPTIONAL_STEP_TIMEOUT)
+    except FedcausalError as error:
+        print_warning(f"the coordinator has not confirmed the change, so a search may omit it: {error}")
+        return False
+
+
+def catch_up_ledger(directory: "SiteDirectory", *, should_wait: bool = False) -> None:
+    """Precedes a forecast. The command itself does not depend on the ledger."""
+    from fedcausal.site.service.replicated_ledger import fetch_lost_ledger
+
+    try:
+        fetch_lost_ledger(directory, _LEDGER_TIMEOUT if should_wait else OPTIONAL_STEP_TIMEOUT)
+    except (FedcausalError, OSError) as error:
+        print_warning(f"more rho may be spent than is shown, because the ledger is incomplete: {error}")
+
+
+def warn_about_recovery(directory: "SiteDirectory", config: "SiteConfig | None" = None) -> bool:
     """Warn, and return True, if the site releases nothing until it is recovered."""
-    config = directory.read_config()
-    if missing := directory.list_missing_cohorts(directory.read_snapshot()):
+    config = config or directory.read_config()
+    if missing := directory.list_missing_cohorts(config.list_required_entries()):
         cause = f"these cohorts are missing: {', '.join(map(site_output.describe_cohort, missing))}"
     elif config.has_conflict:
         cause = "two copies of its directory got conflicting commands"

@@ -1,36 +1,18 @@
-"""What the steward reads: the ledger, the budget that remains, and what a search would release."""
+"""What the steward reads: the ledger, and the fingerprints that a verifier needs."""
 
 import math
-import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
-from fedcausal.api.site_messages import Charge, SearchKind, SignedLedgerEntry
-from fedcausal.privacy.accounting import (
-    CONVERSION_DELTA,
-    ROUNDING_FACTOR,
-    Accountant,
-    Budget,
-    convert_rho_to_epsilon,
-)
-from fedcausal.privacy.ledger import LedgerChain, LedgerError, read_chain, read_entries
+from fedcausal.api.site_messages import SignedLedgerEntry
+from fedcausal.privacy.ledger import LedgerChain, LedgerError, read_entries
+from fedcausal.privacy.prices import BudgetOptions
 from fedcausal.protocol.endorsement import Revocations
 from fedcausal.protocol.errors import AuthorizationError, UnavailableError
 from fedcausal.protocol.log_position import LogPosition
-from fedcausal.protocol.queries import (
-    SUMMARY_RHO_SHARE,
-    CountQuery,
-    MarginalQuery,
-    MomentQuery,
-    Query,
-    compute_query_id,
-)
-from fedcausal.site.lifecycle.frozen_cohorts import open_frozen_cohorts
-from fedcausal.site.lifecycle.state import Approval, Snapshot
-from fedcausal.site.publication.release_plan import ReleasePlan, plan_releases
 from fedcausal.site.service.replicated_history import open_link
 from fedcausal.site.service.replicated_ledger import (
     CONFIRMATION_REMEDY,
@@ -45,12 +27,6 @@ from fedcausal.transport.statements import decode_statement
 from fedcausal.transport.witness import open_witness
 
 _LEDGER_TIMEOUT = 10.0
-QUERY_NAMES: dict[Query, str] = {
-    CountQuery(): "count",
-    MarginalQuery(): "marginals",
-    MomentQuery(): "moments",
-}
-_NAMES_BY_QUERY_ID = {compute_query_id(query): name for query, name in QUERY_NAMES.items()}
 
 
 class EntrySummary(msgspec.Struct, frozen=True):
@@ -58,8 +34,7 @@ class EntrySummary(msgspec.Struct, frozen=True):
     created_at: int
     snapshot_index: int
     cohort_id: str
-    kind: SearchKind
-    # By kind of query: count, marginals, moments or row_level.
+    # By purpose: a round, "fit", "size", or "legacy" before release 0.8.0.
     answer_counts: dict[str, int]
     rho: float
     # The most that any one patient had been charged after this entry.
@@ -76,24 +51,8 @@ class LedgerReport(msgspec.Struct, frozen=True):
     epsilon: float
     delta: float
     lifetime_rho: float
-    exploratory_spent_rho: float
-    exploratory_quota_rho: float
     # Why the site cannot prove that these are all its charges. Empty if it can.
     warnings: tuple[str, ...] = ()
-
-
-class BudgetOutlook(msgspec.Struct, frozen=True):
-    spent_rho: float
-    # After one full search of the current snapshot.
-    projected_rho: float
-    lifetime_rho: float
-    lifetime_epsilon: float
-    # Further snapshots that can each have one full search. -1 if even the current one cannot.
-    remaining_refresh_count: int
-    # Those among them whose budget no search can use.
-    reserved_refresh_count: int
-    # The budget covers the snapshot's count, marginals and moments, which is all that a search needs.
-    is_affordable: bool
 
 
 def get_key_fingerprint(site_directory: Path) -> str:
@@ -136,7 +95,7 @@ def _read_all_entries(
             raise
         warnings.append(f"if the directory is from a backup, the coordinator may have later charges: {error}")
         return
-    known = f"at least rho {chain.accountant.get_spending().rho:.4g} is spent, but the spent rho is unknown"
+    known = f"at least rho {chain.get_spending().rho:.4g} is spent, but the spent rho is unknown"
     if is_restored_ledger(directory, page):
         raise LedgerError(f"{known}: {RESTORE_CAUSE}. {CONFIRMATION_REMEDY}")
     if not contains_checkpoints(chain, checkpoints):
@@ -164,16 +123,12 @@ def build_ledger_report(site_directory: Path) -> LedgerReport:
                 created_at=entry.created_at,
                 snapshot_index=entry.snapshot_index,
                 cohort_id=entry.charges[0].cohort_id if entry.charges else "",
-                kind=entry.kind,
-                answer_counts=_count_answers(entry.charges),
+                answer_counts=dict(Counter(charge.purpose for charge in entry.charges)),
                 rho=math.fsum(charge.rho for charge in entry.charges),
-                spent_rho=chain.accountant.get_spending().rho,
+                spent_rho=chain.get_spending().rho,
             )
         )
-    spending, budget = (
-        chain.accountant.get_spending(),
-        config.approval.budget if config.approval else Budget(),
-    )
+    spending, options = chain.get_spending(), config.approval.options if config.approval else BudgetOptions()
     return LedgerReport(
         site=config.site_name,
         key_fingerprint=get_key_fingerprint(site_directory),
@@ -182,60 +137,6 @@ def build_ledger_report(site_directory: Path) -> LedgerReport:
         spent_rho=spending.rho,
         epsilon=spending.epsilon,
         delta=spending.delta,
-        lifetime_rho=budget.lifetime_rho,
-        exploratory_spent_rho=spending.exploratory_rho,
-        exploratory_quota_rho=budget.exploratory_rho,
+        lifetime_rho=options.lifetime_rho,
         warnings=tuple(warnings),
     )
-
-
-def build_release_plan(site_directory: Path, approval: Approval, snapshot: Snapshot) -> ReleasePlan:
-    """Return what the service offers under `approval` and `snapshot`, by the local ledger."""
-    return _plan_snapshot(SiteDirectory(site_directory), approval, snapshot)[0]
-
-
-def build_outlook(
-    site_directory: Path, approval: Approval, snapshot: Snapshot | None = None
-) -> BudgetOutlook:
-    """Project the local ledger under `approval` and `snapshot`, which need not be the current ones."""
-    directory = SiteDirectory(site_directory)
-    plan, accountant = _plan_snapshot(directory, approval, snapshot or directory.read_snapshot())
-    spent_rho, lifetime_rho = accountant.get_spending().rho, approval.budget.lifetime_rho
-    projected_rho = _project_search(accountant, plan, 1.0)
-    refresh_count = math.floor((lifetime_rho - projected_rho) / approval.noise_plan.search_rho + 1e-9)
-    return BudgetOutlook(
-        spent_rho=spent_rho,
-        projected_rho=projected_rho,
-        lifetime_rho=lifetime_rho,
-        lifetime_epsilon=convert_rho_to_epsilon(lifetime_rho, CONVERSION_DELTA),
-        remaining_refresh_count=max(refresh_count, -1),
-        reserved_refresh_count=plan.budget.reserved_refresh_count,
-        is_affordable=_project_search(accountant, plan, SUMMARY_RHO_SHARE / ROUNDING_FACTOR**2)
-        <= max(lifetime_rho, spent_rho),
-    )
-
-
-def _plan_snapshot(
-    directory: SiteDirectory, approval: Approval, snapshot: Snapshot
-) -> tuple[ReleasePlan, Accountant]:
-    config, keys = directory.read_config(), directory.read_keys()
-    accountant = read_chain(directory.ledger_path, config.site_name, keys.signing_key).accountant
-    frozen, snapshot = open_frozen_cohorts(directory, keys, approval, snapshot, accountant)
-    return plan_releases(frozen, snapshot, keys, approval, accountant, time.time()), accountant
-
-
-def _project_search(accountant: Accountant, plan: ReleasePlan, rho_share: float) -> float:
-    """Return the spent rho once each offered cohort has paid `rho_share` of its `search_rho`."""
-    index = accountant.choose_snapshot_index([item.cohort.cohort_id for item in plan.frozen])
-    projected_rho = accountant.get_spending().rho
-    for item in plan.offered:
-        cohort_id, planned_rho = item.cohort.cohort_id, rho_share * item.cohort.noise_plan.search_rho
-        unpaid_rho = max(planned_rho - accountant.get_cohort_rho(cohort_id), 0.0)
-        projected_rho = max(
-            projected_rho, accountant.project_rho(index, item.member_ids or [cohort_id], [unpaid_rho])
-        )
-    return projected_rho
-
-
-def _count_answers(charges: Sequence[Charge]) -> dict[str, int]:
-    return dict(Counter(_NAMES_BY_QUERY_ID.get(charge.query_id, "row_level") for charge in charges))

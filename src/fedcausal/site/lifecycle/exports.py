@@ -1,5 +1,7 @@
 """The effect of AdvanceDate: it builds the price table, starts a waiting export, and counts additions."""
 
+from functools import partial
+
 from msgspec.structs import replace
 
 from fedcausal.api.site_messages import compute_dictionary_digest
@@ -119,13 +121,12 @@ def _start_export(config: SiteConfig, approval: Approval, command: AdvanceDate) 
         replace(snapshot, cohorts=(entries[0],)), projection, approval, reservation, command
     )
     # Records that were released before keep their price, and so their id, their answers and their noise.
-    cohort_id = additions.derive_cohort_id(keys, export, projection.content_digest, price)
+    derive_id = partial(additions.derive_cohort_id, keys, export, projection.content_digest)
+    cohort_id = derive_id(price)
     for charge in command.charges:
-        if charge.purpose == "count" and (earlier := charge.reservation):
-            if charge.cohort_id == additions.derive_cohort_id(
-                keys, export, projection.content_digest, earlier.price
-            ):
-                cohort_id, reservation = charge.cohort_id, earlier
+        earlier = charge.reservation if charge.purpose == "count" else None
+        if earlier and charge.cohort_id == derive_id(earlier.price):
+            cohort_id, reservation = charge.cohort_id, earlier
     export = replace(export, cohorts=(SealedCohort(cohort_id, (0,), command.today, reservation),))
     export = replace(export, noisy_record_count=additions.count_entries(export, (0,), "entry 0", keys))
     for entry in entries[1:]:

@@ -330,8 +330,8 @@ def _check_shared_identifiers(
     hashes = np.union1d(read_hashes(directory, entry), earlier_hashes)
     if shared_count := sum(count_shared_identifiers(hashes, read_hashes(directory, item)) for item in others):
         raise InputError(
-            f"{shared_count} of the cohort's patients are already in the snapshot, or were retracted from it; "
-            "export only new patients, or take a new snapshot of all of them with --replace"
+            f"{shared_count} of the cohort's patients are already in the snapshot, or were retracted from "
+            "it; export only new patients, or take a new snapshot of all of them with --replace"
         )
 
 

@@ -9,22 +9,24 @@ from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT
 from fedcausal.ingest.frozen.cohort import FrozenTable, write_records
 from fedcausal.ingest.sources.source import MappedSource
 from fedcausal.ingest.summary import ColumnSummary, summarize_table
-from fedcausal.ingest.table import CohortTable
+from fedcausal.ingest.table import CohortTable, ProjectedTable
 from fedcausal.privacy.accounting import CONVERSION_DELTA, convert_rho_to_epsilon
 from fedcausal.privacy.keys import SECRET_BYTE_COUNT, SiteKeys
+from fedcausal.privacy.prices import BudgetOptions, build_price_table
+from fedcausal.privacy.reservations import sum_committed_rhos
+from fedcausal.privacy.round_prices import ROUND_SHARES, get_round_price
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import decode_arrays
+from fedcausal.protocol.epochs import Price, get_epoch
 from fedcausal.protocol.queries import CountQuery, MarginalQuery
-from fedcausal.protocol.rowlevel_queries import ROW_LEVEL_RHO_SHARE, get_allowance
+from fedcausal.protocol.roster import NoisePlan
 from fedcausal.queries.count import TooFewRecordsError
 from fedcausal.queries.marginal.answer import MEDIAN_INDEX, QUANTILE_PROBABILITIES, Marginal, decode_marginals
-from fedcausal.queries.registry import get_query_rho
 from fedcausal.runtime.cores import count_usable_cores
+from fedcausal.site.calendar_report import Calendar, build_calendar
+from fedcausal.site.lifecycle.calendar_updates import Forecast
 from fedcausal.site.lifecycle.snapshots import check_frozen_records, check_one_row_per_patient
-from fedcausal.site.lifecycle.state import Approval
 from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
-from fedcausal.site.publication.offer import ApprovedTable
-from fedcausal.site.reports import QUERY_NAMES
 from fedcausal.site.storage.directory import SiteDirectory
 
 
@@ -56,10 +58,11 @@ class CohortPreview(msgspec.Struct, frozen=True):
     costs: tuple[AnswerCost, ...]
     search_rho: float
     search_epsilon: float
+    calendar: Calendar
 
 
 def preview_source(
-    directory: SiteDirectory, source: MappedSource, dictionary: Dictionary, approval: Approval
+    directory: SiteDirectory, source: MappedSource, dictionary: Dictionary, forecast: Forecast
 ) -> CohortPreview:
     """Read the files once, as a snapshot would, into a file without a name, which ends with the process."""
     directory.delete_check_directories()
@@ -68,19 +71,24 @@ def preview_source(
         records = FrozenTable(file.fileno(), "the temporary copy of an export")
     check_frozen_records(directory, source, records)
     check_one_row_per_patient(source, records)
-    return preview_cohort(records, dictionary, approval)
+    return preview_cohort(records, dictionary, forecast)
 
 
-def preview_cohort(table: CohortTable, dictionary: Dictionary, approval: Approval) -> CohortPreview:
-    answerer = _create_answerer(table, dictionary, approval)
-    cohort, names = answerer.cohort, answerer.cohort.variable_names
-    noisy_record_count, marginals = _draw_marginals(answerer)
-    costs = [
-        AnswerCost(name, 1, get_query_rho(cohort, dictionary, query)) for query, name in QUERY_NAMES.items()
-    ]
-    row_level_rho = ROW_LEVEL_RHO_SHARE * cohort.noise_plan.search_rho
-    costs.append(AnswerCost("row_level", get_allowance(len(names)), row_level_rho))
-    search_rho = sum(cost.total_rho for cost in costs)
+def preview_cohort(table: CohortTable, dictionary: Dictionary, forecast: Forecast) -> CohortPreview:
+    """Before the first approval, it assumes the default one."""
+    approval, charges = forecast.config.approval, forecast.charges
+    options = approval.options if approval else BudgetOptions()
+    names = tuple(name for name in table.variable_names if not approval or name in approval.variable_names)
+    price_table = forecast.config.table or build_price_table(
+        options, sum_committed_rhos(charges, ()), table.row_count, get_epoch(forecast.today)
+    )
+    calendar = build_calendar(price_table, charges, forecast.today, table.row_count, len(names))
+    price, min_record_count = calendar.export_price, options.min_record_count
+    noisy_record_count, marginals = None, dict[str, Marginal]()
+    if price.rho:
+        answerer = _create_answerer(ProjectedTable(table, names), dictionary, price, min_record_count)
+        noisy_record_count, marginals = _draw_marginals(answerer)
+    costs = [AnswerCost(name, 1, get_round_price(price, name, min_record_count).rho) for name in ROUND_SHARES]
     return CohortPreview(
         record_count=table.row_count,
         noisy_record_count=noisy_record_count,
@@ -92,29 +100,20 @@ def preview_cohort(table: CohortTable, dictionary: Dictionary, approval: Approva
         ),
         absent_variables=tuple(sorted(set(dictionary.names) - set(table.variable_names))),
         costs=tuple(costs),
-        search_rho=search_rho,
-        search_epsilon=convert_rho_to_epsilon(search_rho, CONVERSION_DELTA),
+        search_rho=price.rho,
+        search_epsilon=convert_rho_to_epsilon(price.rho, CONVERSION_DELTA),
+        calendar=calendar,
     )
 
 
-def passes_count_gate(table: CohortTable, dictionary: Dictionary, approval: Approval) -> bool:
-    """Return one draw of the gate. Near the threshold, the real draw may differ."""
-    try:
-        _create_answerer(table, dictionary, approval).compute_bodies([CountQuery()], {})
-    except TooFewRecordsError:
-        return False
-    return True
-
-
-def _create_answerer(table: CohortTable, dictionary: Dictionary, approval: Approval) -> CohortAnswerer:
+def _create_answerer(
+    table: CohortTable, dictionary: Dictionary, price: Price, min_record_count: int
+) -> CohortAnswerer:
     # A key of its own, so that a preview is never a copy of an answer that has not been charged.
     keys = SiteKeys(secrets.token_bytes(SECRET_BYTE_COUNT))
-    names = sorted(set(table.variable_names) & set(approval.variable_names))
-    cohort = keys.describe_cohort("preview", dictionary, names, approval.noise_plan)
-    approved_table = ApprovedTable(table, cohort.variable_names, lambda: None)
-    return CohortAnswerer(
-        approved_table, dictionary, cohort, create_keyed_factory(keys), count_usable_cores()
-    )
+    noise_plan = NoisePlan(price.rho, min_record_count, price.floor_share)
+    cohort = keys.describe_cohort("preview", dictionary, table.variable_names, noise_plan)
+    return CohortAnswerer(table, dictionary, cohort, create_keyed_factory(keys), count_usable_cores())
 
 
 def _draw_marginals(answerer: CohortAnswerer) -> tuple[int | None, dict[str, Marginal]]:
