@@ -102,7 +102,10 @@ class LocalCluster:
         for name, data_path in self._site_paths.items():
             directory = SiteDirectory(self.sites[name].directory)
             modified_at = max((file.stat().st_mtime for file in _list_files(data_path)), default=0)
-            if directory.read_config().snapshot and modified_at > directory.cohorts_directory.stat().st_mtime:
+            if (
+                directory.read_config().newest_snapshot
+                and modified_at > directory.cohorts_directory.stat().st_mtime
+            ):
                 names.append(name)
         return names
 
