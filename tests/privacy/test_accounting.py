@@ -63,7 +63,9 @@ def test_pools_of_earlier_releases_charge_each_patient_exactly(seed):
         items = tuple(messages.Charge(cohort_id, "query", rho, 0, bytes(32)) for rho in rhos)
         version = 2 if member_ids else 1
         charges += convert_entry(
-            messages.LedgerEntry("north", 1, "", 0, 0, items, 0.0, format_version=version, member_ids=member_ids)
+            messages.LedgerEntry(
+                "north", 1, "", 0, 0, items, 0.0, format_version=version, member_ids=member_ids
+            )
         )
         totals |= {key: totals[key] + sum(rhos) for key in member_ids or [cohort_id]}
         assert get_charged_rho(compose_charges(charges).rho) == pytest.approx(max(totals.values()), rel=1e-12)

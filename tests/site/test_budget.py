@@ -110,7 +110,10 @@ def exhaust_budget(coordinator):
         for draw in range(4):
             query = build_event_query("fit", draw, offer.fit_allowance.scale_by(0.5))
             coordinator.request_answers([query], cohort.cohort_id)
-        assert get_refusal_reason(coordinator.request_answers(FIT_QUERIES[:1], cohort.cohort_id)) == "over_budget"
+        assert (
+            get_refusal_reason(coordinator.request_answers(FIT_QUERIES[:1], cohort.cohort_id))
+            == "over_budget"
+        )
 
 
 def test_no_request_uses_the_budget_of_a_later_year(network, coordinator):
@@ -167,7 +170,9 @@ def test_previous_export_repeats_its_paid_answers_and_gives_no_others(network, c
     expected, (cohort,) = coordinator.request_answers(queries), coordinator.offer.cohorts
     refresh_export(site, 1)
     offer = wait_for_new_offer(coordinator, partial(set_date, date(2031, 1, 1)))
-    assert offer.previous_export.cohorts == (cohort,) and set(offer.cohort_signatures) == set(offer.answerable_ids)
+    assert offer.previous_export.cohorts == (cohort,) and set(offer.cohort_signatures) == set(
+        offer.answerable_ids
+    )
     coordinator.request_answers(SCREENING_QUERIES)
     assert coordinator.request_answers(queries, cohort.cohort_id) == expected
     for query in (PLAN_QUERIES[1], FIT_QUERIES[0]):
@@ -246,5 +251,5 @@ def test_year_of_nightly_additions_and_searches_stays_within_the_years_budget(ne
             answers = coordinator.request_answers(SEARCH_QUERIES, cohort_id)
             row_counts[cohort_id] = decode_arrays(answers[CountQuery()])["record_count"][0]
         waiting_counts.append(patient_count - sum(row_counts[cohort_id] for cohort_id in sealed_ids))
-    assert -600 < min(waiting_counts) and max(waiting_counts) < 14 * 400
+    assert min(waiting_counts) > -600 and max(waiting_counts) < 14 * 400
     assert site.get_spending().rho == pytest.approx(4 * 0.03125, rel=1e-4)

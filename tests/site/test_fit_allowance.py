@@ -17,7 +17,9 @@ from tests.support.site_harness import (
 
 def wait_for_remaining_price(coordinator, rho, floor_share):
     expected = pytest.approx((rho, floor_share), abs=1e-6)
-    coordinator.wait_for_offer(lambda offer: (offer.fit_remaining.rho, offer.fit_remaining.floor_share) == expected)
+    coordinator.wait_for_offer(
+        lambda offer: (offer.fit_remaining.rho, offer.fit_remaining.floor_share) == expected
+    )
     return coordinator.offer.fit_remaining
 
 
@@ -61,4 +63,6 @@ def test_number_of_cheap_fits_is_bounded(network, coordinator, monkeypatch):
     network.create_site().start()
     outcomes = [coordinator.request_answers([query]) for query in FIT_QUERIES[:4]]
     assert list(map(get_refusal_reason, outcomes)) == [None, None, None, "over_budget"]
-    assert [item.floor_share for item in coordinator.charges if item.purpose == "fit"] == [FIT_PRICE.floor_share] * 3
+    assert [item.floor_share for item in coordinator.charges if item.purpose == "fit"] == [
+        FIT_PRICE.floor_share
+    ] * 3

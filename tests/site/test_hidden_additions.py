@@ -41,7 +41,9 @@ def observe_site(directory, addition_sizes):
             wait_until(lambda: site.directory.read_config().advanced_on == get_today())
             coordinator.wait_until(lambda earlier=earlier_history: coordinator.history != earlier)
             wait_for_polls(coordinator)
-            observations.append((coordinator.offer, coordinator.all_charges, len(coordinator.history.content)))
+            observations.append(
+                (coordinator.offer, coordinator.all_charges, len(coordinator.history.content))
+            )
         return observations
 
 

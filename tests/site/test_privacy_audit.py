@@ -100,7 +100,10 @@ def test_unapproved_variable_is_never_read(network, coordinator, monkeypatch):
         return read_block(table, block_index, variable_names)
 
     monkeypatch.setattr(FrozenTable, "read_block", record_names)
-    queries = [build_event_query("families", regressor="bmi"), build_event_query("follow_up", regressor="crp")]
+    queries = [
+        build_event_query("families", regressor="bmi"),
+        build_event_query("follow_up", regressor="crp"),
+    ]
     bodies = coordinator.request_answers([*SCREENING_QUERIES, *queries])
     assert len(decode_arrays(bodies[MarginalQuery()])["observed_counts"]) == len(approved_names)
     assert "crp" in read_names and "bmi" not in read_names

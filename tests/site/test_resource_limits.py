@@ -41,11 +41,7 @@ def test_batches_that_wait_for_a_long_pass_take_bounded_memory(network, coordina
     )
     updates = [
         messages.WorkUpdate(
-            (
-                messages.WorkBatch(
-                    str(index), "cohort", (LARGE_QUERY,) * 2000, ANSWER_CODE_VERSION
-                ),
-            ),
+            (messages.WorkBatch(str(index), "cohort", (LARGE_QUERY,) * 2000, ANSWER_CODE_VERSION),),
             (str(index + 1),) * is_dropped,
         )
         for index in range(20)
@@ -76,7 +72,9 @@ def test_batch_is_deferred_or_refused_by_its_size(network, coordinator):
 
 def test_batch_with_too_many_distinct_queries_is_refused(network, coordinator):
     network.create_site().start()
-    assert "distinct queries" in coordinator.request_answers(FIT_QUERIES[: MAX_DISTINCT_QUERY_COUNT + 1]).detail
+    assert (
+        "distinct queries" in coordinator.request_answers(FIT_QUERIES[: MAX_DISTINCT_QUERY_COUNT + 1]).detail
+    )
     assert not coordinator.charges
 
 

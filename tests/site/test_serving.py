@@ -111,7 +111,9 @@ def test_refresh_during_a_pass_refuses_the_replaced_cohort(network, coordinator,
     batch_id = coordinator.issue_batch(SCREENING_QUERIES)
     assert paused.entered.wait(WAIT_TIMEOUT)
     take_snapshot(site.path, generate_table(seed=1), DICTIONARY)
-    coordinator.wait_for_offer(lambda offer: coordinator.batches[batch_id].cohort_id not in offer.answerable_ids)
+    coordinator.wait_for_offer(
+        lambda offer: coordinator.batches[batch_id].cohort_id not in offer.answerable_ids
+    )
     paused.resume.set()
     assert get_refusal_reason(coordinator.wait_for_outcome(batch_id)) == "unknown_cohort"
     assert not coordinator.charges

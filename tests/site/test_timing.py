@@ -27,7 +27,10 @@ def test_times_of_many_passes_have_a_tenth_of_the_information_of_the_count(recor
     """The observer knows the machine's speed, and takes the best linear estimate from 30 exact times."""
     generator, duration = random.Random(0), record_count * SECONDS_PER_RECORD
     times = [
-        [duration + draw_delay(duration, record_count, COUNT_DEVIATION, number, generator) for number in range(1, 31)]
+        [
+            duration + draw_delay(duration, record_count, COUNT_DEVIATION, number, generator)
+            for number in range(1, 31)
+        ]
         for _ in range(4000)
     ]
     deviations = np.std(times, axis=0) / SECONDS_PER_RECORD
@@ -64,12 +67,19 @@ def test_each_pass_is_delayed_by_its_noisy_count_before_its_charge(network, coor
 
 def test_summaries_are_computed_ahead_and_charged_on_release(network, coordinator, monkeypatch):
     site = network.create_site().start()
-    cohort_id, store = coordinator.wait_for_offer().cohorts[0].cohort_id, AnswerStore(site.directory.answers_path)
+    cohort_id, store = (
+        coordinator.wait_for_offer().cohorts[0].cohort_id,
+        AnswerStore(site.directory.answers_path),
+    )
     wait_until(lambda: len(store.get_bodies(cohort_id, SUMMARY_QUERIES)) == len(SUMMARY_QUERIES))
     store.close()
     assert not coordinator.charges and not coordinator.released_bodies
     monkeypatch.delattr(executor, "compute_answers")
-    assert len(coordinator.request_answers(SCREENING_QUERIES)) == len(coordinator.charges) == len(SUMMARY_QUERIES)
+    assert (
+        len(coordinator.request_answers(SCREENING_QUERIES))
+        == len(coordinator.charges)
+        == len(SUMMARY_QUERIES)
+    )
 
 
 def test_polls_do_not_count_the_blocks_of_a_pass(monkeypatch):
