@@ -16,7 +16,6 @@ from fedcausal.runtime.calendar_clock import get_today
 from fedcausal.site.lifecycle.calendar_updates import replace_export
 from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
 from testbed.coordinator_cluster import wait_until
-from tests.site.test_cohort_identity import add_tables, restart_site
 from tests.support.calendar import set_date, simulate_calendar
 from tests.support.fake_coordinator import get_refusal_reason
 from tests.support.site_harness import (
@@ -29,6 +28,7 @@ from tests.support.site_harness import (
     generate_columns,
     generate_table,
 )
+from tests.support.site_steps import add_tables, restart_site
 
 pytestmark = pytest.mark.usefixtures("calendar")
 

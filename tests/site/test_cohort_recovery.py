@@ -11,11 +11,11 @@ import pytest
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle import cohort_recovery
 from tests.site import test_steward_commands
-from tests.site.test_cohort_identity import pay_for_offer, restart_site
 from tests.site.test_kept_additions import EXTENDED_DICTIONARY
 from tests.site.test_steward_commands import run_command, write_export
 from tests.support.fake_coordinator import WAIT_TIMEOUT
 from tests.support.site_harness import generate_columns
+from tests.support.site_steps import pay_for_offer, restart_site
 
 site, approved_site = test_steward_commands.site, test_steward_commands.approved_site
 

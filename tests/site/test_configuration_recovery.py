@@ -10,16 +10,16 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle.enrolment import enrol_site
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from tests.site import test_steward_commands
-from tests.site.test_cohort_identity import (
+from tests.site.test_steward_commands import run_command, write_export
+from tests.support.earlier_sites import create_site_without_history
+from tests.support.site_harness import DICTIONARY, generate_columns, generate_table
+from tests.support.site_steps import (
     add_tables,
     check_site_waits_for_records,
     pay_for_offer,
     restart_site,
     set_addition_ages,
 )
-from tests.site.test_steward_commands import run_command, write_export
-from tests.support.earlier_sites import create_site_without_history
-from tests.support.site_harness import DICTIONARY, generate_columns, generate_table
 
 site = test_steward_commands.site
 approved_site = test_steward_commands.approved_site

@@ -11,11 +11,11 @@ from fedcausal.site.lifecycle import enrolment
 from fedcausal.site.lifecycle.enrolment import enrol_site, withdraw_site
 from fedcausal.site.service import replicated_ledger
 from fedcausal.site.storage import directory as directory_module
-from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site
 from tests.site.test_interleaved_commands import run_with_kills
 from tests.site.test_steward_commands import run_command
 from tests.support.fake_coordinator import get_refusal_reason
 from tests.support.site_harness import SCREENING_QUERIES, generate_table
+from tests.support.site_steps import add_tables, pay_for_offer, restart_site
 
 
 def raise_disk_full(*_, **__):

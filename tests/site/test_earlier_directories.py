@@ -9,10 +9,10 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle.enrolment import enrol_site
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from tests.site import test_steward_commands
-from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
 from tests.site.test_steward_commands import run_command, write_export
 from tests.support.earlier_sites import convert_to_earlier_format, encode_earlier_config
 from tests.support.site_harness import ROW_LEVEL_QUERIES, generate_table
+from tests.support.site_steps import add_tables, pay_for_offer, restart_site, set_addition_ages
 
 site, approved_site = test_steward_commands.site, test_steward_commands.approved_site
 RESTRICTIONS = [

@@ -14,18 +14,18 @@ from fedcausal.ingest.table import MemoryTable, load_table
 from fedcausal.site.lifecycle.cohort_recovery import recover_cohorts
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from tests.site import test_steward_commands
-from tests.site.test_cohort_identity import (
+from tests.site.test_lost_cohorts import replace_disk
+from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
+from tests.site.test_steward_commands import run_command, write_export
+from tests.support.earlier_sites import convert_to_earlier_format, create_site_without_history
+from tests.support.site_harness import DICTIONARY, generate_columns, generate_table
+from tests.support.site_steps import (
     add_tables,
     check_site_waits_for_records,
     pay_for_offer,
     restart_site,
     set_addition_ages,
 )
-from tests.site.test_lost_cohorts import replace_disk
-from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
-from tests.site.test_steward_commands import run_command, write_export
-from tests.support.earlier_sites import convert_to_earlier_format, create_site_without_history
-from tests.support.site_harness import DICTIONARY, generate_columns, generate_table
 
 site, approved_site = test_steward_commands.site, test_steward_commands.approved_site
 

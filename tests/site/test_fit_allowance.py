@@ -4,7 +4,6 @@ import pytest
 
 from fedcausal.protocol.epochs import Price
 from fedcausal.site.publication import authorization
-from tests.site.test_cohort_identity import add_tables
 from tests.support.fake_coordinator import get_refusal_reason
 from tests.support.site_harness import (
     FIT_PRICE,
@@ -13,6 +12,7 @@ from tests.support.site_harness import (
     build_event_query,
     generate_table,
 )
+from tests.support.site_steps import add_tables
 
 
 def wait_for_remaining_price(coordinator, rho, floor_share):

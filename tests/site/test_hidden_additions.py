@@ -8,9 +8,9 @@ import pytest
 from fedcausal.api import site_messages as messages
 from fedcausal.runtime.calendar_clock import get_today
 from testbed.coordinator_cluster import wait_until
-from tests.site.test_cohort_identity import add_tables, restart_site
 from tests.support.calendar import set_date, simulate_calendar
 from tests.support.site_harness import FIT_QUERIES, SEARCH_QUERIES, Network, generate_table
+from tests.support.site_steps import add_tables, restart_site
 
 # With two count dates and the start of an epoch.
 DATES = (date(2030, 1, 3), date(2030, 1, 11), date(2030, 1, 12), date(2030, 4, 1))

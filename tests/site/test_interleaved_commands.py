@@ -11,18 +11,18 @@ from collections import Counter
 from functools import partial
 
 import pytest
+from fedcausal.site.lifecycle.frozen_cohorts import open_frozen_cohorts
 from msgspec.structs import replace
 
 from fedcausal.api.site_messages import LEDGER_PATH, verify_ledger_entry
 from fedcausal.privacy.ledger import read_chain
 from fedcausal.site.lifecycle.enrolment import withdraw_site
-from fedcausal.site.lifecycle.frozen_cohorts import open_frozen_cohorts
 from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
 from fedcausal.site.service.startup import serve_site
-from tests.site.test_cohort_identity import set_addition_ages
 from tests.site.test_steward_commands import run_command
 from tests.support.fake_coordinator import WAIT_TIMEOUT, get_refusal_reason
 from tests.support.site_harness import DICTIONARY, ROW_LEVEL_QUERIES, SCREENING_QUERIES, generate_table
+from tests.support.site_steps import set_addition_ages
 
 LIFETIME_RHO = 0.3
 

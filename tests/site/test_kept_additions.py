@@ -5,22 +5,22 @@ import time
 
 import numpy as np
 import pytest
+from fedcausal.site.publication.release_schedule import DAY
 
 from fedcausal.api.site_messages import verify_ledger_entry
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
-from fedcausal.site.publication.release_schedule import DAY
 from tests.site import test_steward_commands
-from tests.site.test_cohort_identity import (
+from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
+from tests.support.site_harness import DICTIONARY, generate_columns, generate_table
+from tests.support.site_steps import (
     BINARY_NAMES,
     add_tables,
     pay_for_offer,
     restart_site,
     set_addition_ages,
 )
-from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
-from tests.support.site_harness import DICTIONARY, generate_columns, generate_table
 
 site = test_steward_commands.site
 EXTENDED_DICTIONARY = build_dictionary([*DICTIONARY.variables, Variable("urea", "continuous")])

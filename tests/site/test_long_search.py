@@ -11,8 +11,8 @@ from fedcausal.site.lifecycle.snapshots import take_snapshot
 from fedcausal.site.publication.release import Releaser
 from testbed.coordinator_cluster import TIMEOUT, Cluster, wait_until
 from tests.site import test_noise_floor
-from tests.site.test_cohort_identity import add_tables, set_addition_ages
 from tests.support.site_harness import DICTIONARY, SECRET, generate_table
+from tests.support.site_steps import add_tables, set_addition_ages
 
 site = test_noise_floor.site
 # One for each release day in 224 days.

@@ -6,17 +6,17 @@ from contextlib import nullcontext
 
 import msgspec
 import pytest
+from fedcausal.site.publication.release_schedule import DAY
 
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
-from fedcausal.site.publication.release_schedule import DAY
 from tests.site import test_steward_commands
-from tests.site.test_cohort_identity import add_tables, pay_for_offer
 from tests.site.test_kept_additions import EXTENDED_DICTIONARY, generate_extended_table
 from tests.site.test_steward_commands import run_command, write_export
 from tests.support.site_harness import DICTIONARY, generate_columns, generate_table
+from tests.support.site_steps import add_tables, pay_for_offer
 
 site = test_steward_commands.site
 

@@ -30,10 +30,10 @@ from fedcausal.site.publication.answering import CohortAnswerer
 from testbed.accuracy_cases import create_random_network
 from testbed.accuracy_harness import build_study
 from testbed.coordinator_cluster import Cluster, wait_until
-from tests.site.test_cohort_identity import add_tables, restart_site, set_addition_ages
 from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
 from tests.support.fake_coordinator import get_refusal_reason
 from tests.support.site_harness import SECRET, Site
+from tests.support.site_steps import add_tables, restart_site, set_addition_ages
 
 # Variables k to r are rare, and s to z are constant.
 PREVALENCES = dict.fromkeys("abcdefgh", 0.4) | dict.fromkeys("klmnopqr", 0.02) | dict.fromkeys("stuvwxyz", 0)

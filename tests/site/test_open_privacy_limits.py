@@ -6,7 +6,6 @@ import pytest
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from testbed.moment_studies import Study
-from tests.site.test_cohort_identity import restart_site
 from tests.support.fake_coordinator import get_refusal_reason
 from tests.support.site_harness import (
     DICTIONARY,
@@ -16,6 +15,7 @@ from tests.support.site_harness import (
     build_event_query,
     generate_columns,
 )
+from tests.support.site_steps import restart_site
 
 
 class PrivacyLimitError(Exception):

@@ -1,7 +1,7 @@
 """A restriction reaches a coordinator that refuses the charges for the counts of the new offer."""
 
-from tests.site.test_cohort_identity import BINARY_NAMES, add_tables, restart_site
 from tests.support.site_harness import generate_table
+from tests.support.site_steps import BINARY_NAMES, add_tables, restart_site
 
 
 def test_approval_returns_without_a_restart_after_one_rejected_count(network, coordinator, monkeypatch):

@@ -14,10 +14,10 @@ from fedcausal.site.lifecycle.enrolment import enrol_site
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from fedcausal.site.service.replicated_ledger import ReplicatedLedger
 from tests.site import test_steward_commands
-from tests.site.test_cohort_identity import add_tables, pay_for_offer, restart_site, set_addition_ages
 from tests.site.test_kept_additions import EXTENDED_DICTIONARY, generate_extended_table
 from tests.site.test_steward_commands import run_command, write_export
 from tests.support.site_harness import DICTIONARY, generate_table
+from tests.support.site_steps import add_tables, pay_for_offer, restart_site, set_addition_ages
 
 site = test_steward_commands.site
 approved_site = test_steward_commands.approved_site

@@ -5,10 +5,10 @@ import pytest
 from fedcausal.site.lifecycle import snapshots
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from fedcausal.site.reports import build_outlook
-from tests.site.test_cohort_identity import pay_for_offer
 from tests.site.test_kept_additions import EXTENDED_DICTIONARY, generate_extended_table
 from tests.site.test_steward_commands import run_command
 from tests.support.site_harness import DICTIONARY, generate_table
+from tests.support.site_steps import pay_for_offer
 
 
 @pytest.fixture
