@@ -4,8 +4,6 @@ The second cohort is given the first cohort's noisy sums. If the executor is pri
 moves by at most its declared sensitivity, and the answer, being post-processing, does not change at all.
 """
 
-import itertools
-
 import numpy as np
 import pytest
 
@@ -13,9 +11,10 @@ from fedcausal.ingest.table import MISSING_CODE, MemoryTable
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.encoding import decode_arrays
-from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
+from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.family_queries import Curve, Family, Levels, Missing, build_family_query
+from fedcausal.protocol.queries import SUMMARY_QUERIES, MomentQuery
 from fedcausal.protocol.roster import NoisePlan
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
 
 ROW_COUNT = 12_000
@@ -84,14 +83,38 @@ def draw_extreme_value(generator, variable, missing_probability):
     return generator.choice([FLOAT_MAX, -FLOAT_MAX, 1e-45, -0.0, 0.0, 4.0, -4.0, 90.0, -90.0])
 
 
-def draw_queries(generator):
-    queries = [CountQuery(), MarginalQuery(), MomentQuery()]
-    usable_names = [name for name in DICTIONARY.names if name not in ("empty", "constant", "rare")]
-    for x, y in itertools.combinations(DICTIONARY.names, 2):
-        others = [name for name in usable_names if name not in (x, y)]
-        given = generator.choice(others, generator.integers(5), replace=False)
-        queries.append(RowLevelQuery(x, y, tuple(sorted(given.tolist()))))
-    return queries
+def draw_feature(generator, name):
+    if levels := DICTIONARY.get_variable(name).levels:
+        return Levels(name, tuple(map(float, np.arange(len(levels)) >= generator.integers(1, len(levels)))))
+    return Curve(name, tuple(generator.normal(size=generator.integers(1, 4)).tolist()))
+
+
+def draw_family(generator, response_name, regressor_names):
+    names = [name for name in regressor_names if name != response_name]
+    features = [
+        draw_feature(generator, name)
+        for name in generator.permutation(names).tolist()[: generator.integers(1, 6)]
+    ]
+    terms = [(feature,) for feature in features] + [tuple(features[:2])] * (len(features) > 2)
+    optional = (features[-1].variable,) * int(generator.integers(2))
+    terms += [(Missing(name),) for name in optional]
+    response = draw_feature(generator, response_name)
+    link = generator.choice(["logit", "log"]).item() if isinstance(response, Levels) else "identity"
+    coefficients = tuple(generator.normal(scale=0.3, size=1 + len(terms)).tolist())
+    return Family(response, tuple(terms), link, coefficients, optional)
+
+
+def draw_queries(generator, regressor_names, price):
+    """Return the summaries, both rounds of a plan, and a fit of each variable at `price`."""
+
+    def draw_families():
+        return [draw_family(generator, name, regressor_names) for name in DICTIONARY.names]
+
+    return [
+        *SUMMARY_QUERIES.values(),
+        *(build_family_query(draw_families(), round_name) for round_name in ("families", "follow_up")),
+        *(build_family_query([family], "fit", price) for family in draw_families()),
+    ]
 
 
 def get_pair_index(*names):
@@ -104,6 +127,7 @@ class ReplayedMechanism:
 
     def __init__(self, mechanism, stages, ratios):
         self.rho, self.min_record_count = mechanism.rho, mechanism.min_record_count
+        self.floor_share = mechanism.floor_share
         self.apply_count_gate = mechanism.apply_count_gate
         self._mechanism, self._stages, self._ratios = mechanism, stages, ratios
 
@@ -127,12 +151,16 @@ class ReplayedMechanism:
 def test_one_record_moves_each_sum_within_its_sensitivity_and_nothing_else(seed, search_rho):
     generator, keys = np.random.default_rng(seed), SiteKeys(bytes([seed]) * 32)
     cohort = keys.describe_cohort("digest", DICTIONARY, DICTIONARY.names, NoisePlan(search_rho))
-    columns, queries = generate_columns(generator), draw_queries(generator)
+    usable_names = [name for name in DICTIONARY.names if name not in ("empty", "constant", "rare")]
+    columns, queries = (
+        generate_columns(generator),
+        draw_queries(generator, usable_names, Price(search_rho / 8, 1.0)),
+    )
     stages = {query: {} for query in queries}
 
     def compute_bodies(table_columns, ratios):
-        def create_mechanism(cohort, query, rho):
-            return ReplayedMechanism(create_keyed_factory(keys)(cohort, query, rho), stages[query], ratios)
+        def create_mechanism(cohort, query, price):
+            return ReplayedMechanism(create_keyed_factory(keys)(cohort, query, price), stages[query], ratios)
 
         answerer = CohortAnswerer(MemoryTable(table_columns, 5000), DICTIONARY, cohort, create_mechanism)
         return answerer.compute_bodies(queries, {})
@@ -186,10 +214,7 @@ def test_degenerate_records_never_make_a_query_fail(variant, row_count, search_r
     columns = {name: column[:row_count] for name, column in generate_columns(generator).items()}
     degrade_columns(generator, columns, variant)
     cohort = keys.describe_cohort("digest", DICTIONARY, DICTIONARY.names, NoisePlan(search_rho))
-    queries = [MomentQuery()]
-    for size in generator.integers(2, 9, 30):
-        names = generator.choice(DICTIONARY.names, size, replace=False).tolist()
-        queries.append(RowLevelQuery(*sorted(names[:2]), tuple(sorted(names[2:]))))
+    queries = draw_queries(generator, DICTIONARY.names, Price(search_rho / 8, 1.0))
     answerer = CohortAnswerer(MemoryTable(columns), DICTIONARY, cohort, create_keyed_factory(keys))
     for query, body in answerer.compute_bodies(queries, {}).items():
         assert all(np.isfinite(array).all() for array in decode_arrays(body).values()), query

@@ -4,12 +4,13 @@ import msgspec
 import numpy as np
 import pytest
 
+from fedcausal.protocol.epochs import SUMMARY_ROUNDS, Price
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import SUMMARY_QUERIES, CountQuery, MarginalQuery, Query, compute_query_id
 from fedcausal.queries.executor import QueryKindError
 from fedcausal.queries.kind import QueryKind
-from fedcausal.queries.registry import QUERY_KINDS, get_query_kind
-from fedcausal.site.publication.offer import RefusalError
+from fedcausal.queries.registry import QUERY_KINDS, get_query_kind, get_query_purpose
+from fedcausal.site.publication.authorization import RefusalError
 from tests.support.local_releaser import start_site_with_kind
 from tests.support.site_harness import generate_table
 
@@ -23,15 +24,15 @@ class EventKind(QueryKind[EventQuery]):
     query_type = EventQuery
     sensitivity_argument = "A record adds 0 or 1."
 
-    def __init__(self, rho=0.001):
-        self.rho = rho
+    def __init__(self, purpose="families"):
+        self.purpose = purpose
 
     def validate_query(self, cohort, dictionary, query):
         if query.draw < 0:
             raise InputError(f"draw is {query.draw}")
 
-    def compute_rho(self, cohort, dictionary, query):
-        return self.rho
+    def get_purpose(self, query):
+        return self.purpose
 
     def compute_answers(self, computation, queries):
         exact = np.array([computation.table.read_block(0, ["event"])[0].sum()], np.int64)
@@ -49,10 +50,10 @@ def add_noise(computation, query, exact, label="events"):
     return computation.get_mechanism(query).add_noise(label, exact, l2_sensitivity=1, rho_share=1.0)
 
 
-def release_until_refusal(release_answers, search_kind):
+def release_until_refusal(release_answers):
     for draw in range(100):
         try:
-            release_answers([EventQuery(draw)], search_kind)
+            release_answers([EventQuery(draw)])
         except RefusalError as refusal:
             return draw, refusal
     raise AssertionError("the site never refused")
@@ -67,36 +68,29 @@ def test_registry_has_every_query_type_after_its_prerequisites():
         get_query_kind(EventQuery())
 
 
-def test_kinds_and_ledgers_agree_on_the_summaries():
-    kinds = [*QUERY_KINDS.values(), EventKind()]
-    summaries = [kind.query_type() for kind in kinds if kind.quota_class == "summary"]
-    assert summaries == list(SUMMARY_QUERIES.values())
+def test_kinds_and_rounds_agree_on_the_summaries():
+    assert tuple(map(get_query_purpose, SUMMARY_QUERIES.values())) == SUMMARY_ROUNDS
 
 
-@pytest.mark.parametrize(("search_kind", "expected_count"), [("official", 6), ("exploratory", 2)])
-def test_new_kind_stops_at_the_quota(network, monkeypatch, search_kind, expected_count):
-    """The quotas are 0.125 and 0.05, and the lifetime budget would allow 49 answers."""
-    kind = EventKind(rho=0.02)
-    kind.compute_count_precision = lambda *arguments: 0.0
-    # This leaves the quota as the only limit.
-    monkeypatch.setattr("fedcausal.privacy.query_history.QueryHistory.group_charges", lambda *arguments: [])
-    site, release_answers = start_site_with_kind(network, monkeypatch, kind)
-    count, refusal = release_until_refusal(release_answers, search_kind)
-    assert (count, refusal.reason) == (expected_count, "quota_exhausted")
-    assert f"{search_kind} quota" in refusal.detail
-    assert site.get_spending().exploratory_rho == pytest.approx(0.02 * count * (search_kind == "exploratory"))
+def test_new_kind_uses_up_its_round(network, monkeypatch):
+    _, release_answers = start_site_with_kind(network, monkeypatch, EventKind())
+    count, refusal = release_until_refusal(release_answers)
+    assert (count, refusal.reason) == (1, "invalid_query")
+    assert release_answers([EventQuery(0)])
 
 
-@pytest.mark.parametrize(("search_kind", "expected_count"), [("official", 5), ("exploratory", 2)])
-def test_new_kind_stops_at_the_noise_floor(network, monkeypatch, search_kind, expected_count):
-    """One answer has a deviation of 23.6, so the mean of six would have 9.6."""
-    _, release_answers = start_site_with_kind(network, monkeypatch, EventKind(rho=0.0009))
+@pytest.mark.parametrize(
+    ("price", "limit_name"), [(Price(0.0049, 0.001), "the rho"), (Price(0.0001, 0.024), "the floor share")]
+)
+def test_new_kind_of_fit_stops_at_the_allowance(network, monkeypatch, price, limit_name):
+    kind = EventKind("fit")
+    kind.get_price = lambda *arguments: price
+    _, release_answers = start_site_with_kind(network, monkeypatch, kind)
     with pytest.raises(RefusalError):
-        release_answers(map(EventQuery, range(expected_count + 1)), search_kind)
+        release_answers(map(EventQuery, range(5)))
     assert not network.coordinator.charges
-    count, refusal = release_until_refusal(release_answers, search_kind)
-    assert count == expected_count and "min_record_count=10" in refusal.detail
-    assert release_answers([EventQuery(0)], search_kind)
+    count, refusal = release_until_refusal(release_answers)
+    assert (count, refusal.reason) == (4, "over_budget") and limit_name in refusal.detail
 
 
 def test_new_kind_releases_nothing_of_a_cohort_that_fails_the_count_gate(network, monkeypatch):
