@@ -11,7 +11,7 @@ from fedcausal.ingest.table import MemoryTable
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.epochs import QUERY_ROUNDS
-from fedcausal.protocol.queries import CountQuery, compute_query_id
+from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery, compute_query_id
 from fedcausal.runtime.calendar_clock import get_today
 from fedcausal.site.lifecycle.calendar_updates import replace_export
 from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
@@ -216,7 +216,7 @@ def test_no_change_resets_the_budget_or_shares_noise(network, coordinator, chang
     assert coordinator.spent_rho > 1.5 * first_rho
     # The count is one integer, which two independent draws share about once in 75 times.
     assert len(count_noise_keys) == 2
-    assert all(first[query] != second[query] for query in SCREENING_QUERIES[1:])
+    assert all(first[query] != second[query] for query in (MarginalQuery(), MomentQuery()))
 
 
 def test_refresh_with_the_same_records_costs_nothing(network, coordinator):
