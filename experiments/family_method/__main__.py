@@ -14,15 +14,16 @@ import tempfile
 import time
 from collections import Counter, defaultdict
 from collections.abc import Mapping
+from functools import partial
 from itertools import product
 from pathlib import Path
+from unittest.mock import patch
 
 from benchmarks.clinical import scorer
 from benchmarks.clinical import truth as clinical
 from benchmarks.clinical.evaluate import SIZES, parse_size
 from benchmarks.scoring import format_score
-from experiments.family_method.graph import build_document
-from experiments.family_method.run import Price, search_sites
+from fedcausal.discovery import pipeline
 from fedcausal.discovery.checks.pair_checks import CHECKS
 from fedcausal.discovery.skeleton.statuses import decide_skeleton
 from fedcausal.independence.family import parameters
@@ -32,7 +33,7 @@ from fedcausal.protocol.graph_document import GraphDocument, encode_graph
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.settings import Knowledge, SearchSettings
 from fedcausal.simulation.local_study import open_study
-from fedcausal.simulation.reference import PooledSites, open_tables
+from fedcausal.simulation.reference import PooledSites, open_tables, run_reference
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import SCENARIOS, get_scenario
 from fedcausal.simulation.synthetic.truth import Truth, build_truth, read_truth
@@ -75,7 +76,7 @@ def measure_study(name: str, seed: int, options: argparse.Namespace) -> dict[str
     """Search one study and print a line. Return its clinical scores, by the label of the table's row."""
     with tempfile.TemporaryDirectory() as work_directory:
         dictionary, tables, truth = load_study(name, seed, options.size, Path(work_directory))
-        noise_plan = NoisePlan(search_rho=options.rho)
+        noise_plan = NoisePlan(search_rho=options.rho, floor_share=options.floor_share)
         sites = PooledSites(
             dictionary, tables, None if options.no_noise else seed, noise_plan, options.threads
         )
@@ -86,13 +87,11 @@ def measure_study(name: str, seed: int, options: argparse.Namespace) -> dict[str
             SearchSettings(knowledge=Knowledge(tiers=tuple(map(tuple, tiers)))),
             time.monotonic(),
         )
-        price = Price(Price().rho * options.rho / NoisePlan().search_rho, options.floor_share)
-        evidence = search_sites(sites, settings.knowledge, price)
-        roster = sites.build_roster()[0]
-    graph = build_document(roster, settings, decide_skeleton(evidence))
+        result = run_reference(sites, settings)
+    graph = result.graph
     if options.output:
         options.output.write_bytes(encode_graph(graph))
-    counts = Counter(edge.status_reason or edge.status for edge in graph.edges)
+    counts = Counter(edge.status_reason[:22] or edge.status for edge in graph.edges)
     print(
         f"{name}, seed {seed}, {time.monotonic() - start_time:.0f} s: {dict(counts.most_common(7))}",
         file=sys.stderr,
@@ -106,9 +105,12 @@ def measure_study(name: str, seed: int, options: argparse.Namespace) -> dict[str
         file=sys.stderr,
     )
     graphs = {name: graph}
-    for omitted in CHECKS[1:] if options.ablate else ():
-        skeleton = decide_skeleton(evidence, [check for check in CHECKS if check is not omitted])
-        graphs[f"{name} without {omitted.__name__}"] = build_document(roster, settings, skeleton)
+    for omitted in CHECKS[2:] if options.ablate else ():
+        checks = [check for check in CHECKS if check is not omitted]
+        with patch.object(pipeline, "decide_skeleton", partial(decide_skeleton, checks=checks)):
+            graphs[f"{name} without {omitted.__name__}"] = pipeline.build_graph(
+                result.inspector, (), settings
+            )
     scores = {
         label: scorer.score_pairs(truth, item.edges, item.never_observed) for label, item in graphs.items()
     }
@@ -126,7 +128,7 @@ def main() -> None:
     )
     parser.add_argument("--rho", type=float, default=NoisePlan().search_rho, help="of all rounds")
     parser.add_argument(
-        "--floor-share", type=float, default=Price().floor_share, help="of the profiles and families"
+        "--floor-share", type=float, default=NoisePlan().price.floor_share, help="of all rounds"
     )
     parser.add_argument("--no-noise", action="store_true")
     parser.add_argument("--tiers", action="store_true", help="use the tiers of a clinical truth")

@@ -1,77 +1,69 @@
-"""One search, from a roster's answers to its graph. The coordinator, the reference and verify share it."""
+"""One search, from a roster's stored answers to its graph. The coordinator, reference and verify share it."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from types import MappingProxyType
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.discovery.availability import Availability, SkippingDecider, describe_availability
-from fedcausal.discovery.engine import search_graph
+from fedcausal.discovery.deciding import Decider
+from fedcausal.discovery.driver import Driver
+from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+from fedcausal.discovery.orientation import iod
+from fedcausal.discovery.orientation.final_marks import decide_marks
+from fedcausal.discovery.orientation.inputs import convert_skeleton, define_problem
+from fedcausal.discovery.report.graph import report_graph
+from fedcausal.discovery.report.pairs import PairReporter
 from fedcausal.discovery.result import ProgressCallback, SearchResult
+from fedcausal.discovery.skeleton.inputs import load_evidence
+from fedcausal.discovery.skeleton.statuses import decide_skeleton
+from fedcausal.discovery.validation import check_settings, get_max_depth, select_variables
 from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.inspection import Inspector
-from fedcausal.independence.moment.pooling import CorrelationPool
-from fedcausal.independence.records import Records
 from fedcausal.independence.verdicts import VerdictRule
-from fedcausal.protocol.answers import AnswerSource
-from fedcausal.protocol.graph_document import Edge, GraphDocument, TestKey, TestSummary
-from fedcausal.protocol.roster import ExcludedSite, Roster
-from fedcausal.protocol.settings import SearchSettings, Thresholds
-from fedcausal.protocol.tester import Correlations, Omissions, TestBatch, Tester, TestOutcomes
+from fedcausal.protocol.graph_document import Edge, GraphDocument, SiteRecords, TestKey, TestSummary
+from fedcausal.protocol.plans import StoredInputs
+from fedcausal.protocol.roster import ExcludedSite, Roster, WaitingRecords
+from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.tester import Correlations, TestBatch, TestOutcomes
 from fedcausal.runtime.garbage_collection import reduce_collection_frequency
+
+# By site name. Like the excluded sites, this is an input that the graph states, and that changes no test.
+Waiting = Mapping[str, WaitingRecords]
+NOTHING_WAITING: Waiting = MappingProxyType({})
 
 
 @dataclass(frozen=True)
 class _AnswerTester:
     site_variables: NDArray[np.bool_]
-    table_precisions: NDArray[np.float64]
     is_irregular: NDArray[np.bool_]
-    omissions: Omissions
-    deviations: NDArray[np.float64]
-    correlations: CorrelationPool
+    correlations: Correlations
     rule: VerdictRule
-
-    def pool_correlations(self, replicate: int) -> Correlations:
-        return self.correlations.pool_correlations(replicate)
 
     def run_tests(self, batch: TestBatch, replicates: NDArray[np.uint8] | None = None) -> TestOutcomes:
         return self.rule.run_tests(batch, replicates)
-
-
-def create_tester(
-    inspector: Inspector, thresholds: Thresholds, decide_batch: Callable[[TestBatch], Records] | None = None
-) -> Tester:
-    """Return a tester that decides every test that it runs."""
-    engine = inspector.load_engine()
-    rule = inspector.create_verdict_rule(
-        thresholds, decide_batch or inspector.decide_batch, engine.site_variables.sum(axis=0) > 0
-    )
-    return _AnswerTester(
-        engine.site_variables,
-        engine.row_level.table_precisions,
-        engine.is_irregular,
-        engine.omissions,
-        engine.deviations,
-        engine.correlations,
-        rule,
-    )
 
 
 def run_analysis(
     roster: Roster,
     excluded_sites: Sequence[ExcludedSite],
     settings: SearchSettings,
-    source: AnswerSource,
+    source: StoredInputs,
     decided_tests: DecidedTests,
     report_progress: ProgressCallback | None = None,
     thread_count: int | None = None,
-    availability: Availability | None = None,
+    waiting: Waiting = NOTHING_WAITING,
 ) -> GraphDocument:
     """Run the search. Tests in `decided_tests` are re-read, so a repeated call is a replay."""
     inspector = Inspector(roster, source, decided_tests, thread_count)
-    return build_graph(inspector, excluded_sites, settings, report_progress, availability)
+    return build_graph(inspector, excluded_sites, settings, report_progress, waiting)
+
+
+def read_waiting_records(graph: GraphDocument) -> Waiting:
+    """Return the `waiting` with which `graph` was built."""
+    return {site.name: site.waiting for site in graph.site_records or ()}
 
 
 @reduce_collection_frequency()
@@ -80,21 +72,17 @@ def build_graph(
     excluded_sites: Sequence[ExcludedSite],
     settings: SearchSettings,
     report_progress: ProgressCallback | None = None,
-    availability: Availability | None = None,
+    waiting: Waiting = NOTHING_WAITING,
 ) -> GraphDocument:
-    roster, engine = inspector.roster, inspector.load_engine()
-    availability = availability or Availability()
-    decider = SkippingDecider(inspector, availability.select_skipped_tests)
-    tester = create_tester(inspector, settings.thresholds, decider.decide_batch)
-    result = search_graph(
-        tester,
-        roster.dictionary,
-        settings,
-        report_progress,
-        engine.pool if engine.thread_count > 1 else None,
-        lambda: decider.skipped_tests,
+    roster = inspector.roster
+    check_settings(settings, roster.dictionary)
+    decider = Decider(inspector, report_progress)
+    result = _search_graph(inspector, settings, decider)
+    decider.commit_tests()
+    site_records = tuple(
+        SiteRecords(site.name, site.noisy_record_count, waiting.get(site.name, WaitingRecords()))
+        for site in roster.sites
     )
-    site_records, skipped_tests = availability.list_site_records(roster), decider.skipped_tests
     return GraphDocument(
         roster_version=roster.version,
         sites=tuple(site.name for site in roster.sites),
@@ -105,16 +93,61 @@ def build_graph(
         separated=result.separated,
         never_observed=result.never_observed,
         conflicts=result.conflicts,
-        notes=(
-            *describe_availability(settings, site_records, skipped_tests),
-            *engine.notes,
-            *result.notes,
-        ),
-        test_count=result.test_count,
+        notes=(*_describe_inputs(roster, site_records), *inspector.load_engine().notes, *result.notes),
+        test_count=decider.test_count,
         consistent_graphs=result.consistent_graphs,
         site_records=site_records,
-        skipped_tests=skipped_tests,
+        outside_contributors=tuple(roster.list_outside_contributors()),
     )
+
+
+def _search_graph(inspector: Inspector, settings: SearchSettings, decider: Decider) -> SearchResult:
+    decider.start_phase("order")
+    engine, dictionary = inspector.load_engine(), inspector.roster.dictionary
+    is_usable = np.asarray(engine.site_variables.any(axis=0))
+    rule = VerdictRule(len(dictionary.names), decider.decide_batch, settings.thresholds, is_usable)
+    tester = _AnswerTester(
+        engine.site_variables, engine.is_irregular, engine.summary.order_correlations, rule
+    )
+    driver, knowledge = Driver(tester, engine.pool), IndexedKnowledge(settings.knowledge, dictionary)
+    problem = driver.run_steps(define_problem(tester, dictionary, knowledge, settings))
+    decider.edge_count = int(problem.is_observed.sum()) // 2
+
+    decider.start_phase("parents")
+    variables = [index for index in select_variables(settings, dictionary.names) if is_usable[index]]
+    pairs = None
+    if len(variables) > 1:
+        evidence = load_evidence(engine, rule, knowledge, variables, get_max_depth(settings))
+        decider.start_phase("separators")
+        pairs = PairReporter(dictionary.names, evidence, decide_skeleton(evidence), rule)
+    adjacencies, positions = convert_skeleton(problem, pairs.skeleton if pairs else None, variables)
+    decider.edge_count = int(adjacencies.is_edge.sum()) // 2
+
+    decider.start_phase("colliders")
+    marks = decide_marks(driver, problem, adjacencies, positions)
+    decider.start_phase("support")
+    graphs = None
+    if settings.algorithm == "iod":
+        graphs = driver.run_steps(iod.find_consistent_graphs(problem, adjacencies))
+    result = report_graph(dictionary.names, problem, marks, pairs, decider)
+    if graphs is None:
+        return result
+    return iod.add_consistent_graphs(result, graphs, dictionary.names, iod.measure_agreement(driver, graphs))
+
+
+def _describe_inputs(roster: Roster, sites: Sequence[SiteRecords]) -> list[str]:
+    notes = []
+    if names := [site.name for site in sites if site.waiting.has_waiting_refresh]:
+        notes.append(
+            f"A newer snapshot is waiting for its period at {', '.join(map(repr, names))}, "
+            "so the graph rests on the previous one."
+        )
+    if names := roster.list_outside_contributors():
+        notes.append(
+            f"The query plan was also derived from the answers of {', '.join(map(repr, names))}. Those "
+            "helped to order the variables and to choose the regressions, and are in no test."
+        )
+    return notes
 
 
 def _attach_weakest_tests(

@@ -8,13 +8,13 @@ from fedcausal.protocol.graph_document import Conflict, Edge, Separation, TestKe
 
 @dataclass(frozen=True)
 class Progress:
-    """Reported before each batch of tests."""
+    """Reported at the start of each phase, and with each large batch of tests."""
 
-    # "order", "parents", "colliders", "separators", "row_level", "iod" or "support".
+    # "order", "parents", "separators", "colliders" or "support".
     phase: str
     # The largest conditioning set of the batch.
     depth: int
-    # The number of tests before this batch.
+    # The number of tests so far.
     test_count: int
     # The number of pairs that are observed together and not separated yet.
     edge_count: int
@@ -36,5 +36,4 @@ class SearchResult:
     never_observed: tuple[tuple[str, str], ...]
     conflicts: tuple[Conflict, ...]
     notes: tuple[str, ...]
-    test_count: int
     consistent_graphs: tuple[tuple[Edge, ...], ...] = ()

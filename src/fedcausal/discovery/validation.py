@@ -6,6 +6,7 @@ from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.test_keys import MAX_GIVEN_COUNT
 
 # The limit of `graph.enumeration`, which is not imported here because it loads numba.
 MAX_IOD_VARIABLE_COUNT = 6
@@ -20,6 +21,10 @@ def select_variables(settings: SearchSettings, variable_names: Sequence[str]) ->
     if unknown_names := sorted(selected_names.difference(variable_names)):
         raise InputError(f"variables names {unknown_names[0]!r}, which is not in the dictionary")
     return [index for index, name in enumerate(variable_names) if name in selected_names]
+
+
+def get_max_depth(settings: SearchSettings) -> int:
+    return MAX_GIVEN_COUNT if settings.max_depth is None else min(settings.max_depth, MAX_GIVEN_COUNT)
 
 
 def check_settings(settings: SearchSettings, dictionary: Dictionary) -> None:

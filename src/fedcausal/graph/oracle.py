@@ -10,11 +10,9 @@ from fedcausal.graph.separation import find_separations
 from fedcausal.protocol.tester import (
     NO_VARIABLE,
     Correlations,
-    Omissions,
     TestBatch,
     TestOutcomes,
     Verdict,
-    create_empty_omissions,
 )
 
 # The effect of every dependent test.
@@ -30,26 +28,11 @@ class SeparationOracle:
     selection_nodes: tuple[int, ...] = ()
 
     @property
-    def table_precisions(self) -> NDArray[np.float64]:
-        return np.full(len(self.site_variables), 1e300)
-
-    @property
     def is_irregular(self) -> NDArray[np.bool_]:
         return np.zeros((self.site_variables.shape[1],) * 2, np.bool_)
 
-    @property
-    def omissions(self) -> Omissions:
-        return create_empty_omissions(self.site_variables.shape[1])
-
-    @property
-    def deviations(self) -> NDArray[np.float64]:
-        return np.ones(self.site_variables.shape[1])
-
-    def pool_correlations(self, replicate: int) -> Correlations:
-        return self._correlations
-
     @cached_property
-    def _correlations(self) -> Correlations:
+    def correlations(self) -> Correlations:
         """Those of a linear Gaussian model on the graph, with arbitrary weights."""
         rng, size, count = np.random.default_rng(0), len(self.dag), self.site_variables.shape[1]
         weights = self.dag * rng.uniform(0.3, 0.8, self.dag.shape) * rng.choice((-1, 1), self.dag.shape)

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from fedcausal.independence.records import RECORD_DTYPE, Records
 from fedcausal.independence.segments import decode_segment, encode_segment, view_record_bytes
 from fedcausal.numerics.key_index import ABSENT, KeyIndex, hash_keys
-from fedcausal.protocol.tester import Method, TestBatch
+from fedcausal.protocol.tester import TestBatch
 
 # Bounds a segment's size, and the work that a failover repeats.
 MAX_SEGMENT_TEST_COUNT = 250_000
@@ -100,15 +100,19 @@ class DecidedTests:
             return parts[0]
         return np.concatenate([view_record_bytes(part) for part in parts]).reshape(-1).view(RECORD_DTYPE)
 
+    def add_records(self, batch: TestBatch, records: Records) -> None:
+        """Commit the computed `records` of those tests that are not decided yet. `batch` may repeat a key."""
+        index = KeyIndex()
+        rows = index.add_hashes(hash_keys(batch))[1]
+        self.decide_tests(batch, lambda part: records[rows[index.find_positions(hash_keys(part))]])
+
     def _commit_tests(
         self, batch: TestBatch, compute_records: Callable[[TestBatch], Records]
     ) -> list[Records]:
         """Return the records of each new segment. `batch` holds the index's undecided keys, in order."""
-        # Splitting a row-level batch would add a round trip to the sites for each part.
-        step = MAX_SEGMENT_TEST_COUNT if batch.method == Method.MOMENT else max(1, len(batch))
         parts = []
-        for start in range(0, len(batch), step):
-            part = batch.select_rows(slice(start, start + step))
+        for start in range(0, len(batch), MAX_SEGMENT_TEST_COUNT):
+            part = batch.select_rows(slice(start, start + MAX_SEGMENT_TEST_COUNT))
             parts.append(compute_records(part))
             segment = encode_segment(part, parts[-1])
             self._commit_segment(segment)

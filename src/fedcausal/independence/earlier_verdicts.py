@@ -1,4 +1,4 @@
-"""The summaries of stored tests of test code versions 1 to 6, by the rules of those versions.
+"""The summaries of stored tests of test code versions 1 to 7, by the rules of those versions.
 
 A decided test reads the same in every later release. So the rules and constants here belong to the stored
 format, share nothing with `verdicts.py` or `parameters.py`, and never change.
@@ -18,7 +18,7 @@ from fedcausal.protocol.settings import Thresholds
 from fedcausal.protocol.test_keys import list_keys
 from fedcausal.protocol.tester import TestBatch
 
-LAST_EARLIER_VERSION = 6
+LAST_EARLIER_VERSION = 7
 
 
 class _Bounds(NamedTuple):
@@ -107,7 +107,7 @@ def _bound_version_1(records: Records, critical_z: float, thresholds: Thresholds
 
 
 def _bound_version_2(records: Records, critical_z: float, thresholds: Thresholds) -> _Bounds:
-    """Versions 3 to 6 have the same bounds."""
+    """Versions 3 to 7 have the same bounds."""
     effect, z_score, error = (records[n].astype(float) for n in ("effect", "z_score", "standard_error"))
     unit = np.where(z_score > 3, effect / np.maximum(z_score, 3), error)
     upper = effect + critical_z * error + records["misfit"]

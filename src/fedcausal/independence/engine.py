@@ -8,8 +8,10 @@ from functools import cached_property
 import numpy as np
 
 from fedcausal.independence.description import TestDescription, describe_estimates
+from fedcausal.independence.family.engine import FamilyEngine
 from fedcausal.independence.kernel.batch import BatchRunner
-from fedcausal.independence.moment.covariances import Floats, Indices
+from fedcausal.independence.moment.annotation import annotate_records
+from fedcausal.independence.moment.covariances import Indices
 from fedcausal.independence.moment.moments import (
     ABSENT,
     Moments,
@@ -17,27 +19,23 @@ from fedcausal.independence.moment.moments import (
     count_slots,
     read_covariances,
 )
-from fedcausal.independence.moment.path_shares import (
-    find_incomplete_variables,
-    measure_clipped_shares,
-    measure_path_shares,
-    pool_curvatures,
-)
 from fedcausal.independence.moment.polynomials import PolynomialCells, PolynomialPool, read_polynomial_cells
-from fedcausal.independence.moment.pooling import CorrelationPool
+from fedcausal.independence.moment.profiles import LearnedShapes, learn_shapes
 from fedcausal.independence.moment.shapes import extend_target_slots, find_irregular_effects
 from fedcausal.independence.moment.subgroup_tests import list_subgroups, restrict_moments
+from fedcausal.independence.moment.summary import Summary, build_summary
 from fedcausal.independence.notes import collect_notes
 from fedcausal.independence.records import RECORD_DTYPE, Records
-from fedcausal.independence.row_level.engine import RowLevelEngine
 from fedcausal.independence.strata import select_strata
-from fedcausal.protocol.answers import AnswerKey, AnswerSource
-from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import TestKey
-from fedcausal.protocol.queries import MarginalQuery, MomentQuery
+from fedcausal.protocol.plans import StoredInputs
+from fedcausal.protocol.queries import MarginalQuery, MomentQuery, ProfileQuery
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.test_keys import build_batches, list_keys
-from fedcausal.protocol.tester import Method, Omissions, TestBatch
+from fedcausal.protocol.tester import Method, TestBatch
+from fedcausal.queries.profile.answer import decode_profiles
 from fedcausal.runtime.cores import count_usable_cores
 
 
@@ -47,13 +45,13 @@ class TestEngine:
     def __init__(
         self,
         roster: Roster,
-        source: AnswerSource,
+        source: StoredInputs,
         *,
         thread_count: int | None = None,
         irregular_names: Collection[str] | None = None,
     ) -> None:
         """`irregular_names` are from a larger roster: a record's only input from sites without its pair."""
-        self.roster = roster
+        self.roster, self._source = roster, source
         self.thread_count = thread_count or count_usable_cores()
         # Its threads end when the engine is garbage-collected.
         self.pool = ThreadPoolExecutor(self.thread_count, "test-engine")
@@ -79,17 +77,6 @@ class TestEngine:
             polynomials.add_cells(cells)
         is_periodic = polynomials.find_periodic_effects()
         self.is_irregular = find_irregular_effects(dictionary, self.moments) | is_periodic
-        clipped_shares = [
-            measure_clipped_shares(dictionary, stratum.cohort, answer)
-            for stratum, answer in zip(self.strata, self.marginal_answers, strict=True)
-        ]
-        self.omissions = Omissions(
-            measure_path_shares(dictionary, self.moments, clipped_shares, polynomials.is_selective),
-            is_periodic | is_periodic.T | polynomials.find_dependent_squares(),
-            pool_curvatures(dictionary, self.moments),
-            find_incomplete_variables(dictionary, self.moments),
-            polynomials.compute_z_scores(),
-        )
         if irregular_names is None:
             irregular_names = [dictionary.names[i] for i in np.flatnonzero(self.is_irregular.any(axis=1))]
         self.irregular_names = tuple(irregular_names)
@@ -103,7 +90,6 @@ class TestEngine:
         np.logical_or.at(self.site_variables, sites, self.stratum_variables)
         self._runner = BatchRunner(self.moments, sites, self.slot_counts, self.pool)
         self._subgroups = list_subgroups(dictionary)
-        self.row_level = RowLevelEngine(roster, self.strata, self.stratum_variables, source)
 
     @cached_property
     def notes(self) -> tuple[str, ...]:
@@ -111,33 +97,22 @@ class TestEngine:
         return collect_notes(self.roster, self.moments)
 
     @cached_property
-    def correlations(self) -> CorrelationPool:
-        site_keys = [int(compute_digest(stratum.site_name.encode())[:15], 16) for stratum in self.strata]
-        return CorrelationPool(self.moments, np.array(site_keys, np.int64), self.slot_counts)
+    def summary(self) -> Summary:
+        """The pooled first rounds."""
+        return build_summary(self, self._learn_shapes())
 
     @cached_property
-    def deviations(self) -> Floats:
-        """The standard deviation of each binary variable over all strata, and 1 for any other."""
-        dictionary = self.roster.dictionary
-        counts = np.zeros((len(dictionary.names), 2), np.int64)
-        for stratum, answer in zip(self.strata, self.marginal_answers, strict=True):
-            indices = list(map(dictionary.get_index, stratum.cohort.variable_names))
-            stops = np.cumsum([len(dictionary.variables[index].levels) for index in indices])
-            for index, level_counts in zip(
-                indices, np.split(answer["level_counts"], stops[:-1]), strict=True
-            ):
-                if len(level_counts) == 2:
-                    counts[index] += level_counts
-        shares = counts[:, 1] / np.maximum(counts.sum(axis=1), 1)
-        return np.where(counts.all(axis=1), np.sqrt(shares * (1 - shares)), 1.0)
+    def families(self) -> FamilyEngine:
+        return FamilyEngine(self.roster, self._source, self.summary)
 
     def compute_records(self, batch: TestBatch) -> Records:
-        if batch.method == Method.ROW_LEVEL:
-            return self.row_level.compute_records(list_keys(batch, self.roster.dictionary.names))
+        if _check_method(batch) == Method.FAMILY:
+            return self.families.compute_records(batch)
         records = np.zeros(len(batch), RECORD_DTYPE)
         for rows, runner in self._assign_runners(batch):
             records[rows] = runner.compute_records(batch.select_rows(rows))
         self._apply_derivations(batch, records)
+        annotate_records(self.summary, batch, records)
         return records
 
     def describe_test(self, key: TestKey) -> TestDescription:
@@ -146,15 +121,32 @@ class TestEngine:
 
     def describe_batch(self, batch: TestBatch) -> list[TestDescription]:
         keys = list_keys(batch, self.roster.dictionary.names)
-        if batch.method == Method.ROW_LEVEL:
-            return list(map(self.row_level.describe_test, keys))
+        if _check_method(batch) == Method.FAMILY:
+            return self.families.describe_batch(batch, keys)
         site_names, descriptions = [site.name for site in self.roster.sites], {}
         for rows, runner in self._assign_runners(batch):
             for row in rows.tolist():
                 (record,), estimates, shape = runner.estimate_tests(batch.select_rows(slice(row, row + 1)))
                 component = int(record["component"])
                 descriptions[row] = describe_estimates(keys[row], estimates, shape, component, site_names)
+                others = descriptions[row].omission_records
+                annotate_records(self.summary, batch.select_rows(np.full(len(others), row)), others)
         return [descriptions[row] for row in range(len(keys))]
+
+    def _learn_shapes(self) -> dict[int, LearnedShapes]:
+        dictionary, cohorts = self.roster.dictionary, [stratum.cohort for stratum in self.strata]
+        keys = [AnswerKey(item.site_name, item.cohort.cohort_id, ProfileQuery()) for item in self.strata]
+        profiles = [
+            decode_profiles(dictionary, cohort.variable_names, arrays)
+            for cohort, arrays in zip(cohorts, self._source.get_answers(keys), strict=True)
+        ]
+        derived = {dictionary.get_index(item.name) for item in dictionary.derivations}
+        learned = {
+            variable: learn_shapes([item[variable] for item in profiles if variable in item])
+            for variable in sorted(set().union(*profiles) - derived)
+            if self.site_variables[:, variable].any()
+        }
+        return {variable: shapes for variable, shapes in learned.items() if shapes}
 
     def _assign_runners(self, batch: TestBatch) -> Iterator[tuple[Indices, BatchRunner]]:
         """Yield rows of `batch` with their runner. Two variables of one subgroup are tested within it."""
@@ -179,3 +171,11 @@ class TestEngine:
             is_held = self.site_variables[:, batch.x[rows]] & self.site_variables[:, batch.y[rows]]
             records[rows] = 0
             records["site_count"][rows] = is_held.sum(axis=0)
+
+
+def _check_method(batch: TestBatch) -> Method:
+    if batch.method == Method.ROW_LEVEL:
+        raise InputError(
+            "a row-level test cannot be computed: only rosters up to test code version 7 have them"
+        )
+    return batch.method

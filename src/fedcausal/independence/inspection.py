@@ -11,10 +11,10 @@ from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.description import TestDescription
 from fedcausal.independence.earlier_verdicts import LAST_EARLIER_VERSION, summarize_earlier_tests
 from fedcausal.independence.engine import TestEngine
-from fedcausal.independence.records import Records
+from fedcausal.independence.records import RECORD_DTYPE, Records
 from fedcausal.independence.verdicts import VERDICT_NAMES, VerdictRule
-from fedcausal.protocol.answers import AnswerSource
 from fedcausal.protocol.graph_document import TestKey, TestSummary, VerdictName
+from fedcausal.protocol.plans import StoredInputs
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import Thresholds
 from fedcausal.protocol.test_keys import build_batches
@@ -34,7 +34,7 @@ class Inspector:
     def __init__(
         self,
         roster: Roster,
-        source: AnswerSource,
+        source: StoredInputs,
         decided_tests: DecidedTests,
         thread_count: int | None = None,
         irregular_names: Sequence[str] | None = None,
@@ -61,10 +61,23 @@ class Inspector:
     def decide_batch(self, batch: TestBatch) -> Records:
         return self.decided_tests.decide_tests(batch, lambda part: self.load_engine().compute_records(part))
 
+    def resolve_key(self, key: TestKey) -> TestKey:
+        """Find a family test's regression in the plan. A test outside the plan uses the moments."""
+        if key.method == "moment" or self.roster.test_code_version <= LAST_EARLIER_VERSION:
+            return key
+        if key.method == "family" and key.regression is not None:
+            return key
+        get_index = self.roster.dictionary.get_index
+        given = frozenset(map(get_index, key.given))
+        index = self.load_engine().families.find_regression(get_index(key.x), get_index(key.y), given)
+        if index is None or key.restriction:
+            return TestKey(key.x, key.y, key.given, key.restriction)
+        return TestKey(key.x, key.y, key.given, (), "family", index)
+
     def find_tests(self, keys: Sequence[TestKey], thresholds: Thresholds) -> list[InspectedTest | None]:
         """Return each test, or None if it is undecided."""
         tests: list[InspectedTest | None] = [None] * len(keys)
-        for rows, batch in build_batches(keys, self.roster.dictionary):
+        for rows, batch in build_batches(list(map(self.resolve_key, keys)), self.roster.dictionary):
             found_rows = np.flatnonzero(self.decided_tests.find_records(batch)[0])
             found_tests = self._summarize_batch(batch.select_rows(found_rows), thresholds, self._read_batch)
             for found_row, test in zip(found_rows, found_tests, strict=True):
@@ -84,9 +97,9 @@ class Inspector:
         return verdicts
 
     def decide_tests(self, keys: Sequence[TestKey], thresholds: Thresholds) -> list[InspectedTest]:
-        """Return each test, deciding it first if necessary. A row-level test may ask the source."""
+        """Return each test, deciding it first if necessary. Its summary has the key of `resolve_key`."""
         tests: dict[int, InspectedTest] = {}
-        for rows, batch in build_batches(keys, self.roster.dictionary):
+        for rows, batch in build_batches(list(map(self.resolve_key, keys)), self.roster.dictionary):
             tests.update(zip(rows, self._summarize_batch(batch, thresholds, self.decide_batch), strict=True))
         return [tests[row] for row in range(len(keys))]
 
@@ -110,28 +123,15 @@ class Inspector:
             for row, description in zip(rows, self.load_engine().describe_batch(batch), strict=True)
         }
 
-    def judge_records(
-        self, keys: Sequence[TestKey], records: Sequence[Records], thresholds: Thresholds
-    ) -> list[TestOutcomes]:
-        """Judge the given records of each key in place of its decided one."""
-        outcomes: dict[int, TestOutcomes] = {}
-        for rows, batch in build_batches(keys, self.roster.dictionary):
-            counts = np.array([len(records[row]) for row in rows])
-            judged = self._judge_batch(
-                batch.select_rows(np.repeat(np.arange(len(rows)), counts)),
-                np.concatenate([records[row] for row in rows]),
-                thresholds,
-            )
-            for row, stop, count in zip(rows, np.cumsum(counts), counts, strict=True):
-                outcomes[row] = judged.select_rows(np.arange(stop - count, stop))
-        return [outcomes[row] for row in range(len(keys))]
-
-    def _judge_batch(self, batch: TestBatch, records: Records, thresholds: Thresholds) -> TestOutcomes:
-        def get_records(part: TestBatch) -> Records:
-            # The rule also reads each pair's unconditional test.
-            return records if part is batch else self._read_batch(part)
-
-        return self.create_verdict_rule(thresholds, get_records).run_tests(batch)
+    def judge_records(self, records: Sequence[Records], thresholds: Thresholds) -> list[TestOutcomes]:
+        """Judge each array of records, such as those of a test without one site."""
+        rule = self.create_verdict_rule(thresholds, self._read_batch)
+        judged = rule.judge_records(np.concatenate([np.zeros(0, RECORD_DTYPE), *records]))
+        stops = np.cumsum([len(item) for item in records])
+        return [
+            judged.select_rows(slice(stop - len(item), stop))
+            for item, stop in zip(records, stops, strict=True)
+        ]
 
     def _read_batch(self, batch: TestBatch) -> Records:
         return self.decided_tests.find_records(batch)[1]

@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 # Effects are on the scale of |partial correlation|. A z-score is the one-sided normal quantile of the
 # p-value for no effect. A record of zeros is an untestable test.
-RECORD_DTYPE = np.dtype(
+FORMAT_1_DTYPE = np.dtype(
     [
         # The shared effect. It excludes a site whose dependence the other sites contradict.
         ("effect", "<f4"),
@@ -28,6 +28,38 @@ RECORD_DTYPE = np.dtype(
     ]
 )
 
+# Test code version 8 appended these fields. They are 0 in earlier records.
+POOLED_DTYPE = np.dtype(
+    [
+        # The partial correlation of an effect that is large enough to matter for this pair.
+        ("notable_effect", "<f4"),
+        # Of a moment test: the paths through conditioners that it adjusts for incompletely.
+        ("path_misfit", "<f4"),
+        # The regression coefficient for each unit of `effect`.
+        ("slope_ratio", "<f4"),
+        # If most sites show an effect although its mean over the sites is small: their median magnitude.
+        ("sign_free_effect", "<f4"),
+        # The features of x and of y that `effect` belongs to.
+        ("x_position", "u1"),
+        ("y_position", "u1"),
+        ("is_negative", "u1"),
+        # A sum of CANNOT_CONFIRM and CANNOT_SEPARATE.
+        ("limitations", "u1"),
+    ]
+)
+# These depend on the pooled summary, and so also on the sites that lack the pair.
+POOLED_FIELDS = POOLED_DTYPE.names or ()
+RECORD_DTYPE = np.dtype(FORMAT_1_DTYPE.descr + POOLED_DTYPE.descr)
+
+# The test's model could explain its effect, or could hide one.
+CANNOT_CONFIRM, CANNOT_SEPARATE = 1, 2
+
 COMPONENT_NAMES = ("common", "sign_free", "common_nonlinear", "sign_free_nonlinear")
 
 Records = NDArray[np.void]
+
+
+def compute_errors(records: Records) -> NDArray[np.float64]:
+    """A statistic with several cells has a lower z-score than its effect over the error of one cell."""
+    ratios = records["effect"].astype(np.float64) / np.maximum(records["z_score"], 1)
+    return np.maximum(np.maximum(records["standard_error"], ratios), 1e-9)

@@ -3,13 +3,13 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.independence.records import RECORD_DTYPE, Records
+from fedcausal.independence.records import FORMAT_1_DTYPE, RECORD_DTYPE, Records
 from fedcausal.protocol.encoding import check_format_version, decode_arrays, encode_arrays
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.tester import Method, TestBatch
 
 # Increment with any change to RECORD_DTYPE, and convert older records in `decode_segment`.
-SEGMENT_FORMAT_VERSION = 1
+SEGMENT_FORMAT_VERSION = 2
 
 
 def view_record_bytes(records: Records) -> NDArray[np.uint8]:
@@ -32,16 +32,24 @@ def encode_segment(batch: TestBatch, records: Records) -> bytes:
 
 
 def decode_segment(segment: bytes | memoryview) -> tuple[TestBatch, Records]:
-    """Return read-only views of `segment`."""
+    """Return read-only views of `segment`, or a copy of the records of format 1."""
     arrays = decode_arrays(segment)
     try:
-        check_format_version("test segment", int(arrays["format_version"]), SEGMENT_FORMAT_VERSION)
+        record_bytes = arrays["records"]
+        if (version := int(arrays["format_version"])) == 1:
+            record_bytes = np.pad(
+                record_bytes, ((0, 0), (0, RECORD_DTYPE.itemsize - FORMAT_1_DTYPE.itemsize))
+            )
+        else:
+            check_format_version("test segment", version, SEGMENT_FORMAT_VERSION)
         method = Method(int(arrays["method"]))
         batch = TestBatch(arrays["x"], arrays["y"], arrays["z"], arrays["restriction"], method)
-        records = arrays["records"].reshape(-1).view(RECORD_DTYPE)
+        records = record_bytes.reshape(-1).view(RECORD_DTYPE)
     except (KeyError, TypeError, ValueError) as error:
         raise InputError(f"malformed test segment: {error!r}") from error
     for column, dimension_count in ((batch.x, 1), (batch.y, 1), (batch.z, 2), (batch.restriction, 2)):
         if column.dtype != np.int16 or column.ndim != dimension_count or len(column) != len(records):
             raise InputError(f"malformed test segment: key columns do not match {len(records)} records")
+    if method == Method.FAMILY and batch.restriction.shape[1] != 1:
+        raise InputError("malformed test segment: a family test needs one regression index")
     return batch, records

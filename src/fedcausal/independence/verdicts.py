@@ -1,4 +1,4 @@
-"""Turns test records into verdicts under a search's thresholds."""
+"""Turns test records into verdicts under a search's thresholds. One rule serves moment and family tests."""
 
 import math
 from collections.abc import Callable
@@ -8,15 +8,18 @@ from typing import Any, get_args
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.independence.parameters import (
-    MAX_EXCUSED_SHARE,
-    NEGLIGIBLE_CORRELATION,
-    NOTABLE_Z,
-    OUTLIER_RATIO,
-    POWER_LOSS_RATIO,
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.verdicts import Limits, judge_intervals
+from fedcausal.independence.moment.covariances import Floats
+from fedcausal.independence.parameters import NOTABLE_Z
+from fedcausal.independence.records import (
+    CANNOT_CONFIRM,
+    CANNOT_SEPARATE,
+    COMPONENT_NAMES,
+    Records,
+    compute_errors,
 )
-from fedcausal.independence.records import COMPONENT_NAMES, Records
-from fedcausal.numerics.compilation import compile_kernel, compile_subroutine
+from fedcausal.numerics.compilation import compile_kernel
 from fedcausal.numerics.randomness import assign_draw_keys, convert_to_normal, mix_key
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.graph_document import TestSummary, VerdictName
@@ -31,9 +34,16 @@ VERDICT_NAMES: tuple[VerdictName, ...] = get_args(VerdictName)
 _MAX_EXACT_TAIL_Z = 30.0
 
 
-class VerdictRule:
-    """Judges records. It also reads the unconditional moment test of each pair that it tests."""
+def compute_limits(thresholds: Thresholds, variable_count: int) -> Limits:
+    """`alpha` is divided among the pairs, but among no fewer than give the default DEPENDENT_Z."""
+    normal, pair_count = NormalDist(), variable_count * (variable_count - 1) // 2
+    default_tail = min(normal.cdf(-parameters.DEPENDENT_Z), Thresholds().alpha / (2 * max(pair_count, 1)))
+    tail = max(default_tail * thresholds.alpha / Thresholds().alpha, 1e-300)
+    # Rounding removes any difference between the platforms' logarithms.
+    return Limits(round(-normal.inv_cdf(tail), 4), thresholds.min_effect, thresholds.max_undetected_effect)
 
+
+class VerdictRule:
     def __init__(
         self,
         variable_count: int,
@@ -46,37 +56,66 @@ class VerdictRule:
             np.ones(variable_count, np.bool_) if is_usable is None else is_usable
         )
         self.get_records = get_records
-        self._thresholds = thresholds
-        comparison_count = max(variable_count * (variable_count - 1) // 2, 1) * len(COMPONENT_NAMES)
-        # Rounding removes any difference between the platforms' logarithms.
-        critical_z = round(-NormalDist().inv_cdf(max(thresholds.alpha / comparison_count, 1e-300)), 4)
-        self.critical_z = max(critical_z, 1e-3)
-        # For each pair's unconditional test: its standard error, and its effect if dependent, else infinity.
-        self._pair_effects = np.zeros((variable_count, variable_count), np.float32)
-        self._pair_errors = np.full((variable_count, variable_count), np.nan, np.float32)
+        self.limits = compute_limits(thresholds, variable_count)
 
     def run_tests(self, batch: TestBatch, replicates: NDArray[np.uint8] | None = None) -> TestOutcomes:
-        return self._judge_records(batch, self.get_records(batch), replicates)
+        """In a replicate above 0, each effect gets a draw of its error."""
+        records = self.get_records(batch)
+        if replicates is None or not replicates.any():
+            return self.judge_records(records)
+        draws = _draw_errors(*batch.get_columns()[:3], replicates, self._draw_keys)
+        return self.judge_records(records, draws * compute_errors(records))
+
+    def judge_records(self, records: Records, shifts: Floats | float = 0.0) -> TestOutcomes:
+        """Judge the effects of `records` plus `shifts`."""
+        is_testable, errors = records["site_count"] > 0, compute_errors(records)
+        effects = np.abs(records["effect"].astype(np.float64) + shifts) * is_testable
+        noise_errors = errors * np.sqrt(records["noise_share"].clip(0, 1))
+        misfits = records["misfit"].astype(np.float64) + records["path_misfit"]
+        verdicts = judge_intervals(
+            effects, errors, noise_errors, misfits, records["notable_effect"], self.limits
+        )
+        margins = misfits + parameters.INDEPENDENT_Z * errors
+        lowers, uppers = np.maximum(effects - margins, 0), np.minimum(effects + margins, 1)
+        limitations = np.select(
+            [verdicts == Verdict.DEPENDENT, verdicts == Verdict.INDEPENDENT],
+            [CANNOT_CONFIRM, CANNOT_SEPARATE],
+        )
+        verdicts[records["limitations"] & limitations > 0] = Verdict.INCONCLUSIVE
+        # Effects of both signs cancel in their mean.
+        is_sign_free = records["sign_free_effect"] > 0
+        verdicts[is_sign_free] = Verdict.INCONCLUSIVE
+        verdicts[records["sign_free_effect"] > self.limits.min_effect] = Verdict.DEPENDENT
+        verdicts[~is_testable], uppers[~is_testable] = Verdict.UNTESTABLE, 1
+        z_scores = records["all_sites_z_score"]
+        outlier_lowers = records["all_sites_effect"] * (1 - self.limits.dependent_z / np.maximum(z_scores, 1))
+        is_left_out = (z_scores != records["z_score"]) & (outlier_lowers > self.limits.min_effect)
+        figures = np.array([effects, lowers, uppers, records["misfit"], errors, noise_errors], np.float32)
+        flags = is_left_out & (verdicts == Verdict.INDEPENDENT), records["component"] // 2 > 0
+        return TestOutcomes._make([verdicts.astype(np.uint8), *figures, *flags])
+
+    def find_borderline(self, records: Records) -> NDArray[np.bool_]:
+        """Return which tests another draw of the privacy noise could make dependent, or no longer so."""
+        outcomes = self.judge_records(records)
+        is_dependent, shifts = outcomes.verdict == Verdict.DEPENDENT, NOTABLE_Z * outcomes.noise_error
+        shifted = self.judge_records(
+            records, np.where(is_dependent, -np.minimum(shifts, outcomes.effect), shifts)
+        )
+        return np.not_equal(is_dependent, shifted.verdict == Verdict.DEPENDENT)
 
     def summarize_tests(self, batch: TestBatch, dictionary: Dictionary) -> list[TestSummary]:
         records = self.get_records(batch)
-        outcomes = self._judge_records(batch, records)
+        outcomes = self.judge_records(records)
         is_heterogeneous = (records["heterogeneity"] > 0.5) | (records["has_opposite_signs"] > 0)
         is_discounted = (records["misfit"] == records["effect"]) & (records["effect"] > 0)
         flags = {
-            "borderline": self._find_borderline(records),
+            "borderline": self.find_borderline(records),
             "heterogeneous": (outcomes.verdict == Verdict.DEPENDENT) & is_heterogeneous | is_discounted,
             "site_specific": outcomes.site_specific,
         }
-        log_p = list(map(_compute_log_p, compute_net_z_scores(records, self._thresholds.min_effect).tolist()))
+        log_p = list(map(_compute_log_p, compute_net_z_scores(records, self.limits.min_effect).tolist()))
         figures = np.array(
-            [
-                outcomes.effect,
-                outcomes.effect_lower,
-                outcomes.effect_upper,
-                log_p,
-                records["heterogeneity"],
-            ]
+            [outcomes.effect, outcomes.effect_lower, outcomes.effect_upper, log_p, records["heterogeneity"]]
         ).T.tolist()
         rows = zip(
             list_keys(batch, dictionary.names),
@@ -106,123 +145,32 @@ class VerdictRule:
             )
         return summaries
 
-    def _find_dependent(self, records: Records) -> NDArray[np.bool_]:
-        return compute_net_z_scores(records, self._thresholds.min_effect) > self.critical_z
 
-    def _find_borderline(self, records: Records) -> NDArray[np.bool_]:
-        """Return which tests another draw of the privacy noise could move across the threshold."""
-        noise_error = records["standard_error"] * np.sqrt(records["noise_share"].clip(0, 1))
-        excess = records["effect"] - records["misfit"] - self._thresholds.min_effect
-        return np.abs(excess - self.critical_z * records["standard_error"]) < NOTABLE_Z * noise_error
-
-    def _judge_records(
-        self, batch: TestBatch, records: Records, replicates: NDArray[np.uint8] | None = None
-    ) -> TestOutcomes:
-        self._load_pairs(batch)
-        figures, thresholds = np.empty((6, len(batch)), np.float32), self._thresholds
-        flags = np.empty(len(batch), np.bool_), records["component"] // 2 > 0
-        outcomes = TestOutcomes._make([np.empty(len(batch), np.uint8), *figures, *flags])
-        _fill_outcomes(
-            np.require(records, requirements=("C", "W")),
-            *batch.get_columns()[:3],
-            np.zeros(len(batch), np.uint8) if replicates is None else replicates,
-            self._draw_keys,
-            self._pair_effects,
-            self._pair_errors,
-            (self.critical_z, float(thresholds.min_effect), float(thresholds.max_undetected_effect)),
-            outcomes,
-        )
-        return outcomes
-
-    def _load_pairs(self, batch: TestBatch) -> None:
-        variable_count = len(self._pair_errors)
-        codes = batch.x.astype(np.intp) * variable_count + batch.y
-        codes = np.sort(codes[np.isnan(self._pair_errors.take(codes))])
-        if not len(codes):
-            return
-        codes = codes[np.diff(codes, prepend=-1) > 0]
-        x, y = (indices.astype(np.int16) for indices in np.divmod(codes, variable_count))
-        no_variables = np.empty((len(codes), 0), np.int16)
-        records = self.get_records(TestBatch(x, y, no_variables, no_variables))
-        self._pair_effects[x, y] = np.where(self._find_dependent(records), records["effect"], np.inf)
-        self._pair_errors[x, y] = records["standard_error"]
-
-
-def compute_net_z_scores(records: Records, min_effect: float) -> NDArray[np.float64]:
+def compute_net_z_scores(records: Records, min_effect: float) -> Floats:
     """Return z-scores against the hypothesis that the effect is at most its misfit plus `min_effect`."""
     effects = records["effect"].astype(np.float64)
-    excess = np.maximum(effects - records["misfit"] - min_effect, 0)
+    excess = np.maximum(effects - records["misfit"] - records["path_misfit"] - min_effect, 0)
     return records["z_score"] * excess / np.maximum(effects, 1e-30)
 
 
 @compile_kernel
-def _fill_outcomes(
-    records: Records,
+def _draw_errors(
     x: NDArray[np.int16],
     y: NDArray[np.int16],
     z: NDArray[np.int16],
     replicates: NDArray[np.uint8],
     draw_keys: NDArray[np.int64],
-    pair_effects: NDArray[np.float32],
-    pair_errors: NDArray[np.float32],
-    limits: tuple[float, float, float],
-    outcomes: TestOutcomes,
-) -> None:
-    critical_z, min_effect, max_undetected_effect = limits
-    for row in range(len(records)):
-        record: Any = records[row]
-        effect, error, z_score = np.float64(record.effect), np.float64(record.standard_error), record.z_score
-        # The margin of the lower bound: exact for one cell, and conservative for more.
-        unit = effect / z_score if z_score > NOTABLE_Z else error
-        if replicates[row] and record.site_count:
-            state = mix_key(np.uint64(2), replicates[row])
+) -> Floats:
+    """Return a standard normal function of each test's variables and its replicate, or 0 for replicate 0."""
+    draws = np.zeros(len(x))
+    for row in range(len(x)):
+        if replicates[row]:
+            state: Any = mix_key(np.uint64(2), replicates[row])
             state = mix_key(mix_key(state, draw_keys[x[row]]), draw_keys[y[row]])
             for column in range(z.shape[1]):
                 state = state if z[row, column] == NO_VARIABLE else mix_key(state, draw_keys[z[row, column]])
-            # To first order, resampling the sites adds the variance of their mean.
-            share = min(record.heterogeneity / record.site_count, 1 / critical_z**2)
-            effect = abs(effect + math.sqrt(unit * unit + share * effect * effect) * convert_to_normal(state))
-        shrunk_effect = max(effect - critical_z * unit, 0.0)
-        lower, upper = max(shrunk_effect - record.misfit, 0.0), effect + critical_z * error + record.misfit
-        pair_effect, pair_error = pair_effects[x[row], y[row]], pair_errors[x[row], y[row]]
-        has_lost_power = error > POWER_LOSS_RATIO * pair_error and effect + 2 * error > pair_effect
-        # The bias bound may not pass off much of the pair's dependence as independence.
-        excused = max(
-            MAX_EXCUSED_SHARE * pair_effect if pair_effect < np.inf else 0.0, NEGLIGIBLE_CORRELATION
-        )
-        all_sites_lower = _bound_all_sites(record, critical_z)
-        # The test is dependent with the site that was left out, and site-specific if others show little.
-        is_left_out = all_sites_lower > min_effect
-        limit = max(NOTABLE_Z * record.standard_error, OUTLIER_RATIO**2 * all_sites_lower)
-        if record.site_count == 0:
-            verdict, upper = Verdict.UNTESTABLE, 1.0
-        elif record.misfit == record.effect > 0:
-            # At most half of the sites show the effect. See `statistic.discount_minority`.
-            verdict = Verdict.INCONCLUSIVE
-        elif lower > min_effect:
-            verdict = Verdict.DEPENDENT
-        elif (
-            has_lost_power
-            or upper > max_undetected_effect + min_effect
-            or shrunk_effect > excused + min_effect
-            or (is_left_out and record.effect - record.misfit >= limit)
-        ):
-            verdict = Verdict.INCONCLUSIVE
-        else:
-            verdict = Verdict.INDEPENDENT
-        outcomes.verdict[row], outcomes.effect[row], outcomes.bias[row] = verdict.value, effect, record.misfit
-        outcomes.effect_lower[row], outcomes.effect_upper[row] = lower, min(upper, 1.0)
-        outcomes.error[row] = error
-        outcomes.noise_error[row] = error * math.sqrt(min(max(record.noise_share, 0.0), 1.0))
-        outcomes.site_specific[row] = verdict == Verdict.INDEPENDENT and is_left_out
-
-
-@compile_subroutine
-def _bound_all_sites(record: Any, critical_z: float) -> float:
-    """Return the lower bound of the effect with the site that was left out, or 0 if none was."""
-    if record.all_sites_z_score == record.z_score:
-        return 0.0
-    return float(record.all_sites_effect * (1 - critical_z / max(record.all_sites_z_score, critical_z)))
+            draws[row] = convert_to_normal(state)
+    return draws
 
 
 def _compute_log_p(z_score: float) -> float:

@@ -11,6 +11,7 @@ from numba.extending import intrinsic
 from numpy.typing import NDArray
 
 from fedcausal.numerics.kernels import compile_cached
+from fedcausal.protocol.test_keys import MAX_REGRESSION_COUNT
 from fedcausal.protocol.tester import Method, TestBatch
 
 ABSENT = -1
@@ -24,7 +25,7 @@ _POSITION_MASK = np.uint64(0xFFFFFFFF)
 # role: X under each method, Y, conditioner or restriction. No hash is stored or ordered, so no result
 # depends on the terms.
 _Y_ROLE, _GIVEN_ROLE, _RESTRICTION_ROLE, _ROLE_COUNT = range(len(Method), len(Method) + 4)
-_TERM_COUNT = 4096
+_TERM_COUNT = max(4096, MAX_REGRESSION_COUNT)
 _TERMS = np.frombuffer(bytearray(os.urandom(16 * _ROLE_COUNT * _TERM_COUNT)), np.uint64)
 _TERMS = _TERMS.reshape(_ROLE_COUNT, _TERM_COUNT, 2)
 

@@ -138,6 +138,20 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
             dates=kept.intersection(self.dates),
         )
 
+    def select_variables(self, names: Iterable[str]) -> "Dictionary":
+        """Return the dictionary of `names`, without the declarations that name another variable."""
+        kept = set(names)
+        return build_dictionary(
+            map(self.get_variable, kept),
+            (item for item in self.derivations if {item.name, *item.inputs} <= kept),
+            (item for item in self.subgroups if {item.name, item.selector} <= kept),
+            (item for item in self.tiers if item.name in kept),
+            follow_ups=(item for item in self.follow_ups if item.name in kept),
+            counts=kept.intersection(self.counts),
+            dates=kept.intersection(self.dates),
+            common_scales=kept.intersection(self.common_scales),
+        )
+
     def group_tiers(self) -> dict[int, list[str]]:
         """Return the variable names of each tier, by ascending tier number."""
         groups: dict[int, list[str]] = {}

@@ -34,6 +34,10 @@ _Name = Annotated[str, Meta(max_length=256)]
 _Numbers = Annotated[tuple[float, ...], Meta(max_length=1024)]
 
 
+class QuerySizeError(InputError):
+    """A family query as a whole is outside one of the limits."""
+
+
 class _Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, cache_hash=True):
     pass
 
@@ -154,7 +158,7 @@ def validate_family_query(dictionary: Dictionary, query: FamilyQuery) -> None:
     }
     for name, (count, limit) in sizes.items():
         if not 0 < count <= limit:
-            raise InputError(f"the family query has {count} {name}; expected 1 to {limit}")
+            raise QuerySizeError(f"the family query has {count} {name}; expected 1 to {limit}")
     for index, family in enumerate(query.families):
         try:
             _validate_family(dictionary, family)

@@ -15,7 +15,8 @@ GRAPH_FORMAT_VERSION = 2
 _OLDEST_FORMAT_VERSION = 1
 
 MarkName = Literal["tail", "arrow", "circle"]
-MethodName = Literal["moment", "row_level"]
+# Only graphs up to test code version 7 have "row_level".
+MethodName = Literal["moment", "row_level", "family"]
 Grade = Literal["probable", "possible", "doubtful"]
 # "concealed": the thresholds of a read could reveal the statistic of a site that withholds its evidence.
 VerdictName = Literal["independent", "dependent", "inconclusive", "untestable", "concealed"]
@@ -29,6 +30,8 @@ class TestKey(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     given: tuple[str, ...] = ()
     restriction: tuple[str, ...] = ()
     method: MethodName = "moment"
+    # Of a family test: the index of its regression in the roster's plan.
+    regression: int | None = None
 
 
 class TestSummary(msgspec.Struct, frozen=True):
@@ -72,7 +75,7 @@ class Edge(msgspec.Struct, frozen=True, omit_defaults=True):
     target_reason: MarkReason | None = None
     # Among "heterogeneous", "borderline" and "required".
     flags: tuple[str, ...] = ()
-    # The share of replicates, with resampled sites and simulated noise, in which the pair has an edge.
+    # The share of replicates, in which each test gets a draw of its error, that give the pair an edge.
     # A replicate without a verdict counts half.
     # Graphs of format version 1 have none of the fields from here on.
     support: float | None = None
@@ -133,11 +136,13 @@ class GraphDocument(msgspec.Struct, frozen=True, kw_only=True):
     consistent_graphs: tuple[tuple[Edge, ...], ...] = ()
     # Unset in graphs of test code version 1.
     site_records: tuple[SiteRecords, ...] | msgspec.UnsetType = msgspec.UNSET
-    # Row-level tests that the search selected and did not run, for lack of quota or of stored answers.
+    # Only up to test code version 7: row-level tests that the search selected and did not run.
     skipped_tests: tuple[TestKey, ...] | msgspec.UnsetType = msgspec.UNSET
     # Only graphs of test code versions 3 and 4 have these two.
     baseline: Baseline | msgspec.UnsetType = msgspec.UNSET
     search_state: SearchState | msgspec.UnsetType = msgspec.UNSET
+    # From test code version 8: the sites that the plan was derived from, and that are not in `sites`.
+    outside_contributors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 class _Versioned(msgspec.Struct):

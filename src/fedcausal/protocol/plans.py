@@ -6,6 +6,7 @@ from typing import Protocol
 import msgspec
 from msgspec.structs import replace
 
+from fedcausal.protocol.answers import AnswerSource
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError
@@ -28,6 +29,10 @@ class RoundContent(msgspec.Struct, frozen=True):
 class PlanSource(Protocol):
     def get_round_content(self, plan_round: PlanRound) -> RoundContent:
         """Return the content of one of a roster's `plan_rounds`."""
+
+
+class StoredInputs(AnswerSource, PlanSource, Protocol):
+    """All that a search reads beside its roster."""
 
 
 def encode_round_content(content: RoundContent) -> bytes:

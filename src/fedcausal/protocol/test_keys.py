@@ -16,6 +16,8 @@ METHOD_NAMES: tuple[MethodName, ...] = get_args(MethodName)
 
 # Bounds the time of one test. A search stays within it.
 MAX_GIVEN_COUNT = 200
+# Of all rounds of a plan together.
+MAX_REGRESSION_COUNT = 8192
 
 
 def build_batch(keys: Sequence[TestKey], dictionary: Dictionary, method: Method = Method.MOMENT) -> TestBatch:
@@ -24,7 +26,10 @@ def build_batch(keys: Sequence[TestKey], dictionary: Dictionary, method: Method 
         _check_key(key)
     pairs = _build_index_rows([(key.x, key.y) for key in keys], dictionary).reshape(len(keys), 2)
     z = _build_index_rows([key.given for key in keys], dictionary)
-    restriction = _build_index_rows([key.restriction for key in keys], dictionary)
+    if method == Method.FAMILY:
+        restriction = np.array([_get_regression(key) for key in keys], np.int16).reshape(len(keys), 1)
+    else:
+        restriction = _build_index_rows([key.restriction for key in keys], dictionary)
     return TestBatch(pairs[:, 0].copy(), pairs[:, 1].copy(), z, restriction, method)
 
 
@@ -43,10 +48,21 @@ def list_keys(batch: TestBatch, names: Sequence[str]) -> list[TestKey]:
         return tuple(names[index] for index in indices if index != NO_VARIABLE)
 
     rows = zip(batch.x.tolist(), batch.y.tolist(), batch.z.tolist(), batch.restriction.tolist(), strict=True)
+    if batch.method == Method.FAMILY:
+        return [TestKey(names[x], names[y], get_names(z), (), "family", index) for x, y, z, [index] in rows]
     return [
         TestKey(names[x], names[y], get_names(z), get_names(restriction), METHOD_NAMES[batch.method])
         for x, y, z, restriction in rows
     ]
+
+
+def _get_regression(key: TestKey) -> int:
+    if key.regression is None or not 0 <= key.regression < MAX_REGRESSION_COUNT or key.restriction:
+        raise InputError(
+            f"the family test of {key.x!r} and {key.y!r} has regression {key.regression} and restriction "
+            f"{list(key.restriction)}; expected an index under {MAX_REGRESSION_COUNT}, and no restriction"
+        )
+    return key.regression
 
 
 def _check_key(key: TestKey) -> None:

@@ -1,5 +1,6 @@
-"""The interface between a search and a conditional-independence tester."""
+"""Batches of conditional-independence tests, their outcomes, and the tester of the orientation."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Any, NamedTuple, Protocol
@@ -14,17 +15,19 @@ NO_VARIABLE = -1
 class Verdict(IntEnum):
     INDEPENDENT = 0
     DEPENDENT = 1
-    # The test lacked the power to see the dependence that the pair shows in its other tests.
+    # The interval allows both independence and a notable effect, or the model could explain the effect.
     INCONCLUSIVE = 2
     # No site holds all the variables, too few records have them, or X or Y is fixed given Z.
     UNTESTABLE = 3
 
 
 class Method(IntEnum):
-    # From the sites' moment answers: no round trip and no further budget.
+    # From the sites' moment answers.
     MOMENT = 0
-    # Needs row-level answers: one round trip for the batch, charged to the sites' budgets.
+    # Only in stored tests, up to test code version 7.
     ROW_LEVEL = 1
+    # From the answers to one regression of the roster's plan.
+    FAMILY = 2
 
 
 @dataclass(frozen=True)
@@ -35,7 +38,8 @@ class TestBatch:
     y: NDArray[np.int16]  # shape (count,)
     z: NDArray[np.int16]  # shape (count, width), each row ascending, then NO_VARIABLE
     # Further variables that a site must hold to contribute, laid out like `z`. Two tests with the
-    # same union of x, y, z and restriction use the same sites, and the same table. The width is usually 0.
+    # same union of x, y, z and restriction use the same sites. The width is usually 0.
+    # A family test has one column instead, with the index of its regression.
     restriction: NDArray[np.int16]
     method: Method = Method.MOMENT
 
@@ -69,7 +73,7 @@ class TestOutcomes(NamedTuple):
 
     verdict: NDArray[np.uint8]
     effect: NDArray[np.float32]
-    # The interval, with the bias bound. DEPENDENT implies effect_lower > min_effect.
+    # The interval, with the bias bound.
     effect_lower: NDArray[np.float32]
     effect_upper: NDArray[np.float32]
     # The part of the interval's half-width that is the bias bound.
@@ -81,11 +85,6 @@ class TestOutcomes(NamedTuple):
     site_specific: NDArray[np.bool_]
     # The effect is that of a polynomial, as in a U-shape.
     is_nonlinear: NDArray[np.bool_]
-
-    @property
-    def is_significant(self) -> NDArray[np.bool_]:
-        """Whether the effect exceeds its statistical margin, whatever its bias bound."""
-        return 2 * self.effect + self.bias > self.effect_upper
 
     def select_rows(self, rows: NDArray[Any] | slice) -> "TestOutcomes":
         return TestOutcomes._make(column[rows] for column in self)
@@ -104,58 +103,29 @@ class Correlations(NamedTuple):
     # Standard errors. Where no site holds two variables, the error is infinite and the correlation 0.
     errors: NDArray[np.float64]
 
-
-class Omissions(NamedTuple):
-    """What moment tests omit. The matrices have the shape (variable_count, variable_count)."""
-
-    # The share of a path through [a, b]'s a, from b, that a test given a may leave.
-    path_shares: NDArray[np.float64]
-    # The pair is dependent in polynomials that its tests may lack.
-    is_dependent: NDArray[np.bool_]
-    # By variable: the second derivative of its standardized mean in an additive predictor. 0 if it is linear.
-    curvatures: NDArray[np.float64]
-    # By variable: over a tenth of the records lack it, although it has no `applies_if`.
-    is_incomplete: NDArray[np.bool_]
-    # [b, a, slot]: the z-score of the correlation of b with a polynomial of a, or 0 if no site releases it.
-    polynomial_z_scores: NDArray[np.float32]
-
-
-def create_empty_omissions(variable_count: int) -> Omissions:
-    shape = variable_count, variable_count
-    return Omissions(
-        np.zeros(shape),
-        np.zeros(shape, np.bool_),
-        np.zeros(variable_count),
-        np.zeros(variable_count, np.bool_),
-        np.zeros((*shape, 1), np.float32),
-    )
+    def select_variables(self, variables: Sequence[int]) -> "Correlations":
+        sizes = np.diff(self.starts)
+        rows = np.flatnonzero(np.isin(np.arange(len(sizes)), variables).repeat(sizes))
+        cells = np.ix_(rows, rows)
+        return Correlations(
+            np.append(0, sizes[list(variables)].cumsum()), self.matrix[cells], self.errors[cells]
+        )
 
 
 class Tester(Protocol):
-    """Replicate 0 is the data as released. Any other has resampled sites and simulated noise."""
+    """Replicate 0 is the data as released. In any other, each test gets a draw of its error."""
 
     @property
     def site_variables(self) -> NDArray[np.bool_]:
         """Shape (site_count, variable_count): which sites hold usable data on which variables."""
 
     @property
-    def table_precisions(self) -> NDArray[np.float64]:
-        """For each site: the inverse of the variance that the noise of a table's cell adds to an effect."""
-
-    @property
     def is_irregular(self) -> NDArray[np.bool_]:
         """Shape (variable_count, variable_count): a test cannot remove the effect of [a, b]'s a on b."""
 
     @property
-    def omissions(self) -> Omissions:
-        """Those of the data as released."""
-
-    @property
-    def deviations(self) -> NDArray[np.float64]:
-        """The standard deviation of each binary variable, and 1 for any other."""
-
-    def pool_correlations(self, replicate: int) -> Correlations:
-        """May be called from several threads at once."""
+    def correlations(self) -> Correlations:
+        """Positive definite."""
 
     def run_tests(self, batch: TestBatch, replicates: NDArray[np.uint8] | None = None) -> TestOutcomes:
         """An outcome depends on its key and its replicate alone, not on the batch or call order."""
@@ -173,3 +143,18 @@ def create_batch(
     if restriction is None:
         restriction = np.empty((len(first), 0), np.int16)
     return TestBatch(np.minimum(first, second), np.maximum(first, second), z, restriction, method)
+
+
+def concatenate_batches(batches: Sequence[TestBatch]) -> TestBatch:
+    """All `batches` have one method."""
+    if len(batches) == 1:
+        return batches[0]
+    x, y, *parts = zip(*(batch.get_columns() for batch in batches), strict=True)
+    padded = []
+    for arrays in parts:
+        padded.append(
+            np.full((sum(map(len, x)), max(array.shape[1] for array in arrays)), NO_VARIABLE, np.int16)
+        )
+        for array, stop in zip(arrays, np.cumsum(list(map(len, x))), strict=True):
+            padded[-1][stop - len(array) : stop, : array.shape[1]] = array
+    return TestBatch(np.concatenate(x), np.concatenate(y), padded[0], padded[1], batches[0].method)

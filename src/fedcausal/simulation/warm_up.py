@@ -7,21 +7,16 @@ import multiprocessing
 
 import numpy as np
 
-from fedcausal.discovery.engine import search_graph
 from fedcausal.discovery.order.sampling import create_pairwise_model, sample_orders
-from fedcausal.discovery.order.search import propose_order
+from fedcausal.discovery.order.search import fit_parents
 from fedcausal.discovery.orientation.facts import NO_FACTS
-from fedcausal.discovery.orientation.fixpoint import Premises, apply_premises, create_graph
-from fedcausal.discovery.skeleton.candidates import Edges, find_ancestry, propose_separators
+from fedcausal.discovery.orientation.fixpoint import Premises, apply_premises
 from fedcausal.export.layout.components import draw_component
-from fedcausal.graph.oracle import SeparationOracle
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.numerics.arithmetic import compute_logarithm
-from fedcausal.numerics.matrices import find_ridges
-from fedcausal.protocol.answers import AnswerKey
+from fedcausal.numerics.eigenvectors import decompose_symmetric
+from fedcausal.numerics.linear_algebra import multiply, solve
 from fedcausal.protocol.dictionary import Dictionary, Variable
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
-from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.tester import Correlations
 from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.web.report import render_report
@@ -35,40 +30,31 @@ _CORRELATIONS = Correlations(np.arange(3), np.eye(2), np.zeros((2, 2)))
 _NO_PAIRS = np.zeros((2, 2), np.bool_)
 
 
-def compile_row_level_kernels() -> None:
-    """Also run a whole search and its report, for the small kernels."""
+def compile_search() -> None:
+    """Run a whole search and its report, for the family pass and the small kernels."""
     a, b, c = np.random.default_rng(0).standard_normal((3, _ROW_COUNT), np.float32)
     table = MemoryTable({"a": (a > 0).astype(np.uint8), "b": b, "c": a + b + c})
     sites = PooledSites(_DICTIONARY, {"site": table}, thread_count=1)
-    sites.get_answers([AnswerKey("site", "cohort", RowLevelQuery("a", "b", ("c",)))])
     result = run_reference(sites)
     render_report(result.graph, result.inspector.roster, result.inspector)
 
 
 def compile_order_and_layout() -> None:
-    propose_order(_CORRELATIONS, [np.arange(2)], _NO_PAIRS, is_near_best=True)
+    fit_parents(create_pairwise_model(_CORRELATIONS), np.arange(2), _NO_PAIRS)
     sample_orders(create_pairwise_model(_CORRELATIONS), np.arange(2), _NO_PAIRS, seed=0)
-    find_ridges(_CORRELATIONS.matrix, 0.5)
     chain = np.eye(_NODE_COUNT, k=1, dtype=bool)
     draw_component(chain | chain.T, np.full((_NODE_COUNT, 2), 50.0))
 
 
 def compile_rules() -> None:
     apply_premises(_NO_PAIRS, NO_FACTS, Premises._make([_NO_PAIRS] * 5 + [True]), 0)
-    # A search with an oracle reaches the small kernels around them without waiting for the test's.
-    dag = np.eye(6, k=1, dtype=bool)
-    dag[0, 2] = dag[1, 4] = True
-    dictionary = Dictionary(tuple(Variable(name, "continuous") for name in "abcdef"))
-    search_graph(SeparationOracle(dag, np.ones((1, len(dag)), bool)), dictionary, SearchSettings())
 
 
-def compile_separators() -> None:
-    graph, effects = create_graph(_NO_PAIRS, NO_FACTS, np.arange(0)), _NO_PAIRS.astype(np.float32)
-    edges = Edges(_NO_PAIRS, _NO_PAIRS, effects, effects, _NO_PAIRS.astype(np.uint64))
-    propose_separators(graph, find_ancestry(graph, _NO_PAIRS), edges, _CORRELATIONS, _NO_PAIRS, 0, True)
+def compile_linear_algebra() -> None:
+    decompose_symmetric(solve(multiply(np.eye(2), np.eye(2)), np.eye(2)))
 
 
-TASKS = (compile_row_level_kernels, compile_order_and_layout, compile_rules, compile_separators)
+TASKS = (compile_search, compile_order_and_layout, compile_rules, compile_linear_algebra)
 
 if __name__ == "__main__":
     # The forked processes share the cost of the imports and of numba's initialization.

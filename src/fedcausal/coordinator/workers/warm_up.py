@@ -6,18 +6,17 @@ import numpy as np
 
 from fedcausal.discovery.pipeline import run_analysis
 from fedcausal.independence.decided_tests import DecidedTests
-from fedcausal.independence.kernel.combination import combine_effects
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import Arrays, decode_arrays, encode_arrays
 from fedcausal.protocol.graph_document import GraphDocument
-from fedcausal.protocol.queries import MarginalQuery, Query
-from fedcausal.protocol.roster import NoisePlan, Roster, RosterCohort, RosterSite
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.protocol.plans import RoundContent
+from fedcausal.protocol.queries import MarginalQuery, ProfileQuery, Query
+from fedcausal.protocol.roster import NoisePlan, PlanRound, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.queries.marginal.answer import Marginal, NoiseScales, encode_marginals
+from fedcausal.queries.profile.answer import FREQUENCY_COUNT
 from fedcausal.queries.registry import check_answer
-from fedcausal.queries.row_level.answer import create_empty_answer
 
 _RECORD_COUNT = 1_000_000
 _DICTIONARY = Dictionary(tuple(Variable(name, "binary", ("0", "1")) for name in "abcd"))
@@ -34,19 +33,26 @@ class _ModelAnswers:
             check_answer(_COHORT, _DICTIONARY, key.query, answer)
         return answers
 
+    def get_round_content(self, plan_round: PlanRound) -> RoundContent:
+        raise AssertionError("the roster has no plan, because family tests have no kernel of their own")
+
 
 def run_warm_up_search() -> GraphDocument:
-    # Empty row-level answers never reach the kernel that combines them.
-    cells, row = np.ones((1, 1)), np.ones(1)
-    combine_effects(cells, cells, cells, row, row, np.zeros(1, np.int64), 1)
     roster = Roster(_DICTIONARY, (RosterSite("site", (_COHORT,)),))
     return run_analysis(roster, (), SearchSettings(), _ModelAnswers(), DecidedTests(), thread_count=1)
 
 
 def _build_answer(query: Query) -> Arrays:
     count = len(_COVARIANCES)
-    if isinstance(query, RowLevelQuery):
-        return create_empty_answer(_DICTIONARY, query)
+    if isinstance(query, ProfileQuery):
+        return {
+            "owners": np.zeros(0, np.int64),
+            "ranges": np.zeros((0, 2)),
+            "coefficients": np.zeros((0, FREQUENCY_COUNT, count), np.float32),
+            "observed_shares": np.zeros((0, count)),
+            "units": np.ones(count),
+            "noise_deviation": np.ones(1),
+        }
     if isinstance(query, MarginalQuery):
         level_counts = np.full(2, _RECORD_COUNT // 2)
         marginals = [

@@ -1,24 +1,22 @@
 """Finds the variables that a few others nearly determine, although the dictionary declares no derivation."""
 
 import numpy as np
+from numpy.typing import NDArray
 
-from fedcausal.discovery.skeleton.state import Skeleton
-from fedcausal.independence.moment.covariances import Indices
+from fedcausal.discovery.skeleton.state import Problem
 from fedcausal.independence.parameters import MAX_DETERMINED_VARIANCE
-from fedcausal.numerics.matrices import invert_covariance, multiply_matrices
-from fedcausal.protocol.tester import Correlations
 
 _MAX_INPUT_COUNT = 4
 
 
-def list_determined_groups(skeleton: Skeleton) -> list[tuple[int, ...]]:
+def list_determined_groups(problem: Problem, is_edge: NDArray[np.bool_]) -> list[tuple[int, ...]]:
     """Regress each variable on its neighbours, by forward selection. Return each group of variables once."""
-    starts, matrix, _ = skeleton.problem.correlations
+    starts, matrix, _ = problem.correlations
     owners = np.repeat(np.arange(len(starts) - 1), np.diff(starts))
-    is_undeclared = ~np.isin(owners, list(skeleton.problem.knowledge.inputs))
+    is_undeclared = ~np.isin(owners, list(problem.knowledge.inputs))
     groups = set()
     for target in np.flatnonzero(is_undeclared & (np.diff(starts) == 1)[owners]):
-        features = np.append(target, np.flatnonzero(skeleton.is_edge[owners[target], owners] & is_undeclared))
+        features = np.append(target, np.flatnonzero(is_edge[owners[target], owners] & is_undeclared))
         residuals, group = matrix[np.ix_(features, features)], {int(owners[target])}
         # The pooled diagonal includes ridges.
         np.fill_diagonal(residuals, 1)
@@ -34,13 +32,3 @@ def list_determined_groups(skeleton: Skeleton) -> list[tuple[int, ...]]:
                     groups.add(frozenset(group))
                 break
     return sorted(tuple(sorted(group)) for group in groups if not any(other < group for other in groups))
-
-
-def measure_residual_variance(correlations: Correlations, variable: int, regressors: Indices) -> float:
-    """Return the share of the variance of `variable`'s first feature that `regressors` leave."""
-    starts, matrix, _ = correlations
-    features = np.concatenate([np.arange(*starts[index : index + 2]) for index in regressors.tolist()])
-    row = matrix[starts[variable], features][None]
-    return 1 - float(
-        multiply_matrices(row, invert_covariance(matrix[np.ix_(features, features)]), row.T)[0, 0]
-    )

@@ -1,34 +1,28 @@
 """The result of a check: a pair that stays unresolved, the reason, and the tests that show it."""
 
-from enum import IntEnum
+from enum import IntEnum, auto
 from typing import Generic, NamedTuple, TypeVar
 
 Key = TypeVar("Key")
 
 
 class UnresolvedReason(IntEnum):
-    """Why a check withdraws a pair's claim."""
+    """Why a check leaves a pair unresolved."""
 
-    NONE = 0
-    ONE_SITE = 1
-    SUBSTITUTE = 2
-    LOST_SITES = 3
-    PARENTS = 4
-    IRREGULAR = 5
-    BOUND = 6
-    RIVAL = 7
-    SPARSE = 8
-    SUBGROUP = 9
-    SUBGROUP_VARIANCE = 10
-    INCOMPLETE = 11
-    INTERACTION = 12
-    POLYNOMIALS = 13
-    CURVATURE = 14
-    DERIVED_PATH = 15
-    DETERMINED = 16
-    COLLIDER = 17
-    # The pair's deciding test has no verdict. Only the family skeleton records this as a finding.
-    INCONCLUSIVE = 18
+    # `report/reasons.py` has the sentence of each.
+    INCONCLUSIVE = auto()
+    PARENTS = auto()
+    BOUND = auto()
+    SUBSTITUTE = auto()
+    DERIVED_PATH = auto()
+    SUBGROUP = auto()
+    DEPTH = auto()
+    IRREGULAR = auto()
+    INCOMPLETE = auto()
+    INTERACTION = auto()
+    SPARSE = auto()
+    LOST_SITES = auto()
+    POLYNOMIALS = auto()
 
 
 class Finding(NamedTuple, Generic[Key]):

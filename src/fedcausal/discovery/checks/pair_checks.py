@@ -38,6 +38,14 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
     return min(tests, key=lambda test: test.upper, default=None)
 
 
+def check_depth(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """`max_depth` cut a set that could separate the pair."""
+    for pair, test in evidence.tests.items():
+        tests = [item.key for item in (test, *evidence.open_challenges.get(pair, ())) if item.is_truncated]
+        if tests and not find_separating_challenge(evidence, pair):
+            yield Finding(pair, UnresolvedReason.DEPTH, tuple(tests))
+
+
 def check_verdicts(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """The test given the parents shows neither a dependence nor its absence."""
     for pair, test in evidence.tests.items():
@@ -103,7 +111,10 @@ def check_substitutes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
                     # If only `rival` had the edge, this much of its effect would remain given `end`.
                     if bound * similarity > abs(edge.effect) * np.sqrt(1 - similarity**2):
                         yield Finding(
-                            separation.key.pair, UnresolvedReason.SUBSTITUTE, (separation.key, challenge_key)
+                            separation.key.pair,
+                            UnresolvedReason.SUBSTITUTE,
+                            (separation.key, challenge_key),
+                            end,
                         )
 
 
@@ -123,7 +134,9 @@ def check_derived_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]:
                 and (evidence.orders.positions[:, main_input] < evidence.orders.positions[:, x]).any()
             ):
                 for y in (main_input, derived):
-                    yield Finding((x, y), UnresolvedReason.DERIVED_PATH, (evidence.tests[x, main_input].key,))
+                    yield Finding(
+                        (x, y), UnresolvedReason.DERIVED_PATH, (evidence.tests[x, main_input].key,), derived
+                    )
 
 
 def check_selectors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
@@ -144,10 +157,11 @@ def check_selectors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
         if (
             test.net_z - parameters.INDEPENDENT_Z
         ) * test.error * test.slope_ratio < margin * summary.deviations[pair[0]]:
-            yield Finding(pair, UnresolvedReason.SUBGROUP, (test.key, *keys[pair]))
+            yield Finding(pair, UnresolvedReason.SUBGROUP, (test.key, *keys[pair]), keys[pair][0].x)
 
 
 CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
+    check_depth,
     check_verdicts,
     check_other_sets,
     check_precision,

@@ -6,7 +6,7 @@ from graphlib import CycleError, TopologicalSorter
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.graph.bitsets import find_reachable, list_members, pack_rows
+from fedcausal.graph.bitsets import compute_closure, find_reachable, list_members, pack_rows
 from fedcausal.independence.moment.subgroup_tests import list_subgroups
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
@@ -80,6 +80,17 @@ class IndexedKnowledge:
             "knowledge.required" + " with the dictionary's declarations" * bool(is_declared.any())
         )
         self.must_precede = self.is_required | ~self.may_precede.T
+
+    def select_variables(self, variables: Sequence[int], dictionary: Dictionary) -> "IndexedKnowledge":
+        """Return the knowledge about the ascending `variables`. `dictionary` has only those."""
+        selected, cells = IndexedKnowledge(Knowledge(), dictionary), np.ix_(variables, variables)
+        selected.may_precede, selected.is_forbidden = self.may_precede[cells], self.is_forbidden[cells]
+        selected.is_required, selected.is_declared = self.is_required[cells], self.is_declared[cells]
+        # A chain through other variables orders its ends too.
+        selected.must_precede = compute_closure(self.must_precede)[cells] & ~np.eye(
+            len(variables), dtype=np.bool_
+        )
+        return selected
 
     def sort_variables(self, variables: NDArray[np.int64]) -> NDArray[np.int64]:
         """Return an order that agrees with the tiers and required edges, and otherwise with `variables`."""

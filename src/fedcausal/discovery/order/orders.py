@@ -28,6 +28,8 @@ class Orders:
     # Shape (sample, variable), and (sample, effect, cause).
     positions: NDArray[np.int16]
     is_parent: NDArray[np.bool_]
+    # Like `positions`, with the samples whose parents are not fitted too.
+    all_positions: NDArray[np.int16]
 
     @cached_property
     def edge_shares(self) -> NDArray[np.float64]:
@@ -94,4 +96,4 @@ def summarize_orders(
         # Its inputs separate a derived variable from all earlier ones, so it must be as early as it can.
         order.remove(derived)
         order.insert(1 + max(map(order.index, np.flatnonzero(must_precede[:, derived]))), derived)
-    return Orders(order, selected, is_parent)
+    return Orders(order, selected, is_parent, positions)

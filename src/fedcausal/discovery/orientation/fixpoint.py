@@ -29,8 +29,8 @@ from fedcausal.discovery.orientation.rules import (
     apply_rules_2_and_8,
     apply_rules_6_and_7,
 )
-from fedcausal.discovery.skeleton.candidates import find_ancestry
 from fedcausal.discovery.skeleton.state import Problem
+from fedcausal.graph.bitsets import compute_closure
 from fedcausal.independence.moment.covariances import Indices
 from fedcausal.numerics.compilation import borrow_arrays
 from fedcausal.numerics.kernels import compile_cached
@@ -146,7 +146,7 @@ def _find_forbidden_paths(problem: Problem, graph: Graph) -> NDArray[np.bool_]:
     PC turns an arrowhead from knowledge into a tail, which rests on no fact that a conflict could discard.
     """
     knowledge = problem.knowledge
-    is_known = find_ancestry(graph, knowledge.may_precede).is_known
+    is_known = compute_closure(graph.marks.T == TAIL)
     is_forbidden = knowledge.is_forbidden | ~knowledge.may_precede | (graph.marks.T == ARROW)
     is_on_path = np.zeros_like(is_known)
     for cause, effect in np.argwhere(is_known & is_forbidden).tolist():

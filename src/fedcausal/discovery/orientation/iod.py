@@ -9,11 +9,10 @@ from msgspec import structs
 from numpy.typing import NDArray
 
 from fedcausal.discovery.driver import Driver
+from fedcausal.discovery.orientation.triples import Adjacencies
 from fedcausal.discovery.result import SearchResult
-from fedcausal.discovery.run import Draft
 from fedcausal.discovery.sets import Sets, count_members
-from fedcausal.discovery.skeleton.separators import remove_edges
-from fedcausal.discovery.skeleton.state import Request, Skeleton, Steps, request_tests
+from fedcausal.discovery.skeleton.state import Problem, Request, Steps, request_tests
 from fedcausal.graph.bitsets import pack_words
 from fedcausal.graph.enumeration import (
     EquivalenceClasses,
@@ -25,40 +24,30 @@ from fedcausal.graph.enumeration import (
 from fedcausal.independence.moment.covariances import Indices
 from fedcausal.independence.parameters import MIN_SUPPORT, REPLICATE_COUNT
 from fedcausal.protocol.graph_document import Conflict, Edge, MarkName, MarkReason
-from fedcausal.protocol.test_keys import METHOD_NAMES, list_keys
-from fedcausal.protocol.tester import Method, TestBatch, Verdict
+from fedcausal.protocol.test_keys import list_keys
+from fedcausal.protocol.tester import TestBatch, Verdict
 
 # The enumeration stops beyond this many graphs, and a result lists at most the sparsest MAX_LISTED_COUNT.
 MAX_GRAPH_COUNT = 100_000
 MAX_LISTED_COUNT = 2_000
 
 
-def _list_keys(skeleton: Skeleton) -> tuple[Indices, Indices, Sets]:
-    variables = skeleton.problem.variables
+def _list_keys(problem: Problem) -> tuple[Indices, Indices, Sets]:
+    variables = problem.variables
     keys = [
         (pair, subset) for pair in list_pairs(len(variables)) for subset in list_subsets(len(variables), pair)
     ]
-    is_given = np.zeros((len(keys), len(skeleton.is_edge)), np.bool_)
+    is_given = np.zeros((len(keys), len(problem.is_observed)), np.bool_)
     for row, (_, subset) in enumerate(keys):
         is_given[row, variables[list(subset)]] = True
     x, y = variables[np.array([pair for pair, _ in keys]).T]
     return x, y, pack_words(is_given)
 
 
-def _find_testable(skeleton: Skeleton, x: Indices, y: Indices, sets: Sets) -> NDArray[np.bool_]:
-    is_held = skeleton.problem.coverage.count_holders(x, y, sets) > 0
-    is_determined = skeleton.find_determined(x, sets) | skeleton.find_determined(y, sets)
-    return is_held & ~is_determined & (count_members(sets) <= skeleton.problem.max_depth)
-
-
-def test_all_subsets(draft: Draft) -> Steps[Draft]:
-    skeleton = draft.skeleton
-    x, y, sets = _list_keys(skeleton)
-    rows = _find_testable(skeleton, x, y, sets) & skeleton.is_edge[x, y] & skeleton.problem.is_observed[x, y]
-    x, y, sets = x[rows], y[rows], sets[rows]
-    skeleton.record_tests(x, y, sets, (yield request_tests(x, y, sets, "iod")))
-    facts, graph = yield from remove_edges(skeleton, draft.is_parent)
-    return draft._replace(facts=facts, graph=graph)
+def _find_testable(problem: Problem, x: Indices, y: Indices, sets: Sets) -> NDArray[np.bool_]:
+    is_held = problem.coverage.count_holders(x, y, sets) > 0
+    is_determined = problem.find_determined(x, sets) | problem.find_determined(y, sets)
+    return is_held & ~is_determined & (count_members(sets) <= problem.max_depth)
 
 
 class ConsistentGraphs(NamedTuple):
@@ -66,35 +55,34 @@ class ConsistentGraphs(NamedTuple):
     classes: EquivalenceClasses | None
     # The independent tests that some graph does not explain.
     ignored_tests: TestBatch
-    ignored_methods: NDArray[np.uint8]
     # The moment tests that constrain the graphs, and their verdicts.
     tests: Request
     verdicts: NDArray[np.uint8]
 
 
-def find_consistent_graphs(skeleton: Skeleton) -> Steps[ConsistentGraphs]:
+def find_consistent_graphs(problem: Problem, adjacencies: Adjacencies) -> Steps[ConsistentGraphs]:
     """An effect below the threshold reads as independence, which often leaves no graph at all.
 
     Then only each pair's separating test counts, and these are ignored in turn, the largest effect first.
     A complete graph explains every dependence, so this ends with a graph. See journal/search-overlap.md.
     """
     variables, knowledge, (x, y, sets) = (
-        skeleton.problem.variables,
-        skeleton.problem.knowledge,
-        _list_keys(skeleton),
+        problem.variables,
+        problem.knowledge,
+        _list_keys(problem),
     )
-    is_separator = skeleton.is_separated[x, y] & (skeleton.weakest.sets[x, y] == sets).all(axis=1)
-    # Where knowledge or a row-level test decided a pair, its moment tests constrain nothing.
-    methods = skeleton.weakest.methods[x, y] * skeleton.is_separated[x, y]
-    is_tested = _find_testable(skeleton, x, y, sets) & (methods == Method.MOMENT)
-    verdicts = np.where(is_separator, Verdict.INDEPENDENT, Verdict.UNTESTABLE)
+    separations, is_tested = adjacencies.separations, _find_testable(problem, x, y, sets)
+    is_separator = separations.is_set[x, y] & (separations.sets[x, y] == sets).all(axis=1)
     tests = request_tests(x[is_tested], y[is_tested], sets[is_tested], "iod")
-    verdicts[is_tested] = tested_verdicts = (yield tests).verdict
-    independent_rows = np.flatnonzero((verdicts == Verdict.INDEPENDENT) & ~skeleton.is_edge[x, y])
-    separating_rows = np.flatnonzero(is_separator)
-    separating_rows = separating_rows[
-        np.argsort(-skeleton.weakest.outcomes.effect[x, y][is_separator], kind="stable")
-    ]
+    outcomes, verdicts, effects = (yield tests), np.full(len(x), Verdict.UNTESTABLE), np.zeros(len(x))
+    verdicts[is_tested] = tested_verdicts = outcomes.verdict
+    effects[is_tested] = outcomes.effect
+    # A family test can separate a pair whose moment tests are biased. Those then constrain nothing.
+    for row in np.flatnonzero(is_separator & (verdicts != Verdict.INDEPENDENT)):
+        verdicts[(x == x[row]) & (y == y[row])] = Verdict.UNTESTABLE
+        verdicts[row] = Verdict.INDEPENDENT
+    independent_rows = np.flatnonzero((verdicts == Verdict.INDEPENDENT) & ~adjacencies.is_edge[x, y])
+    separating_rows = np.flatnonzero(is_separator)[np.argsort(-effects[is_separator], kind="stable")]
     selection = np.ix_(variables, variables)
     for rows in (independent_rows, *(separating_rows[start:] for start in range(len(separating_rows) + 1))):
         shape = (len(list_pairs(len(variables))), -1)
@@ -112,7 +100,7 @@ def find_consistent_graphs(skeleton: Skeleton) -> Steps[ConsistentGraphs]:
     )
     rows = independent_rows[~is_explained[independent_rows]]
     ignored = request_tests(x[rows], y[rows], sets[rows], "iod").batch
-    return ConsistentGraphs(classes, ignored, methods[rows], tests, tested_verdicts)
+    return ConsistentGraphs(classes, ignored, tests, tested_verdicts)
 
 
 def measure_agreement(driver: Driver, graphs: ConsistentGraphs) -> float:
@@ -189,10 +177,7 @@ def add_consistent_graphs(
             "No ancestral graph agrees with every test. The listed graphs ignore independent tests of "
             f"{', '.join(pairs)}, which may have missed a weak effect.",
             result.variables,
-            tuple(
-                structs.replace(key, method=METHOD_NAMES[method])
-                for key, method in zip(keys, graphs.ignored_methods, strict=True)
-            ),
+            tuple(keys),
         )
         result = replace(result, conflicts=(*result.conflicts, conflict))
     graph_count = len(classes.is_adjacent)

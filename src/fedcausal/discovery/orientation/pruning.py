@@ -10,14 +10,13 @@ from numpy.typing import NDArray
 
 from fedcausal.discovery.sets import Sets
 from fedcausal.graph.bitsets import pack_words, unpack_words
-from fedcausal.independence.moment.covariances import Floats, Indices
-from fedcausal.numerics.compilation import compile_kernel, compile_shared_subroutine
+from fedcausal.independence.moment.covariances import Indices
+from fedcausal.numerics.compilation import compile_kernel
+from fedcausal.numerics.sweep import ROUNDING_ERROR, condition_matrix, sweep_matrix
 from fedcausal.protocol.tester import Correlations
 
 # All removals together may move the partial covariance by this many standard errors.
 _MAX_SHIFT_Z = 1.0
-# Covariances and pivots below this are rounding errors.
-_ROUNDING_ERROR = 1e-10
 
 
 def prune_separators(correlations: Correlations, x: Indices, y: Indices, sets: Sets) -> Sets:
@@ -44,9 +43,9 @@ def _remove_members(correlations: Correlations, x: Indices, y: Indices, is_membe
             offsets[index + 1] = offsets[index] + starts[variables[index] + 1] - first
             for offset in range(offsets[index], offsets[index + 1]):
                 features[offset] = first + offset - offsets[index]
-        _condition_matrix(matrix, features[: offsets[count]], offsets[2], 1.0, swept)
+        condition_matrix(matrix, features[: offsets[count]], offsets[2], 1.0, swept)
         original = swept[: offsets[1], : offsets[2]].copy()
-        limit = (_MAX_SHIFT_Z * errors[starts[x[row]], starts[y[row]]] + _ROUNDING_ERROR) ** 2
+        limit = (_MAX_SHIFT_Z * errors[starts[x[row]], starts[y[row]]] + ROUNDING_ERROR) ** 2
         while True:
             best, least_shift = -1, limit
             for index in range(2, count):
@@ -54,7 +53,7 @@ def _remove_members(correlations: Correlations, x: Indices, y: Indices, is_membe
                     size = offsets[2] + offsets[index + 1] - offsets[index]
                     for offset in range(size):
                         features[offset] = offset + (offsets[index] - offsets[2]) * (offset >= offsets[2])
-                    _condition_matrix(swept, features[:size], offsets[2], -1.0, trial)
+                    condition_matrix(swept, features[:size], offsets[2], -1.0, trial)
                     shift = 0.0
                     for i in range(offsets[1]):
                         for j in range(offsets[1], offsets[2]):
@@ -65,29 +64,4 @@ def _remove_members(correlations: Correlations, x: Indices, y: Indices, is_membe
                 break
             is_member[row, variables[best]] = False
             for pivot in range(offsets[best], offsets[best + 1]):
-                _sweep_matrix(swept, offsets[count], pivot, -1.0)
-
-
-@compile_shared_subroutine
-def _condition_matrix(
-    source: Floats, indices: Indices, first_pivot: int, sign: float, result: Floats
-) -> None:
-    """Copy the rows and columns `indices` to `result`, and sweep those from `first_pivot` on."""
-    for i in range(len(indices)):
-        for j in range(len(indices)):
-            result[i, j] = source[indices[i], indices[j]]
-    for pivot in range(first_pivot, len(indices)):
-        _sweep_matrix(result, len(indices), pivot, sign)
-
-
-@compile_shared_subroutine
-def _sweep_matrix(matrix: Floats, size: int, pivot: int, sign: float) -> None:
-    """Condition the first `size` rows on `pivot` by the sweep operator. A `sign` of -1 undoes that."""
-    inverse = sign / max(sign * matrix[pivot, pivot], _ROUNDING_ERROR)
-    for i in range(size):
-        factor = matrix[i, pivot] * inverse
-        for j in range(size if i != pivot else 0):
-            matrix[i, j] -= factor * matrix[pivot, j]
-    for i in range(size):
-        matrix[i, pivot] = matrix[pivot, i] = sign * inverse * matrix[pivot, i]
-    matrix[pivot, pivot] = -inverse
+                sweep_matrix(swept, offsets[count], pivot, -1.0)

@@ -38,7 +38,9 @@ def list_alternative_sets(
     x, y, given, _ = test.key
     is_linked, is_ancestor, is_excluded = neighbourhoods
     starts, matrix, _ = summary.correlations
-    is_similar = (np.abs(matrix[np.ix_(starts[[x, y]], starts[:-1])]) > _MIN_COPY_CORRELATION).any(axis=0)
+    is_similar: NDArray[np.bool_] = np.asarray(
+        (np.abs(matrix[np.ix_(starts[[x, y]], starts[:-1])]) > _MIN_COPY_CORRELATION).any(axis=0)
+    )
     # A derived variable is only as close to a third variable as its inputs are.
     is_similar[list(summary.inputs)] = False
     is_added = (is_linked[x] & is_linked[y] | is_similar) & ~(is_excluded[:, x] & is_excluded[:, y])

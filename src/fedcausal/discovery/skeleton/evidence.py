@@ -120,6 +120,8 @@ class Evidence:
 
 def _shows_dependence(test: Test) -> bool:
     """Few challenges are tested, so they need a lower z-score than the pair's first test."""
+    if test.is_truncated:
+        return False
     if test.key.regression is None and abs(test.effect) < parameters.CHALLENGE_BIAS_RATIO * test.lack_of_fit:
         return False
     return test.verdict == Verdict.DEPENDENT or (

@@ -5,9 +5,9 @@ from itertools import combinations, product
 
 import numpy as np
 
-from fedcausal.discovery.skeleton.plan import Regression
 from fedcausal.discovery.skeleton.start_values import estimate_coefficients
 from fedcausal.independence.family import parameters
+from fedcausal.independence.family.design import Regression
 from fedcausal.independence.family.statistic import FamilyFit
 from fedcausal.independence.family.terms import MASK_POSITION, FeatureId, IndexedFamily, Term
 from fedcausal.independence.moment.summary import Summary
@@ -45,7 +45,7 @@ def build_family(
 
     is_holder = summary.is_held[:, [child, *regression.required]].all(axis=1)
     row_count = max(summary.estimate_row_count({child, *regression.required}) * shares[child, child], 1.0)
-    complete_share = float(np.clip(row_count / max(summary.row_counts @ is_holder, 1), 0.05, 1))
+    complete_share = float(np.clip(row_count / max(float(summary.row_counts[is_holder].sum()), 1), 0.05, 1))
     noise_error = expected_noise * np.sqrt(is_holder.sum() * complete_share) / row_count
     weight = float(np.clip(noise_error / regression.target_error, parameters.MIN_FAMILY_WEIGHT, 1))
 
@@ -98,7 +98,9 @@ def build_family(
     mask_indices = {
         variable: terms.index((FeatureId(owner, MASK_POSITION),)) for variable, owner in masks.items()
     }
-    return IndexedFamily(query, response, regression.required, terms, mask_indices)
+    return IndexedFamily(
+        query, response, regression.required, terms, mask_indices, dict(enumerate(summary.bases))
+    )
 
 
 def _choose_terms(

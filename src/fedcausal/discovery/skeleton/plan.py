@@ -1,30 +1,14 @@
 """Groups the tests that a round needs into regressions."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
 
 import numpy as np
 
 from fedcausal.independence.family import parameters
+from fedcausal.independence.family.design import Regression
 from fedcausal.independence.family.verdicts import Test, compute_notable_effect
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_shifts
-
-
-@dataclass(frozen=True)
-class Regression:
-    """Tests each of `tested` against `child`, given the other `members`."""
-
-    child: int
-    members: frozenset[int]
-    tested: frozenset[int]
-    required: frozenset[int]
-    # The standard error, of a partial correlation, that suffices for all of its tests.
-    target_error: float
-
-    @property
-    def variables(self) -> frozenset[int]:
-        return self.members | self.tested
 
 
 def plan_regressions(

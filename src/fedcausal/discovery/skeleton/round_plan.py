@@ -6,9 +6,10 @@ A regression's value is about the number of statuses that it could change.
 from collections import defaultdict
 
 from fedcausal.discovery.skeleton.evidence import Evidence
-from fedcausal.discovery.skeleton.plan import Regression, plan_regressions
+from fedcausal.discovery.skeleton.plan import plan_regressions
 from fedcausal.discovery.skeleton.term_budget import select_regressions
 from fedcausal.independence.family import parameters
+from fedcausal.independence.family.design import Regression
 from fedcausal.independence.family.verdicts import Test, compute_notable_effect
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.protocol.tester import Verdict

@@ -61,5 +61,5 @@ def decide_skeleton(
             statuses[pair] = "adjacent"
     unresolved = {pair: items for pair, items in findings.items() if statuses[pair] == "unresolved"}
     return Skeleton(
-        evidence.order, evidence.orders.positions, evidence.parents, statuses, tests, bounds, unresolved
+        evidence.order, evidence.orders.all_positions, evidence.parents, statuses, tests, bounds, unresolved
     )

@@ -3,8 +3,8 @@
 from collections.abc import Mapping
 
 from fedcausal.discovery.skeleton.families import list_responses
-from fedcausal.discovery.skeleton.plan import Regression
 from fedcausal.independence.family import parameters
+from fedcausal.independence.family.design import Regression
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.protocol.family_queries import MAX_TERM_COUNT
 

@@ -17,7 +17,6 @@ from fedcausal.evidence.explanation.findings import (
     ExplainedMark,
     ExplainedTest,
     Finding,
-    find_row_level_keys,
     list_deciding_tests,
 )
 from fedcausal.evidence.explanation.stability import EdgeStability, describe_stability
@@ -80,7 +79,6 @@ class PairExplainer:
         self._inspector = inspector if inspector and is_recomputable(inspector.roster) else None
         self._concealment = Concealment(self._roster, withheld_sites)
         self._graph = self._concealment.conceal_graph(graph)
-        self._row_level_keys = find_row_level_keys(self._inspector) if self._inspector else {}
         self._site_variables = {
             s.name: s.variable_names for s in (self._roster.sites if self._roster else ())
         }
@@ -129,7 +127,7 @@ class PairExplainer:
                 {n for f in findings if isinstance(f, Edge) for n in (f.source, f.target)}
             )
         thresholds = self._graph.settings.thresholds
-        return Evidence(findings, thresholds, self._inspector, self._row_level_keys, self._concealment)
+        return Evidence(findings, thresholds, self._inspector, self._concealment)
 
     def explain_finding(self, finding: Finding, evidence: Evidence, is_complete: bool) -> Explanation:
         finding = self._concealment.conceal_finding(finding)

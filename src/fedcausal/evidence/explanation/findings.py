@@ -7,21 +7,17 @@ import msgspec
 
 from fedcausal.evidence import wording
 from fedcausal.evidence.concealment import Concealment
-from fedcausal.evidence.explanation.stability import EdgeStability, assess_adjacencies, list_adjacency_keys
+from fedcausal.evidence.explanation.stability import EdgeStability, assess_adjacencies
 from fedcausal.protocol.graph_document import Edge, MarkName, MarkReason, Separation, TestKey, TestSummary
 from fedcausal.protocol.settings import Thresholds
-from fedcausal.protocol.test_keys import list_keys
-from fedcausal.protocol.tester import Method
 
 if TYPE_CHECKING:
     from fedcausal.independence.description import SiteEffect, TestDescription
     from fedcausal.independence.inspection import Inspector
 
-_ROW_LEVEL_TITLE = "Row-level test"
 _DOUBTFUL_TITLE = "Doubtful test"
 
 Finding = Edge | Separation
-RowLevelKeys = dict[tuple[str, str], TestKey]
 
 
 class SiteEstimate(msgspec.Struct, frozen=True):
@@ -67,7 +63,6 @@ class Evidence:
         findings: Sequence[Finding],
         thresholds: Thresholds,
         inspector: "Inspector | None",
-        row_level_keys: RowLevelKeys,
         concealment: Concealment,
     ) -> None:
         self._thresholds = thresholds
@@ -75,13 +70,9 @@ class Evidence:
         self._summaries = {edge.weakest_test.key: edge.weakest_test for edge in edges if edge.weakest_test}
         self._descriptions: dict[TestKey, TestDescription] = {}
         self.stabilities: dict[TestKey, EdgeStability] = {}
-        adjacency_keys = list_adjacency_keys(edges)
-        pairs = [(key.x, key.y) for key in adjacency_keys]
-        self._row_level_keys = {pair: row_level_keys[pair] for pair in pairs if pair in row_level_keys}
         if inspector is None:
             return
         deciding_keys = {key for finding in findings for key in list_deciding_tests(finding)}
-        deciding_keys.update(self._row_level_keys.values())
         keys = {*deciding_keys, *(TestKey(key.x, key.y) for key in deciding_keys)}
         keys.update(key for edge in edges for key in list_cited_keys(edge))
         for test in filter(None, inspector.find_tests(list(keys), thresholds)):
@@ -93,10 +84,9 @@ class Evidence:
         self.stabilities = {entry.test: entry for entry in entries}
 
     def explain_tests(self, finding: Finding, holding_sites: Collection[str]) -> tuple[ExplainedTest, ...]:
-        """Return the deciding tests and, for comparison, the pair's row-level and unadjusted tests."""
+        """Return the deciding tests and, for comparison, the pair's unadjusted test."""
         titles = list_deciding_tests(finding)
         for key in list(titles)[:1]:
-            titles.setdefault(self._row_level_keys.get((key.x, key.y), key), _ROW_LEVEL_TITLE)
             titles.setdefault(TestKey(key.x, key.y), "Before adjustment")
         return tuple(
             self._explain_test(finding, title, key, holding_sites)
@@ -153,8 +143,6 @@ class Evidence:
         summary, description = self._summaries[key], self._descriptions.get(key)
         sites = tuple(map(_convert_to_strength, description.sites if description else ()))
         sentence = wording.describe_test(summary, self._thresholds)
-        if title == _ROW_LEVEL_TITLE and summary.verdict == "independent":
-            sentence += " It could have missed the effect that the other tests show, so the edge stays."
         if isinstance(finding, Edge) and title == _DOUBTFUL_TITLE and summary.verdict == "dependent":
             sentence += f" The edge is in doubt all the same: {finding.status_reason.rstrip('.')}."
         absent_sites = sorted({*holding_sites} - {row.site for row in sites}) if sites else []
@@ -165,16 +153,6 @@ class Evidence:
         test = self._summaries.get(key)
         strength = f", strength {test.effect:.3f}" if test and test.effect is not None else ""
         return wording.describe_key(key) + (f": {test.verdict}{strength}" if test else "")
-
-
-def find_row_level_keys(inspector: "Inspector") -> RowLevelKeys:
-    """Return, for each pair that has one, the row-level test that was decided first."""
-    found: RowLevelKeys = {}
-    for batch in inspector.decided_tests.list_batches(0, len(inspector.decided_tests)):
-        if batch.method == Method.ROW_LEVEL:
-            for key in list_keys(batch, inspector.roster.dictionary.names):
-                found.setdefault((key.x, key.y), key)
-    return found
 
 
 def _convert_to_strength(site: "SiteEffect") -> SiteEstimate:

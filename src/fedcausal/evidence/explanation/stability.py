@@ -150,7 +150,7 @@ def assess_tests(
         ]
         for other in (thresholds, *list_stricter_thresholds(thresholds))
     ]
-    omissions = inspector.judge_records(keys, [item.omission_records for item in descriptions], thresholds)
+    omissions = inspector.judge_records([item.omission_records for item in descriptions], thresholds)
     entries = []
     for description, outcomes, (own, *stricter) in zip(
         descriptions, omissions, zip(*columns, strict=True), strict=True

@@ -62,8 +62,6 @@ PRODUCT_COUNT = 6
 MAX_DEGREE = 8
 # With more noise than this on an effect, a family has only cubics and half of the products.
 MAX_DETAILED_ERROR = 0.004
-# The share of the price that the first family round takes.
-FIRST_ROUND_SHARE = 0.4
 # A moment test omits the parents that some sites lack, while their paths add up to less than this z-score.
 MAX_OMITTED_Z = 0.7
 # A family test needs the complete cases of a conditioner if the paths through missing values exceed this

@@ -34,6 +34,9 @@ class Estimate(NamedTuple):
     slope_ratio: float
     site_effects: Floats
     site_errors: Floats
+    # For each of those, the index of its answer, and its number of complete cases.
+    strata: Indices
+    record_counts: Floats
 
 
 class _Pool(NamedTuple):
@@ -53,14 +56,18 @@ def solve_filtered(matrices: Floats, targets: Floats, factors: Floats) -> Floats
     return np.linalg.solve(scaled @ scaled + 4 * size * np.eye(size), scaled @ (targets / columns)) / columns
 
 
+def _is_usable(answer: FamilySums | None) -> bool:
+    return answer is not None and answer.information[0, 0] > 5 * answer.information_factors[0] ** 2
+
+
 class FamilyFit:
     """The answers of all sites to one family. Arrays have one row for each site with an answer."""
 
     def __init__(self, summary: Summary, family: IndexedFamily, answers: Sequence[FamilySums | None]) -> None:
         self.family, self._summary, size = family, summary, len(family.terms)
-        used = [
-            item for item in answers if item and item.information[0, 0] > 5 * item.information_factors[0] ** 2
-        ]
+        used = [item for item in answers if item and _is_usable(item)]
+        self._strata = np.array([index for index, item in enumerate(answers) if _is_usable(item)], np.int64)
+        self._record_counts = np.array([item.record_count for item in used])
         self._is_released = np.array([item.is_pair_released for item in used], np.bool_).reshape(
             -1, size, size
         )
@@ -140,7 +147,7 @@ class FamilyFit:
         """Estimate the effect of each tested feature of `variable`, given `given` and its earlier
         features.
         """
-        tested_count = self._summary.bases[variable].tested_count
+        tested_count = self.family.bases[variable].tested_count
         tested = [
             index
             for index, term in enumerate(self.family.terms)
@@ -214,7 +221,7 @@ class FamilyFit:
         self, given: frozenset[int], adjusted: Sequence[int]
     ) -> Iterable[tuple[float, set[int]]]:
         """Yield groups of terms, each with the multiple of its adjustment that may remain as bias."""
-        family, bases = self.family, self._summary.bases
+        family, bases = self.family, self.family.bases
         curves, last_curves, interactions, directions = set(), set(), set(), set()
         for index in adjusted[1:]:
             variable, position = family.terms[index][0]
@@ -328,6 +335,8 @@ class FamilyFit:
             1 / factor,
             factor * scores / smoothed,
             factor / np.sqrt(precisions),
+            self._strata[sites],
+            self._record_counts[sites],
         )
 
 

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedcausal.independence.moment.bases import Basis
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.protocol.family_queries import Family
 
@@ -34,6 +35,8 @@ class IndexedFamily:
     terms: tuple[Term, ...]
     # For each optional variable with missing values, the index of its mask in `terms`.
     mask_indices: Mapping[int, int]
+    # By variable: the bases that the plan was derived with. Those of another roster's summary can differ.
+    bases: Mapping[int, Basis]
 
     @property
     def is_logistic(self) -> bool:

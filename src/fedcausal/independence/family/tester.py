@@ -1,149 +1,134 @@
-"""Runs tests by their keys, from the stored answers."""
+"""The tests of one search, by the indices of its own variables."""
 
-from collections.abc import Callable, Sequence
-from itertools import chain
+from collections.abc import Sequence
 
 import numpy as np
 
-from fedcausal.discovery.skeleton.families import build_family, list_responses
-from fedcausal.discovery.skeleton.plan import Regression
-from fedcausal.independence.engine import TestEngine
-from fedcausal.independence.family import parameters
-from fedcausal.independence.family.statistic import FamilyFit
-from fedcausal.independence.family.verdicts import (
-    Test,
-    TestKey,
-    compute_notable_effect,
-    judge_estimate,
-    judge_interval,
-    select_deciding_test,
-)
+from fedcausal.independence.family.design import Regression
+from fedcausal.independence.family.verdicts import Test, TestKey
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.moment.surrogate import compute_correlations, compute_shifts
-from fedcausal.protocol.family_queries import FamilyQuery, build_family_query
-from fedcausal.protocol.tester import NO_VARIABLE, Verdict, create_batch
-from fedcausal.queries.family.answer import FamilySums
-
-# Returns the answers to a query at a price of rho, by stratum and family.
-AskSites = Callable[[FamilyQuery, float], Sequence[Sequence[FamilySums | None]]]
-
-# About the squared sensitivity that one family of weight 1 adds to a round.
-_SQUARED_NORM_PER_FAMILY = 70.0
+from fedcausal.independence.moment.surrogate import measure_adjustments
+from fedcausal.independence.records import Records, compute_errors
+from fedcausal.independence.verdicts import VerdictRule
+from fedcausal.protocol.test_keys import MAX_GIVEN_COUNT
+from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch, Verdict, create_batch
 
 
 class Tester:
-    def __init__(self, engine: TestEngine, summary: Summary, ask_sites: AskSites) -> None:
-        self.summary, self._engine, self._ask_sites = summary, engine, ask_sites
-        # The plan so far, and for each regression the fit of each response.
-        self.regressions: list[Regression] = []
-        self.fits: list[list[FamilyFit]] = []
+    """Variable i of the search is `variables[i]` of the dictionary. The other variables count as hidden."""
+
+    def __init__(
+        self,
+        summary: Summary,
+        variables: Sequence[int],
+        rounds: Sequence[Sequence[Regression]],
+        rule: VerdictRule,
+        max_depth: int = MAX_GIVEN_COUNT,
+    ) -> None:
+        """`summary` and `rounds` span the dictionary, and `rule` reads the records."""
+        self.summary, self.variables = summary.select_variables(variables), np.array(variables, np.int64)
+        self.max_depth, self._rule = max_depth, rule
+        positions, start = {variable: position for position, variable in enumerate(variables)}, 0
+        # The regressions that have no hidden member by their index in the plan, and each round's indices.
+        self.regressions: dict[int, Regression] = {}
+        self.rounds: list[list[int]] = []
+        for regressions in rounds:
+            converted = enumerate((item.convert_indices(positions) for item in regressions), start)
+            usable = {index: item for index, item in converted if item}
+            self.regressions |= usable
+            self.rounds.append(list(usable))
+            start += len(regressions)
         self._tests: dict[TestKey, Test] = {}
 
-    def ask_round(self, regressions: Sequence[Regression], rho: float) -> range:
-        """Append `regressions` to the plan, store the sites' answers, and return the new indices."""
-        summary, groups = self.summary, []
-        expected_noise = float(np.sqrt(_SQUARED_NORM_PER_FAMILY * (len(regressions) + 5) / (2 * rho)))
-        for regression in regressions:
-            earlier = [
-                fits
-                for item, fits in zip(self.regressions, self.fits, strict=True)
-                if item.child == regression.child
-            ]
-            groups.append(
-                [
-                    build_family(
-                        summary,
-                        regression,
-                        response,
-                        [fits[response.position] for fits in earlier],
-                        expected_noise,
-                    )
-                    for response in list_responses(summary, regression.child)
-                ]
-            )
-        if groups:
-            query = build_family_query(
-                tuple(family.query for family in chain(*groups)),
-                "follow_up" if self.regressions else "families",
-            )
-            answers = zip(*self._ask_sites(query, rho), strict=True)
-            self.fits += [[FamilyFit(summary, family, next(answers)) for family in group] for group in groups]
-        self.regressions += regressions
-        return range(len(self.regressions) - len(regressions), len(self.regressions))
-
     def run_tests(self, keys: Sequence[TestKey]) -> list[Test]:
-        new_keys = [key for key in dict.fromkeys(keys) if key not in self._tests]
-        if moment_keys := [key for key in new_keys if key.regression is None]:
-            self._tests.update(zip(moment_keys, self._run_moment_tests(moment_keys), strict=True))
-        self._tests.update(
-            (key, self._run_family_test(key, key.regression))
-            for key in new_keys
-            if key.regression is not None
-        )
+        """A set of more than `max_depth` variables gets the moment test of its most relevant members."""
+        requests = {key: self._limit_depth(key) for key in keys if key not in self._tests}
+        for method in (Method.MOMENT, Method.FAMILY):
+            new_keys = [key for key in dict.fromkeys(requests.values()) if _get_method(key) == method]
+            if new_keys:
+                records = self._rule.get_records(self.build_batch(new_keys, method))
+                self._tests.update(zip(new_keys, self._convert_records(new_keys, records), strict=True))
+        for key, limited in requests.items():
+            if key != limited:
+                test = self._tests[limited]
+                is_truncated = test.verdict != Verdict.INDEPENDENT
+                self._tests[key] = (
+                    test._replace(verdict=Verdict.INCONCLUSIVE, is_truncated=True) if is_truncated else test
+                )
         return [self._tests[key] for key in keys]
 
-    def _run_family_test(self, key: TestKey, regression_index: int) -> Test:
-        notable_effect = compute_notable_effect(self.summary, key.x, key.y)
-        tests = [
-            Test(
-                key,
-                judge_estimate(item, notable_effect),
-                item.effect,
-                item.error,
-                item.noise_error,
-                item.lack_of_fit,
-                (item.position, position),
-                item.slope_ratio,
-            )
-            for position, fit in enumerate(self.fits[regression_index])
-            for item in fit.estimate_effects(key.x, key.given)
-        ]
-        return select_deciding_test(tests) if tests else Test(key, Verdict.UNTESTABLE)
-
-    def _run_moment_tests(self, keys: Sequence[TestKey]) -> list[Test]:
-        sets = np.full((len(keys), max(len(key.given) for key in keys)), NO_VARIABLE, np.int16)
+    def build_batch(self, keys: Sequence[TestKey], method: Method) -> TestBatch:
+        """Return `keys`, which all have `method`, by the indices of the dictionary."""
+        sets = np.full((len(keys), max((len(key.given) for key in keys), default=0)), NO_VARIABLE, np.int16)
         for row, key in zip(sets, keys, strict=True):
             row[: len(key.given)] = sorted(key.given)
-        records = self._engine.compute_records(
-            create_batch([key.x for key in keys], [key.y for key in keys], sets)
-        )
-        columns = records[
-            ["effect", "z_score", "standard_error", "misfit", "noise_share", "site_count", "component"]
-        ]
-        return [
-            self._convert_record(key, *values) for key, values in zip(keys, columns.tolist(), strict=True)
-        ]
+        indices = np.append(self.variables, NO_VARIABLE).astype(np.int16)
+        x, y = indices[[key.x for key in keys]], indices[[key.y for key in keys]]
+        if method == Method.MOMENT:
+            return create_batch(x, y, indices[sets])
+        regressions = np.array([key.regression for key in keys], np.int16).reshape(len(keys), 1)
+        return create_batch(x, y, indices[sets], regressions, method)
 
-    def _convert_record(
-        self,
-        key: TestKey,
-        effect: float,
-        z_score: float,
-        error: float,
-        misfit: float,
-        noise_share: float,
-        site_count: int,
-        component: int,
-    ) -> Test:
-        summary, (x, y, given, _) = self.summary, key
-        # A derived `x` may cause `y`, so a set that fixes it shows nothing.
-        if not site_count or (summary.is_fixed(x, given) and not summary.is_fixed(y, given)):
-            return Test(key, Verdict.UNTESTABLE)
-        # A statistic with several cells has a lower z-score than its effect over the error of one cell.
-        error, positions = max(error, effect / max(z_score, 1), 1e-9), (0, 0)
-        noise_error = error * max(noise_share, 0) ** 0.5
-        if effect > parameters.INDEPENDENT_Z * error:
-            correlations = compute_correlations(summary, x, y, given)
-            positions = divmod(int(np.abs(correlations).argmax()), correlations.shape[1])
-            shifts = compute_shifts(summary, x, y, given, positions)
-            misfit += sum(abs(shifts[item]) * summary.unadjusted_shares[item] for item in sorted(given))
-            effect = float(np.copysign(effect, correlations[positions]))
-        verdict = judge_interval(effect, error, noise_error, misfit, compute_notable_effect(summary, x, y))
-        is_biased = verdict == Verdict.DEPENDENT and abs(effect) < parameters.MOMENT_BIAS_RATIO * misfit
-        if is_biased or (
-            verdict == Verdict.INDEPENDENT
-            and effect
-            and summary.mean_shifts[x, y] > parameters.MAX_MEAN_SHIFT
+    def split_by_method(self, keys: Sequence[TestKey]) -> list[tuple[list[int], TestBatch]]:
+        """Return one batch for each method in `keys`, with the indices in `keys` of its tests."""
+        batches = []
+        for method in (Method.MOMENT, Method.FAMILY):
+            if rows := [row for row, key in enumerate(keys) if _get_method(key) == method]:
+                batches.append((rows, self.build_batch([keys[row] for row in rows], method)))
+        return batches
+
+    def _limit_depth(self, key: TestKey) -> TestKey:
+        if len(key.given) <= self.max_depth:
+            return key
+        members = sorted(key.given)
+        ranks = np.argsort(-measure_adjustments(self.summary, key.y, members)[:, key.x], kind="stable")
+        return TestKey(key.x, key.y, frozenset(members[rank] for rank in ranks[: self.max_depth]))
+
+    def _convert_records(self, keys: Sequence[TestKey], records: Records) -> list[Test]:
+        summary, outcomes, errors = self.summary, self._rule.judge_records(records), compute_errors(records)
+        sizes, tests = np.diff(summary.correlations.starts).tolist(), []
+        columns = (
+            outcomes.verdict,
+            np.where(records["is_negative"], -records["effect"], records["effect"]),
+            errors,
+            outcomes.noise_error,
+            records["misfit"] + records["path_misfit"],
+            records[["x_position", "y_position"]],
+            records["slope_ratio"],
+            outcomes.is_nonlinear,
+            outcomes.site_specific,
+        )
+        for key, (verdict, *figures, positions, slope_ratio, is_nonlinear, is_site_specific) in zip(
+            keys, zip(*(column.tolist() for column in columns), strict=True), strict=True
         ):
-            verdict = Verdict.INCONCLUSIVE
-        return Test(key, verdict, effect, error, noise_error, misfit, positions, is_nonlinear=component >= 2)
+            x, y, given, regression = key
+            # A derived `x` may cause `y`, so a moment test given a set that fixes it shows nothing.
+            is_fixed = regression is None and summary.is_fixed(x, given) and not summary.is_fixed(y, given)
+            if verdict == Verdict.UNTESTABLE or is_fixed:
+                tests.append(Test(key, Verdict.UNTESTABLE))
+                continue
+            x_position, y_position = positions if x < y else positions[::-1]
+            effect, error, noise_error, misfit = figures
+            tests.append(
+                Test(
+                    key,
+                    _VERDICTS[verdict],
+                    effect,
+                    error,
+                    noise_error,
+                    misfit,
+                    # The plan's summary can have more directions of the child than that of this roster.
+                    (x_position, min(y_position, sizes[y] - 1)),
+                    slope_ratio,
+                    is_nonlinear,
+                    is_site_specific=is_site_specific,
+                )
+            )
+        return tests
+
+
+_VERDICTS = tuple(Verdict)
+
+
+def _get_method(key: TestKey) -> Method:
+    return Method.MOMENT if key.regression is None else Method.FAMILY

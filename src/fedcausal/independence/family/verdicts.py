@@ -1,7 +1,7 @@
 """A test's record, and the verdict that its interval gives."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -48,6 +48,10 @@ class Test(NamedTuple):
     slope_ratio: float = 1.0
     # A moment test's effect is that of a polynomial, which may be one of y.
     is_nonlinear: bool = False
+    # `max_depth` removed members of the requested set, and the others do not separate the pair.
+    is_truncated: bool = False
+    # The test leaves out one site, whose dependence the other sites contradict.
+    is_site_specific: bool = False
 
     @property
     def net_z(self) -> float:
@@ -59,24 +63,51 @@ class Test(NamedTuple):
         return min(float(abs(self.effect) + self.lack_of_fit + parameters.INDEPENDENT_Z * self.error), 1.0)
 
 
+def compute_notable_effects(summary: Summary, x: Any, y: Any) -> Any:
+    """Like `compute_notable_effect`, for arrays of variables."""
+    return np.minimum(
+        _NOTABLE_CORRELATION, _NOTABLE_LOG_ODDS * (summary.deviations[x] * summary.deviations[y])
+    )
+
+
 def compute_notable_effect(summary: Summary, x: int, y: int) -> float:
     """Return the partial correlation of an odds ratio of 1.3, or 0.05 if that is less."""
-    return min(_NOTABLE_CORRELATION, _NOTABLE_LOG_ODDS * float(summary.deviations[x] * summary.deviations[y]))
+    return float(compute_notable_effects(summary, x, y))
+
+
+class Limits(NamedTuple):
+    """A search's thresholds."""
+
+    dependent_z: float
+    min_effect: float
+    max_undetected_effect: float
+
+
+def judge_intervals(
+    effect: Any, error: Any, noise_error: Any, misfit: Any, notable_effect: Any, limits: Limits | None = None
+) -> Any:
+    """Return the `Verdict` codes of numbers or arrays. Without `limits`, the defaults apply."""
+    dependent_z, min_effect, max_undetected_effect = limits or Limits(
+        parameters.DEPENDENT_Z, parameters.MIN_EFFECT, parameters.MAX_UNDETECTED_EFFECT
+    )
+    # A higher minimum than the default moves the null hypothesis, and leaves the margins around it.
+    effect = np.maximum(np.abs(effect) - max(min_effect - parameters.MIN_EFFECT, 0), 0)
+    small_effect = parameters.EXCUSED_SHARE * notable_effect
+    min_effect = np.minimum(min(min_effect, parameters.MIN_EFFECT), small_effect)
+    null_limit = np.maximum(min(parameters.INDEPENDENT_Z, dependent_z) * error, min_effect)
+    is_dependent = effect - misfit > np.maximum(
+        np.maximum(dependent_z * error, null_limit + parameters.NOISE_MARGIN * noise_error), 2 * min_effect
+    )
+    is_null = (effect <= null_limit) | (effect <= np.minimum(null_limit + misfit, small_effect))
+    is_precise = effect + parameters.INDEPENDENT_Z * error < max_undetected_effect
+    otherwise = np.where(is_null & is_precise, Verdict.INDEPENDENT.value, Verdict.INCONCLUSIVE.value)
+    return np.where(is_dependent, Verdict.DEPENDENT.value, otherwise)
 
 
 def judge_interval(
     effect: float, error: float, noise_error: float, misfit: float, notable_effect: float
 ) -> Verdict:
-    effect, small_effect = abs(effect), parameters.EXCUSED_SHARE * notable_effect
-    min_effect = min(parameters.MIN_EFFECT, small_effect)
-    null_limit = max(parameters.INDEPENDENT_Z * error, min_effect)
-    if effect - misfit > max(
-        parameters.DEPENDENT_Z * error, null_limit + parameters.NOISE_MARGIN * noise_error, 2 * min_effect
-    ):
-        return Verdict.DEPENDENT
-    is_null = effect <= null_limit or effect <= min(null_limit + misfit, small_effect)
-    is_precise = effect + parameters.INDEPENDENT_Z * error < parameters.MAX_UNDETECTED_EFFECT
-    return Verdict.INDEPENDENT if is_null and is_precise else Verdict.INCONCLUSIVE
+    return Verdict(int(judge_intervals(effect, error, noise_error, misfit, notable_effect)))
 
 
 def judge_estimate(estimate: Estimate, notable_effect: float) -> Verdict:

@@ -4,17 +4,17 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.independence.engine import TestEngine
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.terms import FeatureId
 from fedcausal.independence.moment.bases import TESTED_DEGREE, Basis, build_basis
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.matrix_repair import repair_matrix
-from fedcausal.independence.moment.moments import ABSENT
+from fedcausal.independence.moment.moments import ABSENT, Moments
 from fedcausal.independence.moment.pooling import CorrelationPool
 from fedcausal.independence.moment.profiles import LearnedShapes
 from fedcausal.independence.parameters import MIN_RESIDUAL_VARIANCE
@@ -22,6 +22,9 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.family_queries import Feature, Levels
 from fedcausal.protocol.tester import Correlations
 from fedcausal.queries.marginal.answer import Marginal, decode_marginals
+
+if TYPE_CHECKING:
+    from fedcausal.independence.engine import TestEngine
 
 # A polynomial is in the pooled matrix if its correlation with a first feature exceeds this by 5 errors.
 _MIN_CURVE_CORRELATION = 0.02
@@ -99,7 +102,7 @@ class Summary:
         members = defaultdict(list)
         for item in self.dictionary.subgroups:
             members[item.selector, item.levels].append(self.dictionary.get_index(item.name))
-        matrices = {}
+        matrices: dict[int, Floats] = {}
         for variables in members.values():
             scales = np.ones(len(self.bases))
             scales[variables] = self.subgroup_shares[variables, variables] ** -0.5
@@ -109,6 +112,23 @@ class Summary:
             scaled = matrix * feature_factors
             matrices |= dict.fromkeys(variables, repair_matrix(scaled, errors * feature_factors))
         return matrices
+
+    def select_variables(self, variables: Sequence[int]) -> "Summary":
+        """Return the summary of the ascending `variables`, whose positions become their indices."""
+        if len(variables) == len(self.bases):
+            return self
+        cells = np.ix_(variables, variables)
+        return Summary(
+            self.dictionary.select_variables([self.dictionary.names[index] for index in variables]),
+            [self.bases[index] for index in variables],
+            self.correlations.select_variables(variables),
+            self.order_correlations.select_variables(variables),
+            self.prevalences[list(variables)],
+            self.pair_counts[:, cells[0], cells[1]],
+            self.subgroup_shares[cells],
+            self.mean_shifts[cells],
+            self.row_counts,
+        )
 
     def get_matrix(self, *variables: int) -> Floats:
         """Return the pooled correlations, within the subgroup of the first of `variables` that has one."""
@@ -162,12 +182,12 @@ class Summary:
 class _DirectionPool(CorrelationPool):
     """Exposes the loadings of the pooled features, and pools others."""
 
-    def _project_strata(self, strata, directions):
+    def _project_strata(self, strata: Sequence[Moments], directions: Sequence[Floats]) -> None:
         self.directions = list(directions)
         super()._project_strata(strata, directions)
 
 
-def read_marginals(engine: TestEngine, stratum_index: int) -> dict[int, Marginal]:
+def read_marginals(engine: "TestEngine", stratum_index: int) -> dict[int, Marginal]:
     """Return the marginals of the stratum's usable variables, by variable index."""
     dictionary, cohort = engine.roster.dictionary, engine.strata[stratum_index].cohort
     variables = list(map(dictionary.get_variable, cohort.variable_names))
@@ -180,7 +200,7 @@ def read_marginals(engine: TestEngine, stratum_index: int) -> dict[int, Marginal
     }
 
 
-def build_summary(engine: TestEngine, learned: Mapping[int, LearnedShapes]) -> Summary:
+def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) -> Summary:
     dictionary, size = engine.roster.dictionary, len(engine.roster.dictionary.names)
     pair_counts = np.zeros((len(engine.moments), size, size), np.float32)
     applicable_counts, level_counts = (

@@ -1,0 +1,79 @@
+"""What the orientation reads: each pair's unconditional test, and the skeleton by dictionary index."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+from fedcausal.discovery.orientation.triples import Adjacencies
+from fedcausal.discovery.sets import SiteCoverage
+from fedcausal.discovery.skeleton.state import PairTests, Problem, Steps, create_outcomes, request_tests
+from fedcausal.discovery.skeleton.statuses import Skeleton
+from fedcausal.discovery.validation import get_max_depth, select_variables
+from fedcausal.graph.bitsets import count_words, pack_words
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.tester import Tester, Verdict
+
+
+def define_problem(
+    tester: Tester, dictionary: Dictionary, knowledge: IndexedKnowledge, settings: SearchSettings
+) -> Steps[Problem]:
+    """Test every pair that a site holds without conditioners."""
+    variables = np.array(select_variables(settings, dictionary.names), np.int64)
+    coverage, size = SiteCoverage(tester.site_variables), len(dictionary.names)
+    x, y = (variables[ends] for ends in np.triu_indices(len(variables), 1))
+    sets = np.zeros((len(x), count_words(size)), np.uint64)
+    rows = np.flatnonzero(coverage.count_holders(x, y, sets))
+    x, y, marginals = x[rows], y[rows], create_outcomes(size, size)
+    outcomes = yield request_tests(x, y, sets[rows], "order")
+    marginals.store_rows((x, y), outcomes)
+    marginals.store_rows((y, x), outcomes)
+    # Ties between sites follow the variables' total associations, so that names decide nothing.
+    order = np.argsort(np.sort(marginals.effect).cumsum(axis=1, dtype=np.float64)[:, -1], kind="stable")
+    return Problem(
+        variables=variables,
+        coverage=SiteCoverage(tester.site_variables[np.lexsort(tester.site_variables.T[order])]),
+        knowledge=knowledge,
+        correlations=tester.correlations,
+        is_observed=marginals.verdict != Verdict.UNTESTABLE,
+        marginals=marginals,
+        is_irregular=tester.is_irregular,
+        max_depth=get_max_depth(settings),
+        allows_confounding=settings.algorithm != "pc",
+    )
+
+
+def convert_skeleton(
+    problem: Problem, skeleton: Skeleton | None, variables: Sequence[int]
+) -> tuple[Adjacencies, NDArray[np.int16]]:
+    """Also return the sampled orders. Variable i of `skeleton` is `variables[i]` of the dictionary.
+
+    A separation passes on only its set. The orientation tests that set again, with moments.
+    """
+    size, indices = len(problem.is_observed), np.array(variables, np.int64)
+    is_selected = np.isin(np.arange(size), problem.variables)
+    is_required = problem.knowledge.is_required & np.outer(is_selected, is_selected)
+    is_edge, is_dependent, is_adjacent = (is_required.copy() for _ in range(3))
+    separations, is_given = PairTests(problem), np.zeros((size, size), np.bool_)
+    positions = np.zeros((len(skeleton.positions) if skeleton else 1, size), np.int16)
+    if skeleton:
+        positions[:, indices] = skeleton.positions
+        by_child: dict[int, list[int]] = {}
+        for (x, y), status in skeleton.statuses.items():
+            cell = variables[x], variables[y]
+            if status == "separated":
+                by_child.setdefault(y, []).append(x)
+            elif status != "never_observed":
+                is_edge[cell], is_adjacent[cell] = True, status == "adjacent"
+                is_dependent[cell] = status == "adjacent" or skeleton.tests[x, y].verdict == Verdict.DEPENDENT
+        for y, others in by_child.items():
+            is_given[:] = False
+            for x in others:
+                is_given[variables[x], indices[list(skeleton.tests[x, y].key.given)]] = True
+            ends = indices[others]
+            cells = np.minimum(ends, variables[y]), np.maximum(ends, variables[y])
+            separations.is_set[cells], separations.sets[cells] = True, pack_words(is_given[ends])
+    is_edge, is_dependent, is_adjacent = (item | item.T for item in (is_edge, is_dependent, is_adjacent))
+    return Adjacencies(is_edge, is_dependent, is_adjacent, np.zeros_like(is_edge), separations), positions

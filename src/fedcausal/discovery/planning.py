@@ -1,0 +1,95 @@
+"""Derives one round of the query plan: a function of a roster's dictionary and stored answers."""
+
+from dataclasses import replace
+from itertools import chain
+from typing import Literal
+
+import numpy as np
+
+from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+from fedcausal.discovery.order.pinning import pin_orders
+from fedcausal.discovery.skeleton.families import build_family, list_responses
+from fedcausal.discovery.skeleton.inputs import load_evidence
+from fedcausal.discovery.skeleton.round_plan import plan_round
+from fedcausal.independence.engine import TestEngine
+from fedcausal.independence.family.design import Regression, RoundDesign, encode_design
+from fedcausal.independence.family.terms import IndexedFamily
+from fedcausal.independence.verdicts import VerdictRule
+from fedcausal.privacy.round_prices import get_round_price
+from fedcausal.protocol.epochs import Round
+from fedcausal.protocol.family_queries import (
+    FamilyQuery,
+    FamilyRound,
+    QuerySizeError,
+    build_family_query,
+    validate_family_query,
+)
+from fedcausal.protocol.plans import RoundContent, StoredInputs
+from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.settings import Knowledge, Thresholds
+from fedcausal.runtime.garbage_collection import reduce_collection_frequency
+
+_ROUND_NAMES: tuple[Literal["families", "follow_up"], ...] = ("families", "follow_up")
+# About the squared sensitivity that one family of weight 1 adds to a round.
+_SQUARED_NORM_PER_FAMILY = 70.0
+
+
+@reduce_collection_frequency()
+def derive_plan_round(roster: Roster, source: StoredInputs, thread_count: int | None = None) -> RoundContent:
+    """Return the round that follows those of `roster.plan`. No setting of a search has any effect on it."""
+    engine, dictionary = TestEngine(roster, source, thread_count=thread_count), roster.dictionary
+    round_index = len(engine.families.designs)
+    variables = np.flatnonzero(engine.site_variables.any(axis=0)).tolist()
+    if len(variables) < 2:
+        return RoundContent(None, encode_design(RoundDesign([], [], None)))
+    rule = VerdictRule(len(dictionary.names), engine.compute_records, Thresholds())
+    evidence = load_evidence(engine, rule, IndexedKnowledge(Knowledge(), dictionary), variables)
+    indices = dict(enumerate(variables))
+    planned, challenges = plan_round(evidence, is_repair=round_index > 0)
+    planned += [replace(item, is_challenge=True) for item in challenges]
+    regressions = [converted for item in planned if (converted := item.convert_indices(indices))]
+    families = _build_families(engine, regressions, _ROUND_NAMES[round_index])
+    query, count = _build_query(roster, families, _ROUND_NAMES[round_index])
+    orders = None if round_index else pin_orders(evidence.orders, variables)
+    return RoundContent(query, encode_design(RoundDesign(regressions[:count], families[:count], orders)))
+
+
+def _build_families(
+    engine: TestEngine, regressions: list[Regression], round_name: Round
+) -> list[list[IndexedFamily]]:
+    noise_plans = [stratum.cohort.noise_plan for stratum in engine.strata]
+    rhos = [get_round_price(item.price, round_name, item.min_record_count).rho for item in noise_plans]
+    variance = _SQUARED_NORM_PER_FAMILY * (len(regressions) + 5) * np.mean(0.5 / np.array(rhos))
+    summary, families = engine.summary, []
+    for regression in regressions:
+        earlier = [item for item in engine.families.regressions if item.regression.child == regression.child]
+        fits = [fit for item in earlier for fit in item.fits]
+        families.append(
+            [
+                build_family(
+                    summary,
+                    regression,
+                    response,
+                    [fit for fit in fits if fit.family.response == response],
+                    float(np.sqrt(variance)),
+                )
+                for response in list_responses(summary, regression.child)
+            ]
+        )
+    return families
+
+
+def _build_query(
+    roster: Roster, families: list[list[IndexedFamily]], round_name: FamilyRound
+) -> tuple[FamilyQuery | None, int]:
+    """Return the query of as many leading regressions as its size limits allow, and their number."""
+    count = len(families)
+    while count:
+        try:
+            query = build_family_query([item.query for item in chain(*families[:count])], round_name)
+            validate_family_query(roster.dictionary, query)
+        except QuerySizeError:
+            count = count * 9 // 10
+        else:
+            return query, count
+    return None, 0

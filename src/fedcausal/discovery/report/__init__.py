@@ -1,0 +1,1 @@
+"""Turns a finished search into records by variable name."""

@@ -1,0 +1,51 @@
+"""One plain sentence for each reason to leave a pair unresolved."""
+
+from collections.abc import Sequence
+
+from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
+from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.independence.family.verdicts import Test, TestKey
+from fedcausal.protocol.tester import Verdict
+
+# {given} is the set of the finding's own test, and {variable} its third variable.
+REASON_TEMPLATES = {
+    UnresolvedReason.INCONCLUSIVE: "the test given {given} shows neither a dependence nor its absence",
+    UnresolvedReason.PARENTS: (
+        "the pair is dependent given its likely causes, but not given {given}, which could be its causes too"
+    ),
+    UnresolvedReason.BOUND: "a test separates the pair, but its bound allows a notable effect",
+    UnresolvedReason.SUBSTITUTE: "the tests cannot tell this edge from one at {variable}, a close correlate",
+    UnresolvedReason.DERIVED_PATH: (
+        "the tests cannot tell this edge from a path through {variable}, which is derived"
+    ),
+    UnresolvedReason.SUBGROUP: (
+        "{variable} exists only in a subgroup, and the tests cannot tell its effect from that of the subgroup"
+    ),
+    UnresolvedReason.DEPTH: "a separating set may need more than {max_depth} variables (max_depth)",
+    UnresolvedReason.IRREGULAR: "both depend on {variable} in a shape that no test can adjust for",
+    UnresolvedReason.INCOMPLETE: (
+        "the missing, clipped or suppressed values of {variable} could explain the dependence"
+    ),
+    UnresolvedReason.INTERACTION: (
+        "an interaction of {variable} with another cause could explain the dependence"
+    ),
+    UnresolvedReason.SPARSE: "too few records have {variable}, which could explain the dependence",
+    UnresolvedReason.LOST_SITES: "no site holds the pair together with {variable}",
+    UnresolvedReason.POLYNOMIALS: "a test separates the pair, but higher polynomials show a dependence",
+}
+_UNTESTABLE_TEMPLATE = "the test given {given} is undefined or has too few records"
+
+
+def describe_finding(finding: Finding[TestKey], test: Test, names: Sequence[str], evidence: Evidence) -> str:
+    """`test` is the finding's test of its own pair."""
+    template = REASON_TEMPLATES[finding.code]
+    if (
+        finding.code in (UnresolvedReason.INCONCLUSIVE, UnresolvedReason.PARENTS)
+        and test.verdict == Verdict.UNTESTABLE
+    ):
+        template = _UNTESTABLE_TEMPLATE
+    return template.format(
+        given=", ".join(names[item] for item in sorted(test.key.given)) or "no variable",
+        variable="a third variable" if finding.variable is None else names[finding.variable],
+        max_depth=evidence.tester.max_depth,
+    )

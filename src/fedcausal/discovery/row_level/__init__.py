@@ -1,1 +1,0 @@
-"""Selects the tests that are repeated with row-level answers."""

@@ -1,1 +1,0 @@
-"""Tests from row-level answers."""
