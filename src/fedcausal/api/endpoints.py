@@ -42,6 +42,7 @@ SiteStateName = Literal[
     "online",
     "offline",
     "not_approved",
+    "no_export",
     "withdrawn",
     "revoked",
     "other_release",
@@ -114,12 +115,8 @@ class Quota(msgspec.Struct, frozen=True):
 
 class SiteCost(msgspec.Struct, frozen=True):
     name: str
-    # The most that the search charges any patient under one roster, and under any number of rosters.
+    # The most that the search charges any patient: the reserved price of the rounds that are not paid yet.
     planned_rho: float
-    max_rho: float
-    # For row-level queries, until the site's next refresh.
-    official: Quota
-    exploratory: Quota
     lifetime: Quota
 
 
@@ -209,7 +206,7 @@ class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
     state: SiteStateName
     # When the site last came online or went offline.
     changed_at: float | None = None
-    # As the steward froze them. `budgets` has the cohorts that are released, which may pool these.
+    # Of the export in service: the full export, and the sealed groups of additions.
     cohorts: tuple[Cohort, ...] = ()
     noisy_record_count: int | None = None
     waiting: WaitingRecords = WaitingRecords()
@@ -218,7 +215,7 @@ class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
     spent_rho: float = 0.0
     budgets: tuple[CohortBudget, ...] = ()
     ledger_entry_count: int = 0
-    # The cohorts that its offer signs, which can include superseded pools. Empty before release 0.4.0.
+    # The cohorts that its offer signs, which include those of the previous export. Empty before release 0.4.0.
     signed_cohort_ids: tuple[str, ...] = ()
     # Why the state is unconfirmed, other_release or needs_recovery, and what ends it.
     detail: str = ""

@@ -235,17 +235,11 @@ def _print_estimate(estimate: "SearchEstimate", as_json: bool) -> None:
         (
             site.name,
             f"{site.planned_rho:.4f}",
-            f"{site.max_rho:.4f}",
-            *(
-                f"{q.remaining_rho:.4f} of {q.total_rho:.3g}"
-                for q in (site.official, site.exploratory, site.lifetime)
-            ),
+            f"{site.lifetime.remaining_rho:.4f} of {site.lifetime.total_rho:.3g}",
         )
         for site in estimate.sites
     ]
-    print_table(
-        ("Site", "Most rho", "If sites fail", "Official left", "Exploratory left", "Lifetime left"), rows
-    )
+    print_table(("Site", "Most rho", "Lifetime left"), rows)
     print_line(" ".join(estimate.summary))
 
 

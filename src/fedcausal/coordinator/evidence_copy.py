@@ -4,15 +4,23 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from fedcausal.api.endpoints import SearchStatus
-from fedcausal.evidence.bundle.archive import ANSWER_PREFIX, GRAPH_NAME, TEST_PREFIX, BundleReader
+from fedcausal.evidence.bundle.archive import (
+    ANSWER_PREFIX,
+    GRAPH_NAME,
+    PLAN_PREFIX,
+    TEST_PREFIX,
+    BundleReader,
+)
 from fedcausal.protocol.encoding import compute_digest
 
 
 def compute_evidence_digest(bundle_path: Path) -> str:
-    """Hash the manifest's digests of the graph, answers and tests. keys.json can gain signatures later."""
+    """Hash the manifest's digests of the graph and its inputs. keys.json can gain signatures later."""
     with BundleReader(bundle_path) as bundle:
         digests = bundle.manifest.digests
-    names = sorted(name for name in digests if name.startswith((ANSWER_PREFIX, GRAPH_NAME, TEST_PREFIX)))
+    names = sorted(
+        name for name in digests if name.startswith((ANSWER_PREFIX, GRAPH_NAME, PLAN_PREFIX, TEST_PREFIX))
+    )
     return compute_digest("".join(digests[name] for name in names).encode())
 
 

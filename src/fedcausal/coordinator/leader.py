@@ -5,8 +5,8 @@ import logging
 
 from fedcausal.coordinator.duties import DUTY_INTERVAL, repeat_duty
 from fedcausal.coordinator.maintenance import Maintenance
+from fedcausal.coordinator.searches.planning import Planner
 from fedcausal.coordinator.searches.run import SearchRun
-from fedcausal.coordinator.searches.slots import ComputeSlots
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.sites.service import SiteService
 from fedcausal.coordinator.sites.storage_quota import StorageQuota
@@ -27,7 +27,8 @@ class Leader:
         self.upgrade = ClusterUpgrade(self.writer)
         self.site_service = SiteService(self.writer, services.ledgers, services.answer_index, quota)
         self._services = services
-        self._compute_slots = {kind: ComputeSlots(count) for kind, count in _COMPUTE_SLOT_COUNTS.items()}
+        self._planner = Planner(services, self.writer, self.site_service)
+        self._compute_slots = {kind: asyncio.Semaphore(count) for kind, count in _COMPUTE_SLOT_COUNTS.items()}
         self._runs: dict[str, asyncio.Task[None]] = {}
         maintenance = self.maintenance = Maintenance(services, self.writer, self.site_service)
         duties = (
@@ -64,7 +65,7 @@ class Leader:
 
     async def _run_search(self, search_id: str, kind: str) -> None:
         try:
-            run = SearchRun(self._services, self.writer, self.site_service, search_id)
+            run = SearchRun(self._services, self.writer, self.site_service, self._planner, search_id)
             while not self._services.store.state.is_upgraded:
                 await run.pause_search(self.upgrade.describe_wait())
                 await asyncio.sleep(DUTY_INTERVAL)

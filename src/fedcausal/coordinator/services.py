@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Collection, Hashable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from contextlib import nullcontext, suppress
 from functools import partial
 
@@ -11,7 +11,6 @@ import msgspec
 from fedcausal.api.endpoints import PairRequest, PublishedGraph, SearchStatus, TestRequest
 from fedcausal.coordinator.consent import conceal_graph, conceal_tests
 from fedcausal.coordinator.duties import log_failure
-from fedcausal.coordinator.searches.costs import select_skipped_queries
 from fedcausal.coordinator.searches.standby import Standby, select_followed_search
 from fedcausal.coordinator.sites.ledgers import Ledgers
 from fedcausal.coordinator.state.records import SearchRecord
@@ -25,7 +24,6 @@ from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.endorsement import BundleKey
 from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.graph_document import decode_graph, encode_graph
-from fedcausal.protocol.settings import SettingsKind
 
 # Searches yield the processor to heartbeats and reads.
 _COMPUTE_NICENESS = 5
@@ -185,9 +183,10 @@ class Services:
                     continue
                 self._standby = None
                 if status and should_follow() and self.store.state.is_upgraded:
-                    read_state = partial(self.handle_search_call, status.settings.kind, ())
                     task = self.build_search_task(status)
-                    self._standby = Standby(self.store, self.compute_pool, read_state, status, task)
+                    self._standby = Standby(
+                        self.store, self.compute_pool, self.handle_read_call, status, task
+                    )
         finally:
             if self._standby:
                 self._standby.task.cancel()
@@ -223,16 +222,6 @@ class Services:
     async def build_reader_view(self, roster_version: str) -> messages.RosterView:
         return await conceal_tests(self.store, roster_version, self.get_roster_view(roster_version))
 
-    async def handle_search_call(
-        self, kind: SettingsKind, exhausted_ids: Collection[str], call: messages.Call, attachment: bytes
-    ) -> list[str]:
-        """Like `handle_read_call`, for the worker of a search."""
-        if isinstance(call, messages.SelectSkippedQueries):
-            return await select_skipped_queries(
-                self.store, self.answer_index, self.ledgers, kind, call, exhausted_ids
-            )
-        return await self.handle_read_call(call, attachment)
-
     async def handle_read_call(self, call: messages.Call, attachment: bytes) -> list[str]:
         """Serve a worker from stored segments, without asking any site."""
         if isinstance(call, messages.LocateSegments):
@@ -252,10 +241,9 @@ class Services:
         return await asyncio.gather(*map(locate_segment, digests))
 
     async def _locate_answers(self, cohort: messages.CohortQueries) -> list[str]:
-        digests, missing = await self.answer_index.find_answers(cohort.site, cohort.cohort_id, cohort.queries)
+        digests, missing = await self.answer_index.find_answers(
+            cohort.site, cohort.cohort_id, cohort.query_ids
+        )
         if missing:
-            raise NotFoundError(
-                f"site {cohort.site!r} has not released {len(missing)} answers that these tests need; "
-                "only a search asks sites for answers"
-            )
+            raise NotFoundError(f"site {cohort.site!r} has not released the answer to query {min(missing)}")
         return digests

@@ -11,6 +11,7 @@ _RELEASES = {
     4: "commit 13145bf",
     5: "commit 7fe1edd",
     6: "commit 4c0182a",
+    7: "commit 82b404f",
 }
 
 

@@ -1,6 +1,6 @@
 """The content of a query plan's rounds, and the inputs of their derivation. `roster` has the records."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Protocol
 
 import msgspec
@@ -11,7 +11,7 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import Query, compute_query_id
-from fedcausal.protocol.roster import Plan, PlanRound, Roster, RosterSite
+from fedcausal.protocol.roster import Cohort, Plan, PlanRound, Roster, RosterCohort, RosterSite
 
 # The families, and their follow-up.
 PLAN_ROUND_COUNT = 2
@@ -50,10 +50,13 @@ def is_complete(plan: Plan) -> bool:
     return len(plan.rounds) == PLAN_ROUND_COUNT
 
 
-def start_plan(dictionary: Dictionary, sites: Sequence[RosterSite]) -> Plan:
-    """Return a plan without rounds for the variables that `sites` hold."""
-    names = {name for site in sites for name in site.variable_names}
-    return Plan(tuple(variable for variable in dictionary.variables if variable.name in names))
+def start_plan(
+    dictionary: Dictionary, holders: Iterable[Cohort | RosterSite], base: Plan | None = None
+) -> Plan:
+    """Return a plan without rounds, for the variables of `holders` and of `base`."""
+    names = {name for holder in holders for name in holder.variable_names}
+    names.update(variable.name for variable in (base.variables if base else ()))
+    return Plan(tuple(variable for variable in dictionary.variables if variable.name in names), base)
 
 
 def extend_plan(sources: Roster, content: RoundContent) -> Plan:
@@ -69,18 +72,23 @@ def build_roster(
     dictionary: Dictionary, sites: Sequence[RosterSite], plan: Plan, known_plans: Sequence[Plan] = ()
 ) -> Roster:
     """`known_plans` are oldest first. The roster keeps those that it depends on."""
-    missing_ids = _collect_query_ids(sites)
-    covered_ids: set[str] = set()
-    earlier_plans: list[Plan] = []
+    earlier_plans = select_answered_plans(_collect_query_ids(sites), plan, known_plans)
+    return Roster(dictionary, tuple(sites), plan=plan, earlier_plans=earlier_plans)
+
+
+def select_answered_plans(query_ids: set[str], plan: Plan, known_plans: Sequence[Plan]) -> tuple[Plan, ...]:
+    """Return the `known_plans` with those of `query_ids` that `plan` lacks, or that its sources answered."""
+    missing_ids, covered_ids = set(query_ids), set[str]()
+    selected: list[Plan] = []
     for index, candidate in enumerate((plan, *reversed(known_plans))):
-        if index and missing_ids.isdisjoint(item.query_id for item in candidate.rounds):
+        if index and missing_ids.isdisjoint(item.query_id for item in candidate.iterate_rounds()):
             continue
-        earlier_plans.insert(0, candidate)
+        selected.insert(0, candidate)
         for item in candidate.iterate_rounds():
             covered_ids.add(item.query_id)
             missing_ids |= _collect_query_ids(item.sources)
         missing_ids -= covered_ids
-    return Roster(dictionary, tuple(sites), plan=plan, earlier_plans=tuple(earlier_plans[:-1]))
+    return tuple(selected[:-1])
 
 
 def iterate_derivations(roster: Roster) -> Iterator[tuple[Roster, PlanRound]]:
@@ -97,6 +105,24 @@ def iterate_derivations(roster: Roster) -> Iterator[tuple[Roster, PlanRound]]:
                     visited_ids.add(item.query_id)
                     partial_plan = replace(plan, rounds=plan.rounds[:index])
                     yield build_roster(item.dictionary, item.sources, partial_plan, plans[:plan_index]), item
+
+
+def collect_cohorts(roster: Roster) -> dict[tuple[str, str], tuple[RosterCohort, Dictionary]]:
+    """Return the cohorts of the roster and of its plans' sources, by site and cohort id.
+
+    Each has a dictionary that defines its variables, and every query id that one of these lists for it.
+    """
+    cohorts: dict[tuple[str, str], tuple[RosterCohort, Dictionary]] = {}
+    groups = [(item.dictionary, item.sources) for item in roster.plan_rounds.values()]
+    for dictionary, sites in [(roster.dictionary, roster.sites), *groups]:
+        for site in sites:
+            for cohort in site.cohorts:
+                first, first_dictionary = cohorts.setdefault(
+                    (site.name, cohort.cohort_id), (cohort, dictionary)
+                )
+                query_ids = tuple(dict.fromkeys((*first.query_ids, *cohort.query_ids)))
+                cohorts[site.name, cohort.cohort_id] = replace(first, query_ids=query_ids), first_dictionary
+    return cohorts
 
 
 def _collect_query_ids(sites: Sequence[RosterSite]) -> set[str]:

@@ -34,6 +34,7 @@ def compute_query_id(query: Query) -> str:
     return compute_digest(encode_canonical(query))
 
 
+COUNT_QUERY_ID = compute_query_id(CountQuery())
 # By query id: the queries that every search asks of every cohort.
 SUMMARY_QUERIES = {
     compute_query_id(query): query for query in (CountQuery(), MarginalQuery(), MomentQuery(), ProfileQuery())

@@ -1,6 +1,7 @@
 """Rosters: the immutable inputs that every test of a graph is computed from."""
 
 from collections.abc import Iterator
+from datetime import date
 from functools import cached_property
 from typing import Annotated, Literal
 
@@ -75,6 +76,11 @@ class PlanRound(msgspec.Struct, frozen=True):
     dictionary: Dictionary
     sources: tuple[RosterSite, ...]
 
+    @property
+    def has_query(self) -> bool:
+        """A round without families has its content's digest in place of a query id."""
+        return self.query_id != self.content_digest
+
 
 class Plan(msgspec.Struct, frozen=True):
     # The variables that the plan was derived for, including those of `base`.
@@ -134,13 +140,16 @@ _Count = Annotated[int, Meta(ge=0, le=1 << 53)]
 class WaitingRecords(msgspec.Struct, frozen=True, omit_defaults=True):
     """What a site has frozen and no test uses yet. It is no part of a roster, because it changes no test."""
 
-    # What the additions wait for. `next_search` is a release that no search has asked for yet.
+    # `next_search`: a stored-only search lacks a sealed cohort. The other reasons, and the two counts, are
+    # only in graphs from before epochs.
     reason: Literal["", "next_release", "too_few_records", "budget", "next_search"] = ""
     addition_count: _Count = 0
     # None if the count is withheld, because it is too small or was not paid for.
     noisy_record_count: _Count | None = 0
-    # A newer snapshot is frozen, and the budget does not cover it.
+    # A newer full export is frozen, and waits for its period, its dictionary or the other sites.
     has_waiting_refresh: bool = False
+    # No record that the site added after this day counts. None for a one-off export, and before epochs.
+    sealed_on: date | None = None
 
 
 class ExcludedSite(msgspec.Struct, frozen=True):

@@ -12,11 +12,12 @@ from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
 from fedcausal.api import endpoints as api
-from fedcausal.coordinator.consent import conceal_graph
+from fedcausal.coordinator.consent import allows_evidence, conceal_graph
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router
 from fedcausal.coordinator.workers import messages
 from fedcausal.evidence.bundle.archive import FIRST_SIGNED_TEST_CODE_VERSION, CohortKey, Signing
 from fedcausal.protocol.errors import NotFoundError, UnavailableError
+from fedcausal.protocol.plans import collect_cohorts
 from fedcausal.protocol.roster import Roster
 from fedcausal.replication.interface import SegmentUnavailableError
 from fedcausal.web import endpoints
@@ -124,23 +125,23 @@ async def get_evidence_bundle(context: Context) -> Response:
 
 @asynccontextmanager
 async def write_temporary_bundle(
-    context: Context, graph: messages.GraphReference
+    context: Context, graph: messages.GraphReference, conceals_contributors: bool = True
 ) -> AsyncIterator[IO[bytes]]:
+    """`graph` names the withheld sites of its roster. The plan's other contributors are checked here."""
     keys, withheld_sites, answer_segments = [], list(graph.roster.withheld_sites), []
     roster, signing = await context.node.store.read_roster(graph.roster_version), None
     if roster.test_code_version >= FIRST_SIGNED_TEST_CODE_VERSION and context.state.bundle_key:
         signing = Signing(context.state.bundle_key, graph.search_id, graph.published_at)
-    for site in roster.sites:
-        name, cohort_ids = site.name, [cohort.cohort_id for cohort in site.cohorts]
-        cohorts = context.state.sites[name].cohorts
-        keys += [
-            CohortKey(name, item, cohorts[item].public_key, cohorts[item].signature if signing else b"")
-            for item in cohort_ids
+    if conceals_contributors:
+        contributors = roster.list_outside_contributors()
+        withheld_sites += [
+            name for name in contributors if not await allows_evidence(context.node.store, name)
         ]
+    for name, cohort_id in collect_cohorts(roster):
+        cohort = context.state.sites[name].cohorts[cohort_id]
+        keys.append(CohortKey(name, cohort_id, cohort.public_key, cohort.signature if signing else b""))
         if name not in withheld_sites:
-            answer_segments += [
-                digest for cohort_id in cohort_ids for digest in cohorts[cohort_id].answer_segments
-            ]
+            answer_segments += cohort.answer_segments
     context.node.export_directory.mkdir(exist_ok=True)
     with tempfile.NamedTemporaryFile(dir=context.node.export_directory) as output:
         task = messages.WriteBundle(graph, keys, withheld_sites, answer_segments, output.name, signing)

@@ -14,8 +14,7 @@ from fedcausal.api.site_messages import LedgerPage, Offer
 from fedcausal.coordinator.consent import check_thresholds
 from fedcausal.coordinator.http.deletion import delete_copied_search
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router, build_json_response
-from fedcausal.coordinator.searches.costs import estimate_site_costs
-from fedcausal.coordinator.searches.estimate_summary import summarize_estimate
+from fedcausal.coordinator.searches.estimate import estimate_site_costs, summarize_estimate
 from fedcausal.coordinator.sites.exclusions import find_offer_exclusion
 from fedcausal.coordinator.state.commands import searches as commands
 from fedcausal.coordinator.state.official_settings import get_official_settings, list_official_differences
@@ -24,7 +23,7 @@ from fedcausal.coordinator.workers import messages
 from fedcausal.discovery.validation import check_settings
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
-from fedcausal.protocol.roster import ANSWER_CODE_VERSION, Roster
+from fedcausal.protocol.roster import ANSWER_CODE_VERSION, Roster, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings
 
 logger = logging.getLogger(__name__)
@@ -76,7 +75,7 @@ async def estimate_search(context: Context, request: api.SearchRequest) -> api.S
     differences = list_official_differences(context.state, settings)
     is_demoted = settings.kind == "official" and differences and not request.changes_official
     kind = "exploratory" if is_demoted else settings.kind
-    sites = await estimate_site_costs(context.node.store, kind)
+    sites = await estimate_site_costs(context.node.store, context.node.services.ledgers, kind)
     return api.SearchEstimate(
         kind, differences, sites, summarize_estimate(settings.kind, kind, differences, sites)
     )
@@ -246,8 +245,8 @@ async def _describe_site(context: Context, name: str) -> api.SiteStatus:
             status,
             detail=exclusion.detail if exclusion and context.state.counts_in_quorum(name) else "",
             state=await _classify_site(context, name, offer),
-            cohorts=offer.frozen_cohorts or offer.cohorts,
-            waiting=offer.waiting,
+            cohorts=offer.cohorts,
+            waiting=WaitingRecords(has_waiting_refresh=offer.has_waiting_refresh, sealed_on=offer.sealed_on),
             noisy_record_count=sum(cohort.noisy_record_count or 0 for cohort in cohorts.values()) or None,
             lifetime_rho=offer.lifetime_rho,
             budgets=tuple(api.CohortBudget(key, cohort.spent_rho) for key, cohort in cohorts.items()),

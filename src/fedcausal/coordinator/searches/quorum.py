@@ -30,7 +30,7 @@ def find_quorum_failure(
     if not remaining:
         return "no site is available"
     kept_names = submitted.keys() & remaining.keys()
-    required_site_count = _round_up(settings.quorum.site_fraction * len(submitted))
+    required_site_count = count_required_sites(len(submitted), settings)
     if len(kept_names) < required_site_count:
         return (
             f"{len(kept_names)} of {len(submitted)} sites are available; the quorum is {required_site_count}"
@@ -79,9 +79,9 @@ def format_names(names: Sequence[str]) -> str:
     )
 
 
-def _round_up(value: float) -> int:
+def count_required_sites(site_count: int, settings: SearchSettings) -> int:
     """0.8 * 15 is slightly above 12 in floating point."""
-    return math.ceil(round(value, 6))
+    return math.ceil(round(settings.quorum.site_fraction * site_count, 6))
 
 
 def _unite_variables(shares: Mapping[str, SiteShare]) -> set[str]:

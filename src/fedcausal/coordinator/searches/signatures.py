@@ -7,7 +7,8 @@ from fedcausal.coordinator.state.commands.signatures import RecordBundleKey, Rec
 from fedcausal.coordinator.state.store import Store, Writer
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.endorsement import BundleKey
-from fedcausal.protocol.roster import Roster, RosterSite
+from fedcausal.protocol.plans import collect_cohorts
+from fedcausal.protocol.roster import Cohort, Roster
 
 
 async def record_signatures(writer: Writer, roster: Roster, proposed_key: BundleKey) -> None:
@@ -39,33 +40,25 @@ async def complete_signatures(writer: Writer, checked_offers: dict[tuple[str, st
 
 async def _record_cohort_signatures(writer: Writer, roster: Roster) -> None:
     """A site's offer is replaced over time, so its signatures of the roster's cohorts are copied out."""
-    signatures = {
-        site.name: found
-        for site in roster.sites
-        if (found := await _find_new_signatures(writer.store, site, roster.dictionary))
-    }
+    signatures: dict[str, dict[str, bytes]] = {}
+    for (name, _), (cohort, dictionary) in collect_cohorts(roster).items():
+        if signature := await _find_new_signature(writer.store, name, cohort, dictionary):
+            signatures.setdefault(name, {})[cohort.cohort_id] = signature
     if signatures:
         await writer.commit(RecordCohortSignatures(signatures))
 
 
-async def _find_new_signatures(store: Store, site: RosterSite, dictionary: Dictionary) -> dict[str, bytes]:
+async def _find_new_signature(
+    store: Store, name: str, cohort: Cohort, dictionary: Dictionary
+) -> bytes | None:
     """An invalid signature is left out, so that no site can make an intact bundle fail verification."""
-    state = store.state.sites[site.name]
-    unsigned = [
-        (cohort, state.cohorts[cohort.cohort_id].public_key)
-        for cohort in site.cohorts
-        if not state.cohorts[cohort.cohort_id].signature
-    ]
-    if not unsigned or state.offer is None:
-        return {}
-    offered = (await store.read_offer(state.offer.digest)).cohort_signatures
-
-    def select_valid_signatures() -> dict[str, bytes]:
-        return {
-            cohort.cohort_id: signature
-            for cohort, public_key in unsigned
-            if (signature := offered.get(cohort.cohort_id))
-            and verify_cohort(public_key, signature, site.name, cohort, dictionary)
-        }
-
-    return await asyncio.to_thread(select_valid_signatures)
+    site = store.state.sites[name]
+    state = site.cohorts[cohort.cohort_id]
+    if state.signature or site.offer is None:
+        return None
+    signature = (await store.read_offer(site.offer.digest)).cohort_signatures.get(cohort.cohort_id)
+    if signature and await asyncio.to_thread(
+        verify_cohort, state.public_key, signature, name, cohort, dictionary
+    ):
+        return signature
+    return None

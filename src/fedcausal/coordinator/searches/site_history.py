@@ -45,19 +45,17 @@ class SiteHistory:
             self._roster_sites[version, name] = next(site for site in sites if site.name == name)
         return self._roster_sites[version, name]
 
-    async def find_measured_names(
-        self, name: str, cohorts: Iterable[Cohort], frozen_cohorts: Iterable[Cohort] = ()
-    ) -> set[str]:
+    async def find_measured_names(self, name: str, cohorts: Iterable[Cohort]) -> set[str]:
         """Return the variables that have features in a stored answer. An empty or constant one has none.
 
         A cohort without a stored answer may measure each of its variables, except those that an answered
-        cohort offers and does not measure. After a merge, that one is among `frozen_cohorts`.
+        cohort offers and does not measure.
         """
         cohorts = list(cohorts)
         offered_names = {item for cohort in cohorts for item in cohort.variable_names}
         measured_names: set[str] = set()
         answered_names: set[str] = set()
-        for cohort in dict.fromkeys([*cohorts, *frozen_cohorts]):
+        for cohort in cohorts:
             if (names := await self.read_measured_names(name, cohort)) is not None:
                 measured_names |= names
                 answered_names.update(cohort.variable_names)

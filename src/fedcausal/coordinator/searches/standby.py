@@ -22,7 +22,7 @@ def select_followed_search(state: State) -> SearchStatus | None:
 
 
 class Standby:
-    """It decides no test and asks no site before `take_over`."""
+    """It decides no test before `take_over`."""
 
     def __init__(
         self,
@@ -87,7 +87,7 @@ class Standby:
                 return []
             case messages.FollowTests():
                 return self._take_new_segments() or None
-            case messages.LocateSegments() | messages.LocateAnswers() | messages.SelectSkippedQueries():
+            case messages.LocateSegments() | messages.LocateAnswers():
                 return await self._read_state(call, b"")
         return None
 

@@ -10,7 +10,6 @@ from fedcausal.api.site_messages import (
     MAX_BATCH_BYTES,
     MAX_BATCH_QUERY_COUNT,
     MAX_HELD_BATCH_COUNT,
-    SearchKind,
     WorkBatch,
     WorkPoll,
     WorkUpdate,
@@ -18,7 +17,6 @@ from fedcausal.api.site_messages import (
 )
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 
 # A site that has not polled for this many seconds is offline.
 OFFLINE_TIMEOUT = 5.0
@@ -40,26 +38,20 @@ EncodedQueries = Mapping[str, msgspec.Raw]
 @dataclass(eq=False)
 class Batch:
     batch_id: str
-    kind: SearchKind
     cohort_id: str
     unanswered: dict[str, msgspec.Raw]
-    paid_queries: tuple[RowLevelQuery, ...] = ()
     # The number of searches that wait for the batch.
     reference_count: int = 0
     # The reason and detail of the last refusal.
     refusal: tuple[str, str] | None = None
-    # Empty if the last refusal applies to every query.
-    refused_query_ids: frozenset[str] = frozenset()
     issue_at: float = 0.0
 
 
-def split_queries(
-    kind: SearchKind, cohort_id: str, queries: EncodedQueries
-) -> Iterator[tuple[str, list[str]]]:
+def split_queries(cohort_id: str, queries: EncodedQueries) -> Iterator[tuple[str, list[str]]]:
     """Yield each batch's id and query ids. They do not depend on which answers are stored."""
     query_ids = iter(queries)
     while part := list(islice(query_ids, MAX_BATCH_QUERY_COUNT)):
-        yield compute_digest(encode_canonical([kind, cohort_id, part])), part
+        yield compute_digest(encode_canonical([cohort_id, part])), part
 
 
 class SiteQueue:
@@ -142,12 +134,9 @@ class SiteQueue:
             if not batch.unanswered:
                 del self._batches[batch.batch_id]
 
-    def record_refusal(
-        self, batch_id: str, reason: str, detail: str, now: float, query_ids: Collection[str] = ()
-    ) -> None:
+    def record_refusal(self, batch_id: str, reason: str, detail: str, now: float) -> None:
         if (batch := self._batches.get(batch_id)) and batch.issue_at <= now:
             batch.refusal, batch.issue_at = (reason, detail), now + REFUSAL_RETRY_INTERVAL
-            batch.refused_query_ids = frozenset(batch.unanswered.keys() & query_ids)
 
     def record_invalid_answer(self, cohort_id: str, detail: str, now: float) -> None:
         for batch in self._batches.values():
@@ -175,10 +164,7 @@ class SiteQueue:
             if batch.issue_at <= now and batch.cohort_id in offered_cohort_ids
         }
         held = set(poll.held_batch_ids)
-        new = sorted(
-            (batch for batch_id, batch in due.items() if batch_id not in held),
-            key=lambda batch: batch.kind != "official",
-        )
+        new = [batch for batch_id, batch in due.items() if batch_id not in held]
         batches, byte_count = [], 0
         for batch in map(_build_work_batch, new[: MAX_HELD_BATCH_COUNT - len(held)]):
             batches.append(batch)
@@ -194,6 +180,4 @@ def _build_work_batch(batch: Batch) -> WorkBatch:
         batch.cohort_id,
         queries,  # type: ignore[arg-type]
         ANSWER_CODE_VERSION,
-        batch.kind,
-        batch.paid_queries,
     )

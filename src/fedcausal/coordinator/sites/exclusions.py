@@ -1,8 +1,53 @@
 """Why a site's stored offer cannot be used. Graphs and the status of sites give the same reasons."""
 
 from fedcausal.api.site_messages import RECOVERY_DETAILS, Offer, describe_version_mismatch
-from fedcausal.coordinator.state.records import SiteState
-from fedcausal.protocol.roster import ANSWER_CODE_VERSION, ExcludedSite
+from fedcausal.coordinator.state.records import SiteState, State
+from fedcausal.coordinator.state.store import Store
+from fedcausal.protocol.roster import ANSWER_CODE_VERSION, ExcludedSite, Roster, RosterSite
+
+
+def find_departure(state: State, name: str) -> ExcludedSite | None:
+    """The answers of a site that has left are not used again, even though they are stored."""
+    if state.is_revoked(name):
+        return ExcludedSite(name, "revoked", "the site's credential was revoked")
+    if state.has_left(name) and state.sites[name].is_offer_unconfirmed:
+        detail = "the site is withdrawn in the backup, and has sent no offer since the restore"
+        if state.sites[name].may_have_rejoined:
+            remedy = "if it has not rejoined, the operator runs `fedcausal cluster confirm-consent`"
+            return ExcludedSite(name, "unconfirmed", f"{detail}; {remedy} or `revoke`")
+        return ExcludedSite(name, "withdrawn", detail)
+    if state.has_left(name):
+        return ExcludedSite(name, "withdrawn", "the steward withdrew from the study")
+    return None
+
+
+async def list_changed_sites(store: Store, roster: Roster) -> list[ExcludedSite]:
+    """Return the sites whose consent no longer covers their answers in `roster`, although all are stored."""
+    return [change for site in roster.sites if (change := await find_site_change(store, site))]
+
+
+async def find_site_change(store: Store, site: RosterSite) -> ExcludedSite | None:
+    offer_state = store.state.sites[site.name].offer
+    if departure := find_departure(store.state, site.name):
+        return departure
+    if offer_state is None or {item.cohort_id for item in site.cohorts}.issubset(offer_state.cohort_ids):
+        return None
+    offer = await store.read_offer(offer_state.digest)
+    if offer.status != "approved":
+        return describe_empty_offer(site.name, offer)
+    if site.variable_names - {name for cohort in offer.cohorts for name in cohort.variable_names}:
+        return ExcludedSite(site.name, "not_approved", "the site no longer offers all the stored variables")
+    return ExcludedSite(site.name, "snapshot_changed", "the site no longer offers the stored records")
+
+
+def describe_empty_offer(name: str, offer: Offer) -> ExcludedSite:
+    if exclusion := find_recovery_exclusion(name, offer):
+        return exclusion
+    if offer.status == "no_export":
+        return ExcludedSite(
+            name, "no_export", "the steward has approved the study, but no export is in service"
+        )
+    return ExcludedSite(name, "not_approved", "the steward has not approved the study")
 
 
 def find_recovery_exclusion(name: str, offer: Offer) -> ExcludedSite | None:

@@ -24,8 +24,8 @@ from fedcausal.coordinator.state.records import LedgerSegment
 from fedcausal.coordinator.state.store import Store, Writer
 from fedcausal.coordinator.storage.cache import AsyncCache
 from fedcausal.protocol.encoding import check_format_version, compute_digest
+from fedcausal.protocol.epochs import QUERY_ROUNDS
 from fedcausal.protocol.errors import AuthorizationError
-from fedcausal.protocol.queries import SUMMARY_QUERIES, compute_query_id
 from fedcausal.transport.credentials import verify_signature
 
 LEDGER_SEGMENT_FORMAT_VERSION = 1
@@ -33,7 +33,7 @@ LEDGER_SEGMENT_FORMAT_VERSION = 1
 MERGE_SEGMENT_COUNT = 64
 _MERGED_SEGMENT_BYTES = 4 << 20
 
-# (cohort id, query id)
+# A cohort id, and a query id or a round.
 ChargeKey = tuple[str, str]
 
 
@@ -48,7 +48,9 @@ class Ledgers:
         self._commitments: AsyncCache[str, dict[ChargeKey, bytes]] = AsyncCache(
             500_000, get_size=lambda commitments: 1 + len(commitments)
         )
-        self._listed_ids: AsyncCache[str, set[str]] = AsyncCache(500_000, get_size=lambda ids: 1 + len(ids))
+        self._round_charges: AsyncCache[str, dict[ChargeKey, str]] = AsyncCache(
+            500_000, get_size=lambda ids: 1 + len(ids)
+        )
 
     async def append_entry(self, writer: Writer, site_name: str, request: EndorsedLedgerEntry) -> None:
         """Raise ConflictError unless the entry extends the chain or is already in it."""
@@ -94,15 +96,12 @@ class Ledgers:
             missing -= found.keys()
         return found
 
-    async def find_unlisted_queries(self, site_name: str) -> dict[str, set[str]]:
-        """Return the charged ids whose row-level query no entry lists, by cohort, the latest first."""
-        unlisted_ids, known_ids = defaultdict(set), set(SUMMARY_QUERIES)
-        for segment in self._store.state.sites[site_name].ledger_segments[::-1]:
-            known_ids |= await self._get_listed_ids(segment.digest)
-            for cohort_id, query_id in await self._get_commitments(segment.digest):
-                if query_id not in known_ids:
-                    unlisted_ids[cohort_id].add(query_id)
-        return unlisted_ids
+    async def find_round_charges(self, site_name: str) -> dict[ChargeKey, str]:
+        """Return the id of each charged query other than a fit, by cohort id and round."""
+        query_ids: dict[ChargeKey, str] = {}
+        for segment in list(self._store.state.sites[site_name].ledger_segments):
+            query_ids |= await self._get_round_charges(segment.digest)
+        return query_ids
 
     async def merge_segments(self, writer: Writer, site_name: str) -> None:
         """Keep the number of segments, and so the state, proportional to bytes instead of entries."""
@@ -132,11 +131,11 @@ class Ledgers:
         check_format_version("ledger segment", stored.format_version, LEDGER_SEGMENT_FORMAT_VERSION)
         return stored.entries
 
-    async def _get_listed_ids(self, digest: str) -> set[str]:
-        async def load() -> set[str]:
-            return await asyncio.to_thread(_compute_listed_ids, await self._read_entries(digest))
+    async def _get_round_charges(self, digest: str) -> dict[ChargeKey, str]:
+        async def load() -> dict[ChargeKey, str]:
+            return await asyncio.to_thread(_index_round_charges, await self._read_entries(digest))
 
-        return await self._listed_ids.get_value(digest, load)
+        return await self._round_charges.get_value(digest, load)
 
     async def _get_commitments(self, digest: str) -> dict[ChargeKey, bytes]:
         async def load() -> dict[ChargeKey, bytes]:
@@ -159,11 +158,8 @@ def _prepare_entry(
     if entry.site != site_name:
         raise AuthorizationError(f"site {site_name!r} cannot append to the ledger of site {entry.site!r}")
     cohort_charges: dict[str, float] = defaultdict(float)
-    row_level_charges: dict[str, float] = defaultdict(float)
     for charge in entry.charges:
         cohort_charges[charge.cohort_id] += charge.rho
-        if charge.query_id not in SUMMARY_QUERIES:
-            row_level_charges[charge.cohort_id] += charge.rho
     segment, content = _encode_entries([signed_entry], entry.sequence_number)
     command = AppendLedgerEntry(
         site=site_name,
@@ -173,15 +169,17 @@ def _prepare_entry(
         segment=segment,
         spent_rho=entry.spent_rho,
         cohort_charges=dict(cohort_charges),
-        row_level_charges=dict(row_level_charges),
-        is_exploratory=entry.kind == "exploratory",
     )
     return command, content, _index_commitments([signed_entry])
 
 
-def _compute_listed_ids(entries: Iterable[SignedLedgerEntry]) -> set[str]:
-    decoded = (decode_message(entry.content, LedgerEntry) for entry in entries)
-    return set(map(compute_query_id, {query for entry in decoded for query in entry.row_level_queries}))
+def _index_round_charges(entries: Iterable[SignedLedgerEntry]) -> dict[ChargeKey, str]:
+    return {
+        (charge.cohort_id, charge.purpose): charge.query_id
+        for entry in entries
+        for charge in decode_message(entry.content, LedgerEntry).charges
+        if charge.purpose in QUERY_ROUNDS
+    }
 
 
 def _index_commitments(entries: Iterable[SignedLedgerEntry]) -> dict[ChargeKey, bytes]:

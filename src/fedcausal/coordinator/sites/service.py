@@ -13,14 +13,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.api.site_messages import (
-    MAX_BATCH_QUERY_COUNT,
     POLL_DURATION,
     ChargedAnswer,
     EndorsedLedgerEntry,
     HistoryUpdate,
     Offer,
     OrderedOffer,
-    SearchKind,
     Submission,
     WorkPoll,
     WorkUpdate,
@@ -52,16 +50,13 @@ from fedcausal.coordinator.storage.answer_index import AnswerIndex
 from fedcausal.coordinator.storage.answer_segments import encode_answer_segment
 from fedcausal.coordinator.storage.cache import AsyncCache
 from fedcausal.protocol.answers import ANSWER_FORMAT_VERSION, SignedAnswer, encode_signed_content
-from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import check_format_version, compute_digest, decode_arrays, encode_canonical
 from fedcausal.protocol.errors import AuthorizationError, InputError
-from fedcausal.protocol.queries import SUMMARY_QUERIES, CountQuery, compute_query_id
+from fedcausal.protocol.queries import COUNT_QUERY_ID, compute_query_id
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.replication.interface import MAX_SEGMENT_BYTES, NotLeaderError
 from fedcausal.transport.credentials import verify_signature
 
-COUNT_QUERY_ID = compute_query_id(CountQuery())
 _MAX_RECORD_COUNT = 10**11
 # No quota applies to an offer of this size without cohorts, so that a steward can always withdraw.
 _MAX_EXEMPT_OFFER_BYTES = 1024
@@ -111,39 +106,18 @@ class SiteService:
     async def discard_idle_uploads(self) -> None:
         self.uploads.discard_idle_uploads(self.clock.get_time())
 
-    async def request_answers(
-        self, site: str, kind: SearchKind, cohort_id: str, queries: EncodedQueries
-    ) -> list[Batch]:
+    async def request_answers(self, site: str, cohort_id: str, queries: EncodedQueries) -> list[Batch]:
         """Queue the queries that have no stored answer. The caller must release each batch."""
         _, missing = await self._answer_index.find_answers(site, cohort_id, queries)
-        paid_queries: tuple[RowLevelQuery, ...] = ()
-        if missing - SUMMARY_QUERIES.keys():
-            paid_queries = await self._list_paid_queries(site)
-            # Answers may have arrived meanwhile.
-            _, missing = await self._answer_index.find_answers(site, cohort_id, queries)
         if not missing:
             return []
         self._new_work[site].notify()
         return [
             self.queues[site].add_batch(
-                Batch(
-                    batch_id,
-                    kind,
-                    cohort_id,
-                    {key: queries[key] for key in query_ids if key in missing},
-                    paid_queries,
-                )
+                Batch(batch_id, cohort_id, {key: queries[key] for key in query_ids if key in missing})
             )
-            for batch_id, query_ids in split_queries(kind, cohort_id, queries)
+            for batch_id, query_ids in split_queries(cohort_id, queries)
         ]
-
-    async def _list_paid_queries(self, site: str) -> tuple[RowLevelQuery, ...]:
-        """Return the stored row-level queries that the site's ledger has only as ids, the latest first."""
-        queries: dict[RowLevelQuery, None] = {}
-        for cohort_id, query_ids in (await self._ledgers.find_unlisted_queries(site)).items():
-            if cohort_id in self._store.state.sites[site].cohorts:
-                queries |= dict.fromkeys(await self._answer_index.read_queries(site, cohort_id, query_ids))
-        return tuple(queries)[:MAX_BATCH_QUERY_COUNT]
 
     @asynccontextmanager
     async def lock_offers(self, sites: Iterable[str]) -> AsyncIterator[None]:
@@ -172,10 +146,7 @@ class SiteService:
         if is_repeat and request.is_repeat and not (previous.is_offer_unconfirmed or confirms_ledger):
             await self._store.log.read_barrier()
             return
-        is_current = await self._store.has_approved(offer, state.dictionary_digest)
-        _check_offer(
-            offer, await self._store.read_dictionary(state.dictionary_digest) if is_current else None
-        )
+        _check_offer(offer)
         summary = OfferState(digest, offer.status, offer.answerable_ids)
         if offer.answerable_ids or len(content) > _MAX_EXEMPT_OFFER_BYTES:
             is_replacement = previous.cohorts.keys() >= set(summary.cohort_ids)
@@ -273,9 +244,7 @@ class SiteService:
             refused_cohort_id = queue.get_cohort_id(refusal.batch_id)
             if refusal.reason == "too_few_records" and refused_cohort_id:
                 await self._writer.commit(RecordTooFewRecords(site, refused_cohort_id))
-            queue.record_refusal(
-                refusal.batch_id, refusal.reason, refusal.detail, self.clock.get_time(), refusal.query_ids
-            )
+            queue.record_refusal(refusal.batch_id, refusal.reason, refusal.detail, self.clock.get_time())
 
     async def _record_answers(self, site: str, cohort_id: str, answers: Sequence[ChargedAnswer]) -> None:
         public_key = get_cohort(self._store.state.sites[site], cohort_id).public_key
@@ -320,29 +289,32 @@ def _remove_approval(request: OrderedOffer) -> OrderedOffer:
         request,
         status="not_approved",
         cohorts=(),
-        quotas=(),
-        frozen_cohorts=(),
+        variables=(),
+        previous_export=None,
+        dictionary_digests=(),
         cohort_signatures={},
         noisy_record_count=0,
     )
 
 
-def _check_offer(offer: Offer, dictionary: Dictionary | None) -> None:
-    """`dictionary` is None if the offer is for another dictionary; such an offer is never used."""
+def _check_offer(offer: Offer) -> None:
     if offer.status != "approved" and offer.answerable_ids:
         raise InputError(f"an offer with status {offer.status!r} cannot have cohorts")
-    if len({cohort.cohort_id for cohort in offer.cohorts}) != len(offer.cohorts):
+    cohorts = offer.cohorts + (offer.previous_export.cohorts if offer.previous_export else ())
+    if len({cohort.cohort_id for cohort in cohorts}) != len(cohorts):
         raise InputError("the offer repeats a cohort id")
-    for cohort in offer.cohorts + offer.frozen_cohorts:
+    for cohort in cohorts:
         if not 1 <= len(cohort.cohort_id) <= 128:
             raise InputError("a cohort id must have 1 to 128 characters")
         if list(cohort.variable_names) != sorted(set(cohort.variable_names)):
             raise InputError(f"the variables of cohort {cohort.cohort_id!r} must be distinct and ascending")
-        if not (0 < cohort.noise_plan.search_rho < 1e9 and 0 < cohort.noise_plan.min_record_count < 1e9):
+        price, min_record_count = cohort.noise_plan.price, cohort.noise_plan.min_record_count
+        if not all(0 < value < 1e9 for value in (price.rho, price.floor_share, min_record_count)):
             raise InputError(f"cohort {cohort.cohort_id!r} has an invalid noise plan: {cohort.noise_plan}")
-    for cohort in offer.cohorts:
-        if dictionary and (unknown := set(cohort.variable_names).difference(dictionary.names)):
-            raise InputError(f"variable {min(unknown)[:100]!r} is not in the dictionary")
+    for export in offer.exports:
+        names = {name for cohort in export.cohorts for name in cohort.variable_names}
+        if unknown := names - {variable.name for variable in export.variables}:
+            raise InputError(f"variable {min(unknown)[:100]!r} is not among the variables of its export")
 
 
 def _verify_answers(answers: Sequence[ChargedAnswer], public_key: bytes) -> _VerifiedAnswers:

@@ -15,8 +15,8 @@ from fedcausal.protocol.settings import SearchSettings, Thresholds
 # Of snapshots and log entries. A cluster keeps its version until UpgradeFormat, and until then every
 # entry must have the same effect on a replica of the previous release.
 # It also rises with the version of tests or graphs, which a replica of the previous release cannot serve.
-STATE_FORMAT_VERSION = 7
-READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6, 7)
+STATE_FORMAT_VERSION = 8
+READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6, 7, 8)
 
 
 class Identity(msgspec.Struct):
@@ -49,7 +49,7 @@ class CohortState(msgspec.Struct, gc=False):
     # Its segments were merged after the site stopped offering it.
     is_packed: bool = False
     spent_rho: float = 0.0
-    # The parts of `spent_rho` that count against the quotas.
+    # Before format 8: the parts of `spent_rho` that counted against quotas.
     row_level_rho: float = 0.0
     exploratory_rho: float = 0.0
     # The site's `sign_cohort`. Recorded once a roster has the cohort.
@@ -126,6 +126,21 @@ class SiteState(msgspec.Struct):
         )
 
 
+class PlanInputs(msgspec.Struct, frozen=True):
+    """What the rounds of some plans keep from expiring."""
+
+    # Of each `RoundContent`.
+    content_digests: tuple[str, ...] = ()
+    # Of their sources, as in `RosterState`.
+    cohort_ranges: dict[str, tuple[int, int]] = {}
+
+
+class PlanState(msgspec.Struct, frozen=True):
+    # Names the newest plan, after the earlier ones that offered cohorts have answered. Empty for none.
+    digest: str = ""
+    inputs: PlanInputs = PlanInputs()
+
+
 class RosterState(msgspec.Struct):
     digest: str
     used_at: float
@@ -136,6 +151,8 @@ class RosterState(msgspec.Struct):
     # Site name to the first and last number among its cohorts in the roster. With a cohort added every
     # night, a list of ids in each nightly roster would make the state grow quadratically.
     cohort_ranges: dict[str, tuple[int, int]] = {}
+    # Since format 8.
+    plan_inputs: PlanInputs = PlanInputs()
 
 
 class Publication(msgspec.Struct, frozen=True):
@@ -242,6 +259,7 @@ class LogHistory(msgspec.Struct):
 
 
 class State(msgspec.Struct):
+    # The newest dictionary. That of the official graph serves until a quorum has approved this one.
     dictionary_digest: str
     identities: dict[str, Identity]
     sites: dict[str, SiteState]
@@ -273,6 +291,8 @@ class State(msgspec.Struct):
     bundle_key: BundleKey | None = None
     # Only in a backup, in place of `bundle_key.signing_key`. The authority can decrypt it.
     encrypted_signing_key: bytes = b""
+    # Since format 8.
+    plans: PlanState = PlanState()
     format_version: int = STATE_FORMAT_VERSION
 
     @property
@@ -332,7 +352,9 @@ class State(msgspec.Struct):
         )
 
     def collect_live_segments(self) -> set[str]:
-        digests = {self.dictionary_digest}
+        digests = {self.dictionary_digest, *self.plans.inputs.content_digests}
+        if self.plans.digest:
+            digests.add(self.plans.digest)
         for site in self.sites.values():
             if site.offer:
                 digests.add(site.offer.digest)
@@ -343,7 +365,7 @@ class State(msgspec.Struct):
                 digests.update(cohort.answer_segments)
         for roster in self.rosters.values():
             digests.add(roster.digest)
-            digests.update(roster.test_segments)
+            digests.update(roster.test_segments, roster.plan_inputs.content_digests)
         for search in self.searches.values():
             if search.publication:
                 digests.add(search.publication.graph_digest)

@@ -22,7 +22,7 @@ from fedcausal.coordinator.storage.segment_packs import unpack_document
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError, UnavailableError
-from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.roster import Plan, Roster
 from fedcausal.replication.interface import MAX_PAYLOAD_BYTES, ReplicatedLog, StateMachine
 
 _Document = TypeVar("_Document")
@@ -75,6 +75,7 @@ class Store:
         self._dictionaries: AsyncCache[str, Dictionary] = AsyncCache(capacity=4)
         self._approval_digests: AsyncCache[str, str] = AsyncCache(capacity=4)
         self._rosters: AsyncCache[str, Roster] = AsyncCache(capacity=4)
+        self._plans: AsyncCache[str, tuple[Plan, ...]] = AsyncCache(capacity=2)
         self._graphs: AsyncCache[tuple[str, bool], bytes] = AsyncCache(capacity=128 << 20, get_size=len)
 
     @property
@@ -103,11 +104,17 @@ class Store:
             return compute_dictionary_digest(await self.read_dictionary(dictionary_digest))
 
         expected = await self._approval_digests.get_value(dictionary_digest, compute_approval_digest)
-        return offer.dictionary_digest == expected
+        return expected in (offer.dictionary_digests or (offer.dictionary_digest,))
 
     async def read_roster(self, roster_version: str) -> Roster:
         digest = self.state.get_roster(roster_version).digest
         return await self._rosters.get_value(digest, lambda: self._read_document(digest, Roster))
+
+    async def read_plans(self, digest: str) -> tuple[Plan, ...]:
+        """`digest` is that of a `PlanState`."""
+        if not digest:
+            return ()
+        return await self._plans.get_value(digest, lambda: self._read_document(digest, tuple[Plan, ...]))
 
     async def read_graph(self, digest: str, local_only: bool = False) -> bytes:
         load = partial(self._read_unpacked, digest, local_only=local_only)
@@ -145,14 +152,21 @@ class Writer:
         async with self._test_order_lock if isinstance(command, DecideTests) else nullcontext():
             if segment is not None and len(segment) > MAX_UNSTAGED_BYTES and request is None:
                 await self.store.log.stage_segment(segment, term=self.term)
-            result = self._append_command(command, segment, digest, request)
+            result = self._append_command(command, () if segment is None else (segment,), digest, request)
         if error := await result:
             raise error
 
+    async def commit_segments(self, command: Command, segments: Sequence[bytes]) -> None:
+        """Like `commit`, for a command that names several new segments."""
+        for segment in segments:
+            if len(segment) > MAX_UNSTAGED_BYTES:
+                await self.store.log.stage_segment(segment, term=self.term)
+        if error := await self._append_command(command, segments, None, None):
+            raise error
+
     def _append_command(
-        self, command: Command, segment: bytes | None, digest: str | None, request: WriteRequest | None
+        self, command: Command, segments: Sequence[bytes], digest: str | None, request: WriteRequest | None
     ) -> asyncio.Future[Any]:
-        segments: Sequence[bytes] = () if segment is None else (segment,)
         digests = tuple(digest or compute_digest(content) for content in segments)
         state = self.store.state
         if not command.is_allowed_after_rollback:

@@ -1,13 +1,11 @@
 """Finds the segments that hold a cohort's answers."""
 
-import asyncio
 from collections.abc import Iterable
 
 from fedcausal.coordinator.state.commands.sites import get_cohort
 from fedcausal.coordinator.state.store import Store
-from fedcausal.coordinator.storage.answer_segments import decode_answer_segment, decode_query_ids
+from fedcausal.coordinator.storage.answer_segments import decode_query_ids
 from fedcausal.coordinator.storage.cache import AsyncCache
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 
 
 class AnswerIndex:
@@ -40,15 +38,10 @@ class AnswerIndex:
             if segments is self._get_segments(site, cohort_id):
                 return digests, missing
 
-    async def read_queries(self, site: str, cohort_id: str, query_ids: set[str]) -> list[RowLevelQuery]:
-        """Return the row-level queries among `query_ids` that have a stored answer."""
-        queries = []
-        for digest in list(self._get_segments(site, cohort_id)):
-            if found := query_ids & await self._get_query_ids(digest):
-                content = await self._store.log.read_segment(digest)
-                answers = await asyncio.to_thread(decode_answer_segment, content)
-                queries += [answers[query_id].key.query for query_id in sorted(found)]
-        return [query for query in queries if isinstance(query, RowLevelQuery)]
+    async def list_query_ids(self, site: str, cohort_id: str) -> set[str]:
+        """Return the ids of the cohort's stored answers."""
+        digests = list(self._get_segments(site, cohort_id))
+        return set().union(*[await self._get_query_ids(digest) for digest in digests])
 
     def _get_segments(self, site: str, cohort_id: str) -> list[str]:
         return get_cohort(self._store.state.sites[site], cohort_id).answer_segments

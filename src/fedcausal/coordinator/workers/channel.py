@@ -4,7 +4,7 @@ import socket
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -14,14 +14,12 @@ import msgspec
 from fedcausal.coordinator.storage.answer_segments import decode_answer_segment
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.messages import HEADER, Call, InvalidAnswerError, Message, Reply, Task
-from fedcausal.independence.row_level.engine import create_query
 from fedcausal.protocol.answers import AnswerKey, SignedAnswer
 from fedcausal.protocol.encoding import Arrays, compute_digest, decode_arrays
 from fedcausal.protocol.errors import InputError, UnavailableError
-from fedcausal.protocol.graph_document import TestKey
+from fedcausal.protocol.plans import RoundContent, decode_round_content
 from fedcausal.protocol.queries import Query, compute_query_id
-from fedcausal.protocol.roster import TEST_CODE_VERSION, Roster
-from fedcausal.protocol.rowlevel_queries import get_row_level_rho
+from fedcausal.protocol.roster import TEST_CODE_VERSION, PlanRound, Roster
 from fedcausal.queries.registry import check_answer
 
 _DECODER: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(Task | Reply)
@@ -145,7 +143,7 @@ def check_test_code_version(roster: Roster) -> None:
 
 
 class ReplicaAnswerSource:
-    """Implements AnswerSource for one roster. The replica decides whether a missing answer is requested."""
+    """Implements AnswerSource and PlanSource for one roster, from stored segments."""
 
     def __init__(self, channel: Channel, roster: Roster) -> None:
         self._channel = channel
@@ -155,17 +153,18 @@ class ReplicaAnswerSource:
         }
         # (site, cohort id, query id) to the earliest answer.
         self._answers: dict[tuple[str, str, str], SignedAnswer] = {}
+        # By digest.
+        self._contents: dict[str, RoundContent] = {}
 
     def get_answers(self, keys: Sequence[AnswerKey]) -> list[Arrays]:
         check_test_code_version(self._roster)
         query_ids: dict[Query, str] = {
             query: compute_query_id(query) for query in {key.query for key in keys}
         }
-        encoded = {query: msgspec.Raw(msgspec.msgpack.encode(query)) for query in query_ids}
-        missing: dict[tuple[str, str], dict[str, msgspec.Raw]] = defaultdict(dict)
+        missing: dict[tuple[str, str], list[str]] = defaultdict(list)
         for key in keys:
             if (key.site, key.cohort_id, query_ids[key.query]) not in self._answers:
-                missing[key.site, key.cohort_id][query_ids[key.query]] = encoded[key.query]
+                missing[key.site, key.cohort_id].append(query_ids[key.query])
         if missing:
             self._load_answers(
                 [messages.CohortQueries(*cohort, queries) for cohort, queries in missing.items()]
@@ -174,19 +173,11 @@ class ReplicaAnswerSource:
             self._decode_answer(self._answers[key.site, key.cohort_id, query_ids[key.query]]) for key in keys
         ]
 
-    def select_skipped_tests(self, tests: Mapping[TestKey, Sequence[AnswerKey]]) -> list[TestKey]:
-        """Return the row-level tests that need an answer which the search may not buy."""
-        query_ids, rhos = {}, defaultdict[tuple[str, str], dict[str, float]](dict)
-        for test, keys in tests.items():
-            query = create_query(self._dictionary, test)
-            query_id = query_ids[test] = compute_query_id(query)
-            for key in keys:
-                cohort = self._cohorts[key.site, key.cohort_id]
-                rhos[key.site, key.cohort_id][query_id] = get_row_level_rho(cohort, self._dictionary, query)
-        cohorts = [messages.CohortCosts(*cohort, costs) for cohort, costs in rhos.items()]
-        call = messages.SelectSkippedQueries(list(dict.fromkeys(query_ids.values())), cohorts)
-        skipped_ids = set(self._channel.call_replica(call))
-        return [test for test, query_id in query_ids.items() if query_id in skipped_ids]
+    def get_round_content(self, plan_round: PlanRound) -> RoundContent:
+        if plan_round.content_digest not in self._contents:
+            encoded = self._channel.read_segment(plan_round.content_digest)
+            self._contents[plan_round.content_digest] = decode_round_content(encoded)
+        return self._contents[plan_round.content_digest]
 
     def _load_answers(self, cohorts: list[messages.CohortQueries]) -> None:
         for content in self._channel.read_segments(

@@ -12,7 +12,7 @@ import msgspec
 from fedcausal.api.endpoints import PairRequest, TestPageRequest, TestRequest
 from fedcausal.evidence.bundle.archive import CohortKey, Signing
 from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError, UnavailableError
-from fedcausal.protocol.roster import ExcludedSite, WaitingRecords
+from fedcausal.protocol.roster import ExcludedSite, Roster, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.web.endpoints import EffectRequest, ExportRequest
 
@@ -63,6 +63,12 @@ class GraphReference(msgspec.Struct, frozen=True):
     digest: str
     roster_version: str
     roster: RosterView
+
+
+class DeriveRound(Message, frozen=True):
+    """The result is the encoded `RoundContent` of the next round of `sources.plan`."""
+
+    sources: Roster
 
 
 class RunSearch(Message, frozen=True):
@@ -128,6 +134,7 @@ class CompareGraphs(Message, frozen=True):
 class WriteBundle(Message, frozen=True):
     graph: GraphReference
     keys: list[CohortKey]
+    # Of the roster's sites and the plan's contributors.
     withheld_sites: list[str]
     answer_segments: list[str]
     output_path: str
@@ -136,7 +143,8 @@ class WriteBundle(Message, frozen=True):
 
 
 Task = (
-    RunSearch
+    DeriveRound
+    | RunSearch
     | FindTests
     | ListTests
     | ComputeTests
@@ -160,28 +168,13 @@ class LocateSegments(Message, frozen=True):
 class CohortQueries(msgspec.Struct, frozen=True):
     site: str
     cohort_id: str
-    # Query id to its MessagePack encoding.
-    queries: dict[str, msgspec.Raw]
+    query_ids: list[str]
 
 
 class LocateAnswers(Message, frozen=True):
     """The reply lists the digests of the segments that hold the answers, each cohort's in log order."""
 
     cohorts: list[CohortQueries]
-
-
-class CohortCosts(msgspec.Struct, frozen=True):
-    site: str
-    cohort_id: str
-    # By query id.
-    rhos: dict[str, float]
-
-
-class SelectSkippedQueries(Message, frozen=True):
-    """The reply lists the row-level queries that the quotas do not cover. Earlier queries have priority."""
-
-    query_ids: list[str]
-    cohorts: list[CohortCosts]
 
 
 class CommitTests(Message, frozen=True):
@@ -201,7 +194,7 @@ class ShowProgress(Message, frozen=True):
     edge_count: int
 
 
-Call = LocateSegments | LocateAnswers | SelectSkippedQueries | CommitTests | FollowTests | ShowProgress
+Call = LocateSegments | LocateAnswers | CommitTests | FollowTests | ShowProgress
 
 
 class Reply(Message, frozen=True):

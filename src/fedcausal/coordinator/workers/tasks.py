@@ -13,10 +13,10 @@ from fedcausal.coordinator.storage.segment_packs import unpack_document, unpack_
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.channel import Channel, ReplicaAnswerSource, check_test_code_version
 from fedcausal.coordinator.workers.following import FollowedTests
-from fedcausal.discovery.availability import Availability
 from fedcausal.discovery.pipeline import run_analysis
+from fedcausal.discovery.planning import derive_plan_round
 from fedcausal.discovery.result import Progress
-from fedcausal.evidence.bundle.answer_selection import select_answers
+from fedcausal.evidence.bundle.answer_selection import list_plan_withholders, select_answers
 from fedcausal.evidence.bundle.archive import BundleContent, write_bundle
 from fedcausal.evidence.bundle.stored_answers import list_irregular_names
 from fedcausal.evidence.concealment import Concealment, is_standard
@@ -29,6 +29,7 @@ from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.inspection import InspectedTest, Inspector
 from fedcausal.independence.segments import encode_segment
 from fedcausal.protocol.graph_document import GraphDocument, TestKey, decode_graph, encode_graph
+from fedcausal.protocol.plans import encode_round_content
 from fedcausal.protocol.roster import TEST_CODE_VERSION, Roster
 from fedcausal.protocol.settings import Thresholds
 from fedcausal.protocol.test_keys import build_batches
@@ -54,7 +55,7 @@ class TaskRunner:
         self._get_explainer = lru_cache(_CACHED_ROSTER_COUNT)(self._create_explainer)
 
     def run_task(self, task: messages.Task) -> bytes:
-        """Return the result, which is JSON unless it is a report."""
+        """Return the result, which is JSON unless it is a report or a plan's round."""
         try:
             return self._compute_result(task)
         finally:
@@ -62,6 +63,10 @@ class TaskRunner:
 
     def _compute_result(self, task: messages.Task) -> bytes:
         match task:
+            case messages.DeriveRound(sources):
+                _check_release(sources)
+                source = ReplicaAnswerSource(self._channel, sources)
+                return encode_round_content(derive_plan_round(sources, source, self._thread_count))
             case messages.RunSearch():
                 return encode_graph(self._run_search(task))
             case messages.FindTests(roster, request):
@@ -112,9 +117,7 @@ class TaskRunner:
         self._rosters.clear()
         self._get_explainer.cache_clear()
         roster = self._read_roster(task.roster)
-        # A replica runs only rosters of its own version, and starts workers from the installed files.
-        if roster.test_code_version != TEST_CODE_VERSION:
-            raise messages.WorkerStarvedError(messages.OTHER_RELEASE_DESCRIPTION)
+        _check_release(roster)
         source = ReplicaAnswerSource(self._channel, roster)
         segments = unpack_segments(self._channel.read_segments(task.roster.test_segments))
         decided_tests = (
@@ -130,7 +133,7 @@ class TaskRunner:
             decided_tests,
             report_progress,
             self._thread_count,
-            Availability(task.waiting, source.select_skipped_tests),
+            task.waiting,
         )
 
     def _compute_tests(self, inspector: Inspector, keys: tuple[TestKey, ...]) -> None:
@@ -169,6 +172,8 @@ class TaskRunner:
         def read_test_segments() -> Iterable[bytes | memoryview]:
             return unpack_segments(self._channel.read_segments(task.graph.roster.test_segments))
 
+        has_plan = not list_plan_withholders(roster, task.withheld_sites)
+        plan_digests = [item.content_digest for item in roster.plan_rounds.values() if has_plan]
         irregular_names = None
         if 0 < sum(s.name in task.withheld_sites for s in roster.sites) < len(
             roster.sites
@@ -179,10 +184,11 @@ class TaskRunner:
             roster=roster,
             keys=task.keys,
             withheld_sites=task.withheld_sites,
-            answers=select_answers(answers, roster, read_test_segments()),
+            answers=select_answers(answers, roster, read_test_segments(), has_plan),
             test_segments=read_test_segments(),
             signing=task.signing,
             irregular_names=irregular_names,
+            plan_contents=self._channel.read_segments(plan_digests),
         )
         with open(task.output_path, "wb") as file:
             write_bundle(file, content)
@@ -233,6 +239,12 @@ class TaskRunner:
         self, graph_digest: str, inspector: Inspector, view: messages.RosterView
     ) -> PairExplainer:
         return PairExplainer(self._read_graph(graph_digest), inspector, view.withheld_sites)
+
+
+def _check_release(roster: Roster) -> None:
+    """A replica runs only rosters of its own version, and starts workers from the installed files."""
+    if roster.test_code_version != TEST_CODE_VERSION:
+        raise messages.WorkerStarvedError(messages.OTHER_RELEASE_DESCRIPTION)
 
 
 def _convert_tests(

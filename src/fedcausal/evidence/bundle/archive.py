@@ -21,8 +21,9 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument, decode_graph, encode_graph
 from fedcausal.protocol.roster import Roster
 
-# Version 3 is signed by the cluster. A graph of an earlier test code version keeps the format of its release.
-BUNDLE_FORMAT_VERSION = 3
+# Version 3 is signed by the cluster, and version 4 has the query plan.
+# A graph of an earlier test code version keeps the format of its release.
+BUNDLE_FORMAT_VERSION = 4
 FIRST_SIGNED_TEST_CODE_VERSION = 4
 
 MANIFEST_NAME = "manifest.json"
@@ -32,9 +33,10 @@ ROSTER_NAME = "roster.json"
 SETTINGS_NAME = "settings.json"
 KEYS_NAME = "keys.json"
 ANSWER_PREFIX = "answers/"
+PLAN_PREFIX = "plans/"
 TEST_PREFIX = "tests/"
 
-# Row-level answers are small and many, so answers share members of about this size.
+# Answers share members of about this size.
 _ANSWER_MEMBER_SIZE = 16 << 20
 _MAX_MEMBER_SIZE = 4 << 30
 
@@ -66,11 +68,11 @@ class Origin(msgspec.Struct, frozen=True):
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     format_version: int
     roster_version: str
-    # Sites whose stewards did not allow their answers in bundles.
+    # The sites and plan contributors whose stewards did not allow their answers in bundles.
     withheld_sites: tuple[str, ...]
     # The SHA-256 digest of every other member, by name. Test segments are named in log order.
     digests: dict[str, str]
-    # Set in format 3 only.
+    # Since format 3.
     origin: Origin | None = None
     # With withheld sites: the variables that enter the tests with all their polynomials.
     irregular_names: tuple[str, ...] | None = None
@@ -83,18 +85,22 @@ class BundleContent:
     keys: Sequence[CohortKey]
     # The bundle omits their answers, and the tests and statistics of every pair that they hold.
     withheld_sites: Sequence[str]
-    # Every answer that the tests rest on, and each cohort's count.
+    # Every answer that the tests and the plan rest on.
     answers: Iterable[SignedAnswer]
     # In log order.
     test_segments: Iterable[bytes | memoryview]
     signing: Signing | None = None
     irregular_names: tuple[str, ...] | None = None
+    # Each encoded `RoundContent` of the roster, unless it was derived from a withheld site.
+    plan_contents: Iterable[bytes] = ()
 
     @property
     def format_version(self) -> int:
         """The release that recomputes test code version 1 reads only format 1, which conceals nothing."""
-        if self.signing:
+        if self.roster.plan:
             return BUNDLE_FORMAT_VERSION
+        if self.signing:
+            return 3
         return 1 if self.roster.test_code_version == 1 and not self.withheld_sites else 2
 
 
@@ -135,6 +141,8 @@ def _generate_members(content: BundleContent) -> Iterator[tuple[str, bytes | mem
         yield SEARCH_INPUTS_NAME, encode_search_inputs(content.roster, {a.key: a.body for a in answers})
     for index, group in enumerate(_group_answers(answers)):
         yield f"{ANSWER_PREFIX}{index:06d}.msgpack", msgspec.msgpack.encode(group)
+    for index, plan_content in enumerate(content.plan_contents):
+        yield f"{PLAN_PREFIX}{index:06d}.msgpack", plan_content
     for index, segment in enumerate(content.test_segments):
         yield f"{TEST_PREFIX}{index:06d}.msgpack", _remove_covered_tests(segment, concealment)
 
@@ -177,7 +185,7 @@ class BundleReader:
         except (OSError, zipfile.BadZipFile, NotImplementedError) as error:
             raise InputError(f"cannot read evidence bundle {path}: {error}") from error
         version = self.read_json(MANIFEST_NAME, dict[str, object]).get("format_version")
-        if version not in (1, 2):
+        if version not in (1, 2, 3):
             check_format_version(f"evidence bundle {path}", version, BUNDLE_FORMAT_VERSION)  # type: ignore[arg-type]
         self.manifest = self.read_json(MANIFEST_NAME, Manifest)
 
@@ -213,6 +221,10 @@ class BundleReader:
 
     def read_roster(self) -> Roster:
         return self.read_json(ROSTER_NAME, Roster)
+
+    def read_plan_contents(self) -> dict[str, bytes]:
+        """Return each encoded `RoundContent` by its digest."""
+        return {compute_digest(item): item for item in map(self.read_member, self.list_members(PLAN_PREFIX))}
 
     def read_answers(self, name: str) -> list[SignedAnswer]:
         try:

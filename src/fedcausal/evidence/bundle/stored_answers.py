@@ -4,6 +4,7 @@ from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from fedcausal.evidence.bundle.answer_selection import list_plan_withholders
 from fedcausal.evidence.bundle.archive import ANSWER_PREFIX, TEST_PREFIX, BundleReader
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.releases import is_recomputable
@@ -12,7 +13,8 @@ from fedcausal.independence.inspection import Inspector
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import Arrays, decode_arrays, encode_canonical
 from fedcausal.protocol.errors import InputError, NotFoundError
-from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.plans import RoundContent, decode_round_content
+from fedcausal.protocol.roster import PlanRound, Roster
 from fedcausal.queries.registry import check_answer
 
 
@@ -22,10 +24,17 @@ def describe_answer_key(key: AnswerKey) -> str:
 
 
 class StoredAnswers:
-    """An `AnswerSource` over answer bodies."""
+    """An `AnswerSource` over answer bodies, and a `PlanSource` over encoded `contents` by digest."""
 
-    def __init__(self, bodies: Mapping[AnswerKey, bytes]) -> None:
-        self._bodies = bodies
+    def __init__(
+        self, bodies: Mapping[AnswerKey, bytes], contents: Mapping[str, bytes] | None = None
+    ) -> None:
+        self._bodies, self._contents = bodies, contents or {}
+
+    def get_round_content(self, plan_round: PlanRound) -> RoundContent:
+        if plan_round.content_digest not in self._contents:
+            raise NotFoundError(f"the bundle lacks plan round {plan_round.content_digest}")
+        return decode_round_content(self._contents[plan_round.content_digest])
 
     def get_answers(self, keys: Sequence[AnswerKey]) -> list[Arrays]:
         for key in keys:
@@ -37,8 +46,10 @@ class StoredAnswers:
 class CheckedAnswers(StoredAnswers):
     """Checks the form of each answer that is read, because the kernels do not check their indices."""
 
-    def __init__(self, bodies: Mapping[AnswerKey, bytes], roster: Roster) -> None:
-        super().__init__(bodies)
+    def __init__(
+        self, bodies: Mapping[AnswerKey, bytes], roster: Roster, contents: Mapping[str, bytes] | None = None
+    ) -> None:
+        super().__init__(bodies, contents)
         self._dictionary = roster.dictionary
         self._cohorts = {(site.name, item.cohort_id): item for site in roster.sites for item in site.cohorts}
 
@@ -53,10 +64,20 @@ class CheckedAnswers(StoredAnswers):
 
 
 def remove_sites(roster: Roster, names: Collection[str]) -> Roster:
-    """With `list_irregular_names`, the result gives the same tests of the pairs that these sites lack."""
+    """With `list_irregular_names`, the result gives the same moment tests of the pairs that these sites lack.
+
+    It has no plan if one of them is a contributor.
+    """
     if not names or not is_recomputable(roster):
         return roster
-    return replace(roster, sites=tuple(site for site in roster.sites if site.name not in names))
+    sites = [site for site in roster.sites if site.name not in names]
+    if list_plan_withholders(roster, names):
+        roster = replace(roster, plan=None, earlier_plans=())
+        sites = [
+            replace(site, cohorts=tuple(replace(item, query_ids=()) for item in site.cohorts))
+            for site in sites
+        ]
+    return replace(roster, sites=tuple(sites))
 
 
 def list_irregular_names(inspector: Inspector, withheld_sites: Collection[str]) -> tuple[str, ...]:
@@ -76,5 +97,8 @@ def load_inspector(bundle: BundleReader) -> Inspector:
     decided_tests = DecidedTests(bundle.read_member(name) for name in bundle.list_members(TEST_PREFIX))
     bodies = {a.key: a.body for name in bundle.list_members(ANSWER_PREFIX) for a in bundle.read_answers(name)}
     return Inspector(
-        roster, CheckedAnswers(bodies, roster), decided_tests, irregular_names=bundle.manifest.irregular_names
+        roster,
+        CheckedAnswers(bodies, roster, bundle.read_plan_contents()),
+        decided_tests,
+        irregular_names=bundle.manifest.irregular_names,
     )

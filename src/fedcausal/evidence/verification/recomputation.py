@@ -1,6 +1,6 @@
 """Whether a bundle's decided tests follow from its answers."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,12 +10,12 @@ from fedcausal.evidence.verification.checks import MAX_LISTED_PROBLEM_COUNT, Che
 from fedcausal.evidence.wording import describe_key
 from fedcausal.graph.phrases import join_names
 from fedcausal.independence.inspection import Inspector
-from fedcausal.independence.records import RECORD_DTYPE, Records
+from fedcausal.independence.records import POOLED_FIELDS, RECORD_DTYPE, Records
 from fedcausal.independence.segments import decode_segment, view_record_bytes
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.test_keys import list_keys
-from fedcausal.protocol.tester import NO_VARIABLE, TestBatch
+from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch
 
 # Another CPU or BLAS may round differently. Records are float32, so this is about 1,000 units in the
 # last place, and far below any test's standard error.
@@ -23,8 +23,13 @@ RELATIVE_TOLERANCE = 1e-4
 ABSOLUTE_TOLERANCE = 1e-6
 
 
-def check_tests(segments: Iterable[bytes], inspector: Inspector, concealment: Concealment) -> Check:
-    """`inspector` has the roster without the withheld sites. A test of a pair that they hold is skipped."""
+def check_tests(
+    segments: Iterable[bytes], inspector: Inspector, concealment: Concealment, withheld_sites: Sequence[str]
+) -> Check:
+    """`inspector` has the roster without the withheld sites. A test of a pair that they hold is skipped.
+
+    So is all that depends on the summary pooled over every site: family tests, and `POOLED_FIELDS`.
+    """
     roster = inspector.roster
     if not roster.sites:
         return Check("tests", "skipped", "every site's answers are withheld, so no test can be recomputed")
@@ -34,10 +39,12 @@ def check_tests(segments: Iterable[bytes], inspector: Inspector, concealment: Co
         batch, stored = decode_segment(segment)
         _check_key_ranges(batch, len(roster.dictionary.names))
         rows = np.flatnonzero(~concealment.find_covered_tests(batch))
-        if len(rows) == 0:
+        if len(rows) == 0 or (withheld_sites and batch.method == Method.FAMILY):
             continue
         batch, stored = batch.select_rows(rows), stored[rows]
         recomputed = engine.compute_records(batch)
+        for name in POOLED_FIELDS if withheld_sites else ():
+            recomputed[name] = stored[name]
         differing = np.flatnonzero((view_record_bytes(stored) != view_record_bytes(recomputed)).any(axis=1))
         altered = differing[~_compare_records(stored[differing], recomputed[differing])]
         checked_count += len(batch)
@@ -53,11 +60,15 @@ def check_tests(segments: Iterable[bytes], inspector: Inspector, concealment: Co
     )
     if concealment.withheld_sites:
         summary += f"; the tests of pairs held by {join_names(concealment.withheld_sites)} are withheld"
-    return build_check("tests", summary, problems, bool(concealment.withheld_sites), altered_count)
+    if withheld_sites:
+        summary += "; family tests and pooled bounds need every answer, and are not recomputed"
+    return build_check("tests", summary, problems, bool(withheld_sites), altered_count)
 
 
 def _stack_variables(batch: TestBatch) -> NDArray[np.int16]:
-    return np.column_stack([batch.x, batch.y, batch.z, batch.restriction])
+    """In a family test, `restriction` holds the index of a regression."""
+    restriction = batch.restriction[:, :0] if batch.method == Method.FAMILY else batch.restriction
+    return np.column_stack([batch.x, batch.y, batch.z, restriction])
 
 
 def _find_repeats(rows: NDArray[np.int16]) -> NDArray[np.bool_]:

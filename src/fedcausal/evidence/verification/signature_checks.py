@@ -2,14 +2,18 @@
 
 from collections.abc import Iterable, Sequence
 
+from msgspec.structs import replace
+
 from fedcausal.api.bundle_signing import verify_cohort
 from fedcausal.evidence.bundle.archive import KEYS_NAME, CohortKey
 from fedcausal.evidence.bundle.stored_answers import describe_answer_key
 from fedcausal.evidence.verification.checks import Check, build_check
 from fedcausal.graph.phrases import join_names, join_some_names
 from fedcausal.protocol.answers import ANSWER_FORMAT_VERSION, AnswerKey, SignedAnswer, encode_signed_content
+from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import check_format_version, compute_digest, decode_arrays
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.plans import collect_cohorts
 from fedcausal.protocol.queries import CountQuery
 from fedcausal.protocol.roster import Roster, RosterCohort
 from fedcausal.transport.credentials import verify_signature
@@ -21,29 +25,56 @@ def list_fingerprints(keys: Iterable[CohortKey]) -> list[tuple[str, str]]:
 
 def check_cohorts(keys: Sequence[CohortKey], roster: Roster, needs_signatures: bool) -> Check:
     """A site's signature ties its answers to the variables and the noise plan that the roster states."""
-    cohorts = {(site.name, cohort.cohort_id): cohort for site in roster.sites for cohort in site.cohorts}
-    problems = [f"site {site.name} has no cohort" for site in roster.sites if not site.cohorts]
+    cohorts = collect_cohorts(roster)
+    groups = [(roster.dictionary, roster.sites)]
+    groups += [(item.dictionary, item.sources) for item in roster.plan_rounds.values()]
+    sites = [site for _, group in groups for site in group]
+    problems = [f"site {site.name} has no cohort" for site in sites if not site.cohorts]
     problems += [
         f"site {site.name} repeats a cohort"
-        for site in roster.sites
+        for site in sites
         if len({cohort.cohort_id for cohort in site.cohorts}) < len(site.cohorts)
     ]
     if sorted((key.site, key.cohort_id) for key in keys) != sorted(cohorts):
-        problems.append(f"{KEYS_NAME} does not have exactly one key for each cohort of the roster")
-    for key in keys:
-        cohort, name = cohorts.get((key.site, key.cohort_id)), f"cohort {key.cohort_id[:12]} of {key.site}"
-        if cohort is None:
-            continue
-        if list(cohort.variable_names) != sorted({*cohort.variable_names} & {*roster.dictionary.names}):
-            problems.append(f"the variables of {name} are not distinct, ascending and in the dictionary")
-        elif key.signature and not verify_cohort(
-            key.public_key, key.signature, key.site, cohort, roster.dictionary
-        ):
-            problems.append(f"the site signed other variables, or another noise plan, for {name}")
+        problems.append(
+            f"{KEYS_NAME} does not have exactly one key for each cohort of the roster and its plan"
+        )
+    keys_by_cohort = {(key.site, key.cohort_id): key for key in keys}
+    for dictionary, group in groups:
+        for site in group:
+            for cohort in site.cohorts:
+                key, first = (
+                    keys_by_cohort.get((site.name, cohort.cohort_id)),
+                    cohorts[site.name, cohort.cohort_id][0],
+                )
+                if problem := _find_cohort_problem(site.name, cohort, first, dictionary, key, roster):
+                    problems.append(problem)
+    problems = list(dict.fromkeys(problems))
     summary = f"the variables and noise plans of {len(cohorts):,} cohorts are signed by their sites"
-    if sites := sorted({key.site for key in keys if not key.signature}):
-        summary = f"the variables and noise plans of {join_some_names(sites)} have no site's signature"
-    return build_check("cohorts", summary, problems, is_partial=needs_signatures and bool(sites))
+    if names := sorted({key.site for key in keys if not key.signature}):
+        summary = f"the variables and noise plans of {join_some_names(names)} have no site's signature"
+    return build_check("cohorts", summary, problems, is_partial=needs_signatures and bool(names))
+
+
+def _find_cohort_problem(
+    site: str,
+    cohort: RosterCohort,
+    first: RosterCohort,
+    dictionary: Dictionary,
+    key: CohortKey | None,
+    roster: Roster,
+) -> str | None:
+    """`first` is the cohort as `collect_cohorts` lists it."""
+    name = f"cohort {cohort.cohort_id[:12]} of {site}"
+    if list(cohort.variable_names) != sorted({*cohort.variable_names} & {*dictionary.names}):
+        return f"the variables of {name} are not distinct, ascending and in the dictionary"
+    if key and key.signature and not verify_cohort(key.public_key, key.signature, site, cohort, dictionary):
+        return f"the site signed other variables, or another noise plan, for {name}"
+    if replace(cohort, query_ids=first.query_ids) != first:
+        return f"the roster and its plan describe {name} differently"
+    if not roster.plan_rounds.keys() >= set(cohort.query_ids):
+        return f"{name} lists a query that no plan of the roster has"
+    return None
 
 
 def check_signatures(
@@ -51,7 +82,7 @@ def check_signatures(
 ) -> tuple[Check, dict[AnswerKey, bytes]]:
     """Also return the body of every answer that passed."""
     public_keys = {(key.site, key.cohort_id): key.public_key for key in keys}
-    cohorts = {(site.name, cohort.cohort_id): cohort for site in roster.sites for cohort in site.cohorts}
+    cohorts = {key: cohort for key, (cohort, _) in collect_cohorts(roster).items()}
     bodies: dict[AnswerKey, bytes] = {}
     problems, seen_keys = [], set()
     for answer in answers:

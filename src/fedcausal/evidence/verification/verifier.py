@@ -1,4 +1,4 @@
-"""`fedcausal verify`: from the sites' signatures, through every test, to the published graph."""
+"""`fedcausal verify`: from the sites' signatures, through the plan and every test, to the published graph."""
 
 import re
 import time
@@ -11,8 +11,7 @@ from typing import Literal
 import msgspec
 
 from fedcausal.api.bundle_signing import verify_manifest
-from fedcausal.discovery.availability import Availability
-from fedcausal.discovery.pipeline import build_graph
+from fedcausal.discovery.pipeline import build_graph, read_waiting_records
 from fedcausal.evidence.bundle import archive as layout
 from fedcausal.evidence.bundle.archive import BundleReader, CohortKey
 from fedcausal.evidence.bundle.format_1 import SEARCH_INPUTS_NAME
@@ -22,6 +21,7 @@ from fedcausal.evidence.explanation.graph_diff import compare_graphs
 from fedcausal.evidence.releases import describe_release, is_recomputable
 from fedcausal.evidence.verification.checks import MAX_LISTED_PROBLEM_COUNT, Check, build_check
 from fedcausal.evidence.verification.citations import check_citations
+from fedcausal.evidence.verification.plan_checks import check_plan
 from fedcausal.evidence.verification.recomputation import check_tests
 from fedcausal.evidence.verification.signature_checks import (
     check_cohorts,
@@ -38,10 +38,11 @@ from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.protocol.graph_document import GraphDocument, encode_graph
+from fedcausal.protocol.plans import is_complete
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import list_keys
 
-_MEMBER_NAME = re.compile(r"(graph|roster|settings|keys)\.json|(answers|tests)/[0-9]+\.msgpack")
+_MEMBER_NAME = re.compile(r"(graph|roster|settings|keys)\.json|(answers|plans|tests)/[0-9]+\.msgpack")
 
 
 Outcome = Literal["verified", "consistent", "incomplete", "failed"]
@@ -128,6 +129,7 @@ class _Verifier:
         self._settings = bundle.read_json(layout.SETTINGS_NAME, SearchSettings)
         self.keys = bundle.read_json(layout.KEYS_NAME, list[CohortKey])
         self._segments = [bundle.read_member(name) for name in bundle.list_members(layout.TEST_PREFIX)]
+        self._contents = bundle.read_plan_contents()
         self._withheld_sites = bundle.manifest.withheld_sites
         self._concealment = Concealment(self._roster, self._withheld_sites)
         # Why the search cannot be repeated.
@@ -144,7 +146,7 @@ class _Verifier:
         roster = remove_sites(self._roster, self._withheld_sites)
         return Inspector(
             roster,
-            CheckedAnswers(self._bodies, roster),
+            CheckedAnswers(self._bodies, roster, self._contents),
             decided_tests,
             irregular_names=self._bundle.manifest.irregular_names,
         )
@@ -165,10 +167,12 @@ class _Verifier:
         if cohort_check.outcome == "failed":
             # The method's code relies on a well-formed roster.
             return
-        steps: dict[str, Callable[[], Check]] = {
-            "signatures": self._check_signatures,
-            "tests": self._check_tests,
-        }
+        steps: dict[str, Callable[[], Check]] = {"signatures": self._check_signatures}
+        if is_recomputable(self._roster):
+            steps["plan"] = lambda: check_plan(
+                self._roster, self._bodies, self._contents, self._withheld_sites
+            )
+        steps["tests"] = self._check_tests
         if self._limits:
             steps["citations"] = lambda: check_citations(self._graph, self._inspector, self._concealment)
         steps["replay"] = self._check_replay
@@ -231,10 +235,15 @@ class _Verifier:
             for site in self._graph.excluded_sites
             if site.name in site_names
         ]
+        if is_recomputable(self._roster) and not (self._roster.plan and is_complete(self._roster.plan)):
+            problems.append(f"{layout.ROSTER_NAME} has no complete query plan")
+        if list(self._graph.outside_contributors or ()) != self._roster.list_outside_contributors():
+            problems.append(f"{layout.GRAPH_NAME} misstates the plan's contributors outside the roster")
         if self._settings != self._graph.settings:
             problems.append(f"{layout.SETTINGS_NAME} differs from the settings in {layout.GRAPH_NAME}")
         problems += [
-            f"withheld site {name} is not in the roster" for name in {*self._withheld_sites} - site_names
+            f"withheld site {name} is not in the roster"
+            for name in {*self._withheld_sites} - site_names - {*self._roster.list_plan_contributors()}
         ]
         thresholds, depth = self._settings.thresholds, self._settings.max_depth
         excluded = "".join(
@@ -255,14 +264,14 @@ class _Verifier:
     def _check_tests(self) -> Check:
         if not is_recomputable(self._roster):
             return Check("tests", "skipped", describe_release(self._roster))
-        return check_tests(self._segments, self._inspector, self._concealment)
+        return check_tests(self._segments, self._inspector, self._concealment, self._withheld_sites)
 
     def _check_replay(self) -> Check:
         if self._limits:
             return Check("replay", "skipped", f"the search was not repeated: {'; '.join(self._limits)}")
         graph = self._graph
         replayed = build_graph(
-            self._inspector, graph.excluded_sites, graph.settings, None, Availability.from_graph(graph)
+            self._inspector, graph.excluded_sites, graph.settings, None, read_waiting_records(graph)
         )
         batches = [decode_segment(segment)[0] for segment in self._missing_segments]
         problems = [

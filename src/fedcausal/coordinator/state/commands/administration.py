@@ -200,8 +200,11 @@ class ExpireUnusedData(Command, frozen=True):
             version: roster for version, roster in state.rosters.items() if roster.used_at >= cutoff
         }
         numbers: dict[str, set[int]] = defaultdict(set)
+        all_ranges = [state.plans.inputs.cohort_ranges]
         for roster in state.rosters.values():
-            for name, (first, last) in roster.cohort_ranges.items():
+            all_ranges += roster.cohort_ranges, roster.plan_inputs.cohort_ranges
+        for ranges in all_ranges:
+            for name, (first, last) in ranges.items():
                 numbers[name].update(range(first, last + 1))
         for name, site in state.sites.items():
             _mark_cohorts_used(state, name, site.offer.cohort_ids if site.offer else ())

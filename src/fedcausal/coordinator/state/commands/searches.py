@@ -24,7 +24,14 @@ from fedcausal.coordinator.state.official_settings import (
     record_official_settings,
     restore_fallback_settings,
 )
-from fedcausal.coordinator.state.records import Publication, RosterState, ScheduleState, SearchRecord, State
+from fedcausal.coordinator.state.records import (
+    PlanInputs,
+    Publication,
+    RosterState,
+    ScheduleState,
+    SearchRecord,
+    State,
+)
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import ExcludedSite, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings
@@ -121,10 +128,13 @@ class CommitRoster(Command, frozen=True):
     cohort_ranges: dict[str, tuple[int, int]]
     excluded_sites: tuple[ExcludedSite, ...]
     waiting: dict[str, WaitingRecords] = field(default_factory=dict)
+    plan_inputs: PlanInputs = field(default_factory=PlanInputs)
 
     def apply(self, state: State) -> None:
         search = _get_active_search(state, self.search_id)
-        roster = RosterState(self.digest, state.retention_clock, cohort_ranges=self.cohort_ranges)
+        roster = RosterState(
+            self.digest, state.retention_clock, cohort_ranges=self.cohort_ranges, plan_inputs=self.plan_inputs
+        )
         state.rosters.setdefault(self.roster_version, roster).used_at = state.retention_clock
         versions, search.waiting = search.status.roster_versions, self.waiting
         search.status = replace(

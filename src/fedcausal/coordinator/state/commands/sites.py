@@ -117,6 +117,7 @@ class AppendLedgerEntry(Command, frozen=True):
     spent_rho: float
     # Cohort id to the sum of the entry's charges.
     cohort_charges: dict[str, float]
+    # Both only before format 8.
     row_level_charges: dict[str, float] = field(default_factory=dict)
     is_exploratory: bool = False
 

@@ -1,0 +1,147 @@
+"""Brings the sites' answers and the query plan to the point at which a search has a roster."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Sequence
+
+from fedcausal.api.endpoints import SearchStatus
+from fedcausal.api.site_messages import compute_dictionary_digest
+from fedcausal.coordinator.searches.collection import AnswerCollector, wait_for_next_check
+from fedcausal.coordinator.searches.enrolment import Assessment, Enrolment
+from fedcausal.coordinator.searches.planning import Planner
+from fedcausal.coordinator.searches.progress import ProgressTracker
+from fedcausal.coordinator.searches.quorum_check import QuorumCheck
+from fedcausal.coordinator.searches.site_history import SiteHistory
+from fedcausal.coordinator.searches.stored_roster import assess_stored_sites
+from fedcausal.coordinator.services import Services
+from fedcausal.coordinator.state.official_settings import get_official_settings
+from fedcausal.discovery.validation import check_settings
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.plans import is_complete
+from fedcausal.protocol.roster import ExcludedSite
+from fedcausal.protocol.settings import SearchSettings
+
+_RETRY_INTERVAL = 0.5
+# After an outage sites return one by one. Once a paused search has its quorum again, it waits this
+# long (at most site_timeout) for the other sites that timed out or await an upgrade.
+_RESUME_DELAY = 10.0
+
+# Called with the cause and the unavailable sites.
+PauseSearch = Callable[[str, Sequence[ExcludedSite]], Awaitable[None]]
+
+
+class Preparation:
+    """Every step is in the log, so a new leader continues where the previous one stopped."""
+
+    def __init__(
+        self,
+        services: Services,
+        collector: AnswerCollector,
+        planner: Planner,
+        tracker: ProgressTracker,
+        search_id: str,
+    ) -> None:
+        self._store, self._search_id = services.store, search_id
+        self._collector, self._planner, self._tracker = collector, planner, tracker
+        self.enrolment = Enrolment(services, collector, planner)
+        self._quorum = QuorumCheck(self._store, SiteHistory(self._store, services.answer_index), search_id)
+        # By the newest dictionary's digest and the official graph's roster version.
+        self._dictionaries: dict[tuple[str, str | None], list[Dictionary]] = {}
+
+    @property
+    def _status(self) -> SearchStatus:
+        return self._store.state.get_search(self._search_id).status
+
+    async def prepare_roster(self, pause_search: PauseSearch) -> Assessment:
+        """Return all the sites that can take part, under a complete plan. Pause until they are a quorum."""
+        if self._status.settings.kind == "stored_only":
+            return await assess_stored_sites(self._store, self.enrolment, await self._list_dictionaries())
+        self.enrolment.reset_timeouts()
+        resume_at = None
+        while True:
+            check_started_at = time.monotonic()
+            assessment = await self._assess_sites()
+            plan, is_paused = assessment.roster.plan, self._status.state == "paused"
+            assert plan is not None
+            phase = "pause" if is_paused else "site_answers" if plan.rounds else "site_summaries"
+            self._tracker.update_progress(phase=phase, depth=None, pending_sites=tuple(assessment.pending))
+            if not assessment.pending:
+                if failure := await self._find_quorum_failure(assessment, is_complete(plan)):
+                    resume_at = None
+                    await pause_search(failure, self._list_unavailable_sites(assessment))
+                    await asyncio.sleep(_RETRY_INTERVAL)
+                    continue
+                now = self._collector.get_time()
+                resume_at = resume_at or now + min(_RESUME_DELAY, self._collector.site_timeout)
+                if not (is_paused and _has_late_site(assessment)) or now >= resume_at:
+                    if is_complete(plan):
+                        return assessment
+                    if is_paused:
+                        await pause_search("the sites are a quorum again; deriving the query plan", ())
+                    self._tracker.update_progress(phase="planning")
+                    await self._planner.derive_round(assessment.roster, assessment.plans_digest)
+                    continue
+            await wait_for_next_check(check_started_at)
+
+    async def _assess_sites(self) -> Assessment:
+        """The dictionary of the official graph serves unless the newest one has the official quorum."""
+        newest, *in_service = await self._list_dictionaries()
+        assessment = await self.enrolment.assess_sites(newest)
+        if in_service and await self._lacks_official_quorum(assessment):
+            assessment = await self.enrolment.assess_sites(in_service[0])
+        self.enrolment.finish_check(bool(assessment.pending))
+        return assessment
+
+    async def _lacks_official_quorum(self, assessment: Assessment) -> bool:
+        settings = self._get_official_settings()
+        if assessment.pending:
+            return self._quorum.has_too_few_sites(assessment.excluded, settings)
+        return bool(await self._quorum.find_failure(assessment.roster, assessment.excluded, settings))
+
+    async def _find_quorum_failure(self, assessment: Assessment, has_plan: bool) -> str | None:
+        """Every later graph rests on the plan, so no search may derive one from less than the official quorum."""
+        roster, excluded = assessment.roster, assessment.excluded
+        if (failure := await self._quorum.find_failure(roster, excluded, self._status.settings)) or has_plan:
+            return failure
+        # A site that returns with another variable extends the plan, so a lost variable does not count here.
+        settings = SearchSettings(variables=(), quorum=self._get_official_settings().quorum)
+        failure = await self._quorum.find_failure(roster, excluded, settings)
+        return failure and f"a new query plan needs the official quorum, but {failure}"
+
+    def _get_official_settings(self) -> SearchSettings:
+        official = get_official_settings(self._store.state)
+        return official.settings if official else self._status.settings
+
+    async def _list_dictionaries(self) -> list[Dictionary]:
+        """Return the newest dictionary, and then the one in service if the search can use that instead."""
+        official = next(self._store.state.iterate_official_searches(), None)
+        digest, version = key = (
+            self._store.state.dictionary_digest,
+            official.status.roster_version if official else None,
+        )
+        if key not in self._dictionaries:
+            newest = await self._store.read_dictionary(digest)
+            in_service = (await self._store.read_roster(version)).dictionary if version else newest
+            is_usable = await asyncio.to_thread(_can_replace, in_service, newest, self._status.settings)
+            self._dictionaries = {key: [newest, in_service] if is_usable else [newest]}
+        return self._dictionaries[key]
+
+    def _list_unavailable_sites(self, assessment: Assessment) -> list[ExcludedSite]:
+        """A site that was revoked before the submission is no cause of a pause. Only the graph names it."""
+        baseline = self._store.state.get_search(self._search_id).baseline
+        return [site for site in assessment.excluded if site.reason != "revoked" or site.name in baseline]
+
+
+def _can_replace(in_service: Dictionary, newest: Dictionary, settings: SearchSettings) -> bool:
+    if compute_dictionary_digest(in_service) == compute_dictionary_digest(newest):
+        return False
+    try:
+        check_settings(settings, in_service)
+    except InputError:
+        return False
+    return True
+
+
+def _has_late_site(assessment: Assessment) -> bool:
+    return any(site.reason in ("timeout", "unconfirmed", "other_release") for site in assessment.excluded)

@@ -1,0 +1,165 @@
+"""Measures a roster against the sites, records and variables that its search was submitted with."""
+
+import math
+from collections.abc import Sequence
+
+from fedcausal.coordinator.searches.quorum import (
+    SiteShare,
+    count_required_sites,
+    describe_lost_variables,
+    find_kept_variables,
+    find_quorum_failure,
+)
+from fedcausal.coordinator.searches.site_history import SiteHistory
+from fedcausal.coordinator.state.records import OfferState
+from fedcausal.coordinator.state.store import Store
+from fedcausal.protocol.roster import Cohort, ExcludedSite, Roster, RosterSite
+from fedcausal.protocol.settings import SearchSettings
+
+
+class QuorumCheck:
+    def __init__(self, store: Store, history: SiteHistory, search_id: str) -> None:
+        self._store, self._history, self._search_id = store, history, search_id
+
+    def has_too_few_sites(self, excluded: Sequence[ExcludedSite], settings: SearchSettings) -> bool:
+        """Return whether the sites would be too few even if all but `excluded` answered."""
+        baseline = self._store.state.get_search(self._search_id).baseline
+        names = baseline.keys() - {site.name for site in excluded if site.reason == "too_few_records"}
+        kept_names = names - {site.name for site in excluded}
+        return len(kept_names) < count_required_sites(len(names), settings)
+
+    async def find_failure(
+        self, roster: Roster, excluded: Sequence[ExcludedSite], settings: SearchSettings
+    ) -> str | None:
+        """A submitted offer may hold variables that the roster's dictionary lacks. They are no loss."""
+        search, sites, dictionary = (
+            self._store.state.get_search(self._search_id),
+            roster.sites,
+            roster.dictionary,
+        )
+        current_sites = {site.name: site for site in sites}
+        remaining = {site.name: SiteShare(site.noisy_record_count, site.variable_names) for site in sites}
+        offers = {name: offer or self._get_unconfirmed_offer(name) for name, offer in search.baseline.items()}
+        shares = {
+            name: share
+            for name, offer in offers.items()
+            if (share := await self._measure_share(name, offer, current_sites.get(name)))
+        }
+        submitted = {
+            name: SiteShare(share.record_count, share.variable_names.intersection(dictionary.names))
+            for name, share in (shares or await self._read_official_shares()).items()
+        }
+        for name in submitted.keys() - remaining.keys():
+            usable_names = submitted[name].variable_names & await self._find_measured_names(
+                name, offers.get(name)
+            )
+            submitted[name] = SiteShare(submitted[name].record_count, usable_names)
+        if failure := find_quorum_failure(submitted, remaining, settings):
+            return failure
+        # Sites can have a column without usable values, so the offered names do not show every loss.
+        lost_names: set[str] = set()
+        # No wait shows what a cohort measures whose budget cannot cover an answer.
+        unaffordable = {site.name for site in excluded if site.reason == "over_budget"}
+        for name in submitted.keys() - remaining.keys():
+            usable_names = submitted[name].variable_names
+            if name in unaffordable:
+                usable_names &= await self._find_measured_names(name, None)
+            lost_names |= usable_names
+        kept_names = find_kept_variables(submitted, remaining)
+        kept_sites = [site for site in sites if site.name in kept_names]
+        for site in kept_sites:
+            replaced_names = await self._find_replaced_names(site, offers.get(site.name))
+            lost_names |= replaced_names & submitted[site.name].variable_names
+        lost_names.intersection_update(settings.variables or dictionary.names)
+        for site in kept_sites:
+            for cohort in site.cohorts:
+                if not lost_names.isdisjoint(cohort.variable_names):
+                    measured_names = await self._history.find_measured_names(site.name, [cohort])
+                    lost_names -= measured_names & kept_names[site.name]
+        return describe_lost_variables(lost_names)
+
+    async def _read_official_shares(self) -> dict[str, SiteShare]:
+        """These stand in for an empty roster as submitted, of which any one site would be a quorum."""
+        official = next(self._store.state.iterate_official_searches(), None)
+        version = official.status.roster_version if official else None
+        sites = (await self._store.read_roster(version)).sites if version else ()
+        return {site.name: SiteShare(site.noisy_record_count, site.variable_names) for site in sites}
+
+    async def _find_replaced_names(self, site: RosterSite, offer_state: OfferState | None) -> set[str]:
+        """Return the variables that answers show for the submitted cohorts that `site` no longer has."""
+        offered = (await self._store.read_offer(offer_state.digest)).cohorts if offer_state else ()
+        current_ids = {cohort.cohort_id for cohort in site.cohorts}
+        return {
+            name
+            for cohort in offered
+            if cohort.cohort_id not in current_ids
+            for name in await self._history.read_measured_names(site.name, cohort) or ()
+        }
+
+    def _get_unconfirmed_offer(self, name: str) -> OfferState | None:
+        """After a restore, the backup's offer stands in until the site sends one."""
+        site = self._store.state.sites[name]
+        is_approved = site.offer and site.offer.status == "approved" and not self._store.state.has_left(name)
+        return site.offer if site.is_offer_unconfirmed and is_approved else None
+
+    async def _find_measured_names(self, name: str, offer_state: OfferState | None) -> set[str]:
+        """Return the variables that a missing site may measure.
+
+        Until it has answered for every offered cohort, the answers of its last roster count too: a column
+        stays usable or unusable until an answer shows otherwise.
+        """
+        offer = await self._store.read_offer(offer_state.digest) if offer_state else None
+        cohorts = self._list_usable_cohorts(name, offer.cohorts) if offer else []
+        answered = [await self._history.read_measured_names(name, cohort) for cohort in cohorts]
+        if (None in answered or not any(answered)) and (
+            last := await self._history.find_last_roster_site(name)
+        ):
+            cohorts += last.cohorts
+        return await self._history.find_measured_names(name, cohorts)
+
+    def _list_usable_cohorts(self, name: str, cohorts: Sequence[Cohort]) -> list[Cohort]:
+        states = self._store.state.sites[name].cohorts
+        return [cohort for cohort in cohorts if not states[cohort.cohort_id].has_too_few_records]
+
+    async def _measure_share(
+        self, name: str, offer_state: OfferState | None, current: RosterSite | None
+    ) -> SiteShare | None:
+        """Return the site's part of the roster as submitted, or None if it does not count."""
+        states = self._store.state.sites[name].cohorts
+        if offer_state is None:
+            if not self._store.state.counts_in_quorum(name):
+                return None
+            # A site that has lost its approval, as during a recovery, still holds its earlier variables.
+            last = await self._history.find_last_roster_site(name)
+            last_names = last.variable_names if last else frozenset()
+            count = current.noisy_record_count if current else await self._estimate_record_count(name)
+            return SiteShare(count, last_names)
+        offer = await self._store.read_offer(offer_state.digest)
+        previous_ids = (
+            [item.cohort_id for item in offer.previous_export.cohorts] if offer.previous_export else []
+        )
+        if current and current.cohorts[0].cohort_id in previous_ids:
+            # The previous export serves while the new one waits for a plan or for its dictionary.
+            return SiteShare(current.noisy_record_count, current.variable_names)
+        cohorts = self._list_usable_cohorts(name, offer.cohorts)
+        if offer_state.cohort_ids and not cohorts:
+            return None
+        counts = [states[cohort.cohort_id].noisy_record_count or 0 for cohort in cohorts]
+        record_count = sum(counts)
+        if not (counts and all(counts)):
+            last_number = max((states[key].number for key in offer_state.cohort_ids), default=math.inf)
+            estimate = offer.noisy_record_count or await self._estimate_record_count(name, last_number) or 0
+            # `current` is of a later offer. An estimate above it must not count as a loss.
+            record_count = max(
+                record_count, min(estimate, current.noisy_record_count) if current else estimate
+            )
+        variable_names = frozenset(variable for cohort in cohorts for variable in cohort.variable_names)
+        return SiteShare(record_count or None, variable_names)
+
+    async def _estimate_record_count(self, name: str, max_cohort_number: float = math.inf) -> int | None:
+        """For a site with a cohort that has no count yet, as after a refresh or an addition."""
+        if last := await self._history.find_last_roster_site(name, max_cohort_number):
+            return last.noisy_record_count
+        states = self._store.state.sites[name].cohorts.values()
+        counts = (state.noisy_record_count or 0 for state in states if state.number <= max_cohort_number)
+        return max(counts, default=0) or None

@@ -1,0 +1,210 @@
+"""Decides which answers the sites owe, and the roster of those that owe none. No I/O.
+
+No input comes from a search's settings, so no search changes what a site is asked.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass
+from datetime import date
+
+from msgspec.structs import replace
+
+from fedcausal.api.site_messages import Offer, OfferedExport, compute_dictionary_digest
+from fedcausal.coordinator.searches.quorum import SiteShare, find_quorum_failure
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.epochs import PLAN_ROUNDS, get_epoch, get_epoch_start
+from fedcausal.protocol.plans import build_roster, is_complete, start_plan
+from fedcausal.protocol.queries import COUNT_QUERY_ID, SUMMARY_QUERIES
+from fedcausal.protocol.roster import Cohort, ExcludedSite, Plan, Roster, RosterCohort, RosterSite
+from fedcausal.protocol.settings import SearchSettings
+
+# For at most this many days of an epoch, refreshed exports wait for the others, to share their new plan.
+PLANNING_DAY_COUNT = 14
+
+# The count has its own batch: the quorum needs it also from a site that fails during its long pass.
+_SUMMARY_BATCHES = ((COUNT_QUERY_ID,), tuple(key for key in SUMMARY_QUERIES if key != COUNT_QUERY_ID))
+
+
+@dataclass(frozen=True)
+class SiteView:
+    """A site whose approved offer is confirmed. Each mapping covers all of the offer's cohorts."""
+
+    offer: Offer
+    # From the site's replicated ledger: the query id by cohort id and round.
+    charged_query_ids: Mapping[tuple[str, str], str]
+    # By cohort id.
+    stored_query_ids: Mapping[str, Collection[str]]
+    record_counts: Mapping[str, int | None]
+    # The cohorts that failed the count gate.
+    gated_cohort_ids: Collection[str] = ()
+
+
+@dataclass(frozen=True)
+class Step:
+    # Of the sites that owe nothing and have not failed. If its plan is incomplete, the next round is derived
+    # from it once no other site is pending.
+    roster: Roster
+    # By site and cohort id: the ids of the next queries that it owes.
+    requests: dict[str, dict[str, tuple[str, ...]]]
+    # The export of each site that is not in `exclusions`, with only the cohorts that can be used.
+    exports: dict[str, OfferedExport]
+    # The sites that offer nothing usable.
+    exclusions: dict[str, ExcludedSite]
+
+
+def decide_step(
+    plans: Sequence[Plan],
+    dictionary: Dictionary,
+    sites: Mapping[str, SiteView],
+    today: date,
+    failed_names: Collection[str] = (),
+) -> Step:
+    """`plans` are the committed ones, oldest first. A failed site keeps its requests, so it can return."""
+    return _Collection(plans, dictionary, sites).decide_step(today, failed_names)
+
+
+class _Collection:
+    def __init__(self, plans: Sequence[Plan], dictionary: Dictionary, sites: Mapping[str, SiteView]) -> None:
+        self._dictionary, self._sites, self._variables = dictionary, sites, set(dictionary.variables)
+        # The queries of any other plan name a variable that `dictionary` has dropped or redefined.
+        self._plans = [plan for plan in plans if self._variables.issuperset(plan.variables)]
+        self._known_ids = {item.query_id for plan in self._plans for item in plan.iterate_rounds()}
+        rounds = self._plans[-1].iterate_rounds() if self._plans else ()
+        self._source_ids = {
+            (site.name, cohort.cohort_id)
+            for item in rounds
+            for site in item.sources
+            for cohort in site.cohorts
+        }
+
+    def decide_step(self, today: date, failed_names: Collection[str]) -> Step:
+        candidates, exclusions = self._list_candidates()
+        exports, needs_new_plan = self._select_exports(candidates, today)
+        available = {name: export for name, export in exports.items() if name not in failed_names}
+        plan = self._choose_plan(available, needs_new_plan)
+        requests, sites = {}, []
+        for name, export in exports.items():
+            # A failed site is asked only for what it would owe if it returned.
+            own_plan = (
+                plan if name in available else self._choose_plan(available | {name: export}, needs_new_plan)
+            )
+            query_ids = {
+                item.cohort_id: self._list_query_ids(name, item, own_plan) for item in export.cohorts
+            }
+            if owed := self._find_owed_batches(name, query_ids):
+                requests[name] = owed
+            elif name in available:
+                cohorts = (self._pin_cohort(name, item, query_ids[item.cohort_id]) for item in export.cohorts)
+                sites.append(RosterSite(name, tuple(cohorts)))
+        return Step(build_roster(self._dictionary, sites, plan, self._plans), requests, exports, exclusions)
+
+    def _list_candidates(self) -> tuple[dict[str, list[OfferedExport]], dict[str, ExcludedSite]]:
+        """Return each site's usable exports, newest first, or else its exclusion."""
+        digest = compute_dictionary_digest(self._dictionary)
+        candidates, exclusions = {}, {}
+        for name, site in sorted(self._sites.items()):
+            permitted = [item for item in site.offer.exports if self._variables.issuperset(item.variables)]
+            if digest not in site.offer.dictionary_digests or not permitted:
+                detail = "the steward has not approved the current dictionary"
+                exclusions[name] = ExcludedSite(name, "not_approved", detail)
+            elif site.gated_cohort_ids and not self._list_usable_cohorts(name, permitted[0]):
+                exclusions[name] = ExcludedSite(name, "too_few_records")
+            elif exports := [
+                replace(item, cohorts=cohorts)
+                for item in permitted
+                if (cohorts := self._list_usable_cohorts(name, item))
+            ]:
+                candidates[name] = exports
+            else:
+                detail = "the site's export is for a newer dictionary, and its previous one has no answers"
+                exclusions[name] = ExcludedSite(name, "snapshot_changed", detail)
+        return candidates, exclusions
+
+    def _list_usable_cohorts(self, name: str, export: OfferedExport) -> tuple[Cohort, ...]:
+        site = self._sites[name]
+        return tuple(
+            cohort
+            for cohort in export.cohorts
+            if cohort.cohort_id not in site.gated_cohort_ids
+            and (
+                not self._is_previous(name, cohort)
+                or all(query_id in site.stored_query_ids[cohort.cohort_id] for query_id in SUMMARY_QUERIES)
+            )
+        )
+
+    def _is_previous(self, name: str, cohort: Cohort) -> bool:
+        """The previous export gives no new answers."""
+        previous = self._sites[name].offer.previous_export
+        return previous is not None and cohort in previous.cohorts
+
+    def _select_exports(
+        self, candidates: Mapping[str, Sequence[OfferedExport]], today: date
+    ) -> tuple[dict[str, OfferedExport], bool]:
+        """Return each site's export, and whether enough of them are unplanned for a new plan.
+
+        Failures play no part in either, so that they cause no charge at another site.
+        """
+        selected, epoch = {name: exports[0] for name, exports in candidates.items()}, get_epoch(today)
+        shares = {
+            name: SiteShare(self._sites[name].offer.noisy_record_count or None, frozenset())
+            for name in selected
+        }
+
+        def is_quorum(names: set[str]) -> bool:
+            return not find_quorum_failure(shares, {name: shares[name] for name in names}, SearchSettings())
+
+        unplanned = {name for name, export in selected.items() if self._is_unplanned(name, export)}
+        due = {name for name in selected if (self._sites[name].offer.refresh_epoch or epoch + 1) <= epoch}
+        is_early = (today - get_epoch_start(epoch)).days < PLANNING_DAY_COUNT
+        if not (is_early and due - unplanned and is_quorum(due | unplanned)):
+            return selected, is_quorum(unplanned)
+        for name in unplanned:
+            if not self._is_unplanned(name, candidates[name][-1]):
+                selected[name] = candidates[name][-1]
+        return selected, False
+
+    def _is_unplanned(self, name: str, export: OfferedExport) -> bool:
+        """A restore can lose the plan that a cohort has answered. The same sources then give it again."""
+        charged_id = self._sites[name].charged_query_ids.get((export.first_cohort_id, PLAN_ROUNDS[0]))
+        return charged_id not in self._known_ids and (name, export.first_cohort_id) not in self._source_ids
+
+    def _choose_plan(self, exports: Mapping[str, OfferedExport], needs_new_plan: bool) -> Plan:
+        unplanned = [export for name, export in exports.items() if self._is_unplanned(name, export)]
+        base = self._plans[-1] if self._plans and not (unplanned and needs_new_plan) else None
+        if base and (
+            not is_complete(base) or all(set(base.variables).issuperset(item.variables) for item in unplanned)
+        ):
+            return base
+        cohorts = [cohort for export in exports.values() for cohort in export.cohorts]
+        return start_plan(self._dictionary, cohorts, base)
+
+    def _list_query_ids(self, name: str, cohort: Cohort, plan: Plan) -> tuple[str, ...]:
+        """A cohort answers each round once, so the query that it was charged for overrides that of `plan`."""
+        site, query_ids = self._sites[name], []
+        for round_name, plan_round in zip(PLAN_ROUNDS, plan.rounds, strict=False):
+            charged_id = site.charged_query_ids.get((cohort.cohort_id, round_name))
+            if charged_id is None and plan_round.has_query:
+                query_ids.append(plan_round.query_id)
+            elif charged_id in self._known_ids:
+                query_ids.append(charged_id)
+        if self._is_previous(name, cohort):
+            return tuple(key for key in query_ids if key in site.stored_query_ids[cohort.cohort_id])
+        return tuple(query_ids)
+
+    def _find_owed_batches(
+        self, name: str, query_ids: Mapping[str, tuple[str, ...]]
+    ) -> dict[str, tuple[str, ...]]:
+        owed: dict[str, tuple[str, ...]] = {}
+        for cohort_id, plan_ids in query_ids.items():
+            stored_ids = self._sites[name].stored_query_ids[cohort_id]
+            for batch in (*_SUMMARY_BATCHES, *((query_id,) for query_id in plan_ids)):
+                if any(query_id not in stored_ids for query_id in batch):
+                    owed.setdefault(cohort_id, batch)
+        return owed
+
+    def _pin_cohort(self, name: str, cohort: Cohort, query_ids: tuple[str, ...]) -> RosterCohort:
+        record_count = self._sites[name].record_counts[cohort.cohort_id]
+        assert record_count is not None
+        return RosterCohort(
+            cohort.cohort_id, cohort.variable_names, cohort.noise_plan, record_count, query_ids
+        )
