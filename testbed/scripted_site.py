@@ -2,6 +2,7 @@
 
 import threading
 from collections import Counter
+from datetime import date
 from functools import cache
 
 from fedcausal.api import site_messages as messages
@@ -10,12 +11,15 @@ from fedcausal.ingest.digest import compute_content_digest
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.answers import AnswerKey, SignedAnswer, encode_signed_content
+from fedcausal.protocol.epochs import EPOCH_EXPORT_FLOOR_SHARE
 from fedcausal.protocol.errors import AuthorizationError, InputError
-from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery, compute_query_id
+from fedcausal.protocol.queries import SUMMARY_QUERIES, compute_query_id
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION, NoisePlan
 from fedcausal.queries.count import TooFewRecordsError
+from fedcausal.queries.registry import get_query_price, get_query_purpose
 from fedcausal.simulation.local_study import derive_site_secret
 from fedcausal.simulation.reference import PooledSites, run_reference
+from fedcausal.simulation.roster_reference import run_roster_reference
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
@@ -28,7 +32,8 @@ MODEL = generate_model(
 )
 DICTIONARY = MODEL.dictionary
 _SALT = bytes(32)
-_SUMMARY_QUERIES = (CountQuery(), MarginalQuery(), MomentQuery())
+NOISE_PLAN = NoisePlan(floor_share=EPOCH_EXPORT_FLOOR_SHARE)
+SEALED_ON = date(2027, 1, 1)
 
 
 @cache
@@ -47,8 +52,14 @@ def compute_reference(sites, graph):
     ).graph
 
 
-def is_row_level(batch):
-    return batch.queries[0] not in _SUMMARY_QUERIES
+def compute_roster_reference(sites, graph, roster):
+    """Like `compute_reference`, for a graph whose plan can come from other sites or earlier exports."""
+    exports = {site.name: site.all_tables for site in sites}
+    return run_roster_reference(roster, graph, exports, SEED, thread_count=1).graph
+
+
+def is_plan_batch(batch):
+    return batch.queries[0] not in SUMMARY_QUERIES.values()
 
 
 class ScriptedSite:
@@ -62,7 +73,13 @@ class ScriptedSite:
         self.alter_body = lambda query, body: body
         self.answer_code_version = ANSWER_CODE_VERSION
         self.held_batches = {}
+        # By cohort id and round. A real site refuses a second query of a round, and this one counts it.
         self.charge_counts = Counter()
+        # The approved dictionaries, and every table that the site has offered.
+        self.dictionary_digests, self.all_tables = {}, []
+        self.previous_export, self.refresh_epoch, self.is_one_off = None, None, True
+        # By cohort id, including those of earlier exports.
+        self._all_answerers = {}
         self.set_tables(*tables)
         self._bodies = {}
         self._head = 0, ""
@@ -71,13 +88,21 @@ class ScriptedSite:
 
     def set_tables(self, *tables, dictionary=DICTIONARY):
         self.tables, self.dictionary, self.answerers = tables, dictionary, {}
+        self.dictionary_digests[messages.compute_dictionary_digest(dictionary)] = None
+        self.all_tables += [table for table in tables if table not in self.all_tables]
         for table in tables:
             cohort = self.keys.describe_cohort(
-                compute_content_digest(table), dictionary, table.variable_names, NoisePlan()
+                compute_content_digest(table), dictionary, table.variable_names, NOISE_PLAN
             )
             self.answerers[cohort.cohort_id] = CohortAnswerer(
                 table, dictionary, cohort, create_keyed_factory(self.keys)
             )
+        self._all_answerers |= self.answerers
+
+    def refresh_tables(self, *tables, dictionary=DICTIONARY):
+        """Unlike after `set_tables`, the site still offers the export that it had."""
+        self.previous_export = self.build_offer().exports[0]
+        self.set_tables(*tables, dictionary=dictionary)
 
     def send_message(self, method, path, message):
         content = messages.encode_message(message)
@@ -85,6 +110,7 @@ class ScriptedSite:
 
     def build_offer(self, status="approved", allows_evidence_bundles=True):
         cohorts = tuple(answerer.cohort for answerer in self.answerers.values() if status == "approved")
+        names = {name for cohort in cohorts for name in cohort.variable_names}
         digest = messages.compute_dictionary_digest(self.dictionary)
         signatures = {
             cohort.cohort_id: sign_cohort(self.keys.signing_key, self.name, cohort, self.dictionary)
@@ -99,6 +125,12 @@ class ScriptedSite:
             1.0,
             self.answer_code_version,
             cohort_signatures=signatures,
+            variables=tuple(item for item in self.dictionary.variables if item.name in names),
+            sealed_on=SEALED_ON if cohorts else None,
+            previous_export=self.previous_export if cohorts else None,
+            dictionary_digests=tuple(self.dictionary_digests),
+            refresh_epoch=self.refresh_epoch,
+            is_one_off=self.is_one_off,
         )
 
     def send_offer(self, *arguments, **options):
@@ -128,12 +160,17 @@ class ScriptedSite:
     def charge_answers(self, cohort_id, bodies):
         charges = [
             messages.Charge(
-                cohort_id, compute_query_id(query), 0.01, 0.0, messages.compute_answer_commitment(_SALT, body)
+                cohort_id,
+                compute_query_id(query),
+                get_query_price(self._all_answerers[cohort_id].cohort, query).rho,
+                0.0,
+                messages.compute_answer_commitment(_SALT, body),
+                get_query_purpose(query),
             )
             for query, body in bodies.items()
         ]
         assert self.append_entry(self.build_entry(charges)) == 204
-        self.charge_counts.update((cohort_id, query) for query in bodies)
+        self.charge_counts.update((cohort_id, get_query_purpose(query)) for query in bodies)
 
     def start(self):
         self.send_offer()
@@ -177,7 +214,7 @@ class ScriptedSite:
             return messages.Submission(refusals=(messages.Refusal(batch.batch_id, action),))
         known = self._bodies.setdefault(batch.cohort_id, {})
         try:
-            known.update(self.answerers[batch.cohort_id].compute_bodies(batch.queries, known))
+            known.update(self._all_answerers[batch.cohort_id].compute_bodies(batch.queries, known))
         except TooFewRecordsError:
             return self._complete_batch(batch, "too_few_records")
         bodies = {query: self.alter_body(query, known[query]) for query in batch.queries}

@@ -84,19 +84,20 @@ def reference_command(
     ] = None,
     roster_from: Annotated[
         Path | None,
-        typer.Option(metavar="GRAPH", help="Use only the sites and tests that this graph.json could."),
+        typer.Option(metavar="GRAPH", help="Use the sites and the query plan of this graph.json."),
     ] = None,
     additions: Annotated[
         Path | None,
         typer.Option(
-            metavar="DIRECTORY", help="With --roster-from: SITE/ holds the exports that a site added."
+            metavar="DIRECTORY",
+            help="With --roster-from: SITE/ holds a site's additions and earlier exports.",
         ),
     ] = None,
     report: Annotated[bool, typer.Option(help="Write report.html beside graph.json.")] = True,
     threads: ThreadsOption = None,
 ) -> None:
     """Search a study's pooled rows in one process, with the site as a stratum."""
-    from fedcausal.discovery.availability import Availability
+    from fedcausal.discovery.pipeline import read_waiting_records
     from fedcausal.discovery.validation import check_settings
     from fedcausal.evidence.local_graph import LocalGraph
     from fedcausal.evidence.noise_free import mark_noise_free
@@ -105,11 +106,14 @@ def reference_command(
     from fedcausal.protocol.progress import SearchProgress
     from fedcausal.simulation.local_study import open_study
     from fedcausal.simulation.reference import PooledSites, open_tables, run_reference
+    from fedcausal.simulation.roster_reference import open_exports, run_roster_reference
 
     study = open_study(study_directory)
     check_settings(settings, study.dictionary)
     local_graph = LocalGraph(roster_from) if roster_from else None
     base, roster = (local_graph.document, local_graph.roster) if local_graph else (None, None)
+    if roster and seed is not None:
+        check_settings(settings, roster.dictionary)
     if additions and (roster is None or seed is None):
         raise InputError("--additions needs --seed, and --roster-from with a graph beside its evidence.zip")
     _check_outside_sites(study_directory, output_directory)
@@ -121,31 +125,22 @@ def reference_command(
 
         display.show_progress(SearchProgress("reading"))
         _warn_about_columns(study)
-        tables = open_tables(study, base.sites if base else None)
-        sites: PooledSites
-        if additions and roster and seed is not None:
-            from fedcausal.simulation.added_cohorts import PooledCohorts, open_additions
-
-            sites = PooledCohorts(
-                study.dictionary, tables, open_additions(study, additions), roster, seed, threads
-            )
-        elif roster and seed is not None:
-            site_plans = {site.name: site.cohorts[0].noise_plan for site in roster.sites}
-            sites = PooledSites(study.dictionary, tables, seed, site_plans, threads)
+        if base and roster and seed is not None:
+            exports = open_exports(study, roster, additions)
+            display.show_progress(SearchProgress("answers"))
+            result = run_roster_reference(roster, base, exports, seed, settings, report_progress, threads)
         else:
+            tables = open_tables(study, base.sites if base else None)
             sites = PooledSites(study.dictionary, tables, seed, thread_count=threads)
-        display.show_progress(SearchProgress("answers"))
-        if base and seed is not None and base.roster_version != sites.build_roster()[0].version:
-            raise InputError(
-                f"{roster_from} has another roster version, so the reference cannot equal it. Either the "
-                "records, dictionary, approved variables, seed or release differ, or a site has additions; "
-                "put only its first export in the study, and pass --additions. An approval with another "
-                "--search-rho or --min-record-count needs the graph's evidence.zip beside it"
-            )
-        excluded_sites, availability = (
-            (base.excluded_sites, Availability.from_graph(base)) if base else ((), None)
-        )
-        result = run_reference(sites, settings, excluded_sites, report_progress, availability)
+            display.show_progress(SearchProgress("answers"))
+            if base and seed is not None and base.roster_version != sites.build_roster()[0].version:
+                raise InputError(
+                    f"{roster_from} has another roster version, so the reference cannot equal it. Either the "
+                    "records, dictionary, approved variables, seed or release differ, or the graph needs its "
+                    "evidence.zip beside it: for additions, another approval, or a plan from other sites"
+                )
+            excluded_sites, waiting = (base.excluded_sites, read_waiting_records(base)) if base else ((), {})
+            result = run_reference(sites, settings, excluded_sites, report_progress, waiting)
     graph = result.graph
     if seed is None:
         graph = mark_noise_free(graph)

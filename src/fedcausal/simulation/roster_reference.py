@@ -1,0 +1,159 @@
+"""The pooled reference for a published roster, whose sites can have additions, or have left since its plan."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from fedcausal.discovery.pipeline import build_graph, read_waiting_records
+from fedcausal.discovery.planning import derive_plan_round
+from fedcausal.discovery.result import ProgressCallback
+from fedcausal.evidence.releases import check_recomputable
+from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.inspection import Inspector
+from fedcausal.ingest.digest import compute_content_digest
+from fedcausal.ingest.mapping.mapping_file import get_mapping_path
+from fedcausal.ingest.sources.files import is_ignored
+from fedcausal.ingest.sources.source import open_source
+from fedcausal.ingest.table import CohortTable, ConcatenatedTable
+from fedcausal.privacy.keys import SiteKeys
+from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.encoding import Arrays, decode_arrays
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.graph_document import GraphDocument
+from fedcausal.protocol.plans import RoundContent, collect_cohorts, extend_plan, iterate_derivations
+from fedcausal.protocol.queries import CountQuery, Query
+from fedcausal.protocol.roster import PlanRound, Roster, RosterCohort
+from fedcausal.protocol.settings import SearchSettings
+from fedcausal.queries.count import TooFewRecordsError
+from fedcausal.runtime.cores import count_usable_cores
+from fedcausal.simulation.local_study import LocalStudy, derive_site_secret
+from fedcausal.simulation.reference import ReferenceResult, open_tables
+from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
+
+
+def open_exports(study: LocalStudy, roster: Roster, directory: Path | None) -> dict[str, list[CohortTable]]:
+    """Return each site's file in `study`, and then its exports in `directory`/SITE/ by ascending name."""
+    names = sorted({name for name, _ in collect_cohorts(roster)})
+    exports = {name: [table] for name, table in open_tables(study, names).items()}
+    if directory and not directory.is_dir():
+        raise InputError(f"--additions {directory} is not a directory")
+    for site_directory in _list_entries(directory) if directory else ():
+        if site_directory.name not in study.site_paths or not site_directory.is_dir():
+            raise InputError(f"{site_directory} is not a directory with the name of a site of the study")
+        mapping = open_source(study.site_paths[site_directory.name], study.dictionary).mapping
+        exports.setdefault(site_directory.name, []).extend(
+            open_source(path, study.dictionary, None if get_mapping_path(path).exists() else mapping)
+            for path in _list_entries(site_directory)
+        )
+    return exports
+
+
+def _list_entries(directory: Path) -> list[Path]:
+    return [path for path in sorted(directory.iterdir()) if not is_ignored(path.name, path.is_dir())]
+
+
+def run_roster_reference(
+    roster: Roster,
+    published: GraphDocument,
+    exports: Mapping[str, Sequence[CohortTable]],
+    seed: int,
+    settings: SearchSettings | None = None,
+    report_progress: ProgressCallback | None = None,
+    thread_count: int | None = None,
+) -> ReferenceResult:
+    """Recompute every answer and plan round of `roster` from the records, and search it."""
+    check_recomputable(roster)
+    source = _RosterInputs(roster, exports, seed, thread_count or count_usable_cores())
+    inspector = Inspector(roster, source, DecidedTests(), thread_count)
+    settings, waiting = settings or published.settings, read_waiting_records(published)
+    graph = build_graph(inspector, published.excluded_sites, settings, report_progress, waiting)
+    return ReferenceResult(graph, inspector)
+
+
+class _RosterInputs:
+    """An `AnswerSource` and a `PlanSource`. The roster only selects which exports form each cohort."""
+
+    def __init__(
+        self, roster: Roster, exports: Mapping[str, Sequence[CohortTable]], seed: int, thread_count: int
+    ) -> None:
+        self._thread_count = thread_count
+        cohorts = collect_cohorts(roster)
+        self._answerers: dict[tuple[str, str], CohortAnswerer] = {}
+        for name in sorted({name for name, _ in cohorts}):
+            own_cohorts = [item for (site, _), item in cohorts.items() if site == name]
+            keys = SiteKeys(derive_site_secret(seed, name))
+            for answerer in _match_cohorts(name, own_cohorts, exports[name], keys):
+                self._answerers[name, answerer.cohort.cohort_id] = answerer
+        self._bodies: dict[tuple[str, str], dict[Query, bytes]] = {key: {} for key in cohorts}
+        self._contents: dict[str, RoundContent] = {}
+        for sources, plan_round in iterate_derivations(roster):
+            content = self._contents[plan_round.content_digest] = derive_plan_round(
+                sources, self, thread_count
+            )
+            if extend_plan(sources, content).rounds[-1] != plan_round:
+                raise InputError(f"the sites' exports do not give plan round {plan_round.content_digest}")
+
+    def get_round_content(self, plan_round: PlanRound) -> RoundContent:
+        return self._contents[plan_round.content_digest]
+
+    def get_answers(self, keys: Sequence[AnswerKey]) -> list[Arrays]:
+        def compute_bodies(cohort_key: tuple[str, str]) -> None:
+            queries = [key.query for key in keys if (key.site, key.cohort_id) == cohort_key]
+            bodies = self._bodies[cohort_key]
+            bodies.update(self._answerers[cohort_key].compute_bodies(queries, bodies))
+
+        with ThreadPoolExecutor(self._thread_count) as executor:
+            list(executor.map(compute_bodies, {(key.site, key.cohort_id) for key in keys}))
+        return [decode_arrays(self._bodies[key.site, key.cohort_id][key.query]) for key in keys]
+
+
+def _match_cohorts(
+    site: str,
+    cohorts: Sequence[tuple[RosterCohort, Dictionary]],
+    tables: Sequence[CohortTable],
+    keys: SiteKeys,
+) -> Iterator[CohortAnswerer]:
+    """A full export is matched by its id, which covers its content.
+
+    The id of added records also covers the site's ledger, so they are matched by their count: to one of the
+    remaining exports, or to the first few.
+    """
+    remaining = {index: compute_content_digest(table) for index, table in enumerate(tables)}
+    create_mechanism, additions = create_keyed_factory(keys), []
+    digests = dict(remaining)
+    for cohort, dictionary in cohorts:
+        for index, digest in digests.items():
+            described = keys.describe_cohort(digest, dictionary, cohort.variable_names, cohort.noise_plan)
+            if described.cohort_id == cohort.cohort_id:
+                remaining.pop(index, None)
+                yield CohortAnswerer(tables[index], dictionary, cohort, create_mechanism)
+                break
+        else:
+            additions.append((cohort, dictionary))
+    # The study's own file is a full export.
+    indices = [index for index in remaining if index]
+    for cohort, dictionary in additions:
+        for group in [
+            *([index] for index in indices),
+            *(indices[:end] for end in range(2, len(indices) + 1)),
+        ]:
+            table = ConcatenatedTable([tables[index] for index in group], cohort.variable_names)
+            if _has_count(answerer := CohortAnswerer(table, dictionary, cohort, create_mechanism), cohort):
+                indices = [index for index in indices if index not in group]
+                yield answerer
+                break
+        else:
+            raise InputError(
+                f"no exports of site {site!r} give its cohort {cohort.cohort_id}, so the reference cannot "
+                "equal the graph. Either the records, dictionary, approved variables or seed differ, or "
+                "--additions lacks the site's additions, in order, or an earlier export that the plan rests on"
+            )
+
+
+def _has_count(answerer: CohortAnswerer, cohort: RosterCohort) -> bool:
+    try:
+        body = answerer.compute_bodies([CountQuery()], {})[CountQuery()]
+    except TooFewRecordsError:
+        return False
+    return int(decode_arrays(body)["record_count"][0]) == cohort.noisy_record_count
