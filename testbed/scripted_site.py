@@ -81,7 +81,7 @@ class ScriptedSite:
         # By cohort id, including those of earlier exports.
         self._all_answerers = {}
         self.set_tables(*tables)
-        self._bodies = {}
+        self._bodies, self._paid = {}, set()
         self._head = 0, ""
         self._stop_event = threading.Event()
         self._thread = None
@@ -139,7 +139,14 @@ class ScriptedSite:
     def build_entry(self, charges=(), created_at=0, site=None):
         sequence_number, digest = self._head
         entry = messages.LedgerEntry(
-            site or self.name, sequence_number + 1, digest, created_at, 0, tuple(charges), 0.1
+            site or self.name,
+            sequence_number + 1,
+            digest,
+            created_at,
+            0,
+            tuple(charges),
+            0.1,
+            format_version=messages.ENTRY_FORMAT_VERSION,
         )
         content = messages.encode_message(entry)
         signature = sign_content(self.keys.signing_key, messages.encode_signed_entry(content))
@@ -158,6 +165,8 @@ class ScriptedSite:
         return messages.ChargedAnswer(SignedAnswer(key, body, signature), _SALT)
 
     def charge_answers(self, cohort_id, bodies):
+        # A paid answer is repeated for free.
+        bodies = {query: body for query, body in bodies.items() if (cohort_id, query) not in self._paid}
         charges = [
             messages.Charge(
                 cohort_id,
@@ -170,6 +179,7 @@ class ScriptedSite:
             for query, body in bodies.items()
         ]
         assert self.append_entry(self.build_entry(charges)) == 204
+        self._paid.update((cohort_id, query) for query in bodies)
         self.charge_counts.update((cohort_id, get_query_purpose(query)) for query in bodies)
 
     def start(self):

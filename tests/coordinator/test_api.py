@@ -153,10 +153,9 @@ def test_tests_are_read_by_key_and_decided_once(cluster, published):
     )
     assert call(api.LIST_TESTS, api.TestPageRequest()).total_count == page.total_count + 1
 
-    with pytest.raises(NotFoundError, match="only a search asks sites"):
-        call(
-            api.DECIDE_TESTS, api.TestRequest((TestKey(NAMES[0], NAMES[-1], NAMES[1:4], method="row_level"),))
-        )
+    # A test outside the plan asks no site, and rests on the moments.
+    unplanned = TestKey(NAMES[0], NAMES[-1], NAMES[1:-1], method="row_level")
+    assert call(api.DECIDE_TESTS, api.TestRequest((unplanned,)))[0].summary.key.method == "moment"
     with pytest.raises(InputError, match="absent"):
         call(api.FIND_TESTS, api.TestRequest((TestKey("absent", NAMES[0]),)))
 

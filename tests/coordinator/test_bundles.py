@@ -8,14 +8,14 @@ from fedcausal.api import endpoints as api
 from fedcausal.api.bundle_signing import create_bundle_key, sign_manifest
 from fedcausal.coordinator.state.commands.sites import RecordAnswers
 from fedcausal.coordinator.storage.answer_segments import encode_answer_segment
-from fedcausal.evidence.bundle.archive import MANIFEST_NAME, SIGNATURE_NAME
+from fedcausal.evidence.bundle.archive import ANSWER_PREFIX, MANIFEST_NAME, SIGNATURE_NAME, BundleReader
 from fedcausal.evidence.local_graph import LocalGraph
 from fedcausal.evidence.verification.trusted_keys import TrustedKey
 from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.graph_document import TestKey as Key
 from fedcausal.protocol.log_position import LogPosition
-from fedcausal.protocol.queries import compute_query_id
+from fedcausal.protocol.queries import SUMMARY_QUERIES, compute_query_id
 from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.transport.credentials import KeyPair, compute_authority_fingerprint
 from fedcausal.transport.statements import decode_statement
@@ -23,6 +23,7 @@ from fedcausal.web import endpoints
 from testbed.coordinator_cluster import Cluster, wait_until
 from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
 from tests.coordinator.test_replicas import run_command
+from tests.coordinator.test_roster_life_cycle import script_plan_work, start_sites
 from tests.evidence.test_forgeries import read_members
 from tests.evidence.test_verification import rewrite_members
 
@@ -124,11 +125,10 @@ def test_stored_answer_that_no_test_needs_changes_no_bundle(cluster, create_site
 
 
 def test_later_search_changes_no_bundle_and_no_explanation(cluster, create_site, tmp_path):
-    """The first graph is stored-only, so only the later search runs its row-level tests."""
     for _ in range(3):
         create_site().start()
     cluster.wait_for_graph(cluster.submit_search(max_depth=0, variables=DICTIONARY.names[:2]))
-    graph = cluster.wait_for_graph(search_id := cluster.submit_search(kind="stored_only"))
+    graph = cluster.wait_for_graph(search_id := cluster.submit_search(kind="stored_only", max_depth=1))
     path = download_bundle(cluster.analyst, search_id, tmp_path / "evidence.zip")
     assert cluster.wait_for_graph(later_id := cluster.submit_search()).roster_version == graph.roster_version
 
@@ -136,7 +136,31 @@ def test_later_search_changes_no_bundle_and_no_explanation(cluster, create_site,
         requests = [api.PairRequest(edge.source, edge.target) for edge in graph.edges]
         return [endpoints.EXPLAIN_PAIR.call(cluster.analyst, item, search_id=search_id) for item in requests]
 
-    assert any(test.summary.key.method == "row_level" for e in explain_edges(later_id) for test in e.tests)
+    assert explain_edges(later_id) != explain_edges(search_id)
     explainer = LocalGraph(path).explainer
     assert explain_edges(search_id) == [explainer.explain_pair(e.source, e.target) for e in graph.edges]
     assert api.GET_EVIDENCE_BUNDLE.call(cluster.analyst, search_id=search_id) == path.read_bytes()
+
+
+@pytest.mark.parametrize("has_withdrawn", [False, True])
+def test_bundle_has_the_plan_only_while_its_outside_contributor_consents(
+    cluster, sites, tmp_path, has_withdrawn
+):
+    script_plan_work(sites[0], "site_error")
+    start_sites(sites)
+    graph = cluster.wait_for_graph(search_id := cluster.submit_search(max_depth=1))
+    assert graph.outside_contributors == (sites[0].name,)
+    status, keys = "withdrawn" if has_withdrawn else "approved", list_trusted_keys(cluster, sites)
+    sites[0].send_offer(status)
+    path = download_bundle(cluster.analyst, search_id, tmp_path / "evidence.zip")
+    assert verify_bundle(path, keys).outcome == "verified"
+    sites[0].send_offer(status, allows_evidence_bundles=False)
+    report = verify_bundle(download_bundle(cluster.analyst, search_id, path), keys)
+    assert report.outcome == "incomplete" and f"withheld answers of {sites[0].name}" in report.conclusion
+    with BundleReader(path) as bundle:
+        answers = [
+            item.key for name in bundle.list_members(ANSWER_PREFIX) for item in bundle.read_answers(name)
+        ]
+        assert not bundle.read_plan_contents()
+    assert {key.site for key in answers} == set(graph.sites)
+    assert {key.query for key in answers} == set(SUMMARY_QUERIES.values())

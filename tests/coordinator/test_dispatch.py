@@ -15,8 +15,8 @@ from fedcausal.coordinator.sites.dispatch import (
 QUERY = msgspec.Raw(b"\xc0")
 
 
-def add_batch(queue, batch_id, kind="official", query_ids=("a", "b")):
-    return queue.add_batch(Batch(batch_id, kind, "cohort", dict.fromkeys(query_ids, QUERY)))
+def add_batch(queue, batch_id, query_ids=("a", "b")):
+    return queue.add_batch(Batch(batch_id, "cohort", dict.fromkeys(query_ids, QUERY)))
 
 
 def get_update(queue, held=(), now=0.0):
@@ -24,9 +24,9 @@ def get_update(queue, held=(), now=0.0):
     return [(batch.batch_id, len(batch.queries)) for batch in update.batches], update.dropped_batch_ids
 
 
-def test_official_work_is_first_and_only_unanswered_queries_are_sent():
+def test_only_unanswered_queries_are_sent():
     queue = SiteQueue(now=0)
-    add_batch(queue, "trial", "exploratory")
+    add_batch(queue, "trial")
     add_batch(queue, "nightly", query_ids=("a", "c", "d"))
     queue.record_answers("cohort", {"a"}, 0.0)
     assert get_update(queue) == ([("nightly", 2), ("trial", 1)], ())
@@ -76,7 +76,7 @@ def test_lower_progress_count_is_a_restart_only_under_another_boot_id(has_restar
 
 def test_large_request_is_split_into_batches_with_distinct_ids():
     queries = dict.fromkeys(map(str, range(MAX_BATCH_QUERY_COUNT + 1)), QUERY)
-    batches = dict(split_queries("official", "cohort", queries))
+    batches = dict(split_queries("cohort", queries))
     assert [len(query_ids) for query_ids in batches.values()] == [MAX_BATCH_QUERY_COUNT, 1]
 
 

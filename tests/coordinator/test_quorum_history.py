@@ -4,9 +4,7 @@ import re
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from fedcausal.api.site_messages import OFFER_PATH
 from fedcausal.coordinator.state.commands.searches import DeleteSearch
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.settings import Quorum
@@ -22,7 +20,7 @@ def replace_cohorts_and_fail(site, *tables):
 
 
 @pytest.mark.parametrize("kept_count", [0, 1])
-def test_site_that_fails_after_a_refresh_or_merge_counts_with_all_its_records(
+def test_site_that_fails_after_a_refresh_or_addition_counts_with_all_its_records(
     cluster, create_site, kept_count
 ):
     tables = [create_table(index) for index in range(3)]
@@ -167,21 +165,14 @@ def test_column_that_is_constant_everywhere_pauses_no_search(cluster, create_sit
     assert cluster.get_status(search_id).state == "published"
 
 
-@pytest.mark.parametrize("is_merged", [False, True])
-def test_unanswered_addition_or_merge_does_not_make_a_constant_column_count_as_lost(
-    cluster, create_site, is_merged
-):
+def test_unanswered_addition_does_not_make_a_constant_column_count_as_lost(cluster, create_site):
     sites = [create_site(create_table_with_constant(seed)) for seed in range(2)]
     start_sites(sites)
     cluster.wait_for_graph(cluster.submit_search(max_depth=0))
     site = sites[1]
     site.choose_action = lambda batch: "site_error"
     site.set_tables(*site.tables, create_table_with_constant(2))
-    offer = site.build_offer()
-    if is_merged:
-        site.set_tables(create_table_with_constant(3))
-        offer = replace(site.build_offer(), frozen_cohorts=offer.cohorts)
-    site.send_message("PUT", OFFER_PATH, offer)
+    site.send_offer()
     search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1))
     wait_until(lambda: cluster.get_status(search_id).state in ("paused", "published"))
     assert cluster.get_status(search_id).state == "published"
@@ -199,19 +190,6 @@ def test_column_that_only_a_missing_site_has_counts_unless_its_answer_shows_it_c
     search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1))
     wait_until(lambda: cluster.get_status(search_id).state in ("paused", "published"))
     assert cluster.get_status(search_id).state == expected_state
-
-
-def test_unanswered_merge_of_cohorts_that_were_never_offered_may_measure_a_constant_column(
-    cluster, create_site
-):
-    sites = [create_site(create_table_with_constant(seed)) for seed in range(2)]
-    site = sites[1]
-    site.choose_action = lambda batch: "site_error"
-    start_sites(sites)
-    frozen_cohort = replace(site.build_offer().cohorts[0], cohort_id="never-offered")
-    site.send_message("PUT", OFFER_PATH, replace(site.build_offer(), frozen_cohorts=(frozen_cohort,)))
-    status = cluster.wait_for_state(cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1)), "paused")
-    assert status.pause_reason.startswith(f"no available site holds {DICTIONARY.names[0]}.")
 
 
 def test_constant_column_does_not_replace_one_that_a_remaining_site_has_lost(cluster, create_site):
@@ -263,16 +241,16 @@ def test_variable_that_is_offered_after_the_submission_makes_up_for_no_loss(
     assert holder.name in cluster.wait_for_graph(search_id).sites
 
 
-@pytest.mark.parametrize("is_merged", [False, True])
-def test_variable_that_only_a_replaced_pool_measured_counts_as_lost(cluster, create_site, is_merged):
+@pytest.mark.parametrize("is_refreshed", [False, True])
+def test_variable_that_only_a_replaced_cohort_measured_counts_as_lost(cluster, create_site, is_refreshed):
     first = create_table_with_constant(1)
     sites = [create_site(create_table_with_constant(0)), create_site(first, create_table(2))]
     start_sites(sites)
     cluster.wait_for_graph(cluster.submit_search(max_depth=0))
-    site, frozen_cohorts = sites[1], sites[1].build_offer().cohorts
+    site = sites[1]
     site.choose_action = lambda batch: "site_error"
-    site.set_tables(*([] if is_merged else [first]), create_table(2, 20_000))
-    site.send_message("PUT", OFFER_PATH, replace(site.build_offer(), frozen_cohorts=frozen_cohorts))
+    site.set_tables(*([] if is_refreshed else [first]), create_table(2, 20_000))
+    site.send_offer()
     search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1))
     wait_until(lambda: cluster.get_status(search_id).state in ("paused", "published"))
     reason = cluster.get_status(search_id).pause_reason

@@ -34,31 +34,23 @@ NAN_COHORT = Cohort("frozen", (), NoisePlan(search_rho=math.nan))
 def test_offer_with_nan_is_refused(create_site):
     site = create_site()
     with pytest.raises(InputError, match="invalid noise plan"):
-        site.send_message(
-            "PUT", messages.OFFER_PATH, replace(site.build_offer(), frozen_cohorts=(NAN_COHORT,))
-        )
+        site.send_message("PUT", messages.OFFER_PATH, replace(site.build_offer(), cohorts=(NAN_COHORT,)))
 
 
 def test_stored_offer_with_nan_stays_readable_with_its_consent(cluster, create_site):
     site = create_site()
-    offer = replace(site.build_offer("not_approved", False), frozen_cohorts=(NAN_COHORT,))
-    content, node = encode_canonical(offer), cluster.nodes["replica-1"]
+    offer, node = site.build_offer("not_approved", False), cluster.nodes["replica-1"]
+    # As release 0.3.0 stored it.
+    content = encode_canonical(msgspec.to_builtins(offer) | {"frozen_cohorts": [NAN_COHORT]})
     summary = OfferState(compute_digest(content), offer.status, ())
     command = RecordOffer(
         site.name, node.store.state.identities[site.name].token_hash, site.public_key, summary
     )
     cluster.run_coroutine(node.get_leader().writer.commit(command, content))
-    assert cluster.run_coroutine(node.store.read_offer(summary.digest)) == replace(offer, frozen_cohorts=())
+    assert cluster.run_coroutine(node.store.read_offer(summary.digest)) == offer
     assert {item.name: item.state for item in api.LIST_SITES.call(cluster.analyst)}[
         site.name
     ] == "not_approved"
-
-
-def test_offer_with_a_quota_and_no_cohort_has_no_estimate(cluster, create_site):
-    site = create_site()
-    offer = replace(site.build_offer(), cohorts=(), quotas=(messages.CohortQuota("cohort", 0.1, 0.0),))
-    site.send_message("PUT", messages.OFFER_PATH, offer)
-    assert api.ESTIMATE_SEARCH.call(cluster.analyst, api.SearchRequest()).sites == ()
 
 
 def test_site_whose_malformed_answer_has_a_long_name_is_excluded(cluster, sites):
@@ -74,7 +66,7 @@ def test_lists_in_a_site_message_are_bounded_before_they_are_decoded(create_site
     for message in (
         messages.Submission((site.sign_answer("cohort", RowLevelQuery("a", "b", ("c",) * 1000), b""),)),
         messages.Submission((answer,) * (messages.MAX_BATCH_QUERY_COUNT + 1)),
-        replace(site.build_offer(), frozen_cohorts=(Cohort("cohort", ("a",) * 10_000, NoisePlan()),)),
+        replace(site.build_offer(), cohorts=(Cohort("cohort", ("a",) * 10_000, NoisePlan()),)),
     ):
         with pytest.raises(InputError, match="length <="):
             messages.decode_message(messages.encode_message(message), type(message))

@@ -14,16 +14,23 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.api import endpoints as api
-from fedcausal.api.site_messages import CONSENT_PATH, CohortQuota, Consent, decode_message
+from fedcausal.api.site_messages import CONSENT_PATH, Consent, decode_message
 from fedcausal.coordinator.searches.attempt import SearchAttempt
 from fedcausal.coordinator.searches.run import SearchRun
+from fedcausal.coordinator.workers import messages, pool
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.encoding import encode_arrays
 from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.queries import CountQuery, MomentQuery
 from fedcausal.protocol.settings import Quorum, Thresholds
 from testbed.coordinator_cluster import wait_until
-from testbed.scripted_site import DICTIONARY, compute_reference, create_table, is_row_level
+from testbed.scripted_site import (
+    DICTIONARY,
+    compute_reference,
+    compute_roster_reference,
+    create_table,
+    is_plan_batch,
+)
 
 # Longer than a poll, so that a healthy site never times out.
 SITE_TIMEOUT = 3.0
@@ -34,12 +41,16 @@ def start_sites(sites):
         site.start()
 
 
-def script_row_level_work(site, action):
-    site.choose_action = lambda batch: action if is_row_level(batch) else "answer"
+def script_plan_work(site, action):
+    site.choose_action = lambda batch: action if is_plan_batch(batch) else "answer"
 
 
-def wait_for_row_level_work(site):
-    wait_until(lambda: any(map(is_row_level, list(site.held_batches.values()))))
+def wait_for_plan_work(site):
+    wait_until(lambda: any(map(is_plan_batch, list(site.held_batches.values()))))
+
+
+def read_roster(cluster, graph):
+    return api.GET_ROSTER.call(cluster.analyst, roster_version=graph.roster_version)
 
 
 def check_graph(cluster, search_id, sites, expected_exclusions):
@@ -47,7 +58,7 @@ def check_graph(cluster, search_id, sites, expected_exclusions):
     exclusions = {site.name: site.reason for site in graph.excluded_sites}
     assert exclusions == cluster.list_revoked_sites() | expected_exclusions
     assert set(graph.sites) == {site.name for site in sites} - set(expected_exclusions)
-    assert graph == compute_reference(sites, graph)
+    assert graph == compute_roster_reference(sites, graph, read_roster(cluster, graph))
     status = cluster.get_status(search_id)
     assert graph.roster_version == status.roster_version
     assert (graph.test_count, len(graph.edges)) == (status.progress.test_count, status.progress.edge_count)
@@ -58,9 +69,10 @@ def check_graph(cluster, search_id, sites, expected_exclusions):
 def test_repeated_search_needs_no_site_and_no_new_test(cluster, sites):
     start_sites(sites)
     graph = check_graph(cluster, cluster.submit_search(), sites, {})
+    assert graph == compute_reference(sites, graph)
     test_count = api.LIST_TESTS.call(cluster.analyst, roster_version=graph.roster_version).total_count
     for site in sites:
-        site.choose_action = lambda batch: "hold"
+        site.stop()
     assert cluster.wait_for_graph(cluster.submit_search()) == graph
     assert api.LIST_TESTS.call(cluster.analyst, roster_version=graph.roster_version).total_count == test_count
 
@@ -70,13 +82,18 @@ def test_invited_site_that_never_connects_is_named(cluster, sites):
     check_graph(cluster, cluster.submit_search(site_timeout=SITE_TIMEOUT), sites, {sites[0].name: "timeout"})
 
 
-def test_timeout_during_the_search_gives_a_new_roster_version(cluster, sites):
-    script_row_level_work(sites[0], "hold")
+def test_site_that_times_out_charges_no_other_site_and_later_answers_the_committed_plan(cluster, sites):
+    script_plan_work(sites[0], "hold")
     start_sites(sites)
     search_id = cluster.submit_search(site_timeout=SITE_TIMEOUT)
     wait_until(lambda: cluster.get_status(search_id).progress.pending_sites == (sites[0].name,))
-    check_graph(cluster, search_id, sites, {sites[0].name: "timeout"})
-    assert len(cluster.get_status(search_id).roster_versions) == 2
+    first = check_graph(cluster, search_id, sites, {sites[0].name: "timeout"})
+    assert first.outside_contributors == (sites[0].name,)
+    charge_counts = [site.charge_counts.copy() for site in sites[1:]]
+    script_plan_work(sites[0], "answer")
+    second = check_graph(cluster, cluster.submit_search(), sites, {})
+    assert second.outside_contributors == () and charge_counts == [site.charge_counts for site in sites[1:]]
+    assert read_roster(cluster, second).plan == read_roster(cluster, first).plan
 
 
 def test_slow_site_is_awaited_and_delays_no_other_site(cluster, sites):
@@ -84,9 +101,7 @@ def test_slow_site_is_awaited_and_delays_no_other_site(cluster, sites):
     start_sites(sites)
     search_id = cluster.submit_search(site_timeout=SITE_TIMEOUT)
     wait_until(
-        lambda: all(
-            any(query == MomentQuery() for _, query in list(site.charge_counts)) for site in sites[1:]
-        )
+        lambda: all(any(name == "moments" for _, name in list(site.charge_counts)) for site in sites[1:])
     )
     time.sleep(SITE_TIMEOUT + 1)
     assert cluster.get_status(search_id).progress.pending_sites == (sites[0].name,)
@@ -96,7 +111,7 @@ def test_slow_site_is_awaited_and_delays_no_other_site(cluster, sites):
 
 def test_search_pauses_without_a_quorum_and_resumes_with_every_returned_site(cluster, sites):
     for site in sites[:2]:
-        script_row_level_work(site, "hold")
+        script_plan_work(site, "hold")
     start_sites(sites)
     search_id = cluster.submit_search(site_timeout=SITE_TIMEOUT)
     status = cluster.wait_for_state(search_id, "paused")
@@ -105,18 +120,17 @@ def test_search_pauses_without_a_quorum_and_resumes_with_every_returned_site(clu
     with pytest.raises(NotFoundError, match="paused"):
         api.GET_GRAPH.call(cluster.analyst, search_id=search_id)
     for site in sites[:2]:
-        script_row_level_work(site, "answer")
+        script_plan_work(site, "answer")
     check_graph(cluster, search_id, sites, {})
     assert len(cluster.get_status(search_id).roster_versions) == 1
 
 
 def test_quorum_is_measured_against_the_roster_as_submitted(cluster, sites):
     sites[0].choose_action = lambda batch: "over_budget"
-    script_row_level_work(sites[1], "over_budget")
+    script_plan_work(sites[1], "over_budget")
     start_sites(sites)
-    # Three sites are 75% of the first roster version, but only 60% of the submitted one.
+    # Three sites are 75% of the plan's sources, but only 60% of the submitted one.
     status = cluster.wait_for_state(cluster.submit_search(quorum=Quorum(0.7, 0.1)), "paused")
-    assert len(status.roster_versions) == 1
     assert "3 of 5 sites" in status.pause_reason
 
 
@@ -157,36 +171,41 @@ def test_small_cohort_is_left_out_and_its_site_stays(cluster, create_site):
 
 @pytest.mark.parametrize("reason", ["withdrawn", "revoked"])
 def test_site_that_leaves_is_dropped_although_it_has_answered(cluster, sites, reason):
-    script_row_level_work(sites[1], "hold")
+    script_plan_work(sites[1], "hold")
     start_sites(sites)
     search_id = cluster.submit_search(quorum=Quorum(0.8, 0.7))
-    wait_for_row_level_work(sites[1])
+    wait_for_plan_work(sites[1])
     wait_until(lambda: cluster.get_status(search_id).progress.pending_sites == (sites[1].name,))
     if reason == "withdrawn":
         sites[0].send_offer("withdrawn")
     else:
         api.REVOKE_IDENTITY.call(cluster.admin, name=sites[0].name)
-    script_row_level_work(sites[1], "answer")
+    script_plan_work(sites[1], "answer")
     check_graph(cluster, search_id, sites, {sites[0].name: reason})
 
 
-@pytest.mark.parametrize("change", ["excluded_variable", "retracted_approval", "refresh"])
-def test_site_that_restricts_its_approval_is_dropped_although_it_has_answered(cluster, sites, change):
+@pytest.mark.parametrize(
+    "change", ["excluded_variable", "replacement", "not_approved", "no_export", "refresh"]
+)
+def test_answers_that_a_site_retracts_before_the_publication_are_not_used(cluster, sites, change):
     start_sites(sites)
-    cluster.wait_for_graph(cluster.submit_search())
+    first = cluster.wait_for_graph(cluster.submit_search())
     # Every answer of the next search is stored, so it asks no site.
     with hold_publication() as is_computed:
         search_id = cluster.submit_search(quorum=Quorum(0.8, 0.7))
         wait_until(is_computed.is_set)
         names = DICTIONARY.names[1:] if change == "excluded_variable" else DICTIONARY.names
-        sites[0].set_tables(create_table(7, variable_names=names))
-        sites[0].send_offer("not_approved" if change == "retracted_approval" else "approved")
-    graph = cluster.wait_for_graph(search_id)
-    expected_exclusions = {} if change == "refresh" else {sites[0].name: "not_approved"}
-    assert {site.name: site.reason for site in graph.excluded_sites} == (
-        cluster.list_revoked_sites() | expected_exclusions
-    )
-    assert set(graph.sites) == {site.name for site in sites} - set(expected_exclusions)
+        change_tables = sites[0].refresh_tables if change == "refresh" else sites[0].set_tables
+        change_tables(create_table(5, variable_names=names))
+        is_empty = change in ("not_approved", "no_export")
+        sites[0].send_offer(change if is_empty else "approved")
+    graph = check_graph(cluster, search_id, sites, {sites[0].name: change} if is_empty else {})
+    if change == "refresh":
+        assert graph.roster_version == first.roster_version
+    elif not is_empty:
+        assert [cohort.cohort_id for cohort in read_roster(cluster, graph).sites[0].cohorts] == list(
+            sites[0].answerers
+        )
 
 
 def test_exclusion_is_not_confirmed_between_the_last_check_and_the_publication(cluster, sites, monkeypatch):
@@ -215,6 +234,27 @@ def test_exclusion_is_not_confirmed_between_the_last_check_and_the_publication(c
 
 
 @contextmanager
+def hold_searches():
+    """Yield an event that is set once a search has decided some tests. No search ends within the block."""
+    is_held, is_released, handle_call = Event(), Event(), SearchAttempt._handle_call
+
+    async def handle_and_wait(attempt, call, attachment):
+        reply = await handle_call(attempt, call, attachment)
+        if isinstance(call, messages.CommitTests):
+            await attempt._wait_for_commits()
+            is_held.set()
+            while not is_released.is_set():
+                await asyncio.sleep(0.02)
+        return reply
+
+    with mock.patch.object(SearchAttempt, "_handle_call", handle_and_wait):
+        try:
+            yield is_held
+        finally:
+            is_released.set()
+
+
+@contextmanager
 def hold_publication():
     """Yield an event that is set once a graph is computed. Its search continues after the block."""
     is_computed, is_released, compute_graph = Event(), Event(), SearchAttempt.compute_graph
@@ -232,64 +272,20 @@ def hold_publication():
             is_released.set()
 
 
-def test_snapshot_change_excludes_the_site_until_the_next_search(cluster, sites):
-    script_row_level_work(sites[0], "hold")
+def test_site_that_replaces_its_export_while_it_owes_answers_takes_part_with_the_new_one(cluster, sites):
+    script_plan_work(sites[0], "hold")
     start_sites(sites)
     search_id = cluster.submit_search(quorum=Quorum(0.8, 0.7))
-    wait_for_row_level_work(sites[0])
+    wait_for_plan_work(sites[0])
+    (replaced_id,) = sites[0].answerers
+    sites[0].choose_action = lambda batch: "hold" if batch.cohort_id == replaced_id else "answer"
     sites[0].set_tables(create_table(5))
     sites[0].send_offer()
-    check_graph(cluster, search_id, sites, {sites[0].name: "snapshot_changed"})
+    graph = check_graph(cluster, search_id, sites, {})
+    assert [cohort.cohort_id for cohort in read_roster(cluster, graph).sites[0].cohorts] == list(
+        sites[0].answerers
+    )
     wait_until(lambda: not sites[0].held_batches)
-    script_row_level_work(sites[0], "answer")
-    check_graph(cluster, cluster.submit_search(), sites, {})
-
-
-def test_site_whose_schedule_replaced_a_release_stays_in_the_search(cluster, sites):
-    site = sites[0]
-    script_row_level_work(site, "hold")
-    start_sites(sites)
-    search_id = cluster.submit_search(quorum=Quorum(0.8, 0.7))
-    wait_for_row_level_work(site)
-    (first,) = site.build_offer().cohorts
-    site.choose_action = lambda batch: "hold" if batch.cohort_id == first.cohort_id else "answer"
-    site.set_tables(create_table(0, 14_000))
-    site.send_message("PUT", "/v1/site/offer", replace(site.build_offer(), frozen_cohorts=(first,)))
-    check_graph(cluster, search_id, sites, {})
-    assert len(cluster.get_status(search_id).roster_versions) == 2
-
-
-def merge_during_search(cluster, sites, merged_action):
-    site = sites[0]
-    script_row_level_work(site, "hold")
-    start_sites(sites)
-    search_id = cluster.submit_search()
-    wait_for_row_level_work(site)
-    (first,) = site.build_offer().cohorts
-    site.set_tables(create_table(0, 14_000))
-    quotas = (CohortQuota(first.cohort_id, 1.0, 0.0),)
-    site.send_message(
-        "PUT", "/v1/site/offer", replace(site.build_offer(), frozen_cohorts=(first,), quotas=quotas)
-    )
-    site.choose_action = lambda batch: (
-        "quota_exhausted" if batch.cohort_id == first.cohort_id else merged_action
-    )
-    return search_id
-
-
-def test_search_that_outlives_a_merge_skips_no_test(cluster, sites):
-    search_id = merge_during_search(cluster, sites, "answer")
-    assert not cluster.wait_for_graph(search_id).skipped_tests
-    check_graph(cluster, search_id, sites, {})
-
-
-def test_site_that_refuses_to_answer_for_its_merge_stays_in_the_search(cluster, sites):
-    search_id = merge_during_search(cluster, sites, "over_budget")
-    graph = cluster.wait_for_graph(search_id)
-    assert graph.skipped_tests
-    assert {site.name: site.reason for site in graph.excluded_sites} == cluster.list_revoked_sites()
-    assert set(graph.sites) == {site.name for site in sites}
-    assert len(cluster.get_status(search_id).roster_versions) == 1
 
 
 def test_site_that_joins_is_part_of_the_next_search(cluster, create_site):
@@ -315,9 +311,10 @@ def test_new_offer_resumes_a_search_that_a_refusal_paused(cluster, create_site):
     [
         lambda query: query == CountQuery(),
         lambda query: query == MomentQuery(),
-        lambda query: hasattr(query, "given"),
+        lambda query: getattr(query, "round", "") == "families",
+        lambda query: getattr(query, "round", "") == "follow_up",
     ],
-    ids=["count", "moment", "row_level"],
+    ids=["count", "moment", "families", "follow_up"],
 )
 @pytest.mark.parametrize(
     "body", [b"\xc1", encode_arrays({"record_count": np.zeros(3)})], ids=["bytes", "arrays"]
@@ -354,29 +351,36 @@ def test_concurrent_searches_share_answers_and_the_last_official_one_wins(cluste
     assert api.GET_GRAPH.call(cluster.analyst, search_id=api.LATEST).search_id == search_ids[1]
 
 
-def test_crashed_worker_is_replaced(cluster, create_site):
-    site = create_site()
-    script_row_level_work(site, "hold")
-    site.start()
-    search_id = cluster.submit_search()
-    wait_for_row_level_work(site)
-    [worker] = cluster.nodes["replica-1"].services.compute_pool._busy
-    os.kill(worker._process.pid, signal.SIGKILL)
-    script_row_level_work(site, "answer")
-    check_graph(cluster, search_id, [site], {})
+@pytest.mark.parametrize("task_type", [messages.DeriveRound, messages.RunSearch])
+def test_crashed_worker_is_replaced(cluster, create_site, monkeypatch, task_type):
+    site, killed_pids, run_task = create_site().start(), [], pool._Worker.run_task
+
+    async def kill_first_worker(worker, task, *arguments):
+        if isinstance(task, task_type) and not killed_pids:
+            killed_pids.append(worker._process.pid)
+            os.kill(worker._process.pid, signal.SIGKILL)
+        return await run_task(worker, task, *arguments)
+
+    monkeypatch.setattr(pool._Worker, "run_task", kill_first_worker)
+    check_graph(cluster, cluster.submit_search(), [site], {})
+    assert killed_pids
 
 
-def test_dictionary_update_needs_a_new_approval(cluster, create_site):
-    site = create_site().start()
+def test_dictionary_in_service_serves_until_a_quorum_has_approved_the_new_one(cluster, sites):
+    start_sites(sites)
+    first = cluster.wait_for_graph(cluster.submit_search())
+    charge_counts = [site.charge_counts.copy() for site in sites]
     extended = build_dictionary([*DICTIONARY.variables, Variable("zinc", "continuous")])
     api.SET_DICTIONARY.call(cluster.admin, extended)
     try:
-        search_id = cluster.submit_search()
-        assert "current dictionary" in cluster.wait_for_state(search_id, "paused").excluded_sites[0].detail
-        site.set_tables(*site.tables, dictionary=extended)
-        site.send_offer()
-        cluster.wait_for_graph(search_id)
-        assert api.GET_GRAPH_ROSTER.call(cluster.analyst, search_id=search_id).dictionary == extended
+        for site in sites[:4]:
+            assert cluster.wait_for_graph(cluster.submit_search()) == first
+            site.set_tables(*site.tables, dictionary=extended)
+            site.send_offer()
+        graph = check_graph(cluster, cluster.submit_search(), sites, {sites[4].name: "not_approved"})
+        assert read_roster(cluster, graph).dictionary == extended
+        assert "current dictionary" in graph.excluded_sites[-1].detail
+        assert charge_counts == [site.charge_counts for site in sites]
     finally:
         api.SET_DICTIONARY.call(cluster.admin, DICTIONARY)
 

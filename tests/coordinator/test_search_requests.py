@@ -12,7 +12,6 @@ from fedcausal.api.site_messages import STUDY_PATH
 from fedcausal.coordinator.http import admin_routes
 from fedcausal.protocol.dictionary import Derivation, Tier, build_dictionary
 from fedcausal.protocol.errors import AuthorizationError, InputError
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.settings import Knowledge, SearchSettings, Thresholds
 from testbed.scripted_site import DICTIONARY
 
@@ -141,9 +140,7 @@ def test_tiers_reach_the_next_search_without_approval_or_refresh(cluster, create
             api.GET_GRAPH_ROSTER.call(cluster.analyst, search_id=key) for key in (first_id, second_id)
         )
         assert first.sites == second.sites and first.version != second.version
-        # The noise decides whether the other order selects other row-level tests. Nothing is charged twice.
-        assert all(isinstance(query, RowLevelQuery) for _, query in site.charge_counts - charge_counts)
-        assert set(site.charge_counts.values()) == {1}
+        assert site.charge_counts == charge_counts and first.plan == second.plan
         # A site of release 0.6.0 refuses a dictionary with an unknown field.
         assert b"tiers" not in site.connection.send_request("GET", STUDY_PATH).content
         with pytest.raises(InputError, match="the dictionary gives them the tiers 1 and 0"):

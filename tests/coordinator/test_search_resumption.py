@@ -9,7 +9,7 @@ import pytest
 
 from fedcausal.api import endpoints as api
 from fedcausal.api.site_messages import WORK_PATH, WorkPoll
-from fedcausal.coordinator.searches import attempt, run
+from fedcausal.coordinator.searches import run
 from fedcausal.coordinator.sites import dispatch
 from fedcausal.coordinator.workers import pool
 from fedcausal.protocol.dictionary import Dictionary
@@ -20,9 +20,9 @@ from tests.coordinator.test_dispatch import add_batch
 from tests.coordinator.test_roster_life_cycle import (
     SITE_TIMEOUT,
     check_graph,
-    script_row_level_work,
+    script_plan_work,
     start_sites,
-    wait_for_row_level_work,
+    wait_for_plan_work,
 )
 
 
@@ -39,27 +39,8 @@ def test_variable_that_the_dictionary_dropped_is_no_loss(cluster, create_site):
         api.SET_DICTIONARY.call(cluster.admin, DICTIONARY)
 
 
-def test_refusal_for_lack_of_quota_ends_a_pause(cluster, create_site):
-    site = create_site()
-    script_row_level_work(site, "hold")
-    site.start()
-    search_id = cluster.submit_search(site_timeout=SITE_TIMEOUT)
-    wait_until(lambda: cluster.get_status(search_id).roster_versions)
-    cluster.wait_for_state(search_id, "paused")
-    script_row_level_work(site, "quota_exhausted")
-    graph = cluster.wait_for_graph(search_id)
-    assert graph.sites == (site.name,) and graph.skipped_tests
-
-
-def test_site_that_refuses_its_count_for_lack_of_quota_is_excluded(cluster, sites):
-    sites[0].choose_action = lambda batch: "quota_exhausted"
-    start_sites(sites)
-    check_graph(cluster, cluster.submit_search(), sites, {sites[0].name: "quota_exhausted"})
-
-
-def test_searches_that_wait_for_a_site_do_not_block_another(cluster, sites, monkeypatch):
-    monkeypatch.setattr(attempt, "_SLOT_TIMEOUT", 0.5)
-    script_row_level_work(sites[0], "hold")
+def test_searches_that_wait_for_a_site_do_not_block_another(cluster, sites):
+    script_plan_work(sites[0], "hold")
     start_sites(sites)
     waiting_ids = [cluster.submit_search(site_timeout=86400) for _ in range(2)]
 
@@ -72,7 +53,7 @@ def test_searches_that_wait_for_a_site_do_not_block_another(cluster, sites, monk
     assert [site.name for site in graph.excluded_sites] == sorted(
         {*cluster.list_revoked_sites(), sites[0].name}
     )
-    script_row_level_work(sites[0], "answer")
+    script_plan_work(sites[0], "answer")
     for search_id in waiting_ids:
         check_graph(cluster, search_id, sites, {})
 
@@ -94,23 +75,20 @@ def test_site_that_keeps_offering_new_cohorts_times_out(cluster, sites):
 
 def test_site_that_returned_after_a_timeout_gets_a_new_one_in_the_next_enrolment(cluster, create_site):
     failing, steady, late, unapproved = sites = [create_site(create_table(seed)) for seed in range(4)]
-    start_sites(sites)
-    cluster.wait_for_graph(cluster.submit_search(max_depth=0))
-    unapproved.send_offer("not_approved")
     late.choose_action = lambda batch: "hold"
-    late.set_tables(create_table(4))
-    late.send_offer()
     for site in (failing, steady):
-        script_row_level_work(site, "compute")
+        script_plan_work(site, "compute")
+    start_sites(sites)
+    unapproved.send_offer("not_approved")
     search_id = cluster.submit_search(site_timeout=SITE_TIMEOUT, quorum=Quorum(0.5, 0.1))
-    wait_for_row_level_work(failing)
-    assert cluster.get_status(search_id).sites == (failing.name, steady.name)
+    wait_for_plan_work(failing)
+    wait_until(lambda: cluster.get_status(search_id).progress.pending_sites == (failing.name, steady.name))
     late.choose_action = lambda batch: "answer"
     unapproved.send_offer()
     wait_until(lambda: not late.held_batches)
     time.sleep(SITE_TIMEOUT + 1)
-    script_row_level_work(failing, "site_error")
-    script_row_level_work(steady, "answer")
+    script_plan_work(failing, "site_error")
+    script_plan_work(steady, "answer")
     assert cluster.wait_for_graph(search_id).sites == (steady.name, late.name, unapproved.name)
 
 

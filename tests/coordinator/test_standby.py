@@ -12,8 +12,9 @@ from testbed.scripted_site import (
     ScriptedSite,
     compute_reference,
     create_table,
-    is_row_level,
 )
+from tests.coordinator.test_replicas import list_tests
+from tests.coordinator.test_roster_life_cycle import hold_searches
 
 
 @pytest.fixture
@@ -59,21 +60,23 @@ def test_new_leader_continues_from_its_standby(cluster, monkeypatch):
     }
     assert not any(node.has_remote_leader() for node in cluster.nodes.values())
     site = ScriptedSite(cluster.invite("site"), create_table(0))
-    site.choose_action = lambda batch: "hold" if is_row_level(batch) else "answer"
     site.start()
     try:
-        cancelled_id, search_id = cluster.submit_search(max_depth=4), cluster.submit_search(max_depth=5)
-        for searches, _ in followers.values():
-            wait_for_standby(searches, max_depth=4)
-        api.CANCEL_SEARCH.call(cluster.analyst, search_id=cancelled_id)
-        for searches, _ in followers.values():
-            wait_for_standby(searches, max_depth=5)
-            assert not any(isinstance(call, messages.CommitTests) for _, calls in searches for call in calls)
-        task_counts = {name: len(searches) for name, (searches, _) in followers.items()}
-        wait_until(lambda: cluster.get_status(search_id).progress.phase == "site_answers")
-        cluster.stop_replica(leader_id)
+        with hold_searches():
+            cancelled_id, search_id = cluster.submit_search(max_depth=4), cluster.submit_search(max_depth=5)
+            for searches, _ in followers.values():
+                wait_for_standby(searches, max_depth=4)
+            api.CANCEL_SEARCH.call(cluster.analyst, search_id=cancelled_id)
+            for searches, _ in followers.values():
+                wait_for_standby(searches, max_depth=5)
+                assert not any(
+                    isinstance(call, messages.CommitTests) for _, calls in searches for call in calls
+                )
+            task_counts = {name: len(searches) for name, (searches, _) in followers.items()}
+            roster_version = cluster.get_status(search_id).roster_version
+            decided_before = list_tests(cluster.analyst, roster_version)
+            cluster.stop_replica(leader_id)
         successor_id = cluster.find_leader_id()
-        site.choose_action = lambda batch: "answer"
         graph = cluster.wait_for_graph(search_id)
     finally:
         site.stop()
@@ -81,6 +84,10 @@ def test_new_leader_continues_from_its_standby(cluster, monkeypatch):
             task.get_loop().call_soon_threadsafe(task.cancel)
 
     assert graph == compute_reference([site], graph)
+    assert (
+        decided_before
+        and list_tests(cluster.analyst, roster_version)[: len(decided_before)] == decided_before
+    )
     assert set(site.charge_counts.values()) == {1}
     searches = followers[successor_id][0]
     assert len(searches) == task_counts[successor_id], "the search was not replayed"

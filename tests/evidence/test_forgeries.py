@@ -8,17 +8,15 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fedcausal.discovery.availability import Availability
 from fedcausal.discovery.pipeline import run_analysis
 from fedcausal.evidence.bundle.archive import MANIFEST_NAME, SIGNATURE_NAME
-from fedcausal.evidence.bundle.stored_answers import StoredAnswers
 from fedcausal.evidence.verification import verifier as verification
 from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.protocol.dictionary import Derivation
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
+from fedcausal.protocol.plans import encode_round_content
 from fedcausal.protocol.roster import ExcludedSite, RosterSite, WaitingRecords
 from fedcausal.protocol.settings import override_settings
 from fedcausal.transport import credentials
@@ -134,31 +132,18 @@ CLUSTER_STATEMENTS = {
         "excluded_sites": [ExcludedSite(search.roster.sites[0].name, "timeout")],
     },
     "settings": lambda search: {"settings": override_settings(search.graph.settings, min_effect=0.2)},
-    "skipped answers": lambda search: {"queries": (CountQuery(), MarginalQuery(), MomentQuery())},
-    "waiting records": lambda search: {"waiting": {"site_01": WaitingRecords("budget", 1, 5000)}},
+    "skipped answers": lambda search: {"roster": change_first_cohort(search.roster, query_ids=())},
+    "waiting records": lambda search: {"waiting": {"site_01": WaitingRecords(has_waiting_refresh=True)}},
 }
 
 
-def repeat_search(search, roster=None, excluded_sites=(), settings=None, queries=None, waiting=None):
+def repeat_search(search, roster=None, excluded_sites=(), settings=None, waiting=None):
     """Return the changes to the bundle's content that make it consistent with the forged inputs."""
     roster, segments = roster or search.roster, []
-    names = {site.name for site in roster.sites if site.cohorts}
-    answers = [
-        answer
-        for answer in search.content.answers
-        if answer.key.site in names and (queries is None or answer.key.query in queries)
-    ]
-    bodies = {answer.key: answer.body for answer in answers}
-    availability = Availability(
-        waiting or {}, lambda tests: [key for key, needed in tests.items() if not bodies.keys() >= {*needed}]
-    )
     decided_tests, settings = DecidedTests((), segments.append), settings or search.graph.settings
-    graph = run_analysis(
-        roster, excluded_sites, settings, StoredAnswers(bodies), decided_tests, None, 1, availability
-    )
+    graph = run_analysis(roster, excluded_sites, settings, search, decided_tests, None, 1, waiting or {})
     assert graph != search.graph
-    keys = [key for key in search.content.keys if key.site in names]
-    return {"graph": graph, "roster": roster, "keys": keys, "answers": answers, "test_segments": segments}
+    return {"graph": graph, "roster": roster, "test_segments": segments}
 
 
 @pytest.mark.parametrize("name", SITE_STATEMENTS)
@@ -232,3 +217,21 @@ def test_line_of_a_new_secret_leaves_an_earlier_graph_unchecked_until_the_old_li
     lines = frozenset([first._replace(fingerprint="0" * 64), *others])
     assert verify_bundle(path, lines).outcome == "incomplete"
     assert verify_bundle(path, lines | {first}).outcome == "verified"
+
+
+def test_plan_that_does_not_follow_from_its_sources_fails(search, path):
+    first, last = search.roster.plan.rounds
+    content = search.get_round_content(last)
+    forged = encode_round_content(replace(content, query=None))
+    plan = replace(search.roster.plan, rounds=(first, replace(last, content_digest=compute_digest(forged))))
+    roster = replace(search.roster, plan=plan)
+    contents, graph = (
+        [search.content.plan_contents[0], forged],
+        replace(search.graph, roster_version=roster.version),
+    )
+    search.write_bundle(path, roster=roster, graph=graph, plan_contents=contents)
+    assert "does not follow from the answers" in get_problems(path, search.trusted_keys)["plan"]
+
+
+def test_bundle_without_its_plan_fails(search, path):
+    assert "lacks plan round" in get_problems(search.write_bundle(path, plan_contents=()))["plan"]

@@ -12,7 +12,8 @@ from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.inspection import Inspector
 from fedcausal.protocol.answers import AnswerKey, SignedAnswer, encode_signed_content
 from fedcausal.protocol.encoding import encode_arrays
-from fedcausal.protocol.queries import CountQuery
+from fedcausal.protocol.plans import encode_round_content
+from fedcausal.protocol.queries import SUMMARY_QUERIES
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.simulation.reference import PooledSites
 from fedcausal.simulation.synthetic.model import generate_model
@@ -49,7 +50,9 @@ class SignedSearch:
         self._sites = PooledSites(model.dictionary, tables, seed=1, thread_count=2)
         self.roster, excluded_sites = self._sites.build_roster()
         cohorts = [(site.name, cohort.cohort_id) for site in self.roster.sites for cohort in site.cohorts]
-        self.get_answers([AnswerKey(*cohort, CountQuery()) for cohort in cohorts])
+        contents = list(map(self.get_round_content, self.roster.plan_rounds.values()))
+        queries = [*SUMMARY_QUERIES.values(), *(content.query for content in contents if content.query)]
+        self.get_answers([AnswerKey(*cohort, query) for cohort in cohorts for query in queries])
         self.inspector = Inspector(self.roster, self, DecidedTests((), self.segments.append), thread_count=2)
         self.graph = build_graph(self.inspector, excluded_sites, settings or SearchSettings())
         self.authority = credentials.create_authority("test")
@@ -65,11 +68,15 @@ class SignedSearch:
             answers=list(self.answers.values()),
             test_segments=list(self.segments),
             signing=create_signing(self.authority),
+            plan_contents=list(map(encode_round_content, contents)),
         )
         cluster = credentials.compute_authority_fingerprint(self.authority.certificate_pem)
         self.trusted_keys = frozenset(
             TrustedKey(*key, cluster) for key in list_fingerprints(self.content.keys)
         )
+
+    def get_round_content(self, plan_round):
+        return self._sites.get_round_content(plan_round)
 
     def get_answers(self, keys):
         answers = self._sites.get_answers(keys)

@@ -4,6 +4,7 @@ from fedcausal.client import Client
 from fedcausal.simulation.local_cluster import create_local_cluster
 from fedcausal.simulation.local_study import open_study
 from fedcausal.simulation.reference import PooledSites, open_tables, run_reference
+from testbed.coordinator_cluster import wait_until
 from tests.support.system_studies import create_study, list_charges
 
 OUTAGE_TIMEOUT = 300
@@ -13,11 +14,12 @@ def list_site_charges(cluster):
     return {name: list_charges(node.directory) for name, node in cluster.sites.items()}
 
 
-def wait_for_row_level_phase(client, search_id):
+def wait_for_decided_tests(client, search_id):
+    """Return the roster version, once the running search has decided some thousand tests."""
     while True:
         status = client.get_search(search_id)
         assert status.state in ("queued", "running")
-        if status.progress.phase == "site_answers":
+        if status.roster_version and status.progress.test_count > 2000:
             return status.roster_version
         time.sleep(0.02)
 
@@ -29,18 +31,14 @@ def test_search_survives_the_loss_of_its_leader(tmp_path):
         cluster,
         Client(cluster.read_credential(), OUTAGE_TIMEOUT) as client,
     ):
-        # With the summaries stored and a site paused, the search must stop at its row-level phase.
-        client.run_search(variables=study.dictionary.names[:2], kind="exploratory")
-        paused_site = next(iter(cluster.sites.values()))
-        paused_site.pause()
         search_id = client.submit_search().search_id
-        roster_version = wait_for_row_level_phase(client, search_id)
-        tests_before = client.list_tests(roster_version, limit=10_000).tests
-        assert len(tests_before) > 2000
-        leader = cluster.find_leader()
+        wait_until(lambda: client.get_search(search_id).state == "running", OUTAGE_TIMEOUT)
+        leader = wait_until(cluster.find_leader)
+        roster_version = wait_for_decided_tests(client, search_id)
         leader.kill()
         killed_at = time.time()
-        paused_site.resume()
+        tests_before = client.list_tests(roster_version, limit=10_000).tests
+        assert len(tests_before) > 2000
         status = client.wait_for_search(search_id)
         graph = client.get_graph(search_id).document
         assert status.finished_at > killed_at

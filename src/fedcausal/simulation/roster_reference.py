@@ -138,7 +138,7 @@ def _match_cohorts(
             *([index] for index in indices),
             *(indices[:end] for end in range(2, len(indices) + 1)),
         ]:
-            table = ConcatenatedTable([tables[index] for index in group], cohort.variable_names)
+            table = ConcatenatedTable([tables[index] for index in group], dictionary, cohort.variable_names)
             if _has_count(answerer := CohortAnswerer(table, dictionary, cohort, create_mechanism), cohort):
                 indices = [index for index in indices if index not in group]
                 yield answerer
