@@ -215,7 +215,7 @@ class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
     spent_rho: float = 0.0
     budgets: tuple[CohortBudget, ...] = ()
     ledger_entry_count: int = 0
-    # The cohorts that its offer signs, which include those of the previous export. Empty before release 0.4.0.
+    # The cohorts that its offer signs, also those of the previous export. Empty before release 0.4.0.
     signed_cohort_ids: tuple[str, ...] = ()
     # Why the state is unconfirmed, other_release or needs_recovery, and what ends it.
     detail: str = ""

@@ -1,4 +1,4 @@
-"""The pooled reference for a published roster, whose sites can have additions, or have left since its plan."""
+"""The reference for a published roster, whose sites can have additions, or have left since its plan."""
 
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -147,7 +147,7 @@ def _match_cohorts(
             raise InputError(
                 f"no exports of site {site!r} give its cohort {cohort.cohort_id}, so the reference cannot "
                 "equal the graph. Either the records, dictionary, approved variables or seed differ, or "
-                "--additions lacks the site's additions, in order, or an earlier export that the plan rests on"
+                "--additions lacks the site's additions, in order, or an earlier export of the plan"
             )
 
 

@@ -46,7 +46,7 @@ class Enrolment:
         self._offered_at: dict[str, dict[tuple[str, ...], float]] = {}
         # By dictionary: the sites that had failed at its last assessment.
         self._failed_names: dict[Dictionary, set[str]] = defaultdict(set)
-        # By site: its exclusion, which holds while it offers one of the cohort ids, or always if there is none.
+        # By site: its exclusion. That holds while it offers one of the cohort ids, or always without any.
         self._barred: dict[str, tuple[ExcludedSite, str | None]] = {}
         # The requests of the assessments since `finish_check`.
         self._demands: set[tuple[str, DemandKey]] = set()

@@ -100,7 +100,7 @@ class Preparation:
         return bool(await self._quorum.find_failure(assessment.roster, assessment.excluded, settings))
 
     async def _find_quorum_failure(self, assessment: Assessment, has_plan: bool) -> str | None:
-        """Every later graph rests on the plan, so no search may derive one from less than the official quorum."""
+        """Every later graph rests on the plan, so no search may derive one below the official quorum."""
         roster, excluded = assessment.roster, assessment.excluded
         if (failure := await self._quorum.find_failure(roster, excluded, self._status.settings)) or has_plan:
             return failure

@@ -20,7 +20,10 @@ def check_plan(
 ) -> Check:
     """`contents` has each encoded `RoundContent` of the bundle, by digest."""
     if names := list_plan_withholders(roster, withheld_sites):
-        summary = f"the query plan was not derived again, because it rests on the withheld answers of {join_names(names)}"
+        summary = (
+            "the query plan was not derived again, because it rests on the withheld answers of "
+            f"{join_names(names)}"
+        )
         return Check("plan", "skipped", summary)
     expected_digests = {item.content_digest for item in roster.plan_rounds.values()}
     problems = [
@@ -36,5 +39,8 @@ def check_plan(
                 f"plan round {plan_round.content_digest} does not follow from the answers of its sources"
             )
     contributors = format_count(len(roster.list_plan_contributors()), "site")
-    summary = f"{format_count(len(roster.plan_rounds), 'round')}, derived again from the answers of {contributors}, are identical"
+    summary = (
+        f"{format_count(len(roster.plan_rounds), 'round')}, derived again from the answers of "
+        f"{contributors}, are identical"
+    )
     return build_check("plan", summary, problems)

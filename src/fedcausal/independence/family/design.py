@@ -64,9 +64,9 @@ class _StoredFamily(msgspec.Struct, frozen=True, array_like=True):
     response: FeatureId
     required: frozenset[int]
     terms: tuple[Term, ...]
-    mask_indices: dict[int, int]
-    # By variable: the index of its basis among those of the round.
-    basis_indices: dict[int, int]
+    mask_indices: list[tuple[int, int]]
+    # Each variable, with the index of its basis among those of the round.
+    basis_indices: list[tuple[int, int]]
 
 
 class _StoredRound(msgspec.Struct, frozen=True):
@@ -87,7 +87,11 @@ def encode_design(design: RoundDesign) -> bytes:
             for variable in sorted({family.response.variable, *family.variables})
         }
         return _StoredFamily(
-            family.response, family.required, family.terms, dict(family.mask_indices), indices
+            family.response,
+            family.required,
+            family.terms,
+            sorted(family.mask_indices.items()),
+            [*indices.items()],
         )
 
     families = [list(map(convert_family, group)) for group in design.families]
@@ -112,11 +116,8 @@ def decode_design(content: RoundContent, indices: Sequence[int]) -> RoundDesign:
                     convert_feature(item.response),
                     frozenset(converted[variable] for variable in item.required),
                     tuple(tuple(map(convert_feature, term)) for term in item.terms),
-                    {converted[variable]: index for variable, index in item.mask_indices.items()},
-                    {
-                        converted[variable]: stored.bases[index]
-                        for variable, index in item.basis_indices.items()
-                    },
+                    {converted[variable]: index for variable, index in item.mask_indices},
+                    {converted[variable]: stored.bases[index] for variable, index in item.basis_indices},
                 )
                 for item in group
             ]
