@@ -12,6 +12,7 @@ from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Pair, Test, TestKey, compute_notable_effect
 from fedcausal.independence.moment.surrogate import compute_correlations
+from fedcausal.numerics.linear_algebra import compute_norm
 from fedcausal.protocol.tester import Verdict
 
 
@@ -99,7 +100,7 @@ def check_substitutes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
                 separation = evidence.tests[evidence.sort_pair(rival, other)]
                 if separation.verdict == Verdict.INDEPENDENT and end in separation.key.given:
                     similarity = min(
-                        float(np.linalg.norm(compute_correlations(summary, end, rival, edge.key.given)[0])),
+                        float(compute_norm(compute_correlations(summary, end, rival, edge.key.given)[0])),
                         1.0,
                     )
                     # Its inputs separate a derived variable without any measurement.

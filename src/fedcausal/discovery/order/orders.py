@@ -80,7 +80,9 @@ def summarize_orders(
         create_pairwise_model(summary.order_correlations),
         positions[:: -(-len(positions) // _GRAPH_COUNT)],
     )
-    is_parent = np.array([fit_parents(model, np.argsort(row), must_precede).is_parent for row in selected])
+    is_parent = np.array(
+        [fit_parents(model, np.argsort(row, kind="stable"), must_precede).is_parent for row in selected]
+    )
     for derived, inputs in summary.inputs.items():
         is_parent[:, derived] = np.isin(np.arange(len(must_precede)), list(inputs))
     # [a, b]: the votes for a before b, less those against.

@@ -13,6 +13,7 @@ from fedcausal.independence.family.verdicts import Test
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_covariances, compute_shifts
+from fedcausal.numerics.linear_algebra import multiply, solve
 
 # A set differs from the parents by some of this many variables, each of which removes this share of the
 # effect.
@@ -128,7 +129,7 @@ def _search_subsets(
     }
     blocks |= {item: compute_covariances(matrix, rows, summary.list_rows(sorted(item))) for item in sampled}
     for item, block in blocks.items():
-        shift = (block[0, 1] - base[0, 1]) / (effect * (base[0, 0] * base[1, 1]) ** 0.5)
+        shift = (block[0, 1] - base[0, 1]) / (effect * np.sqrt(base[0, 0] * base[1, 1]))
         # Selectively missing values can shrink a variable's correlations, and so its predicted path.
         understated = summary.unadjusted_shares[list(item - given)].max(initial=0) * (shift > -1)
         if abs(1 + shift) < (parameters.SHIFT_TOLERANCE + understated) * max(-shift, 0) + margin:
@@ -157,6 +158,6 @@ def _enumerate_subsets(
     size = sizes[0]
     rest, cross = covariances[size:, size:], covariances[:size, size:]
     yield from _enumerate_subsets(rest, variables[1:], sizes[1:])
-    slopes = cross / covariances[0, 0] if size == 1 else np.linalg.solve(covariances[:size, :size], cross)
-    for subset, block in _enumerate_subsets(rest - cross.T @ slopes, variables[1:], sizes[1:]):
+    slopes = cross / covariances[0, 0] if size == 1 else solve(covariances[:size, :size], cross)
+    for subset, block in _enumerate_subsets(rest - multiply(cross.T, slopes), variables[1:], sizes[1:]):
         yield subset | {variables[0]}, block

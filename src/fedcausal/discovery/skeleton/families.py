@@ -1,5 +1,6 @@
 """Builds the families of a regression: their terms, their coefficients and their shares of the noise."""
 
+import math
 from collections.abc import Mapping, Sequence
 from itertools import combinations, product
 
@@ -12,6 +13,7 @@ from fedcausal.independence.family.statistic import FamilyFit
 from fedcausal.independence.family.terms import MASK_POSITION, FeatureId, IndexedFamily, Term
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_covariances
+from fedcausal.numerics.linear_algebra import multiply
 from fedcausal.protocol.family_queries import MAX_TERM_COUNT, Family, Feature, Missing
 
 # The relative precision of a quadratic, of a cubic, and of any higher polynomial or product.
@@ -116,7 +118,7 @@ def _choose_terms(
             count = basis.tested_count
         for position in range(min(count, len(basis.features), basis.main_count + parameters.MAX_DEGREE - 1)):
             weights[FeatureId(variable, position),] = (
-                min(1.0, 2 / basis.main_count**0.5)
+                min(1.0, 2 / math.sqrt(basis.main_count))
                 if position < basis.main_count
                 else _ADJUSTING_WEIGHTS[min(position - basis.main_count, 2)]
             )
@@ -143,7 +145,7 @@ def _choose_masks(summary: Summary, regression: Regression) -> dict[int, int]:
     counts, masks = summary.pair_counts, dict[int, int]()
     others = [regression.child, *regression.required]
     for variable in sorted((regression.members | regression.tested) - regression.required):
-        own_counts = summary.is_held[:, variable] @ counts[:, others, others]
+        own_counts = multiply(summary.is_held[:, variable], counts[:, others, others])
         if (counts[:, others, variable].sum(axis=0) < 0.98 * own_counts).all():
             is_equal = (
                 np.minimum(summary.observed_shares[variable], summary.observed_shares[:, variable]) > 0.98

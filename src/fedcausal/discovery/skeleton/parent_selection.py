@@ -14,6 +14,7 @@ from fedcausal.independence.family.verdicts import Test, TestKey, choose_test
 from fedcausal.independence.moment.covariances import Indices
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_correlations, measure_adjustments
+from fedcausal.numerics.linear_algebra import compute_norm, multiply
 from fedcausal.protocol.tester import Verdict
 
 Parents = dict[int, frozenset[int]]
@@ -25,7 +26,7 @@ def list_moment_keys(
     summary: Summary, tested: Sequence[int], y: int, parents: frozenset[int]
 ) -> list[TestKey]:
     """Return the test of each of `tested` given the other `parents`, without those that only cost sites."""
-    is_costly = summary.row_counts @ (summary.is_held[:, [y]] & ~summary.is_held) > 0
+    is_costly = multiply(summary.row_counts, summary.is_held[:, [y]] & ~summary.is_held) > 0
     if y in summary.inputs or not is_costly[list(parents)].any():
         return [TestKey(x, y, parents - {x}) for x in tested]
     starts, _, errors = summary.correlations
@@ -53,7 +54,7 @@ def propose_parents(tester: Tester, orders: Orders, declared: Parents) -> Parent
     """Grow and shrink the edges of most sampled graphs by moment tests, which fit each site by itself."""
     summary = tester.summary
     order = orders.consensus
-    positions = np.argsort(order)
+    positions = np.argsort(order, kind="stable")
     is_parent = (orders.edge_shares > 0.5) & (positions[:, None] > positions)
     parents, active = dict(declared), [y for y in order if y not in summary.inputs]
     for y in active:
@@ -126,7 +127,7 @@ def select_parents(
 
 
 def _measure_pooled_effect(summary: Summary, x: int, y: int, parents: frozenset[int]) -> float:
-    return float(np.linalg.norm(compute_correlations(summary, x, y, parents - {x})))
+    return float(compute_norm(compute_correlations(summary, x, y, parents - {x})))
 
 
 def _trim_parents(

@@ -4,12 +4,12 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 import numpy as np
-from scipy.optimize import brentq
-from scipy.special import expit, logit
 
 from fedcausal.independence.family.statistic import FamilyFit
 from fedcausal.independence.family.terms import MASK_POSITION, FeatureId, Term
 from fedcausal.independence.moment.summary import Summary
+from fedcausal.numerics.elementary import compute_log, compute_logit
+from fedcausal.numerics.linear_algebra import solve
 
 Coefficients = defaultdict[Term, float]
 
@@ -46,7 +46,7 @@ def _convert_correlations(summary: Summary, response: FeatureId, members: frozen
     # The pooled matrix extends a subgroup's variable to all rows, and a family does not.
     factors = np.minimum(np.sqrt(shares[child, child] * shares[owners, owners]) / shares[child, owners], 10)
     correlations = matrix[rows, starts[child] + response.position]
-    slopes = np.linalg.solve(matrix[np.ix_(rows, rows)] + 0.002 * np.eye(len(rows)), correlations) * factors
+    slopes = solve(matrix[np.ix_(rows, rows)] + 0.002 * np.eye(len(rows)), correlations) * factors
     coefficients: Coefficients = defaultdict(float)
     risk, deviation = summary.prevalences[child], summary.deviations[child]
     for feature, slope, correlation in zip(features, slopes, correlations * factors, strict=True):
@@ -81,14 +81,13 @@ def _convert_table(
         risk / _MAX_RISK_RATIO,
         1 - (1 - risk) / _MAX_RISK_RATIO,
     )
-    log_odds_ratio = float(logit(risks[1]) - logit(risks[0]))
-    baseline = brentq(
-        lambda value: share * expit(value + log_odds_ratio) + (1 - share) * expit(value) - risk,
-        -60,
-        60,
-        xtol=1e-3,
-    )
-    return log_odds_ratio, baseline + share * log_odds_ratio - logit(risk)
+    # The odds o of the unexposed solve share * r o / (1 + r o) + (1 - share) * o / (1 + o) = risk.
+    ratio = risks[1] * (1 - risks[0]) / (risks[0] * (1 - risks[1]))
+    linear = (share - risk) * ratio + 1 - share - risk
+    root = np.sqrt(linear * linear + 4 * ratio * (1 - risk) * risk)
+    odds = 2 * risk / (linear + root) if linear > 0 else (root - linear) / (2 * ratio * (1 - risk))
+    log_odds_ratio = float(compute_log(ratio))
+    return log_odds_ratio, float(compute_log(odds) + share * log_odds_ratio - compute_logit(risk))
 
 
 def _update_coefficients(summary: Summary, fit: FamilyFit, members: frozenset[int]) -> dict[Term, float]:
@@ -114,7 +113,7 @@ def _update_coefficients(summary: Summary, fit: FamilyFit, members: frozenset[in
         skew = 1 - 2 * summary.prevalences[family.response.variable] + 1e-6
 
         def damp_step(step: float) -> float:
-            return float(np.log(max(1 + skew * step, 0.2)) / skew)
+            return float(compute_log(max(1 + skew * step, 0.2)) / skew)
 
         baseline, centering = steps[0], 0.0
         for position, index in enumerate(indices):

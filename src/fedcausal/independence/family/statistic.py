@@ -11,6 +11,7 @@ from fedcausal.independence.family.terms import MASK_POSITION, IndexedFamily
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_covariances
+from fedcausal.numerics.linear_algebra import compute_norm, multiply, solve
 from fedcausal.queries.family.answer import FamilySums
 
 # A feature with a smaller share of its variance left is a function of the conditioners.
@@ -53,7 +54,10 @@ def solve_filtered(matrices: Floats, targets: Floats, factors: Floats) -> Floats
     size, columns = matrices.shape[-1], factors[..., None]
     # The noise is now standard normal, so its largest eigenvalue is about 2 * sqrt(size).
     scaled = matrices / (columns * factors[..., None, :])
-    return np.linalg.solve(scaled @ scaled + 4 * size * np.eye(size), scaled @ (targets / columns)) / columns
+    return (
+        solve(multiply(scaled, scaled) + 4 * size * np.eye(size), multiply(scaled, targets / columns))
+        / columns
+    )
 
 
 def _is_usable(answer: FamilySums | None) -> bool:
@@ -93,14 +97,14 @@ class FamilyFit:
         else:
             square_sums = np.array([item.residual_square_sum for item in used]) - sums**2 / totals
             noises, row_count = np.array([item.residual_square_deviation for item in used]), totals.sum()
-            pooled = max(square_sums.sum(), np.linalg.norm(noises), 1e-4 * row_count) / row_count
+            pooled = max(square_sums.sum(), compute_norm(noises), 1e-4 * row_count) / row_count
             reliabilities = 1 / (1 + (10 * (noises / pooled + self._factors[:, 0] ** 2) / totals) ** 2)
             self._dispersions = np.maximum(
                 pooled + reliabilities * (square_sums / totals - pooled), pooled / 10
             )
         self._weights = 1 / (self._dispersions + sum_noises**2 / totals)
         # The squared correlation that a coefficient of 1 gives a feature with variance 1.
-        self._correlation_scale = float(totals.sum() ** 2 / row_count / (self._dispersions @ totals))
+        self._correlation_scale = float(totals.sum() ** 2 / row_count / (multiply(self._dispersions, totals)))
         # A site rounds its features, so even an answer without noise has a least eigenvalue that counts.
         self._filter_factors = np.sqrt(
             self._factors**2
@@ -138,8 +142,8 @@ class FamilyFit:
         inverse = solve_filtered(
             pool.information[np.ix_(indices, indices)], np.eye(len(indices)), pool.factors[indices]
         )
-        variances = np.abs(inverse.diagonal()) + inverse**2 @ (
-            self._weights**2 @ self._score_noises[:, indices] ** 2
+        variances = np.abs(inverse.diagonal()) + multiply(
+            inverse**2, multiply(self._weights**2, self._score_noises[:, indices] ** 2)
         )
         return -self._residualize(pool, [], indices)[indices, -1], np.sqrt(variances)
 
@@ -168,14 +172,16 @@ class FamilyFit:
             return []
 
         def compute_scores(columns: Floats) -> Floats:
-            return (pool.scores + pool.information @ columns[:, -1]) @ columns[:, :-1] @ transform
+            return multiply(
+                pool.scores + multiply(pool.information, columns[:, -1]), columns[:, :-1], transform
+            )
 
         scores, misfits = compute_scores(weights), np.zeros(len(kept))
         for ratio, omitted in self._list_uncertain_groups(given, adjusted):
             reduced = self._residualize(pool, tested, [index for index in adjusted if index not in omitted])
             misfits += ratio * np.abs(compute_scores(reduced) - scores)
-        residuals = weights[:, :-1] @ transform
-        variances = (residuals * (pool.information @ residuals)).sum(axis=0)
+        residuals = multiply(weights[:, :-1], transform)
+        variances = (residuals * (multiply(pool.information, residuals))).sum(axis=0)
         site_values = self._evaluate_sites(sites, adjusted, np.column_stack([residuals, weights[:, -1]]))
         # Clipping weighs down the rows with a rare level, so the answers understate a feature's variance.
         summary = self._summary
@@ -199,9 +205,11 @@ class FamilyFit:
 
     def _pool_sites(self, sites: Indices) -> _Pool:
         weights = self._weights[sites]
-        factors = (weights**2 @ self._filter_factors[sites] ** 4) ** 0.25
+        factors = np.sqrt(np.sqrt(multiply(weights**2, np.square(self._filter_factors[sites] ** 2))))
         return _Pool(
-            np.tensordot(weights, self._information[sites], 1), weights @ self._scores[sites], factors
+            (weights[:, None, None] * self._information[sites]).sum(axis=0),
+            multiply(weights, self._scores[sites]),
+            factors,
         )
 
     def _residualize(self, pool: _Pool, tested: list[int], adjusted: list[int]) -> Floats:
@@ -212,7 +220,7 @@ class FamilyFit:
         weights[tested, range(len(tested))], weights[:, -1] = 1, self.family.coefficients
         weights[adjusted] = 0
         rows = pool.information[adjusted]
-        targets = rows @ weights
+        targets = multiply(rows, weights)
         targets[:, -1] += pool.scores[adjusted]
         weights[adjusted] = -solve_filtered(rows[:, adjusted], targets, pool.factors[adjusted])
         return weights
@@ -274,18 +282,18 @@ class FamilyFit:
         """
         information, scores = self._information[sites], self._scores[sites]
         weights, rows = np.tile(pooled_weights, (len(sites), 1, 1)), information[:, adjusted]
-        targets = rows @ weights
+        targets = multiply(rows, weights)
         targets[:, :, -1] += scores[:, adjusted]
         weights[:, adjusted] -= solve_filtered(
             rows[:, :, adjusted], targets, _SITE_DAMPING * self._filter_factors[sites][:, adjusted]
         )
         # Sites differ most in their means, so the intercept is fitted without damping.
-        targets = (information[:, :1] @ weights)[:, 0]
+        targets = (multiply(information[:, :1], weights))[:, 0]
         targets[:, -1] += scores[:, 0]
         weights[:, 0] -= targets / information[:, :1, 0]
         residuals, products, factors = (
             weights[:, :, :-1],
-            information @ weights,
+            multiply(information, weights),
             self._factors[sites, :, None],
         )
         squares = ((factors * weights) ** 2).sum(axis=1)
@@ -320,17 +328,17 @@ class FamilyFit:
         )
         precisions = smoothed**2 / (self._dispersions[sites] * smoothed + score_noises)
         shares = precisions / precisions.sum()
-        slope, concentration = shares @ (scores / smoothed), shares @ shares
+        slope, concentration = multiply(shares, scores / smoothed), multiply(shares, shares)
         differences = (scores - slope * information) / smoothed
-        differences -= shares @ differences
-        excess = max(precisions @ differences**2 - (len(sites) - 1), 0)
+        differences -= multiply(shares, differences)
+        excess = max(multiply(precisions, differences**2) - (len(sites) - 1), 0)
         between_variance = excess / (precisions.sum() * max(1 - concentration, 0.1))
         factor = float(np.sqrt(variance * scale / (1 + variance * scale * slope**2)))
         return Estimate(
             self.family.terms[term_index][0].position,
             factor * float(slope),
             factor * float(np.sqrt(1 / precisions.sum() + concentration * between_variance)),
-            factor * float(np.sqrt(shares**2 @ (score_noises / smoothed**2))),
+            factor * float(np.sqrt(multiply(shares**2, score_noises / smoothed**2))),
             factor * float(misfit),
             1 / factor,
             factor * scores / smoothed,
@@ -345,12 +353,15 @@ def _orthogonalize(pool: _Pool, tested: Sequence[int], residuals: Floats) -> tup
     combinations.
     """
     transform, kept = np.eye(len(tested)), []
-    covariances = residuals.T @ pool.information @ residuals
+    covariances = multiply(residuals.T, pool.information, residuals)
     for index, column in enumerate(transform.T):
-        variance, noise = column @ covariances @ column, np.sum((pool.factors * (residuals @ column)) ** 2)
+        variance, noise = (
+            multiply(column, covariances, column),
+            np.sum((pool.factors * (multiply(residuals, column))) ** 2),
+        )
         if variance > max(_MIN_RESIDUAL_SHARE * pool.information[tested[index], tested[index]], 3 * noise):
             kept.append(index)
             transform[:, index + 1 :] -= np.outer(
-                column, column @ covariances @ transform[:, index + 1 :] / variance
+                column, multiply(column, covariances, transform[:, index + 1 :]) / variance
             )
     return kept, transform[:, kept]

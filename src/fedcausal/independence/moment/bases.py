@@ -3,10 +3,14 @@
 from typing import NamedTuple
 
 import numpy as np
-from scipy.linalg import null_space
 
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.profiles import LearnedShapes
+from fedcausal.numerics.linear_algebra import (
+    complete_basis,
+    multiply,
+    orthonormalize_rows,
+)
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.family_queries import CURVE_BASIS_SIZE, Curve, Feature, Levels
 
@@ -39,12 +43,14 @@ def build_basis(
         return Basis((score, *shapes, *polynomials), 1 + len(shapes), TESTED_DEGREE + len(shapes), True)
     if variable.type == "categorical" and level_count > 2:
         if level_count - 1 <= _MAX_CONTRAST_COUNT:
-            directions = np.vstack([directions, null_space(directions).T])
-        rows = directions[:_MAX_CONTRAST_COUNT] @ _orthonormalize(np.eye(level_count)[:-1], level_shares)
+            directions = np.vstack([directions, complete_basis(directions)])
+        rows = multiply(
+            directions[:_MAX_CONTRAST_COUNT], _orthonormalize(np.eye(level_count)[:-1], level_shares)
+        )
         main_count = tested_count = len(rows)
     else:
-        degrees = np.arange(1, min(level_count, CURVE_BASIS_SIZE + 1))
-        rows = _orthonormalize(np.linspace(-1, 1, level_count) ** degrees[:, None], level_shares)
+        powers = np.vander(np.linspace(-1, 1, level_count), min(level_count, CURVE_BASIS_SIZE + 1), True)
+        rows = _orthonormalize(powers.T[1:], level_shares)
         main_count, tested_count = 1, min(len(rows), TESTED_DEGREE)
     features = tuple(Levels(name, tuple(row)) for row in rows.round(6).tolist())
     return Basis(features, main_count, tested_count, len(rows) < level_count - 1)
@@ -53,5 +59,4 @@ def build_basis(
 def _orthonormalize(rows: Floats, level_shares: Floats) -> Floats:
     """Apply Gram-Schmidt to the centered `rows`, with `level_shares` as weights."""
     roots = np.sqrt(level_shares)
-    vectors, triangle = np.linalg.qr((np.vstack([np.ones(len(roots)), rows]) * roots).T)
-    return (vectors * np.sign(triangle.diagonal())).T[1:] / roots
+    return orthonormalize_rows(np.vstack([np.ones(len(roots)), rows]) * roots)[1:] / roots

@@ -8,8 +8,11 @@ import numpy as np
 
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.parameters import MIN_RESIDUAL_VARIANCE
+from fedcausal.numerics.eigenvectors import decompose_symmetric
+from fedcausal.numerics.linear_algebra import multiply
 
 _ITERATION_COUNT = 40
+_MIN_EIGENVALUE = MIN_RESIDUAL_VARIANCE / 2
 # The penalty parameter of the iteration, relative to the weight of an entry with the median error.
 _PENALTY = 0.2
 
@@ -24,9 +27,12 @@ def repair_matrix(matrix: Floats, errors: Floats) -> Floats:
     median = np.median(errors[is_measured]) if is_measured.any() else 1.0
     weights = (median / np.maximum(errors, median / 3)) ** 2
     repaired, multipliers = matrix, np.zeros_like(matrix)
-    for _ in range(_ITERATION_COUNT):
+    for iteration in range(_ITERATION_COUNT):
         target = (weights * matrix + _PENALTY * (repaired - multipliers)) / (weights + _PENALTY) + multipliers
-        eigenvalues, vectors = np.linalg.eigh(target)
-        repaired = (vectors * np.maximum(eigenvalues, MIN_RESIDUAL_VARIANCE / 2)) @ vectors.T
-        multipliers = target - repaired
+        eigenvalues, vectors = decompose_symmetric(target, _MIN_EIGENVALUE)
+        scaled = vectors * np.sqrt(_MIN_EIGENVALUE - eigenvalues)
+        multipliers = -multiply(scaled, scaled.T)
+        repaired = target - multipliers
+        if not iteration and not len(eigenvalues):
+            break
     return repaired

@@ -9,6 +9,9 @@ from typing import NamedTuple
 import numpy as np
 
 from fedcausal.independence.moment.covariances import Floats
+from fedcausal.numerics.eigenvectors import compute_principal_axes
+from fedcausal.numerics.elementary import compute_cosine
+from fedcausal.numerics.linear_algebra import compute_norm, multiply, orthonormalize_rows, solve
 from fedcausal.protocol.family_queries import Spline
 from fedcausal.queries.profile.answer import BIN_COUNT, Profile
 
@@ -29,7 +32,7 @@ class Shapes(NamedTuple):
     def evaluate(self, values: Floats) -> Floats:
         positions = ((values - self.lower) / (self.upper - self.lower)).clip(0, 1)
         frequencies = np.arange(1, self.coefficients.shape[1] + 1)
-        return self.coefficients @ (np.sqrt(2) * np.cos(np.pi * np.outer(frequencies, positions)))
+        return multiply(self.coefficients, np.sqrt(2) * compute_cosine(np.outer(frequencies, positions)))
 
     def create_splines(self, variable_name: str) -> list[Spline]:
         knots = np.linspace(self.lower, self.upper, 4 * BIN_COUNT)
@@ -55,27 +58,29 @@ def learn_shapes(profiles: Sequence[Profile]) -> LearnedShapes | None:
         values, row_count = cosines.evaluate(profile.bin_centers), max(profile.row_counts.sum(), 1.0)
         powers = np.vander(np.linspace(-1, 1, BIN_COUNT), 4)
         weighted = powers * profile.row_counts.clip(1)[:, None]
-        values -= values @ weighted @ np.linalg.solve(powers.T @ weighted, powers.T)
+        values -= multiply(values, weighted, solve(multiply(powers.T, weighted), powers.T))
         counts = row_count * profile.observed_shares
         weights = counts / (counts + BIN_COUNT * profile.noises**2 + 1)
-        weighted_sums = weighted_sums + weights * (values @ profile.sums)
+        weighted_sums = weighted_sums + weights * (multiply(values, profile.sums))
         precisions = precisions + weights * counts
     z_scores = weighted_sums / np.sqrt(precisions)
 
     whitening = _find_residual_basis(cosines, profiles)
-    z_scores = whitening @ z_scores
+    z_scores = multiply(whitening, z_scores)
     noise_norm = np.sqrt(len(whitening))
-    is_affected = np.linalg.norm(z_scores, axis=0) > noise_norm + _SINGULAR_VALUE_MARGIN
+    is_affected = compute_norm(z_scores, axis=0) > noise_norm + _SINGULAR_VALUE_MARGIN
     if not is_affected.any():
         return None
-    vectors, singular_values, _ = np.linalg.svd(z_scores[:, is_affected], full_matrices=False)
+    singular_values, vectors = compute_principal_axes(z_scores[:, is_affected].T)
     limit = noise_norm + np.sqrt(is_affected.sum() - 1) + _SINGULAR_VALUE_MARGIN
-    coefficients = vectors.T[singular_values > limit][:_MAX_SHAPE_COUNT]
+    coefficients = vectors[singular_values > limit][:_MAX_SHAPE_COUNT]
     if not len(coefficients):
         return None
     errors = 1 / np.sqrt(precisions)
     return LearnedShapes(
-        cosines._replace(coefficients=coefficients @ whitening), coefficients @ z_scores * errors, errors
+        cosines._replace(coefficients=multiply(coefficients, whitening)),
+        multiply(coefficients, z_scores) * errors,
+        errors,
     )
 
 
@@ -84,11 +89,10 @@ def _find_residual_basis(cosines: Shapes, profiles: Sequence[Profile]) -> Floats
     centers = np.concatenate([profile.bin_centers for profile in profiles]).clip(cosines.lower, cosines.upper)
     counts = np.concatenate([profile.row_counts for profile in profiles]).clip(0)
     roots = np.sqrt(counts / counts.sum())[:, None]
-    cubics = np.linalg.qr(roots * np.vander((centers - cosines.lower) / (cosines.upper - cosines.lower), 4))[
-        0
-    ]
+    powers = np.vander((centers - cosines.lower) / (cosines.upper - cosines.lower), 4)
+    cubics = orthonormalize_rows((roots * powers).T).T
     values = roots * cosines.evaluate(centers).T
-    _, deviations, combinations = np.linalg.svd(values - cubics @ (cubics.T @ values), full_matrices=False)
+    deviations, combinations = compute_principal_axes(values - multiply(cubics, multiply(cubics.T, values)))
     # Scaling a combination up would amplify its noise, and its overlap with the cubics.
     is_kept = deviations > 0.8
     return combinations[is_kept] / deviations[is_kept, None]

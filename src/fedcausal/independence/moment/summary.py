@@ -18,6 +18,7 @@ from fedcausal.independence.moment.moments import ABSENT, Moments
 from fedcausal.independence.moment.pooling import CorrelationPool
 from fedcausal.independence.moment.profiles import LearnedShapes
 from fedcausal.independence.parameters import MIN_RESIDUAL_VARIANCE
+from fedcausal.numerics.linear_algebra import multiply, solve
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.family_queries import Feature, Levels
 from fedcausal.protocol.tester import Correlations
@@ -92,7 +93,7 @@ class Summary:
     def unadjusted_shares(self) -> Floats:
         """By variable: the share of a path through it that a moment test given it may leave."""
         counts = self.pair_counts.diagonal(axis1=1, axis2=2).sum(axis=0)
-        missing_shares = (1 - counts / np.maximum(self.row_counts @ self.is_held, 1)).clip(0, 1)
+        missing_shares = (1 - counts / np.maximum(multiply(self.row_counts, self.is_held), 1)).clip(0, 1)
         has_shapes = list(map(self.has_shapes, range(len(self.bases))))
         return np.maximum(parameters.MOMENT_PATH_RATIO * missing_shares, has_shapes)
 
@@ -105,7 +106,7 @@ class Summary:
         matrices: dict[int, Floats] = {}
         for variables in members.values():
             scales = np.ones(len(self.bases))
-            scales[variables] = self.subgroup_shares[variables, variables] ** -0.5
+            scales[variables] = 1 / np.sqrt(self.subgroup_shares[variables, variables])
             factors = np.outer(scales, scales)
             factors[np.ix_(variables, variables)] = 1
             feature_factors = factors.repeat(np.diff(starts), axis=0).repeat(np.diff(starts), axis=1)
@@ -176,7 +177,7 @@ class Summary:
         )
         counts = self.pair_counts[:, np.array(members)[:, None], members]
         shares = np.minimum(counts / np.maximum(counts.diagonal(axis1=1, axis2=2), 1)[:, :, None], 1)
-        return float(counts[:, 0, 0] @ np.triu(shares, 1).max(axis=1)[:, 1:].prod(axis=1))
+        return float(multiply(counts[:, 0, 0], np.triu(shares, 1).max(axis=1)[:, 1:].prod(axis=1)))
 
 
 class _DirectionPool(CorrelationPool):
@@ -273,8 +274,8 @@ def _insert_shapes(
         rows = (values * np.sqrt(subgroup_shares.diagonal()))[:, owners] * first_slots
         # A profile has first slots only. Other features are taken to be independent of a shape given those.
         known = np.flatnonzero((np.abs(rows).max(axis=0) > 4 * value_errors[owners]) | (owners == variable))
-        implied = rows[:, known] @ np.linalg.solve(
-            matrix[np.ix_(known, known)] + 0.02 * np.eye(len(known)), matrix[known]
+        implied = multiply(
+            rows[:, known], solve(matrix[np.ix_(known, known)] + 0.02 * np.eye(len(known)), matrix[known])
         )
         rows = np.where((first_slots == 1) | (owners == variable), rows, implied)
         row_errors = np.tile(

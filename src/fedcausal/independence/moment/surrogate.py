@@ -6,14 +6,15 @@ import numpy as np
 
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.summary import Summary
+from fedcausal.numerics.linear_algebra import invert, multiply, solve
 
 
 def compute_covariances(matrix: Floats, rows: Sequence[int], conditioners: Sequence[int]) -> Floats:
     """Return the covariances of the features at `rows`, given those at `conditioners`."""
     indices, count = [*conditioners, *rows], len(conditioners)
     block = matrix.take(indices, axis=0).take(indices, axis=1)
-    return block[count:, count:] - block[count:, :count] @ np.linalg.solve(
-        block[:count, :count], block[:count, count:]
+    return block[count:, count:] - multiply(
+        block[count:, :count], solve(block[:count, :count], block[:count, count:])
     )
 
 
@@ -38,10 +39,10 @@ def compute_shifts(
     starts, matrix = summary.correlations.starts, summary.get_matrix(y, x)
     rows, conditioners = starts[[x, y]] + positions, summary.list_rows(sorted(given))
     cross = matrix[conditioners]
-    precision = np.linalg.inv(cross[:, conditioners])
-    slopes = precision @ cross
-    first, second = matrix[rows] - slopes[:, rows].T @ cross
-    shifts = -first * second / np.maximum(matrix.diagonal() - np.einsum("ij,ij->j", slopes, cross), 1e-6)
+    precision = invert(cross[:, conditioners])
+    slopes = multiply(precision, cross)
+    first, second = matrix[rows] - multiply(slopes[:, rows].T, cross)
+    shifts = -first * second / np.maximum(matrix.diagonal() - (slopes * cross).sum(axis=0), 1e-6)
     shifts[conditioners] = slopes[:, rows[0]] * slopes[:, rows[1]] / precision.diagonal()
     return np.add.reduceat(shifts, starts[:-1]) / np.sqrt(first[rows[0]] * second[rows[1]])
 
@@ -54,9 +55,9 @@ def measure_adjustments(summary: Summary, y: int, given: Sequence[int]) -> Float
         summary.list_rows(given),
     )
     cross = matrix[conditioners]
-    precision = np.linalg.inv(cross[:, conditioners])
-    slopes = precision @ cross
-    slopes /= np.sqrt(np.maximum(matrix.diagonal() - np.einsum("ij,ij->j", slopes, cross), 1e-6))
+    precision = invert(cross[:, conditioners])
+    slopes = multiply(precision, cross)
+    slopes /= np.sqrt(np.maximum(matrix.diagonal() - (slopes * cross).sum(axis=0), 1e-6))
     shifts = (
         np.abs(slopes)
         * (np.abs(slopes[:, summary.list_rows([y])]).max(axis=1) / precision.diagonal())[:, None]
