@@ -9,7 +9,7 @@ Cramer-Rao bound, from the real sums, on any estimate of the cell in which the f
 import itertools
 from dataclasses import replace
 from functools import cache
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
@@ -17,7 +17,7 @@ from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.encoding import Arrays
-from fedcausal.protocol.family_queries import Family, FamilyQuery, Levels, Term, build_family_query
+from fedcausal.protocol.family_queries import Family, FamilyQuery, Levels, Link, Term, build_family_query
 from fedcausal.protocol.queries import MarginalQuery
 from fedcausal.queries.family.allocation import Tuning
 from fedcausal.queries.family.complete_cases import CompleteCases
@@ -44,6 +44,8 @@ class AimedPlan(NamedTuple):
     term_weight: float = 1.0
     has_product: bool = False
     intercept_shift: float = 0.0
+    # Replaces the logit link.
+    has_log_link: bool = False
 
     def build_query(self) -> FamilyQuery:
         terms: list[Term] = [(Levels(name),) for name in REGRESSORS[: self.cell_size]]
@@ -58,7 +60,7 @@ class AimedPlan(NamedTuple):
             *[0.0] * self.has_product,
         )
         terms += [(Levels("a"), Levels("b"))] * self.has_product
-        link: Literal["logit", "identity"] = "logit" if self.is_logistic else "identity"
+        link: Link = "log" if self.has_log_link else "logit" if self.is_logistic else "identity"
         weights = (self.term_weight,) * len(terms)
         return build_family_query(
             tuple(
@@ -79,6 +81,8 @@ PLANS = {
     "five variables through a mild logit": AimedPlan(5, 3.0),
     "five variables through a steep logit": AimedPlan(5, 40.0, term_weight=0.001),
     "five variables through the information": AimedPlan(5, 40.0, response_prevalence=0.01),
+    "a pair through a mild log link": AimedPlan(2, 1.5, has_log_link=True),
+    "a triple through a steep log link": AimedPlan(3, 40.0, term_weight=0.001, has_log_link=True),
 }
 
 
@@ -93,10 +97,16 @@ def _release_marginals(response_prevalence: float) -> Arrays:
     )[0]
 
 
-def measure_deviation(plan: AimedPlan, tuning: Tuning) -> float:
-    """Each contrast over the first few of the cell's variables gives a valid bound. Return the highest."""
+def measure_deviation(plan: AimedPlan, tuning: Tuning, includes_response: bool = False) -> float:
+    """Each contrast over the first few of the cell's variables gives a valid bound. Return the highest.
+
+    With `includes_response`, all families have the first response, and the cell has its level 1.
+    """
     marginals, precision = _release_marginals(plan.response_prevalence), REQUIRED_DEVIATION**-2
-    design = build_design(DICTIONARY, DICTIONARY.names, marginals, plan.build_query(), RHO, precision, tuning)
+    query = plan.build_query()
+    if includes_response:
+        query = build_family_query(query.families[:1] * 8)
+    design = build_design(DICTIONARY, DICTIONARY.names, marginals, query, RHO, precision, tuning)
     assert design.allocation
     models, allocation = design.models, replace(design.allocation, is_clipped=False)
     precisions = split_precisions(models, allocation.precisions)
@@ -109,7 +119,7 @@ def measure_deviation(plan: AimedPlan, tuning: Tuning) -> float:
     response = (np.arange(_SAMPLE_ROW_COUNT) < _SAMPLE_ROW_COUNT * plan.response_prevalence).astype(np.uint8)
     cases = CompleteCases(models, design.tables)
 
-    def compute_contribution(levels: tuple[int, ...]) -> np.ndarray:
+    def compute_contribution(levels: tuple[int, ...], response: np.ndarray) -> np.ndarray:
         columns = {
             name: np.full(_SAMPLE_ROW_COUNT, level, np.uint8)
             for name, level in zip(REGRESSORS, levels, strict=False)
@@ -121,11 +131,11 @@ def measure_deviation(plan: AimedPlan, tuning: Tuning) -> float:
             / _SAMPLE_ROW_COUNT
         )
 
-    contrasts = np.array(
-        [compute_contribution(levels) for levels in itertools.product((0, 1), repeat=plan.cell_size)]
-    )
+    responses = [np.zeros_like(response), np.ones_like(response)] if includes_response else [response]
+    cells = list(itertools.product((0, 1), repeat=plan.cell_size))
+    contrasts = np.array([compute_contribution(levels, values) for values in responses for levels in cells])
     lengths = [np.linalg.norm(contrasts[-1])]
-    for _ in range(plan.cell_size):
+    for _ in range(plan.cell_size + includes_response):
         contrasts = np.subtract(*np.split(contrasts, 2))
         lengths.append(np.linalg.norm(contrasts[-1]))
     return 1 / max(float(np.min(lengths)), 1e-9)

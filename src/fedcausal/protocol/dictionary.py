@@ -117,6 +117,9 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
             return Variable(name, "continuous", lower=0.0)
         return self.variables[self.get_index(name)]
 
+    def find_variable(self, name: str) -> Variable | None:
+        return self.get_variable(name) if name in self._indices or name in self.time_names else None
+
     def get_follow_up(self, name: str) -> FollowUp | None:
         return next((follow_up for follow_up in self.follow_ups if follow_up.name == name), None)
 

@@ -7,8 +7,9 @@ identity link and no coefficients, these sums are the Gram matrix of the terms a
 
 import math
 from collections.abc import Iterable
-from itertools import pairwise
-from typing import Annotated, Literal
+from functools import cached_property
+from itertools import chain, pairwise
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
@@ -24,6 +25,7 @@ MAX_SUM_COUNT = 4_000_000
 MAX_FEATURE_COUNT = 16_384
 # The noise floor examines every triple of a family's regressors.
 MAX_TRIPLE_COUNT = 3_000_000
+MAX_FILTER_COUNT = 8
 CURVE_BASIS_SIZE = 8
 # The limit on every number in a query. It keeps the kernel's float32 arithmetic finite.
 MAX_MAGNITUDE = 1e6
@@ -81,19 +83,25 @@ class Missing(_Record, frozen=True, tag="missing"):
 Feature = Levels | Curve | Spline | Missing
 # One feature, or the product of the features of two variables.
 Term = Annotated[tuple[Feature, ...], Meta(max_length=2)]
+# The log link weights a record by 1 / sqrt(1 + (2 * fitted / largest response)**2), where `fitted` is for the
+# longest exposure. That bounds the residual without reading the outcome.
+Link = Literal["identity", "logit", "log"]
 
 
 class Family(_Record, frozen=True):
     response: Feature
     # The intercept is implicit, and has index 0 in `coefficients` and in the answer.
     terms: Annotated[tuple[Term, ...], Meta(max_length=MAX_TERM_COUNT)]
-    link: Literal["identity", "logit", "log"] = "identity"
+    link: Link = "identity"
     # Empty for zeros. The site adds the link of its released mean response to the intercept.
     coefficients: _Numbers = ()
     # Variables of `terms` that a record or a site may lack. All others define the complete cases.
     optional: Annotated[tuple[_Name, ...], Meta(max_length=2 * MAX_TERM_COUNT)] = ()
     # For the log link: the person-time that multiplies the fitted rate. It is not centered.
     exposure: Spline | None = None
+    # For a fit: only records in which each of these is 1 are used. The other levels count as missing, so the
+    # features of a filter's variable are centered within the remaining levels.
+    filters: tuple[Levels, ...] = ()
 
     # The remaining fields only divide the noise among the sums. Wrong values cost precision, not privacy.
     # The expected standard deviation of the residual, relative to that of the response.
@@ -116,38 +124,119 @@ class Family(_Record, frozen=True):
 
     @property
     def features(self) -> tuple[Feature, ...]:
-        return (*self.outcome_features, *(feature for term in self.terms for feature in term))
+        return (*self.outcome_features, *self.filters, *(feature for term in self.terms for feature in term))
 
 
 FamilyRound = Literal["families", "follow_up", "fit"]
 
 
-class FamilyQuery(_Record, frozen=True, tag="family"):
-    """All families of one round, in causal order. Its price does not depend on them."""
+_Indices = Annotated[tuple[int, ...], Meta(max_length=2)]
 
-    families: Annotated[tuple[Family, ...], Meta(max_length=MAX_FAMILY_COUNT)]
+
+class PackedFamily(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """A `Family` with indices into `FamilyQuery.features` in place of its features."""
+
+    # The response, and then the exposure if there is one.
+    outcome: Annotated[tuple[int, ...], Meta(min_length=1, max_length=2)]
+    terms: Annotated[tuple[_Indices, ...], Meta(max_length=MAX_TERM_COUNT)]
+    filters: Annotated[tuple[int, ...], Meta(max_length=MAX_FILTER_COUNT)]
+    link: Link
+    coefficients: _Numbers
+    optional: Annotated[tuple[_Name, ...], Meta(max_length=2 * MAX_TERM_COUNT)]
+    # `residual_deviation`, `complete_share` and `weight`.
+    hints: tuple[float, float, float]
+    term_weights: _Numbers
+
+
+class FamilyQuery(_Record, frozen=True, tag="family", dict=True):
+    """All families of one round, in causal order. Create it with `build_family_query`."""
+
+    # Families share most of their features, so each is listed once.
+    features: Annotated[tuple[Feature, ...], Meta(max_length=MAX_FEATURE_COUNT)]
+    packed_families: Annotated[tuple[PackedFamily, ...], Meta(max_length=MAX_FAMILY_COUNT)]
+    # A round's price does not depend on its families.
     round: FamilyRound = "families"
     # Set for a fit only: what it takes of the allowance. It is part of the query id, and so of the noise key.
     price: Price | None = None
+
+    def __post_init__(self) -> None:
+        for family in self.packed_families:
+            if not all(
+                0 <= index < len(self.features)
+                for index in chain(family.outcome, family.filters, *family.terms)
+            ):
+                raise ValueError(f"a family has a feature index outside 0 to {len(self.features) - 1}")
+            if not all(isinstance(self.features[index], Spline) for index in family.outcome[1:]):
+                raise ValueError("a family's exposure must be a Spline")
+            if not all(isinstance(self.features[index], Levels) for index in family.filters):
+                raise ValueError("a family's filters must be Levels")
+
+    @cached_property
+    def families(self) -> tuple[Family, ...]:
+        def get_features(indices: Iterable[int]) -> Any:
+            return tuple(self.features[index] for index in indices)
+
+        return tuple(
+            Family(
+                self.features[item.outcome[0]],
+                tuple(map(get_features, item.terms)),
+                item.link,
+                item.coefficients,
+                item.optional,
+                next(iter(get_features(item.outcome[1:])), None),
+                get_features(item.filters),
+                *item.hints,
+                item.term_weights,
+            )
+            for item in self.packed_families
+        )
 
 
 def build_family_query(
     families: Iterable[Family], round: FamilyRound = "families", price: Price | None = None
 ) -> FamilyQuery:
-    return FamilyQuery(tuple(families), round, price)
+    """Every number becomes a float, so that the query has the same id before and after its transmission."""
+    indices: dict[Feature, int] = {}
+
+    def index_features(features: Iterable[Feature]) -> tuple[int, ...]:
+        return tuple(indices.setdefault(feature, len(indices)) for feature in features)
+
+    packed_families = tuple(
+        PackedFamily(
+            index_features(family.outcome_features),
+            tuple(map(index_features, family.terms)),
+            index_features(family.filters),
+            family.link,
+            tuple(map(float, family.coefficients)),
+            tuple(family.optional),
+            (float(family.residual_deviation), float(family.complete_share), float(family.weight)),
+            tuple(map(float, family.term_weights)),
+        )
+        for family in families
+    )
+    features = msgspec.convert(msgspec.to_builtins(list(indices), enc_hook=float), tuple[Feature, ...])
+    return FamilyQuery(
+        features, packed_families, round, price and Price(float(price.rho), float(price.floor_share))
+    )
 
 
 def validate_family_query(dictionary: Dictionary, query: FamilyQuery) -> None:
-    """Raise InputError unless `query` is well formed. It may name variables that a cohort lacks."""
+    """Raise InputError unless `query` is well formed. It may name variables that `dictionary` lacks.
+
+    A site keeps the dictionary of its export when the study gains a variable.
+    """
     if (query.round == "fit") != (query.price is not None):
         raise InputError(f"a query of round {query.round!r} has price {query.price}; only a fit has a price")
     if query.price:
         _check_numbers("price.rho", (query.price.rho,), (1,), _MIN_PRICE)
         _check_numbers("price.floor_share", (query.price.floor_share,), (1,), _MIN_PRICE, 1)
+    # The floor's argument for a filter holds for one family.
+    if any(family.filters for family in query.families) and (query.round, len(query.families)) != ("fit", 1):
+        raise InputError("`filters` needs a query of round 'fit' with one family")
     sizes = {
         "families": (len(query.families), MAX_FAMILY_COUNT),
         "sums": (sum(family.size * (family.size + 3) // 2 + 2 for family in query.families), MAX_SUM_COUNT),
-        "features": (len({item for family in query.families for item in family.features}), MAX_FEATURE_COUNT),
+        "features": (len(query.features), MAX_FEATURE_COUNT),
         "triples of variables": (
             sum(
                 math.comb(2 + len({item.variable for item in family.features}), 3)
@@ -171,6 +260,9 @@ def _validate_family(dictionary: Dictionary, family: Family) -> None:
         _validate_feature(dictionary, feature)
         if isinstance(feature, Missing) and feature.variable not in family.optional:
             raise InputError(f"variable {feature.variable!r} has a Missing feature, but is not in `optional`")
+    filter_names = {item.variable for item in family.filters}
+    if len(filter_names) < len(family.filters) or any(set(item.values) - {0, 1} for item in family.filters):
+        raise InputError("`filters` must have distinct variables, and only the values 0 and 1")
     if len(family.terms) > MAX_TERM_COUNT:
         raise InputError(f"it has {len(family.terms)} terms; the limit is {MAX_TERM_COUNT}")
     outcome_names = {feature.variable for feature in family.outcome_features}
@@ -202,13 +294,14 @@ def _validate_link(family: Family) -> None:
 
 
 def _validate_feature(dictionary: Dictionary, feature: Feature) -> None:
-    variable = dictionary.get_variable(feature.variable)
-    label = f"{type(feature).__name__}({variable.name!r})"
-    if not isinstance(feature, Missing) and isinstance(feature, Levels) != variable.is_discrete:
+    label = f"{type(feature).__name__}({feature.variable!r})"
+    variable = dictionary.find_variable(feature.variable)
+    if variable and not isinstance(feature, Missing) and isinstance(feature, Levels) != variable.is_discrete:
         raise InputError(f"{label} does not apply to a variable of type {variable.type}")
     match feature:
         case Levels():
-            _check_numbers(f"{label}.values", feature.values, (len(variable.levels),))
+            level_count = len(variable.levels) if variable else max(len(feature.values), 2)
+            _check_numbers(f"{label}.values", feature.values, (level_count,))
         case Curve():
             _check_numbers(f"{label}.loadings", feature.loadings, tuple(range(1, CURVE_BASIS_SIZE + 1)))
         case Spline():

@@ -108,7 +108,7 @@ def test_noise_on_the_moments_of_common_variables_falls_with_the_root_of_rho():
     }
     dictionary, table = create_binary_dictionary(columns), create_table(columns)
 
-    low, high = (measure_moment_noise(dictionary, table, rho)[0] for rho in (0.125, 0.5))
+    low, high = (measure_moment_noise(dictionary, table, rho)[0] for rho in (0.03125, 0.125))
     assert low / high > 1.8
 
 

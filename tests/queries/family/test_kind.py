@@ -54,7 +54,7 @@ def test_query_survives_the_wire_format():
 @pytest.mark.parametrize(
     ("changes", "message"),
     [
-        ({"terms": ((Curve("height"),),)}, "'height' is not in the dictionary"),
+        ({"terms": ((Levels("smoker", (0.0, float("inf"))),),)}, "values has the value inf"),
         ({"terms": ((Curve("drug"),),)}, "does not apply to a variable of type binary"),
         ({"terms": ((Levels("region"),),)}, "has 2 values; expected 3"),
         ({"terms": ((Levels("event"),),)}, "distinct regressors"),

@@ -4,6 +4,7 @@ import pytest
 from experiments.family_queries.measurements.aimed_plans import (
     PLANS,
     REQUIRED_DEVIATION,
+    AimedPlan,
     draw_plan,
     measure_deviation,
 )
@@ -35,6 +36,18 @@ def test_plan_that_aims_at_a_cell_keeps_the_floor(name):
 def test_random_aimed_plans_keep_the_floor():
     generator = np.random.default_rng(1)
     assert min(measure_deviation(draw_plan(generator), Tuning()) for _ in range(40)) >= MIN_DEVIATION
+
+
+@pytest.mark.parametrize("includes_response", [False, True])
+def test_random_plans_with_the_log_link_keep_the_floor(includes_response):
+    generator = np.random.default_rng(2)
+    plans = [draw_plan(generator)._replace(is_logistic=True, has_log_link=True) for _ in range(40)]
+    assert min(measure_deviation(plan, Tuning(), includes_response) for plan in plans) >= MIN_DEVIATION
+
+
+def test_weight_of_the_log_link_would_evade_the_floor_without_its_limit():
+    plan = AimedPlan(2, 6.0, term_weight=0.001, has_log_link=True)
+    assert measure_deviation(plan, Tuning(fitted_value_share=None), True) < 0.99 * REQUIRED_DEVIATION
 
 
 def test_noise_falls_with_the_root_of_the_price():

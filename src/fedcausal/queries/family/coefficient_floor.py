@@ -12,6 +12,9 @@ product of their d_a and the largest n-th derivative of F. For each set W of reg
 - With fewer, the other variables follow their marginals, and the derivative is its mean over a normal
   predictor.
 
+Under the log link, the response has a weight that is a function of the predictor too. So each set is also
+measured together with the response, whose jump multiplies the contrast of that weight.
+
 That mean, and the deviation that stands for a term outside W, are estimates rather than bounds.
 `measurements/aimed_plans.py` checks the result against the real sums of plans that aim at a cell.
 """
@@ -41,6 +44,10 @@ _SET_SIZE = 3
 _FULL_MASK = 2**_SET_SIZE - 1
 # The largest magnitudes of the logistic function's derivatives of order 0 to 4.
 _LOGISTIC_DERIVATIVES = np.array([1.0, 0.25, 0.0963, 0.125, 0.128])
+# Likewise of 1 / sqrt(1 + exp(2 z)) up to order 3. The log link's weight is that function, and its fitted
+# value the mirror image. From order 1, they are also at most the tail factors times exp(2 z).
+_WEIGHT_DERIVATIVES = np.array([1.0, 0.385, 0.304, 0.487])
+_WEIGHT_TAIL_FACTORS = np.array([1.0, 2.0, 4.0])
 _LEVEL_STEP_COUNT = 12
 # The classes of sums that are limited separately. The last has the intercept and terms that may act like it.
 _SCORES, _INFORMATION, _SQUARES, _UNCENTERED_SCORES = range(4)
@@ -68,7 +75,7 @@ def limit_fitted_values(
     """Lower the precision of the sums through which the fitted values take a cell above `limit`."""
     indices = index_variables(models)
     parts = [
-        _measure_sets(model, own, indices)
+        _measure_model(model, own, indices)
         for model, own in zip(models, split_precisions(models, precisions), strict=True)
     ]
     keys, first_sets, cells = np.unique(
@@ -127,7 +134,22 @@ def _list_sets(variable_count: int) -> NDArray[np.intp]:
     )
 
 
-def _measure_sets(model: Model, own: Precisions, indices: dict[str, int]) -> _Loads:
+def _measure_model(model: Model, own: Precisions, indices: dict[str, int]) -> _Loads:
+    loads = _measure_sets(model, own, indices, has_response=False)
+    if model.family.link != "log":
+        return loads
+    other = _measure_sets(model, own, indices, has_response=True)
+    return _Loads(
+        np.concatenate([loads.keys, other.keys]),
+        np.concatenate([loads.masks, other.masks]),
+        np.concatenate([loads.is_loaded, other.is_loaded]),
+        loads.score_classes,
+        np.concatenate([loads.values, other.values], axis=2),
+    )
+
+
+def _measure_sets(model: Model, own: Precisions, indices: dict[str, int], has_response: bool) -> _Loads:
+    """With `has_response`, the cell of each set also has the response."""
     names = sorted({factor.variable for term in model.terms for factor in term.factors})
     positions = {name: position for position, name in enumerate(names, 1)}
     variables = np.array(
@@ -142,7 +164,7 @@ def _measure_sets(model: Model, own: Precisions, indices: dict[str, int]) -> _Lo
         np.add.at(changes, (first, second), coefficients * jumps * (first > 0))
     sets = _list_sets(len(names))
     padding = ((sets == 0) << np.arange(_SET_SIZE)).sum(axis=1)
-    fitted_contrasts, variance_contrasts = _bound_contrasts(model, sets, changes)
+    fitted_contrasts, variance_contrasts = _bound_contrasts(model, sets, changes, has_response)
 
     has_variable = (variables.T[:, None] == np.arange(len(names) + 1)[:, None]).any(axis=0).astype(np.uint8)
     has_variable[0] = 0
@@ -182,49 +204,78 @@ def _measure_sets(model: Model, own: Precisions, indices: dict[str, int]) -> _Lo
     loads[_SQUARES, 0] = own.residual_squares * np.square(
         np.cumsum(fitted_contrasts * complements, axis=0)[-1]
     )
-    keys = encode_sets(np.array([ABSENT, *(indices[name] for name in names)], np.int64)[sets])
-    return _Loads(keys, masks, is_inside | (free_values > 0), score_classes, loads)
+    members = np.array([ABSENT, *(indices[name] for name in names)], np.int64)[sets]
+    if has_response:
+        members = np.pad(members, ((0, 0), (0, 1)), constant_values=indices[model.response.variable])
+        # `noise_floor.py` has the response's own cell.
+        loads[:, :, 0] = 0
+    return _Loads(encode_sets(members), masks, is_inside | (free_values > 0), score_classes, loads)
 
 
-def _bound_contrasts(model: Model, sets: NDArray[np.intp], changes: Floats) -> tuple[Floats, Floats]:
+def _bound_derivatives(
+    model: Model, total_step: Floats, is_triple: NDArray[np.bool_], has_response: bool
+) -> Floats:
+    """Return bounds with the axes (residual or variance function, order from 0 to 3, set).
+
+    The residual's entry of order 0 is its mean, and the variance function's its excess over `mean_variance`.
+    """
+    intercept, link, mean = model.terms[0].coefficient, model.family.link, model.response.mean
+    spread = model.predictor_deviation * model.predictor_deviation / 2
+    derivatives = np.zeros((2, 4, len(total_step)))
+    if link == "identity":
+        derivatives[0, :2] = abs(intercept) + total_step, np.ones(len(total_step))
+        return derivatives
+
+    def limit_derivatives(largest: Floats, typical: Floats) -> Floats:
+        return np.where(is_triple, largest[:, None], np.minimum(largest[:, None], typical))
+
+    if link == "logit":
+        values = limit_derivatives(_LOGISTIC_DERIVATIVES, _exponentiate(total_step + spread - abs(intercept)))
+        derivatives[:] = values[:-1], values[1:]
+        # The mean fitted value lies between these two.
+        odds = _exponentiate(intercept / np.sqrt([1.0, 1 + math.pi / 4 * spread]))
+        fitted, max_misfit = odds / (1 + odds), 1.0
+    else:
+        limit = model.max_variance
+        ratios = _exponentiate(total_step + 2 * spread + intercept) / limit
+        weights = limit_derivatives(
+            _WEIGHT_DERIVATIVES[1:], _WEIGHT_TAIL_FACTORS[:, None] * (ratios * ratios)
+        )
+        if has_response:
+            derivatives[0, 1:] = model.response.jump * weights
+            return derivatives
+        derivatives[:] = limit_derivatives(
+            limit * _WEIGHT_DERIVATIVES, _exponentiate(total_step + spread + intercept)
+        )
+        derivatives[0, 1:] += mean * weights
+        fitted, max_misfit = _exponentiate(intercept + np.array([0.0, spread])), max(limit, mean)
+    misfit = np.abs(fitted - mean).max() + derivatives[0, 1] * total_step
+    derivatives[0, 0] = np.where(is_triple, max_misfit, np.minimum(misfit, max_misfit))
+    derivatives[1, 0] = np.maximum(derivatives[1, 0] - model.mean_variance, 0.0)
+    return derivatives
+
+
+def _bound_contrasts(
+    model: Model, sets: NDArray[np.intp], changes: Floats, has_response: bool
+) -> tuple[Floats, Floats]:
     """Return the contrasts of F and of F' over each mask of each set. Mask 0 has their mean error."""
     steps = np.cumsum(changes, axis=1)[:, -1][sets].T
-    total_step, is_triple = steps[0] + steps[1] + steps[2], sets[:, -1] > 0
-    intercept, link = model.terms[0].coefficient, model.family.link
-    spread = model.predictor_deviation * model.predictor_deviation / 2
-    if link == "identity":
-        derivatives = np.array([0.0, 1.0, 0.0, 0.0, 0.0])[:, None]
-        levels = [abs(intercept) + total_step, np.zeros(len(sets))]
-    else:
-        if link == "logit":
-            typical, largest = _exponentiate(total_step + spread - abs(intercept)), _LOGISTIC_DERIVATIVES
-            # The logistic function saturates: 4 tanh(d / 4) is at most this.
-            steps = steps / np.sqrt(1 + steps * steps / 24)
-        else:
-            typical, largest = _exponentiate(total_step + spread + intercept), np.full(5, model.max_variance)
-        derivatives = np.where(is_triple, largest[:, None], np.minimum(largest[:, None], typical))
-        # The mean fitted value lies between these two.
-        fitted = _exponentiate(intercept + np.array([0.0, spread]))
-        if link == "logit":
-            odds = _exponentiate(intercept / np.sqrt([1.0, 1 + math.pi / 4 * spread]))
-            fitted = odds / (1 + odds)
-        misfit = np.abs(fitted - model.response.mean).max() + derivatives[1] * total_step
-        levels = [
-            np.where(is_triple, largest[0], np.minimum(misfit, largest[0])),
-            np.maximum(derivatives[1] - model.mean_variance, 0.0),
-        ]
+    derivatives = _bound_derivatives(model, steps[0] + steps[1] + steps[2], sets[:, -1] > 0, has_response)
+    if model.family.link == "logit":
+        # The logistic function saturates: 4 tanh(d / 4) is at most this.
+        steps = steps / np.sqrt(1 + steps * steps / 24)
     contrasts = np.zeros((2, _FULL_MASK + 1, len(sets)))
-    contrasts[:, 0] = levels
+    contrasts[:, 0] = derivatives[:, 0]
     # The chain rule: one summand for each partition of the members into single variables and products.
     for index in range(_SET_SIZE):
         first, second = (other for other in range(_SET_SIZE) if other != index)
         joint_step = changes[sets[:, first], sets[:, second]] * (sets[:, second] > 0)
-        contrasts[:, 1 << index] = derivatives[1:3] * steps[index]
+        contrasts[:, 1 << index] = derivatives[:, 1] * steps[index]
         contrasts[:, _FULL_MASK ^ (1 << index)] = (
-            derivatives[2:4] * (steps[first] * steps[second]) + derivatives[1:3] * joint_step
+            derivatives[:, 2] * (steps[first] * steps[second]) + derivatives[:, 1] * joint_step
         )
-        contrasts[:, _FULL_MASK] += derivatives[2:4] * (joint_step * steps[index])
-    contrasts[:, _FULL_MASK] += derivatives[3:5] * math.prod(steps)
+        contrasts[:, _FULL_MASK] += derivatives[:, 2] * (joint_step * steps[index])
+    contrasts[:, _FULL_MASK] += derivatives[:, 3] * math.prod(steps)
     return contrasts[0], contrasts[1]
 
 

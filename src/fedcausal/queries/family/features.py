@@ -6,7 +6,7 @@ the code to an integer of magnitude at most `MAX_INTEGER`.
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import compress, pairwise
 
@@ -98,11 +98,17 @@ class FeatureTables:
         noise_factor: float,
         selectors: Selectors,
         time_marginals: Sequence[Marginal] = (),
+        filters: Sequence[Levels] = (),
     ) -> None:
         # A variable that fails the marginals' count gate is treated as absent.
         self.marginals = {
             item.variable.name: item for item in (*marginals, *time_marginals) if item.observed_count
         }
+        # By variable: whether its filter keeps each level.
+        self.kept_levels = {item.variable: np.array(item.values) > 0 for item in filters}
+        for name in self.kept_levels.keys() & self.marginals.keys():
+            if (marginal := _exclude_levels(self.marginals.pop(name), self.kept_levels[name])).observed_count:
+                self.marginals[name] = marginal
         self._count_noise = noise_factor * math.sqrt(len(marginals))
         self.selectors = selectors
         self._tables: dict[Feature, FeatureTable | None] = {}
@@ -215,6 +221,14 @@ class FeatureTables:
         if name not in self._bases:
             self._bases[name] = _build_basis(self.marginals[name], self._count_noise)
         return self._bases[name]
+
+
+def _exclude_levels(marginal: Marginal, is_kept: NDArray[np.bool_]) -> Marginal:
+    """Return the marginal in which the other levels are missing."""
+    counts = marginal.level_counts * is_kept
+    observed_count = int(counts.sum())
+    missing_count = marginal.missing_count + marginal.observed_count - observed_count
+    return replace(marginal, level_counts=counts, observed_count=observed_count, missing_count=missing_count)
 
 
 def _build_basis(marginal: Marginal, count_noise: float) -> _ContinuousBasis:

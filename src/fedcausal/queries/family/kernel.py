@@ -5,6 +5,9 @@ weight w, a family adds
 
     w x r  to its scores,   u u' with u = sqrt(w h) x  to its information,   (w r)**2  and  w.
 
+Under the log link, y, m and h are first multiplied by a factor that keeps m under `max_variance`. It depends
+only on the terms.
+
 Weighted by the precisions s_i (scores), a_i (information), q and c, the squared norm of that is at most
 
     w**2 N(r, h),   N(r, h) = r**2 sum(s_i x_i**2) + (h sum(a_i x_i**2))**2 / 2 + q r**4 + c.
@@ -239,6 +242,7 @@ def _weigh_records(
 ) -> None:
     """Write the columns of w, w r and sqrt(w h) for LANE_COUNT records, and charge their norm."""
     predictor, score_norm, information_norm = _evaluate_terms(terms, columns, row)
+    response_weight = broadcast_float(1.0)
     if model.link == _IDENTITY:
         fitted, variance = predictor, broadcast_float(1.0)
         worst_residual = select_smaller(
@@ -249,8 +253,15 @@ def _weigh_records(
         fitted = odds / (1 + odds)
         variance, worst_residual = fitted * (1 - fitted), select_larger(fitted, 1 - fitted)
     else:
-        fitted = variance = select_smaller(_exponentiate(predictor), model.max_variance)
-        worst_residual = select_larger(fitted, model.max_response)
+        unweighted = _exponentiate(predictor)
+        # Both sides of the residual get this weight, so the score keeps its mean of 0.
+        response_weight = model.max_variance / compute_square_roots(
+            unweighted * unweighted + model.max_variance * model.max_variance
+        )
+        fitted = variance = select_smaller(unweighted * response_weight, model.max_variance)
+        worst_residual = select_smaller(
+            select_larger(fitted, response_weight * model.max_response), model.max_residual
+        )
     available = load_lanes(remaining, row) + model.allowance
     worst_norm = _compute_norm(model, score_norm, information_norm, worst_residual, variance)
     squared_weight = select_smaller(available * model.max_spending_share / worst_norm, is_complete)
@@ -264,7 +275,9 @@ def _weigh_records(
     response = (
         load_lanes(columns, (model.response_column, row)) + model.response_offset
     ) * model.response_unit
-    residual = select_smaller(select_larger(response - fitted, 0 - worst_residual), worst_residual)
+    residual = select_smaller(
+        select_larger(response * response_weight - fitted, 0 - worst_residual), worst_residual
+    )
     norm = _compute_norm(model, score_norm, information_norm, residual, variance)
     store_lanes(remaining, row, select_larger(available - squared_weight * norm, 0.0))
 

@@ -12,8 +12,8 @@ from fedcausal.queries.family.features import MAX_INTEGER, FeatureTable, Feature
 PRODUCT_DIVISOR = MAX_INTEGER + 1
 # Coefficients that can predict this many times the largest response leave no integer precision for it.
 _MAX_RESIDUAL_RATIO = 1000.0
-# Under the log link, the fitted value over the longest exposure is at most this many largest responses.
-_MAX_FITTED_RATIO = 4.0
+# Under the log link, a record is weighted so that its fitted value stays under this many largest responses.
+_MAX_FITTED_RATIO = 0.5
 # Terms are centered, so the intercept needs less precision than a tested term.
 _INTERCEPT_WEIGHT = 1.0
 
@@ -103,7 +103,11 @@ def get_largest_value(table: FeatureTable) -> float:
 def _build_model(index: int, family: Family, tables: FeatureTables) -> Model | None:
     response = tables.get_table(family.response)
     exposure = tables.get_table(family.exposure) if family.exposure else None
-    required_names = sorted({item.variable for term in family.terms for item in term} - set(family.optional))
+    filter_names = {item.variable for item in family.filters}
+    optional_names = set(family.optional) - filter_names
+    required_names = sorted(
+        {item.variable for term in family.terms for item in term} - optional_names | filter_names
+    )
     if not response or (family.exposure and not exposure) or set(required_names) - tables.marginals.keys():
         return None
     unexplained_share = family.residual_deviation * family.residual_deviation
@@ -119,7 +123,8 @@ def _build_model(index: int, family: Family, tables: FeatureTables) -> Model | N
         offset = compute_logarithm(mean_variance)
         if exposure:
             offset += compute_logarithm(get_largest_value(exposure) / max(exposure.mean, exposure.unit))
-        max_variance = max_residual = _MAX_FITTED_RATIO * get_largest_value(response)
+        max_residual = get_largest_value(response)
+        max_variance = _MAX_FITTED_RATIO * max_residual
     terms = _build_terms(family, tables, offset)
     typical_max_residual = max_residual
     if family.link == "identity":
@@ -128,8 +133,6 @@ def _build_model(index: int, family: Family, tables: FeatureTables) -> Model | N
         )
         if max_residual > _MAX_RESIDUAL_RATIO * response.magnitude:
             return None
-    elif family.link == "log":
-        typical_max_residual = get_largest_value(response)
     effects = [(term.coefficient * term.deviation, term.observed_share) for term in terms[1:]]
     predictor_deviation = math.sqrt(math.fsum(effect * effect * share for effect, share in effects))
     shares = [family.complete_share, tables.get_observed_share(response.variable)]
@@ -145,9 +148,9 @@ def _build_model(index: int, family: Family, tables: FeatureTables) -> Model | N
         partial_names=tuple(
             name
             for name in sorted(used_names)
-            if tables.list_selectors(name) or (name in family.optional and tables.marginals[name].needs_mask)
+            if tables.list_selectors(name) or (name in optional_names and tables.marginals[name].needs_mask)
         ),
-        optional_names=tuple(sorted(used_names.intersection(family.optional))),
+        optional_names=tuple(sorted(used_names & optional_names)),
         selector_names=frozenset(
             name for feature in family.features for name in tables.list_selectors(feature.variable)
         ),

@@ -67,10 +67,14 @@ def build_design(
     """`max_cell_precision` is the query's part of the noise floor: `floor_share / min_record_count**2`."""
     marginals = decode_marginals([dictionary.get_variable(name) for name in variable_names], marginal_answer)
     selectors = find_selectors(dictionary, variable_names)
+    filters = [item for family in query.families for item in family.filters]
     times = decode_time_marginals(dictionary, variable_names, marginal_answer)
-    tables = FeatureTables(marginals, float(marginal_answer["noise_factor"][0]), selectors, times)
+    tables = FeatureTables(marginals, float(marginal_answer["noise_factor"][0]), selectors, times, filters)
     if not (models := build_models(query, tables)):
         return Design(query, tables, models, None)
+    # A record that leaves a filter moves the sums with its variable and those without it: two cells' loads.
+    regressor_names = {factor.variable for model in models for term in model.terms for factor in term.factors}
+    max_cell_precision /= 2 ** len(regressor_names.intersection(tables.kept_levels))
     allocation = allocate_noise(
         models, assign_chains(models), _SUM_RHO_SHARE * rho, max_cell_precision, tuning
     )

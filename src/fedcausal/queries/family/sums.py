@@ -66,6 +66,9 @@ def compute_exact_sums(
             codes[code_rows[name, period]] = _encode_phases(table.read_block(block_index, [name])[0], period)
         for name, states in table.read_states(block_index, cases.variable_names).items():
             _mark_states(codes[code_rows[name, 0.0]], states)
+        for name, is_kept in tables.kept_levels.items():
+            own_codes = codes[code_rows[name, 0.0]]
+            own_codes[~np.isin(own_codes, np.flatnonzero(is_kept))] = UNKNOWN_CODE
         return codes
 
     def sum_blocks(block_indices: Iterator[int]) -> Integers:
