@@ -3,9 +3,9 @@
 import hashlib
 from dataclasses import dataclass
 
-from experiments.epochs.noise_floor import FlooredMechanism
 from experiments.fitted_effects.newton_step import predict_scales
 from fedcausal.ingest.table import CohortTable
+from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.epochs import Price
@@ -41,7 +41,7 @@ class FitSite:
             self.dictionary, names, self.marginal_answer, query, price.rho, precision, tuning
         )
         noise_key = hashlib.sha256(self.secret + repr((query, price, tuning)).encode()).digest()
-        mechanism = FlooredMechanism(noise_key, price, MIN_RECORD_COUNT)
+        mechanism = DiscreteGaussianMechanism(noise_key, price, MIN_RECORD_COUNT)
         [sums] = decode_family_answer(query, compute_family_answer(self.table, design, mechanism))
         if not sums or not sums.is_pair_released.all():
             return None

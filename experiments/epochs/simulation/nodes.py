@@ -18,7 +18,6 @@ from experiments.epochs.collection import (
     UseRoster,
     decide_step,
 )
-from experiments.epochs.noise_floor import FlooredMechanism
 from experiments.epochs.offers import Offer, build_offer
 from experiments.epochs.plans import Plan
 from experiments.epochs.prices import BudgetOptions
@@ -28,6 +27,7 @@ from experiments.epochs.transitions import apply_command
 from fedcausal.api.site_messages import compute_dictionary_digest
 from fedcausal.coordinator.searches.quorum import SiteShare, find_quorum_failure
 from fedcausal.privacy.keys import SiteKeys
+from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.dictionary import Dictionary, Variable, build_dictionary
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.epochs import Price, get_epoch
@@ -104,7 +104,7 @@ class SimulatedSite:
             self.charges.append(charge)
         if request.purpose == "count":
             noise_key = self.keys.derive_noise_key(request.cohort_id, request.query_id)
-            mechanism = FlooredMechanism(noise_key, charge.price, self.options.min_record_count)
+            mechanism = DiscreteGaussianMechanism(noise_key, charge.price, self.options.min_record_count)
             exact = np.array([sum(map(len, self.cohort_patients[request.cohort_id]))], np.int64)
             noisy, deviation = mechanism.add_noise(
                 "records", exact, l2_sensitivity=1, rho_share=1, count_unit=0

@@ -12,10 +12,10 @@ from unittest.mock import patch
 from benchmarks.clinical.development_generator import Registry
 from benchmarks.clinical.scorer import format_table, score_pairs
 from experiments.epochs.count_units import limit_tied_features
-from experiments.epochs.noise_floor import FlooredMechanism
 from experiments.epochs.prices import FLOOR_SHARE_PER_RHO
 from fedcausal.ingest.table import load_table
 from fedcausal.privacy.keys import SiteKeys
+from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.privacy.round_prices import get_round_price
 from fedcausal.protocol.epochs import Price, Round
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery, compute_query_id
@@ -50,7 +50,9 @@ def create_floored_factory(keys: SiteKeys) -> MechanismFactory:
         export_price = Price(1, FLOOR_SHARE_PER_RHO).scale_by(cohort.noise_plan.search_rho)
         price = get_round_price(export_price, ROUND_NAMES[query], 10)
         price = Price(price.rho, 1.0) if query == CountQuery() else price
-        return FlooredMechanism(keys.derive_noise_key(cohort.cohort_id, compute_query_id(query)), price, 10)
+        return DiscreteGaussianMechanism(
+            keys.derive_noise_key(cohort.cohort_id, compute_query_id(query)), price, 10
+        )
 
     return create_mechanism
 

@@ -99,11 +99,8 @@ class Family(_Record, frozen=True):
     optional: Annotated[tuple[_Name, ...], Meta(max_length=2 * MAX_TERM_COUNT)] = ()
     # For the log link: the person-time that multiplies the fitted rate. It is not centered.
     exposure: Spline | None = None
-    # For a fit: only records in which each of these is 1 are used. The other levels count as missing, so the
-    # features of a filter's variable are centered within the remaining levels.
-    filters: tuple[Levels, ...] = ()
 
-    # The remaining fields only divide the noise among the sums. Wrong values cost precision, not privacy.
+    # The next four fields only divide the noise among the sums. Wrong values cost precision, not privacy.
     # The expected standard deviation of the residual, relative to that of the response.
     residual_deviation: float = 1.0
     # The expected share of the records that are complete.
@@ -111,6 +108,10 @@ class Family(_Record, frozen=True):
     # The relative inverse deviation of the noise: of the family, and of each of `terms` (empty for ones).
     weight: float = 1.0
     term_weights: _Numbers = ()
+
+    # For a fit: only records in which each of these is 1 are used. The other levels count as missing, so the
+    # features of a filter's variable are centered within the remaining levels.
+    filters: tuple[Levels, ...] = ()
 
     @property
     def size(self) -> int:
@@ -184,9 +185,9 @@ class FamilyQuery(_Record, frozen=True, tag="family", dict=True):
                 item.coefficients,
                 item.optional,
                 next(iter(get_features(item.outcome[1:])), None),
-                get_features(item.filters),
                 *item.hints,
                 item.term_weights,
+                get_features(item.filters),
             )
             for item in self.packed_families
         )

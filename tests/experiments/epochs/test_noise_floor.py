@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from experiments.epochs.count_units import limit_tied_features
-from experiments.epochs.noise_floor import FlooredMechanism
 from experiments.epochs.prices import BudgetOptions, build_price_table
 from fedcausal.ingest.table import MemoryTable
+from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.privacy.round_prices import get_round_price
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.epochs import Price
@@ -32,7 +32,7 @@ def measure_information(records, changed_records, price, min_record_count):
     dictionary = build_dictionary(Variable(name, *definition) for name in names)
     stages, informations = {}, []
 
-    class ReplayingMechanism(FlooredMechanism):
+    class ReplayingMechanism(DiscreteGaussianMechanism):
         def add_noise(self, label, exact_sums, **options):
             options |= {"count_unit": 0} if label == "records" else {}
             first_sums, output = stages.setdefault(
@@ -120,7 +120,7 @@ def test_average_of_a_lifetime_of_releases_is_as_noisy_as_that_of_five_snapshots
     prices = [*map(table.get_export_price, exports), *[table.fit_allowance] * table.period_count]
     noises, scales = zip(
         *(
-            FlooredMechanism(bytes([index] * 32), price, 10).add_noise(
+            DiscreteGaussianMechanism(bytes([index] * 32), price, 10).add_noise(
                 "cells", np.zeros(20_000, np.int64), l2_sensitivity=100, rho_share=1, count_unit=100
             )
             for index, price in enumerate(prices)

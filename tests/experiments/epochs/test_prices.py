@@ -11,9 +11,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from experiments.epochs.calendar_report import format_calendar
-from experiments.epochs.noise_floor import FlooredMechanism
 from experiments.epochs.prices import BudgetOptions, build_price_table
 from fedcausal.privacy.accounting import convert_rho_to_epsilon
+from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.privacy.round_prices import ROUND_SHARES, get_round_price
 from fedcausal.protocol.epochs import Price, get_epoch, get_epoch_start, get_last_count_date
 from fedcausal.protocol.errors import InputError
@@ -127,7 +127,7 @@ def test_lifetime_of_releases_agrees_with_opendp(patient_count):
             get_refusal_reason(site, list_cohort_ids(site)[0], "fit", f"fit {revision}")
     sensitivity, gaussians = 10_000, []
     for charge in site.charges:
-        mechanism = FlooredMechanism(bytes(32), Price(charge.price.rho, 1.0), 10)
+        mechanism = DiscreteGaussianMechanism(bytes(32), Price(charge.price.rho, 1.0), 10)
         _, scale = mechanism.add_noise("", np.zeros(1, np.int64), l2_sensitivity=sensitivity, rho_share=1)
         gaussians.append(dp.m.make_gaussian(dp.atom_domain(T=int), dp.absolute_distance(T=int), scale))
     composition = dp.c.make_composition(gaussians)

@@ -81,7 +81,8 @@ class Site:
         [self.marginal_answer] = sites.get_answers([AnswerKey("site", "", MarginalQuery())])
 
     def build_design(self, families, rho=RHO, max_cell_precision=MAX_CELL_PRECISION, **options):
-        query = build_family_query(tuple(families))
+        price = Price(rho, 1.0) if any(family.filters for family in families) else None
+        query = build_family_query(families, "fit" if price else "families", price)
         validate_family_query(self.dictionary, query)
         names = self.table.variable_names
         return build_design(

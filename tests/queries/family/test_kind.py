@@ -1,4 +1,4 @@
-"""The family query through a site's real `Releaser` and ledger, and its checks of queries and answers."""
+"""The family query's price and wire format, and the checks of its queries and answers."""
 
 import msgspec
 import numpy as np
@@ -6,7 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
-from fedcausal.protocol.encoding import decode_arrays, encode_canonical
+from fedcausal.privacy.round_prices import get_round_price
+from fedcausal.protocol.encoding import encode_canonical
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.family_queries import (
@@ -19,27 +20,61 @@ from fedcausal.protocol.family_queries import (
     build_family_query,
     validate_family_query,
 )
-from fedcausal.queries.family.answer import check_family_answer, decode_family_answer
-from fedcausal.queries.family.kind import FamilyKind
+from fedcausal.protocol.queries import Query, compute_query_id
+from fedcausal.protocol.roster import Cohort, NoisePlan
+from fedcausal.queries.family.answer import check_family_answer
 from fedcausal.queries.family.release import compute_family_answer
-from fedcausal.site.publication.offer import RefusalError
+from fedcausal.queries.registry import get_query_price, get_query_purpose
 from tests.queries.family.cohorts import DICTIONARY, RHO, get_default_site
-from tests.support.local_releaser import start_site_with_kind
 
 FAMILY = Family(Levels("event"), ((Curve("age"),),), "logit")
+FILTERED_FAMILY = replace(FAMILY, filters=(Levels("male"),))
 
 
-def test_site_charges_a_fixed_price_once_and_refuses_a_second_plan(network, monkeypatch):
-    site, release_answers = start_site_with_kind(network, monkeypatch, FamilyKind())
-    query = build_family_query((Family(Curve("crp"), ((Curve("age"),),)), FAMILY))
-    [charged] = release_answers([query])
-    assert release_answers([query]) == [charged]
-    with pytest.raises(RefusalError) as caught:
-        release_answers([build_family_query((FAMILY,))])
-    assert caught.value.reason == "quota_exhausted"
-    assert site.get_spending().rho == pytest.approx(0.125 * (0.01 + 0.1 + 0.35))
-    sums, _ = decode_family_answer(query, decode_arrays(charged.answer.body))
-    assert np.linalg.solve(sums.information, sums.scores)[1] == pytest.approx(0.5, abs=0.06)
+def test_round_has_a_fixed_price_and_a_fit_its_own():
+    cohort, price = Cohort("", ("age", "event"), NoisePlan(0.125, 10, 0.625)), Price(0.001, 0.005)
+    for name in ("families", "follow_up"):
+        for families in ([FAMILY], [FAMILY] * 100):
+            query = build_family_query(families, name)
+            assert get_query_purpose(query) == name
+            assert get_query_price(cohort, query) == get_round_price(Price(0.125, 0.625), name, 10)
+    fit = build_family_query([FAMILY], "fit", price)
+    assert (get_query_purpose(fit), get_query_price(cohort, fit)) == ("fit", price)
+    assert compute_query_id(fit) != compute_query_id(build_family_query([FAMILY], "fit", price.scale_by(2)))
+
+
+@pytest.mark.parametrize(
+    ("families", "round_name", "price", "message"),
+    [
+        ([FAMILY], "fit", None, "only a fit has a price"),
+        ([FAMILY], "families", Price(1, 1), "only a fit has a price"),
+        ([FAMILY], "fit", Price(float("nan"), 0.1), "price.rho has the value nan"),
+        ([FAMILY], "fit", Price(0.1, 1.5), "price.floor_share has the value 1.5"),
+        ([FILTERED_FAMILY], "families", None, "`filters` needs a query of round 'fit'"),
+        ([FILTERED_FAMILY] * 2, "fit", Price(1, 1), "with one family"),
+        ([replace(FAMILY, filters=(Levels("drug", (0, 2)),))], "fit", Price(1, 1), "only the values 0 and 1"),
+    ],
+)
+def test_malformed_round_is_refused(families, round_name, price, message):
+    with pytest.raises(InputError, match=message):
+        validate_family_query(DICTIONARY, build_family_query(families, round_name, price))
+
+
+def test_query_lists_a_feature_once_and_keeps_its_id_in_transit():
+    knots = tuple(range(500))
+    family = replace(FAMILY, terms=((Spline("age", knots, tuple(np.sqrt(knots))),),), coefficients=(0, 1))
+    query = build_family_query([family] * 100)
+    content = encode_canonical(query)
+    assert query.families == (family,) * 100 and len(content) < 2 * len(encode_canonical(query.features))
+    assert compute_query_id(msgspec.json.decode(content, type=Query)) == compute_query_id(query)
+
+
+@pytest.mark.parametrize("outcome", [[2], [-1], [], [0, 1]])
+def test_wrong_feature_index_is_not_decoded(outcome):
+    content = msgspec.json.decode(encode_canonical(build_family_query([FAMILY])))
+    content["packed_families"][0][0] = outcome
+    with pytest.raises(msgspec.ValidationError):
+        msgspec.convert(content, Query)
 
 
 def test_query_survives_the_wire_format():

@@ -4,7 +4,6 @@ import pytest
 from experiments.family_queries.measurements.aimed_plans import (
     PLANS,
     REQUIRED_DEVIATION,
-    AimedPlan,
     draw_plan,
     measure_deviation,
 )
@@ -45,9 +44,15 @@ def test_random_plans_with_the_log_link_keep_the_floor(includes_response):
     assert min(measure_deviation(plan, Tuning(), includes_response) for plan in plans) >= MIN_DEVIATION
 
 
-def test_weight_of_the_log_link_would_evade_the_floor_without_its_limit():
-    plan = AimedPlan(2, 6.0, term_weight=0.001, has_log_link=True)
-    assert measure_deviation(plan, Tuning(fitted_value_share=None), True) < 0.99 * REQUIRED_DEVIATION
+def test_cell_of_a_filter_that_is_also_a_regressor_keeps_the_floor():
+    """The record enters the filter, so it moves the sums with and without that regressor."""
+    terms, site = ((Levels("region", (0, 0, 1)),),), get_default_site()
+    family = Family(Levels("drug"), terms, filters=(Levels("region", (1, 0, 1)),), weight=100.0)
+    design = site.build_design([family], rho=100.0)
+    [noisy] = compute_sums(site.table, design, DiscreteGaussianMechanism(bytes(32), Price(100.0, 1.0), 10))
+    tables = [create_table({"region": np.full(10, 2), "drug": np.full(10, level)}) for level in (0, 1)]
+    first, second = (compute_sums(table, remove_clipping(design))[0].scores / 10 for table in tables)
+    assert 0.2 < np.square((first - second) / noisy.score_deviations).sum() / MAX_CELL_PRECISION <= 1
 
 
 def test_noise_falls_with_the_root_of_the_price():

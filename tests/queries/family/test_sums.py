@@ -50,12 +50,59 @@ def test_newton_steps_reach_the_fit_of_statsmodels(family, distribution):
         columns["days"] if family.exposure else None,
     )
     expected = sm.GLM(response, design, distribution, exposure=exposure, missing="drop").fit()
+    weights = 1.0
+    if family.link == "log":
+        # The weights of `Link`, at the fitted count over the longest exposure.
+        fitted = np.exp(design @ expected.params) * (max(DAYS.values) if family.exposure else 1)
+        weights = 1 / np.hypot(1, 2 * fitted / max(family.response.values))
+        expected = sm.GLM(response, design, distribution, exposure=exposure, var_weights=weights).fit()
     coefficients, sums = fit_family(site, family)
     assert sums.record_count == expected.nobs
     assert np.abs((coefficients - expected.params) / expected.bse)[1:].max() < 0.1
-    assert sums.residual_square_sum == pytest.approx(np.square(expected.resid_response).sum(), rel=0.02)
+    assert sums.residual_square_sum == pytest.approx(
+        np.square(weights * expected.resid_response).sum(), rel=0.02
+    )
     errors = np.sqrt(expected.scale * np.linalg.inv(sums.information).diagonal())
     assert errors[1:] == pytest.approx(expected.bse[1:], rel=0.01)
+
+
+@pytest.mark.parametrize(
+    ("name", "values"), [("male", (0, 1)), ("region", (1, 0, 1)), ("pregnant", (1, 1)), ("drug", (1, 0))]
+)
+def test_filter_gives_the_fit_of_the_records_that_it_keeps(name, values):
+    columns = generate_columns()
+    is_kept = np.isin(columns[name], np.flatnonzero(values)) & ((name != "pregnant") | (columns["male"] == 0))
+    terms = TERMS[: 1 + (name != "drug")]
+    design = sm.add_constant(np.column_stack([columns["age"] / 12, columns["drug"]][: len(terms)]))
+    expected = sm.GLM(1.0 * columns["event"][is_kept], design[is_kept], sm.families.Binomial()).fit()
+    family = Family(Levels("event"), terms, "logit", filters=(Levels(name, values),))
+    coefficients, sums = fit_family(get_default_site(), family)
+    assert sums.record_count == is_kept.sum()
+    assert np.abs((coefficients - expected.params) / expected.bse)[1:].max() < 0.1
+
+
+def test_filter_on_the_response_compares_two_of_its_levels():
+    columns = generate_columns()
+    is_kept = columns["region"] != 1
+    family = Family(Levels("region", (0, 0, 1)), TERMS, "logit", filters=(Levels("region", (1, 0, 1)),))
+    design = sm.add_constant(np.column_stack([columns["age"] / 12, columns["drug"]]))[is_kept]
+    expected = sm.GLM(columns["region"][is_kept] / 2, design, sm.families.Binomial()).fit()
+    coefficients, _ = fit_family(get_default_site(), family)
+    assert np.abs((coefficients - expected.params) / expected.bse)[1:].max() < 0.1
+    # The offset is the log odds within the filter.
+    assert abs(coefficients[0]) < 0.01
+
+
+def test_term_that_a_filter_makes_constant_is_not_released():
+    family = Family(Levels("event"), TERMS, "logit", filters=(Levels("drug"),))
+    [sums] = get_default_site().compute_exact_sums(family)
+    assert sums.is_released.tolist() == [True, True, False]
+
+
+def test_family_with_a_variable_outside_the_dictionary_is_absent_unless_it_is_optional():
+    family = Family(Levels("event"), (*TERMS, (Levels("smoker"),)), "logit")
+    required, optional = get_default_site().compute_exact_sums(family, replace(family, optional=("smoker",)))
+    assert required is None and optional.is_released.tolist() == [True, True, True, False]
 
 
 def test_odds_ratio_of_a_very_rare_outcome_is_not_rounded():

@@ -46,7 +46,7 @@ _FULL_MASK = 2**_SET_SIZE - 1
 _LOGISTIC_DERIVATIVES = np.array([1.0, 0.25, 0.0963, 0.125, 0.128])
 # Likewise of 1 / sqrt(1 + exp(2 z)) up to order 3. The log link's weight is that function, and its fitted
 # value the mirror image. From order 1, they are also at most the tail factors times exp(2 z).
-_WEIGHT_DERIVATIVES = np.array([1.0, 0.385, 0.304, 0.487])
+_WEIGHT_DERIVATIVES = np.array([1.0, 0.385, 0.277, 0.533])
 _WEIGHT_TAIL_FACTORS = np.array([1.0, 2.0, 4.0])
 _LEVEL_STEP_COUNT = 12
 # The classes of sums that are limited separately. The last has the intercept and terms that may act like it.
