@@ -11,7 +11,7 @@ from fedcausal.ingest.table import MemoryTable, load_table
 from fedcausal.ingest.validation.repeated_visits import check_repeated_visits
 from fedcausal.protocol.dictionary import Derivation, Variable, build_dictionary
 from fedcausal.protocol.errors import InputError
-from fedcausal.site.lifecycle.snapshots import check_one_row_per_patient
+from fedcausal.site.lifecycle.export_checks import check_one_row_per_patient
 from tests.site import test_steward_commands
 from tests.site.test_steward_commands import run_command
 from tests.support.site_harness import DICTIONARY, generate_columns

@@ -13,6 +13,7 @@ from fedcausal.protocol.errors import FedcausalError, InputError
 if TYPE_CHECKING:
     import msgspec
 
+    from fedcausal.protocol.dictionary import Dictionary
     from fedcausal.site.lifecycle.commands import Approve
     from fedcausal.site.lifecycle.state import Approval, SiteConfig
     from fedcausal.site.storage.directory import SiteDirectory
@@ -64,6 +65,7 @@ def approve_study(
     )
     if refresh_interval is None and planned_refreshes is not None:
         refresh_interval = choose_refresh_interval(planned_refreshes)
+    dictionary = _fetch_dictionary(directory)
     while True:
         config = history.config
         current = config.approval or enrolment.get_default_approval(site_directory)
@@ -91,7 +93,7 @@ def approve_study(
                 or options.min_record_count > current.options.min_record_count
             )
         )
-        command = _review_approval(directory, config, approval)
+        command = _review_approval(directory, config, approval, dictionary)
         if not yes:
             typer.confirm("Approve?", abort=True)
         if directory.commit_command(command, expected=history):
@@ -105,7 +107,19 @@ def approve_study(
     _deliver_approval(directory, is_restriction)
 
 
-def _review_approval(directory: "SiteDirectory", config: "SiteConfig", approval: "Approval") -> "Approve":
+def _fetch_dictionary(directory: "SiteDirectory") -> "Dictionary | None":
+    from fedcausal.site.lifecycle.snapshots import fetch_dictionary
+
+    try:
+        return fetch_dictionary(directory.path, OPTIONAL_STEP_TIMEOUT)
+    except FedcausalError as error:
+        print_warning(f"this approves no later dictionary than that of the last snapshot: {error}")
+        return None
+
+
+def _review_approval(
+    directory: "SiteDirectory", config: "SiteConfig", approval: "Approval", dictionary: "Dictionary | None"
+) -> "Approve":
     """Print what `approval` means, and return its command.
 
     If the site would be left without an export, the command also replaces that, at the printed price.
@@ -114,20 +128,22 @@ def _review_approval(directory: "SiteDirectory", config: "SiteConfig", approval:
     from fedcausal.site.lifecycle.commands import Approve
     from fedcausal.site.lifecycle.transitions import apply_command
 
-    command = Approve(approval)
+    command = Approve(approval, dictionary=dictionary)
     forecast = build_forecast(directory, apply_command(config, command))
     site_output.print_approval(approval)
-    changed_names = config.list_changed_variables(directory.read_newest_snapshot())
+    changed_names = config.list_changed_variables(directory.read_newest_snapshot().dictionary)
     site_output.print_names(
         "Defined otherwise than at the last approval",
         sorted(set(changed_names) & set(approval.variable_names)),
     )
+    if dictionary:
+        site_output.print_dictionary_changes(forecast.config, dictionary)
     site_output.print_forecast_calendar(forecast)
     is_offered = forecast.config.list_offered_exports(directory.read_keys())
     price = forecast.quote_replacement() if forecast.has_released_export() else None
     if price and forecast.config.waiting_snapshot and not is_offered:
         print_line(f"The export is released under this approval as a correction, for rho {price.rho:.4g}.")
-        return Approve(approval, price)
+        return Approve(approval, price, dictionary)
     site_output.print_waiting_export(forecast, directory)
     return command
 
@@ -159,6 +175,8 @@ def _select_variables(
     variables: list[str] | None,
     exclude: list[str],
 ) -> tuple[str, ...]:
+    from fedcausal.site.lifecycle.enrolment import list_frozen_variables
+
     snapshot = directory.read_newest_snapshot()
     known_names = {name for item in config.list_snapshots() for name in item.dictionary.names}
     if not variables:
@@ -166,7 +184,7 @@ def _select_variables(
             raise InputError("the conflicting approvals share no variable; pass --variables")
         names = known_names.intersection(approval.variable_names)
     elif variables == ["all"]:
-        names = set(directory.open_cohort(snapshot.cohorts[0]).variable_names)
+        names = set(list_frozen_variables(directory))
     else:
         names = set(split_names(",".join(variables)))
     excluded_names = set(split_names(",".join(exclude)))

@@ -108,6 +108,17 @@ def print_approval(approval: "Approval") -> None:
     )
 
 
+def print_dictionary_changes(config: "SiteConfig", dictionary: "Dictionary") -> None:
+    """Compare the study's `dictionary` with that of the newest snapshot."""
+    frozen_names = config.newest_snapshot.dictionary.names if config.newest_snapshot else ()
+    print_names("New in the study, and not released", sorted(set(dictionary.names).difference(frozen_names)))
+    if changed_names := config.list_changed_variables(dictionary):
+        print_warning(
+            f"the study's dictionary defines {', '.join(changed_names)} otherwise, and is not approved. Run "
+            "`fedcausal site snapshot` again, and then this command"
+        )
+
+
 def print_calendar(calendar: "Calendar") -> None:
     export_rho, dates = calendar.export_price.rho, calendar.export_dates
     print_line(f"Lifetime budget: rho {calendar.lifetime_rho:g} (epsilon {calendar.lifetime_epsilon:.2f})")
@@ -184,7 +195,7 @@ def print_waiting_export(forecast: "Forecast", directory: "SiteDirectory") -> No
         return None
     if config.effective_approval is None:
         return print_line(f"Next: {approve_command}")
-    if changed_names := config.list_changed_variables(snapshot):
+    if changed_names := config.list_changed_variables(snapshot.dictionary):
         return print_warning(
             f"the dictionary has changed the definition of {', '.join(changed_names)}, so the export waits "
             f"for `{approve_command}`"

@@ -90,7 +90,7 @@ def freeze_data(
 
     It needs patient_id in the mapping file, or --one-row-per-patient.
     """
-    from fedcausal.site.lifecycle import snapshots
+    from fedcausal.site.lifecycle import export_checks, snapshots
     from fedcausal.site.storage.directory import SiteDirectory
 
     directory = SiteDirectory(site_directory)
@@ -115,7 +115,7 @@ def freeze_data(
             'in the mapping file, as in patient_id = "mrn", or pass --one-row-per-patient if there is none'
         )
     if not allows_absent_variables:
-        snapshots.check_renamed_columns(directory, source)
+        export_checks.check_renamed_columns(directory, source)
     if add:
         entry = snapshots.add_cohort(site_directory, source, mapping_path=mapping, is_trial=False)
         return _report_addition(directory, entry)
@@ -125,9 +125,12 @@ def freeze_data(
     return _report_export(directory, entry)
 
 
-def _report_export(directory: "SiteDirectory", entry: "CohortEntry") -> None:
+def _report_export(directory: "SiteDirectory", entry: "CohortEntry | None") -> None:
     from fedcausal.site.lifecycle.calendar_updates import build_forecast
 
+    if entry is None:
+        print_line("These records are in service already. The waiting export stays, unless you retract it.")
+        return
     site_recovery.publish_history(directory)
     site_output.print_entry(entry, directory.read_newest_snapshot().dictionary)
     if directory.read_config().approval:

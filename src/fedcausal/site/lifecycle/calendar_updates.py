@@ -87,7 +87,7 @@ def quote_replacement(forecast: Forecast) -> Price:
     config = forecast.config
     if config.waiting_snapshot is None:
         raise InputError("no export is waiting; freeze the corrected one with `fedcausal site snapshot`")
-    if config.effective_approval is None or config.list_changed_variables(config.waiting_snapshot):
+    if config.effective_approval is None or config.list_changed_variables(config.waiting_snapshot.dictionary):
         raise InputError("the waiting export is not approved; run `fedcausal site approve`")
     if (price := forecast.quote_replacement()) is None:
         start_date = forecast.find_start_date()

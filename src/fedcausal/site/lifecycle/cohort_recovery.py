@@ -6,13 +6,15 @@ changes neither the history nor any cohort id, and an export that was overwritte
 
 import secrets
 import shutil
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 
+from fedcausal.ingest.digest import compute_content_digest
+from fedcausal.ingest.errors import CorruptCohortError
 from fedcausal.ingest.frozen.cohort import compute_projection_digest, freeze_cohort, open_cohort
 from fedcausal.ingest.mapping.mapping_file import SiteMapping, read_mapping
 from fedcausal.ingest.sources.source import open_source
@@ -26,7 +28,7 @@ from fedcausal.ingest.validation.identifiers import (
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import sync_directory
-from fedcausal.site.lifecycle.state import CohortEntry, SiteConfig, Snapshot
+from fedcausal.site.lifecycle.state import CohortEntry, SiteConfig, Snapshot, list_columns
 from fedcausal.site.storage.cohort_files import (
     IDENTIFIERS_FILE_NAME,
     change_cohorts,
@@ -62,6 +64,10 @@ def recover_cohorts(
     """
     with change_cohorts(directory, is_recovery=True):
         config, failures = directory.read_config(), []
+        if is_attended:
+            _delete_damaged_cohorts(
+                directory, (entry for item in config.list_snapshots() for entry in item.cohorts)
+            )
         earlier_lost = _list_lost_entries(directory, config)
         for snapshot in config.list_snapshots():
             recovery = _SnapshotRecovery(directory, snapshot, is_attended)
@@ -80,6 +86,28 @@ def recover_cohorts(
     return RecoveryResult(len(earlier_lost) - len(lost), lost, list(dict.fromkeys(failures)))
 
 
+def recover_from_copy(directory: SiteDirectory, copy: CohortEntry) -> None:
+    """Recover each lost or damaged cohort that has the patients of `copy`, which the steward has just frozen.
+
+    An empty one recovers nothing, because it may be the next night's. The caller is inside `change_cohorts`.
+    """
+    for snapshot in directory.read_config().list_snapshots() if copy.row_count else ():
+        equal_entries = (item for item in snapshot.cohorts if item.content_digest == copy.content_digest)
+        _delete_damaged_cohorts(directory, equal_entries)
+        recovery = _SnapshotRecovery(directory, snapshot, is_attended=True)
+        recovery.install_cohort(directory.get_cohort_path(copy), may_move=False)
+
+
+def _delete_damaged_cohorts(directory: SiteDirectory, entries: Iterable[CohortEntry]) -> None:
+    """Only a pass over the records finds a chunk with a wrong checksum. The cohort then counts as lost."""
+    for entry in entries:
+        if not is_lost_cohort(directory, entry):
+            try:
+                compute_content_digest(directory.open_cohort(entry))
+            except CorruptCohortError:
+                shutil.rmtree(directory.get_cohort_path(entry))
+
+
 def _list_lost_entries(directory: SiteDirectory, config: SiteConfig) -> list[CohortEntry]:
     """An addition can be in both snapshots. A retracted one is recovered if possible, but is not needed."""
     snapshots = config.list_valid_snapshots()
@@ -88,7 +116,7 @@ def _list_lost_entries(directory: SiteDirectory, config: SiteConfig) -> list[Coh
 
 
 def _freeze_empty_cohort(directory: SiteDirectory, dictionary: Dictionary) -> Path:
-    variables = dictionary.variables
+    variables = map(dictionary.get_variable, list_columns(dictionary, dictionary.names))
     columns = {item.name: np.empty(0, np.uint8 if item.is_discrete else np.float32) for item in variables}
     return _freeze_table(directory, MemoryTable(columns), np.empty(0, np.uint64))
 

@@ -6,6 +6,7 @@ from datetime import date
 
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.reservations import Charge
+from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.epochs import Price
 from fedcausal.site.lifecycle.state import Approval, CohortEntry, Section, Snapshot
 
@@ -46,6 +47,8 @@ class Approve:
     approval: Approval
     # Also a `Replace`, for an approval that does not permit the export in service.
     replacement_price: Price | None = None
+    # The study's. It is approved too, unless it defines an approved variable otherwise.
+    dictionary: Dictionary | None = None
 
 
 @dataclass(frozen=True)

@@ -101,9 +101,14 @@ def get_default_approval(site_directory: Path) -> Approval:
     A column that a later export adds is therefore not released until the steward approves it.
     """
     directory = SiteDirectory(site_directory)
-    return directory.read_config().approval or Approval(
-        directory.open_cohort(directory.read_newest_snapshot().cohorts[0]).variable_names
-    )
+    return directory.read_config().approval or Approval(list_frozen_variables(directory))
+
+
+def list_frozen_variables(directory: SiteDirectory) -> tuple[str, ...]:
+    """Return the variables of the newest full export. No others are released."""
+    snapshot = directory.read_newest_snapshot()
+    columns = directory.open_cohort(snapshot.cohorts[0]).variable_names
+    return snapshot.dictionary.select_definitions(columns).names
 
 
 def approve_study(site_directory: Path, approval: Approval) -> None:

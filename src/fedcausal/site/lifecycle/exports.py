@@ -13,6 +13,7 @@ from fedcausal.privacy.reservations import (
     list_released_reservations,
     sum_committed_rhos,
 )
+from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.epochs import PLAN_ROUNDS, Price, get_epoch
 from fedcausal.site.lifecycle import additions
 from fedcausal.site.lifecycle.commands import AdvanceDate, Projection
@@ -24,6 +25,7 @@ from fedcausal.site.lifecycle.state import (
     SiteConfig,
     Snapshot,
     WaitingAdditions,
+    list_columns,
 )
 
 # The count that selects the default calendar has this share of a floor: a deviation of 1,000 by default.
@@ -40,14 +42,21 @@ def advance_calendar(config: SiteConfig, command: AdvanceDate) -> SiteConfig:
     if config.table is None or config.table.options != approval.options:
         config = _rebuild_table(config, approval.options, command)
     waiting = config.waiting_snapshot
-    if config.table and waiting and not config.list_changed_variables(waiting):
-        digests = {*config.dictionary_digests, compute_dictionary_digest(waiting.dictionary)}
-        config = _start_export(replace(config, dictionary_digests=tuple(sorted(digests))), approval, command)
+    if config.table and waiting and not config.list_changed_variables(waiting.dictionary):
+        config = _start_export(approve_dictionary(config, waiting.dictionary), approval, command)
     if config.waiting_snapshot is None:
         config = replace(config, replacement_price=None)
     if export := additions.get_extensible_export(config):
         return replace(config, export=additions.process_count_date(export, command.today, command.keys))
     return config
+
+
+def approve_dictionary(config: SiteConfig, dictionary: Dictionary) -> SiteConfig:
+    """Let the site serve under `dictionary`, unless that defines an approved variable otherwise."""
+    if config.list_changed_variables(dictionary):
+        return config
+    digests = {*config.dictionary_digests, compute_dictionary_digest(dictionary)}
+    return replace(config, dictionary_digests=tuple(sorted(digests)))
 
 
 def _is_outdated(export: Export, approval: Approval | None, command: AdvanceDate) -> bool:
@@ -101,7 +110,9 @@ def _start_export(config: SiteConfig, approval: Approval, command: AdvanceDate) 
     """Put the waiting export into service if its period includes it, or at the steward's price."""
     snapshot, table, current, keys = config.waiting_snapshot, config.table, config.export, command.keys
     assert snapshot and table
-    projection = command.project_entry(snapshot.cohorts[0], approval.variable_names)
+    projection = command.project_entry(
+        snapshot.cohorts[0], list_columns(snapshot.dictionary, approval.variable_names)
+    )
     if projection is None:
         return config
     if current and (unchanged := _renew_export(current, snapshot, projection, approval, command)):
@@ -145,7 +156,7 @@ def _describe_export(
     command: AdvanceDate,
 ) -> Export:
     """Return an export without cohorts."""
-    variables = tuple(map(snapshot.dictionary.get_variable, projection.variable_names))
+    variables = snapshot.dictionary.select_definitions(projection.variable_names).variables
     min_record_count, scope = approval.options.min_record_count, command.keys.answer_scope
     return Export(snapshot, variables, min_record_count, reservation, (), approval.variable_names, scope)
 

@@ -36,7 +36,9 @@ def merge_histories(local: History, other: History | None) -> History:
     entry_id = compute_digest(encode_canonical([local.compute_head_digest(), other.compute_head_digest()]))
     created_at = max(entry.created_at for entry in (*local_entries, *other_entries))
     merge_entry = HistoryEntry(entry_id[:16], MERGE_NAME, created_at, contested_sections)
-    return History(replace(config, has_pending_decision=True), (*other.entries, *local_entries, merge_entry))
+    digests = tuple(sorted({*local.config.dictionary_digests, *config.dictionary_digests}))
+    config = replace(config, dictionary_digests=digests, has_pending_decision=True)
+    return History(config, (*other.entries, *local_entries, merge_entry))
 
 
 def _copy_section(source: SiteConfig, target: SiteConfig, section: Section) -> SiteConfig:
@@ -62,7 +64,10 @@ def _merge_section(
 
 
 def _merge_approvals(local: SiteConfig, other: SiteConfig) -> SiteConfig:
-    if (local.approval, local.approved_variables) == (other.approval, other.approved_variables):
+    decisions = [
+        (item.approval, item.approved_variables, item.approved_follow_ups) for item in (local, other)
+    ]
+    if decisions[0] == decisions[1]:
         return replace(
             other, has_approval_conflict=local.has_approval_conflict and other.has_approval_conflict
         )

@@ -2,43 +2,35 @@
 
 import secrets
 import time
-from collections.abc import Sequence
-from contextlib import suppress
 from pathlib import Path
 
-import numpy as np
-from msgspec.structs import replace
-
-from fedcausal.ingest.errors import CorruptCohortError
-from fedcausal.ingest.frozen.cohort import FrozenTable, compute_projection_digest, freeze_cohort, open_cohort
+from fedcausal.ingest.frozen.cohort import freeze_cohort, open_cohort
 from fedcausal.ingest.sources.source import MappedSource, adapt_table
-from fedcausal.ingest.table import CohortTable, ProjectedTable
+from fedcausal.ingest.table import CohortTable
 from fedcausal.ingest.validation.identifiers import (
-    PATIENT_IDENTIFIER_NAME,
-    Hashes,
-    check_undeclared_identifiers,
-    count_shared_identifiers,
-    hash_earlier_spellings,
-    hash_identifiers,
     write_identifier_hashes,
 )
-from fedcausal.ingest.validation.missing_codes import check_missing_codes
-from fedcausal.ingest.validation.repeated_visits import check_repeated_visits
-from fedcausal.ingest.validation.repeats import check_patient_count, check_repeated_records
-from fedcausal.ingest.validation.totals import check_totals
 from fedcausal.protocol.dictionary import Dictionary
-from fedcausal.protocol.errors import FedcausalError, InputError
-from fedcausal.protocol.text_values import fold_column_name
+from fedcausal.protocol.errors import InputError
 from fedcausal.runtime.calendar_clock import get_today
 from fedcausal.site.lifecycle import commands
-from fedcausal.site.lifecycle.state import CohortEntry, Snapshot
+from fedcausal.site.lifecycle.cohort_recovery import recover_from_copy
+from fedcausal.site.lifecycle.export_checks import (
+    check_frozen_records,
+    check_one_row_per_patient,
+    check_shared_identifiers,
+    find_comparison_obstacle,
+    has_same_records,
+    is_same_addition,
+    keep_additions,
+    open_intact_cohorts,
+)
+from fedcausal.site.lifecycle.state import CohortEntry, Snapshot, list_columns
 from fedcausal.site.service.replicated_history import open_link
 from fedcausal.site.storage.cohort_files import (
     IDENTIFIERS_FILE_NAME,
     change_cohorts,
     compute_identifier_digest,
-    is_lost_cohort,
-    read_hashes,
 )
 from fedcausal.site.storage.directory import SiteDirectory
 
@@ -61,21 +53,26 @@ def take_snapshot(
     mapping_path: Path | None = None,
     may_shrink: bool = True,
     is_trial: bool = True,
-) -> CohortEntry:
+) -> CohortEntry | None:
     """Make `table` the waiting export, and return its entry.
 
     Without `may_shrink`, a full export that is frozen again keeps its additions, and one that would drop
-    records by mistake is refused. A trial may resample its patients. The steward's commands are not trials.
+    records by mistake is refused. Return None for a repeat of the export in service while another one waits.
+    A trial may resample its patients. The steward's commands are not trials.
     """
     directory, table = SiteDirectory(site_directory), adapt_table(table, dictionary)
     with change_cohorts(directory):
         entry = _freeze_entry(directory, table, mapping_path)
         if not is_trial:
             check_one_row_per_patient(table, directory.open_cohort(entry))
+        recover_from_copy(directory, entry)
         while True:
             history, snapshot = directory.read_history(), Snapshot(dictionary, (entry,))
             if not may_shrink:
-                snapshot = _keep_additions(directory, table, snapshot, history.config.list_valid_snapshots())
+                earlier = history.config.list_valid_snapshots()
+                if [has_same_records(directory, entry, item.cohorts[0]) for item in earlier] == [True, False]:
+                    return None
+                snapshot = keep_additions(directory, table, snapshot, earlier[-1] if earlier else None)
             if directory.commit_command(commands.Refresh(snapshot), expected=history):
                 return entry
 
@@ -107,85 +104,25 @@ def add_cohort(
                 "a refresh changed the dictionary while the export was opened; repeat the command"
             )
         compared = [newest.cohorts[0], *newest.cohorts[1:][-_MAX_COMPARED_ADDITION_COUNT:]]
-        earlier_records = _open_intact_cohorts(directory, compared)
+        earlier_records = open_intact_cohorts(directory, compared)
         entry = _freeze_entry(directory, table, mapping_path, next(iter(earlier_records), None))
+        recover_from_copy(directory, entry)
         valid_entries = (other for snapshot in config.list_valid_snapshots() for other in snapshot.cohorts)
-        if entry.row_count and any(_is_same_addition(directory, entry, other) for other in valid_entries):
+        if entry.row_count and any(is_same_addition(directory, entry, other) for other in valid_entries):
             return None
         disjoint_names = set[str]()
         for snapshot in reversed(config.list_snapshots()):
             # An export in service that cannot be compared does not get the patients. The waiting one does.
-            if cause := _find_comparison_obstacle(directory, entry, snapshot.cohorts, is_known_disjoint):
+            if cause := find_comparison_obstacle(directory, entry, snapshot.cohorts, is_known_disjoint):
                 if not disjoint_names:
                     raise InputError(f"cannot check that the cohort's patients are new{cause}")
                 continue
-            _check_shared_identifiers(directory, table, entry, snapshot.cohorts)
+            check_shared_identifiers(directory, table, entry, snapshot.cohorts)
             disjoint_names.update(other.directory_name for other in snapshot.cohorts)
         if not is_trial:
             check_one_row_per_patient(table, directory.open_cohort(entry), earlier_records)
         directory.commit_command(commands.Add(entry, disjoint_names, get_today(), directory.read_keys()))
         return entry
-
-
-def check_frozen_records(
-    directory: SiteDirectory,
-    table: MappedSource,
-    records: CohortTable,
-    earlier_records: CohortTable | None = None,
-) -> Hashes | None:
-    """Validate `records`, the frozen copy of `table`, and return its identifier hashes if it has any."""
-    hashes = None
-    if table.has_identifiers:
-        hashes = hash_identifiers(table, directory.read_keys().identifier_key)
-        if len(hashes) != records.row_count:
-            raise InputError("the export changed while it was being read; repeat the command")
-    check_missing_codes(table, records, earlier_records)
-    check_totals(table, records)
-    return hashes
-
-
-def check_one_row_per_patient(
-    table: MappedSource, records: CohortTable, earlier_records: Sequence[CohortTable] = ()
-) -> None:
-    """Refuse evident repeats that no declared identifier shows. `records` is the frozen copy of `table`."""
-    check_undeclared_identifiers(table)
-    # Each comparison uses the columns that all its cohorts have, so one narrow cohort must not be in all.
-    names = frozenset(records.variable_names)
-    for shared_names in dict.fromkeys(
-        names.intersection(item.variable_names) for item in (*earlier_records, records)
-    ):
-        holders = [item for item in earlier_records if shared_names.issubset(item.variable_names)]
-        check_repeated_records(records, holders)
-    if not table.has_identifiers:
-        check_patient_count(records)
-        # A derived variable agrees wherever its inputs do, also between distinct patients.
-        measured_names = names.difference(derivation.name for derivation in table.dictionary.derivations)
-        if measured_names:
-            check_repeated_visits(ProjectedTable(records, tuple(sorted(measured_names))))
-
-
-def check_renamed_columns(directory: SiteDirectory, source: MappedSource) -> None:
-    """Raise InputError if `source` ignores a column and lacks an approved variable of the earlier exports."""
-    config = directory.read_config()
-    snapshot = config.newest_snapshot
-    if snapshot is None:
-        return
-    tables = _open_intact_cohorts(directory, [snapshot.cohorts[0], snapshot.cohorts[-1]])
-    absent_names = set(source.dictionary.names).difference(source.variable_names)
-    absent_names.intersection_update(*(table.variable_names for table in tables))
-    if config.approval:
-        absent_names.intersection_update(config.approval.variable_names)
-    ignored_columns = [
-        name
-        for name in source.ignored_columns
-        if not PATIENT_IDENTIFIER_NAME.fullmatch(fold_column_name(name))
-    ]
-    if tables and absent_names and ignored_columns:
-        raise InputError(
-            f"{source.name} has no column for {', '.join(sorted(absent_names))}, which the snapshot has, and "
-            f"these columns would be ignored: {', '.join(map(repr, ignored_columns))}. If one was renamed, "
-            "set its `column` in the mapping file; otherwise pass --allow-absent-variables"
-        )
 
 
 def _freeze_entry(
@@ -209,155 +146,10 @@ def _freeze_entry(
         export_path=table.provenance.location,
         key_fingerprint=directory.read_key_fingerprint(),
         identifier_digest="" if hashes is None else compute_identifier_digest(hashes),
-        omitted_names=tuple(sorted(set(table.dictionary.names).difference(table.variable_names))),
+        omitted_names=tuple(
+            sorted(
+                set(list_columns(table.dictionary, table.dictionary.names)).difference(table.variable_names)
+            )
+        ),
         row_count=records.row_count,
     )
-
-
-def _open_intact_cohorts(directory: SiteDirectory, cohorts: Sequence[CohortEntry]) -> list[FrozenTable]:
-    tables = []
-    for cohort in cohorts:
-        # A lost or damaged cohort has nothing to protect.
-        with suppress(FedcausalError):
-            tables.append(directory.open_cohort(cohort))
-    return tables
-
-
-def _has_same_records(directory: SiteDirectory, entry: CohortEntry, other: CohortEntry) -> bool:
-    """Return whether the entries are equal in the columns that both have."""
-    if entry.content_digest == other.content_digest:
-        return True
-    with suppress(CorruptCohortError):
-        table, other_table = directory.open_cohort(entry), directory.open_cohort(other)
-        names = sorted(set(table.variable_names).intersection(other_table.variable_names))
-        return table.row_count == other_table.row_count and (
-            compute_projection_digest(directory.get_cohort_path(entry), table, names)
-            == compute_projection_digest(directory.get_cohort_path(other), other_table, names)
-        )
-    return False
-
-
-def _is_same_addition(directory: SiteDirectory, entry: CohortEntry, other: CohortEntry) -> bool:
-    """A few new patients can have the values of earlier ones, so the identifiers must be equal too."""
-    if other.row_count not in (0, entry.row_count) or not _has_same_records(directory, entry, other):
-        return False
-    if not _can_compare_identifiers(entry, other):
-        return True
-    return not is_lost_cohort(directory, other) and np.array_equal(
-        read_hashes(directory, entry), read_hashes(directory, other)
-    )
-
-
-def _keep_additions(
-    directory: SiteDirectory, table: MappedSource, snapshot: Snapshot, earlier: Sequence[Snapshot]
-) -> Snapshot:
-    """Return `snapshot` with the additions of the last of `earlier` that has the same full export.
-
-    So a new dictionary or a new column removes no record. Raise InputError if records would be dropped.
-    """
-    (entry,), dictionary = snapshot.cohorts, snapshot.dictionary
-    for item in reversed(earlier):
-        first, *additions = item.cohorts
-        # The frozen codes have the meaning that the earlier dictionary gave them.
-        changed_names = {
-            variable.name for variable in set(item.dictionary.variables) - set(dictionary.variables)
-        }
-        if _has_same_records(directory, entry, first) and all(
-            changed_names.issubset(other.omitted_names) and other.key_fingerprint == entry.key_fingerprint
-            for other in additions
-        ):
-            _check_shared_identifiers(directory, table, entry, additions)
-            new_names = set(dictionary.names).difference(item.dictionary.names)
-            kept = (
-                replace(other, omitted_names=tuple(sorted(new_names.union(other.omitted_names))))
-                for other in additions
-            )
-            return replace(snapshot, cohorts=(entry, *kept))
-    if earlier:
-        _check_dropped_records(directory, entry, earlier[-1])
-    if not entry.row_count:
-        raise InputError(
-            f"{entry.export_path or 'the export'} has no records; only --add and --replace accept that"
-        )
-    return snapshot
-
-
-def _check_dropped_records(directory: SiteDirectory, entry: CohortEntry, earlier: Snapshot) -> None:
-    """Raise InputError if `entry` looks like an addition, or like `earlier` without its additions."""
-    first_count, *added_counts = (
-        other.row_count if is_lost_cohort(directory, other) else directory.open_cohort(other).row_count
-        for other in earlier.cohorts
-    )
-    if 2 * entry.row_count < (old_count := first_count + sum(added_counts)):
-        raise InputError(
-            f"the export has {entry.row_count:,} records and would replace a snapshot of {old_count:,}; "
-            "pass --add if it holds only new patients, or --replace to delete the snapshot's records"
-        )
-    lacks_additions = entry.row_count == first_count
-    if any(added_counts) and not _find_comparison_obstacle(directory, entry, earlier.cohorts, False):
-        hashes = read_hashes(directory, entry)
-        first_shared_count, *shared_counts = (
-            other.has_identifiers and count_shared_identifiers(hashes, read_hashes(directory, other))
-            for other in earlier.cohorts
-        )
-        lacks_additions = first_shared_count > 0 and not any(shared_counts)
-    if any(added_counts) and lacks_additions:
-        raise InputError(
-            f"the export lacks the snapshot's {sum(added_counts):,} added records, which cannot be kept "
-            "because values or definitions have changed since they were frozen. Export all patients, or pass "
-            "--replace to delete the additions"
-        )
-
-
-def _can_compare_identifiers(entry: CohortEntry, other: CohortEntry) -> bool:
-    """`entry` is newly frozen. Hashes under different secrets never match."""
-    return entry.has_identifiers and other.has_identifiers and other.key_fingerprint == entry.key_fingerprint
-
-
-def _check_shared_identifiers(
-    directory: SiteDirectory, table: MappedSource, entry: CohortEntry, others: Sequence[CohortEntry]
-) -> None:
-    others = [
-        item
-        for item in others
-        if _can_compare_identifiers(entry, item) and not is_lost_cohort(directory, item)
-    ]
-    if not others:
-        return
-    # Only a cohort of format 1 has identifiers and no `export_path`.
-    has_format_1 = any(other.export_path is None for other in others)
-    earlier_hashes = hash_earlier_spellings(table, directory.read_keys().identifier_key, has_format_1)
-    hashes = np.union1d(read_hashes(directory, entry), earlier_hashes)
-    if shared_count := sum(count_shared_identifiers(hashes, read_hashes(directory, item)) for item in others):
-        raise InputError(
-            f"{shared_count} of the cohort's patients are already in the snapshot, or were retracted from "
-            "it; export only new patients, or take a new snapshot of all of them with --replace"
-        )
-
-
-def _find_comparison_obstacle(
-    directory: SiteDirectory, entry: CohortEntry, others: Sequence[CohortEntry], is_known_disjoint: bool
-) -> str:
-    """Return why identifiers cannot show that `entry` is disjoint from `others`, as the end of a message."""
-    if lost := [other for other in others if is_lost_cohort(directory, other)]:
-        return (
-            f", because {len(lost)} earlier cohorts are lost, such as that of "
-            f"{lost[0].export_path or time.ctime(lost[0].frozen_at)}; run `fedcausal site recover` first, or "
-            "take a new snapshot with --replace"
-        )
-    if is_known_disjoint:
-        return ""
-    others = [other for other in others if other.has_identifiers or directory.open_cohort(other).row_count]
-    if unidentified := [cohort for cohort in (entry, *others) if not cohort.has_identifiers]:
-        locations = dict.fromkeys(cohort.export_path or "an earlier export" for cohort in unidentified[:3])
-        return (
-            f": --add needs identifiers, but no patient_id was declared for {', '.join(locations)}. Declare "
-            "it in the mapping file, and run `snapshot` on all earlier patients, which costs nothing if the "
-            "export is unchanged. Without an identifier column, use `snapshot` in place of --add"
-        )
-    if not all(_can_compare_identifiers(entry, other) for other in others):
-        return (
-            ", because an earlier cohort's identifiers may be hashed under another secret; take a new "
-            "snapshot of all patients"
-        )
-    return ""

@@ -11,13 +11,19 @@ from msgspec.structs import replace
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.prices import BudgetOptions, PriceTable
 from fedcausal.privacy.reservations import Charge, Reservation
-from fedcausal.protocol.dictionary import Dictionary, Variable
+from fedcausal.protocol.dictionary import Dictionary, FollowUp, Variable
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
 
 
 class _Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     pass
+
+
+def list_columns(dictionary: Dictionary, variable_names: Iterable[str]) -> tuple[str, ...]:
+    """Return `variable_names` with the columns of follow-up time that they need, ascending."""
+    names = set(variable_names)
+    return tuple(sorted(names.union(dictionary.list_time_names(names))))
 
 
 class Approval(_Record, frozen=True):
@@ -55,7 +61,7 @@ class CohortEntry(_Record, frozen=True):
     key_fingerprint: str = ""
     # Of the identifier hashes. Empty without identifiers, and if a release before 0.7.0 froze the cohort.
     identifier_digest: str = ""
-    # The variables that the frozen copy lacks, whether or not the export has them.
+    # The columns that the frozen copy lacks, whether or not the export has them.
     omitted_names: tuple[str, ...] = ()
     # Exact. An entry of a release before 0.8.0 has 0 until its export enters service.
     row_count: int = 0
@@ -141,6 +147,8 @@ class SiteConfig(_Record, frozen=True):
     approval: Approval | None = None
     # The approved variables as they were defined at the approval.
     approved_variables: tuple[Variable, ...] = ()
+    # The follow-ups of those variables, each of which also releases a column of times.
+    approved_follow_ups: tuple[FollowUp, ...] = ()
     # Two copies of the directory got different approvals. `approval` is only the default for the next one.
     has_approval_conflict: bool = False
     # Frozen, and not yet in service.
@@ -152,7 +160,7 @@ class SiteConfig(_Record, frozen=True):
     previous_export: Export | None = None
     # What an outdated copy of the directory froze, without knowing of `export` and `waiting_snapshot`.
     conflicting_snapshot: Snapshot | None = None
-    # Of each dictionary that a snapshot was frozen under, and whose definitions the steward has approved.
+    # Of each dictionary whose definitions the steward has approved. A merge unites them.
     dictionary_digests: tuple[str, ...] = ()
     table: PriceTable | None = None
     # Drawn once in the site's life to select the default calendar, and paid for by `size_charge`.
@@ -216,11 +224,12 @@ class SiteConfig(_Record, frozen=True):
         snapshots = filter(None, (*self.list_snapshots(), self.conflicting_snapshot))
         return {cohort.directory_name for snapshot in snapshots for cohort in snapshot.cohorts}
 
-    def list_changed_variables(self, snapshot: Snapshot) -> list[str]:
-        """Return the approved names that `snapshot` defines otherwise. They need a new approval."""
+    def list_changed_variables(self, dictionary: Dictionary) -> list[str]:
+        """Return the approved names that `dictionary` defines otherwise. They need a new approval."""
         names = set(self.approval.variable_names if self.approval else ())
-        changed = set(snapshot.dictionary.variables).difference(self.approved_variables)
-        return sorted(variable.name for variable in changed if variable.name in names)
+        changed_names = {item.name for item in set(dictionary.variables).difference(self.approved_variables)}
+        changed_names.update(item.name for item in set(dictionary.follow_ups) - set(self.approved_follow_ups))
+        return sorted(names & changed_names)
 
 
 # A group of fields that commands decide together. Commands in different sections never conflict.
@@ -229,14 +238,13 @@ SECTION_FIELDS: dict[Section, tuple[str, ...]] = {
     "cluster": ("cluster_fingerprint", "confirmed_generation"),
     "checkpoint": ("checkpoint_path",),
     "withdrawal": ("is_withdrawn",),
-    "approval": ("approval", "approved_variables", "has_approval_conflict"),
+    "approval": ("approval", "approved_variables", "approved_follow_ups", "has_approval_conflict"),
     "records": (
         "waiting_snapshot",
         "replacement_price",
         "export",
         "previous_export",
         "conflicting_snapshot",
-        "dictionary_digests",
         "table",
         "noisy_record_count",
         "size_charge",

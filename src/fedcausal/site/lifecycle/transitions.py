@@ -3,11 +3,10 @@
 from msgspec.structs import replace
 
 from fedcausal.privacy.prices import MIN_LIFETIME_RHO
-from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle import additions, commands
-from fedcausal.site.lifecycle.exports import advance_calendar
-from fedcausal.site.lifecycle.state import Approval, SiteConfig, Snapshot
+from fedcausal.site.lifecycle.exports import advance_calendar, approve_dictionary
+from fedcausal.site.lifecycle.state import SiteConfig, Snapshot
 
 
 def apply_command(config: SiteConfig, command: commands.Command) -> SiteConfig:
@@ -25,8 +24,8 @@ def apply_command(config: SiteConfig, command: commands.Command) -> SiteConfig:
             return replace(config, confirmed_generation=max(config.confirmed_generation, generation))
         case commands.MoveCheckpoint(path):
             return replace(config, checkpoint_path=path)
-        case commands.Approve(approval, replacement_price):
-            return _approve_study(config, approval, replacement_price)
+        case commands.Approve():
+            return _approve_study(config, command)
         case commands.LowerBudget(missing_rho):
             return _lower_budget(config, missing_rho)
         case commands.Withdraw():
@@ -51,20 +50,26 @@ def _record_decision(config: SiteConfig, **changes: object) -> SiteConfig:
     return replace(config, has_pending_decision=True, **changes)
 
 
-def _approve_study(config: SiteConfig, approval: Approval, replacement_price: Price | None) -> SiteConfig:
+def _approve_study(config: SiteConfig, command: commands.Approve) -> SiteConfig:
     if not (snapshots := config.list_snapshots()):
         raise InputError("the site has no snapshot to approve; run `fedcausal site snapshot` first")
-    variables = {item.name: item for snapshot in snapshots for item in snapshot.dictionary.variables}
-    for name in set(approval.variable_names).difference(variables):
-        snapshots[-1].dictionary.get_index(name)
-    return _record_decision(
+    # An export in service can have a variable that the newest dictionary has dropped.
+    dictionaries = {name: item.dictionary for item in snapshots for name in item.dictionary.names}
+    variables, follow_ups = [], []
+    for name in sorted(set(command.approval.variable_names)):
+        dictionary = dictionaries.get(name, snapshots[-1].dictionary)
+        variables.append(dictionary.variables[dictionary.get_index(name)])
+        follow_ups.append(dictionary.get_follow_up(name))
+    config = _record_decision(
         config,
-        approval=approval,
-        approved_variables=tuple(variables[name] for name in sorted(set(approval.variable_names))),
+        approval=command.approval,
+        approved_variables=tuple(variables),
+        approved_follow_ups=tuple(filter(None, follow_ups)),
         has_approval_conflict=False,
         is_withdrawn=False,
-        replacement_price=replacement_price or config.replacement_price,
+        replacement_price=command.replacement_price or config.replacement_price,
     )
+    return approve_dictionary(config, command.dictionary) if command.dictionary else config
 
 
 def _lower_budget(config: SiteConfig, missing_rho: float) -> SiteConfig:

@@ -25,7 +25,8 @@ from fedcausal.queries.marginal.answer import MEDIAN_INDEX, QUANTILE_PROBABILITI
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.site.calendar_report import Calendar, build_calendar
 from fedcausal.site.lifecycle.calendar_updates import Forecast
-from fedcausal.site.lifecycle.snapshots import check_frozen_records, check_one_row_per_patient
+from fedcausal.site.lifecycle.export_checks import check_frozen_records, check_one_row_per_patient
+from fedcausal.site.lifecycle.state import list_columns
 from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
 from fedcausal.site.storage.directory import SiteDirectory
 
@@ -78,7 +79,8 @@ def preview_cohort(table: CohortTable, dictionary: Dictionary, forecast: Forecas
     """Before the first approval, it assumes the default one."""
     approval, charges = forecast.config.approval, forecast.charges
     options = approval.options if approval else BudgetOptions()
-    names = tuple(name for name in table.variable_names if not approval or name in approval.variable_names)
+    frozen_names = dictionary.select_definitions(table.variable_names).names
+    names = tuple(name for name in frozen_names if not approval or name in approval.variable_names)
     price_table = forecast.config.table or build_price_table(
         options, sum_committed_rhos(charges, ()), table.row_count, get_epoch(forecast.today)
     )
@@ -86,7 +88,8 @@ def preview_cohort(table: CohortTable, dictionary: Dictionary, forecast: Forecas
     price, min_record_count = calendar.export_price, options.min_record_count
     noisy_record_count, marginals = None, dict[str, Marginal]()
     if price.rho:
-        answerer = _create_answerer(ProjectedTable(table, names), dictionary, price, min_record_count)
+        records = ProjectedTable(table, list_columns(dictionary, names))
+        answerer = _create_answerer(records, dictionary, price, min_record_count)
         noisy_record_count, marginals = _draw_marginals(answerer)
     costs = [AnswerCost(name, 1, get_round_price(price, name, min_record_count).rho) for name in ROUND_SHARES]
     return CohortPreview(

@@ -111,8 +111,7 @@ class OfferPublisher:
 
     def _advance_calendar(self) -> None:
         """Start a waiting export and count the additions, on each new day and after a steward's command."""
-        authority = self._loader.get_authority()
-        if authority.has_missing_records or not authority.config.is_advance_due(get_today(), self._keys):
+        if not self._loader.get_authority().config.is_advance_due(get_today(), self._keys):
             return
         # Another copy of the site may have advanced its calendar, or made charges.
         self._history.synchronize()

@@ -11,7 +11,7 @@ from fedcausal.ingest.table import CohortTable, Column, ConcatenatedTable
 from fedcausal.ingest.validation.identifiers import Hashes, read_identifier_hashes
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import FedcausalError
-from fedcausal.site.lifecycle.state import CohortEntry, Export, SealedCohort
+from fedcausal.site.lifecycle.state import CohortEntry, Export, SealedCohort, list_columns
 from fedcausal.site.storage.directory import LockedError, SiteDirectory
 
 IDENTIFIERS_FILE_NAME = "identifiers.bin"
@@ -34,14 +34,14 @@ class _ReopenedTable:
 
 def open_sealed_cohort(directory: SiteDirectory, export: Export, cohort: SealedCohort) -> CohortTable:
     """Return its records. They have a column for each of the export's variables, and may have others."""
-    entries = export.list_entries(cohort)
+    entries, dictionary = export.list_entries(cohort), export.snapshot.dictionary
     if cohort.entry_indices == (0,):
         return directory.open_cohort(entries[0])
     tables = [
         directory.open_cohort(entry) if len(entries) == 1 else _ReopenedTable(directory, entry)
         for entry in entries
     ]
-    return ConcatenatedTable(tables, export.snapshot.dictionary, export.variable_names)
+    return ConcatenatedTable(tables, dictionary, list_columns(dictionary, export.variable_names))
 
 
 def read_hashes(directory: SiteDirectory, entry: CohortEntry) -> Hashes:
