@@ -244,7 +244,7 @@ def _find_exclusion_reason(profile: _ColumnProfile) -> str:
     ):
         return "it looks like an identifier"
     if not is_numeric and 2 * sum(bool(_DATE.fullmatch(text)) for text in counts) > len(counts):
-        return "it holds dates"
+        return "it holds dates; declare it with the type date to use it"
     if not is_numeric and not profile.is_complete:
         return f"it has more than {MAX_LEVEL_COUNT} distinct codes or texts; {_ROLL_UP_ADVICE}"
     if not is_numeric and any("|" in text or not text.isprintable() or "\ufffd" in text for text in counts):

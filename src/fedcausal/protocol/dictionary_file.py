@@ -9,7 +9,6 @@ import unicodedata
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import get_args
 
 from fedcausal.protocol.dictionary import (
     MAX_LEVEL_COUNT,
@@ -22,6 +21,14 @@ from fedcausal.protocol.dictionary import (
     Variable,
     VariableType,
     build_dictionary,
+)
+from fedcausal.protocol.dictionary_types import (
+    VALUE_TYPES,
+    TypeDeclarations,
+    format_day,
+    get_declared_type,
+    is_blank,
+    parse_day,
 )
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import write_atomically
@@ -42,6 +49,7 @@ MAX_NAME_LENGTH = 128
 _MAX_FILE_SIZE = 16 << 20
 _HEADER = ("name", "type", "levels", "lower", "upper")
 _DECLARATION_COLUMNS = ("derived_from", "applies_if", "tier")
+_FOLLOW_UP_COLUMNS = ("time", "horizon")
 _BINARY_SPELLINGS = {"false": "0", "no": "0", "true": "1", "yes": "1"}
 _LEVEL_SEPARATOR = "|"
 _MIN_COLUMN_SIMILARITY = 0.62
@@ -52,10 +60,12 @@ _FORMULA_START = re.compile(r"'*[=+\-@]")
 
 def read_dictionary(path: Path) -> Dictionary:
     """Raise InputError, with the line and the cause, unless every row is a valid variable."""
-    rows, delimiter = read_table_rows(path, ("name", "type"), _HEADER[2:] + _DECLARATION_COLUMNS)
+    rows, delimiter = read_table_rows(
+        path, ("name", "type"), (*_HEADER[2:], *_DECLARATION_COLUMNS, "common_scale")
+    )
     if not 0 < len(rows) <= MAX_VARIABLE_COUNT:
         raise InputError(f"{path} declares {len(rows)} variables; expected 1 to {MAX_VARIABLE_COUNT}")
-    bounds = [row.get(column, "") for row in rows.values() for column in ("lower", "upper")]
+    bounds = [row.get(column, "") for row in rows.values() for column in ("lower", "upper", "horizon")]
     number_format = infer_number_format(bounds, delimiter)
     variables: dict[str, Variable] = {}
     for line, row in rows.items():
@@ -64,6 +74,7 @@ def read_dictionary(path: Path) -> Dictionary:
             if variables.setdefault(fold_text(variable.name), variable) is not variable:
                 raise InputError(f"variable {variable.name!r} is declared twice (letter case is ignored)")
     derivations, subgroups, tiers, names = [], [], [], {variable.name for variable in variables.values()}
+    types = TypeDeclarations(variables, number_format)
     for (line, row), variable in zip(rows.items(), variables.values(), strict=True):
         inputs, condition, tier = (
             _unescape_cell(row.get(column, "").strip()) for column in _DECLARATION_COLUMNS
@@ -76,8 +87,26 @@ def read_dictionary(path: Path) -> Dictionary:
                 subgroups.append(_parse_subgroup(variable.name, condition, variables))
             if fold_text(tier) not in MISSING_SPELLINGS:
                 tiers.append(_parse_tier(variable.name, tier))
+            type_name, time, horizon, common_scale = (
+                "" if is_blank(text := _unescape_cell(row.get(column, "").strip())) else text
+                for column in ("type", *_FOLLOW_UP_COLUMNS, "common_scale")
+            )
+            if time and horizon and not is_valid_name(time):
+                raise InputError(
+                    f"a time has 1 to {MAX_NAME_LENGTH} printable characters; found {time[:200]!r}"
+                )
+            types.add_row(variable, fold_text(type_name), time, horizon, common_scale)
     try:
-        return build_dictionary(variables.values(), derivations, subgroups, tiers)
+        return build_dictionary(
+            variables.values(),
+            derivations,
+            subgroups,
+            tiers,
+            follow_ups=types.follow_ups,
+            counts=types.counts,
+            dates=types.dates,
+            common_scales=types.common_scales,
+        )
     except ValueError as error:
         raise InputError(f"{path}: {error}") from error
 
@@ -162,16 +191,20 @@ def _parse_variable(row: dict[str, str], number_format: NumberFormat) -> Variabl
     )
     if not is_valid_name(name):
         raise InputError(f"a name has 1 to {MAX_NAME_LENGTH} printable characters; found {name[:200]!r}")
-    variable_type = next(
-        (option for option in get_args(VariableType) if option == fold_text(type_text)), None
-    )
-    if variable_type is None:
-        raise InputError(
-            f"{name!r} has type {type_text!r}; expected one of {', '.join(get_args(VariableType))}"
-        )
+    if (type_name := fold_text(type_text)) not in VALUE_TYPES:
+        raise InputError(f"{name!r} has type {type_text!r}; expected one of {', '.join(VALUE_TYPES)}")
+    variable_type = VALUE_TYPES[type_name]
     levels = _parse_levels(name, variable_type, levels_text)
-    lower = _parse_bound(name, "lower", lower_text, number_format)
-    upper = _parse_bound(name, "upper", upper_text, number_format)
+    lower, upper = (
+        _parse_date_bound(name, column, text)
+        if type_name == "date"
+        else _parse_bound(name, column, text, number_format)
+        for column, text in (("lower", lower_text), ("upper", upper_text))
+    )
+    if type_name == "count":
+        lower = lower or 0.0
+        if lower < 0:
+            raise InputError(f"{name!r} is a count, so its lower bound cannot be {lower:g}")
     if variable_type != "continuous":
         # Bounds of a discrete variable, such as 0 and 1, repeat what its levels say.
         return Variable(name, variable_type, levels)
@@ -181,8 +214,7 @@ def _parse_variable(row: dict[str, str], number_format: NumberFormat) -> Variabl
 
 
 def _parse_levels(name: str, variable_type: VariableType, text: str) -> tuple[str, ...]:
-    is_blank = fold_text(text) in MISSING_SPELLINGS
-    levels = () if is_blank else tuple(level.strip() for level in text.split(_LEVEL_SEPARATOR))
+    levels = () if is_blank(text) else tuple(level.strip() for level in text.split(_LEVEL_SEPARATOR))
     folded = tuple(fold_text(level) for level in levels)
     if variable_type == "continuous":
         if levels:
@@ -214,6 +246,13 @@ def _parse_bound(name: str, column: str, text: str, number_format: NumberFormat)
     if not math.isfinite(bound) or abs(bound) > 1e38:
         raise InputError(f"the {column} bound of {name!r}, {text!r}, is outside -1e38 to 1e38")
     return bound
+
+
+def _parse_date_bound(name: str, column: str, text: str) -> float | None:
+    try:
+        return None if is_blank(text) else float(parse_day(text))
+    except ValueError as error:
+        raise InputError(f"the {column} bound of {name!r}, {text!r}, {error}") from error
 
 
 def _parse_derivation(name: str, text: str, variables: Mapping[str, Variable]) -> Derivation:
@@ -285,18 +324,25 @@ def format_dictionary(dictionary: Dictionary) -> str:
     }
     tiers = {entry.name: str(entry.number) for entry in dictionary.tiers}
     declarations = [inputs, conditions] * bool(inputs or conditions or tiers) + [tiers] * bool(tiers)
-    writer.writerow(_HEADER + _DECLARATION_COLUMNS[: len(declarations)])
+    columns = dict(zip(_DECLARATION_COLUMNS, declarations, strict=False))
+    if dictionary.follow_ups:
+        columns["time"] = {entry.name: entry.time for entry in dictionary.follow_ups}
+        columns["horizon"] = {entry.name: _format_number(entry.horizon) for entry in dictionary.follow_ups}
+    if dictionary.common_scales:
+        columns["common_scale"] = dict.fromkeys(dictionary.common_scales, "yes")
+    writer.writerow([*_HEADER, *columns])
     for variable in dictionary.variables:
         levels = "" if variable.type == "binary" else _LEVEL_SEPARATOR.join(variable.levels)
-        bounds = [
-            "" if bound is None else repr(bound).removesuffix(".0")
-            for bound in (variable.lower, variable.upper)
-        ]
-        declared = [_escape_cell(column.get(variable.name, "")) for column in declarations]
-        writer.writerow(
-            [_escape_cell(variable.name), variable.type, _escape_cell(levels), *bounds, *declared]
-        )
+        type_name = get_declared_type(dictionary, variable)
+        format_bound = format_day if type_name == "date" else _format_number
+        bounds = ["" if bound is None else format_bound(bound) for bound in (variable.lower, variable.upper)]
+        declared = [_escape_cell(column.get(variable.name, "")) for column in columns.values()]
+        writer.writerow([_escape_cell(variable.name), type_name, _escape_cell(levels), *bounds, *declared])
     return output.getvalue()
+
+
+def _format_number(number: float) -> str:
+    return repr(number).removesuffix(".0")
 
 
 def write_dictionary(path: Path, dictionary: Dictionary) -> None:

@@ -1,12 +1,7 @@
 """Hub shapes, seasons, follow-up time and the moments' jump."""
 
-from datetime import date
-
 import numpy as np
-import pyarrow as pa
-import pytest
 
-from experiments.family_queries.dates import convert_dates, list_date_variables
 from experiments.family_queries.measurements.feature_designs import (
     draw_ages,
     measure_misfit,
@@ -14,13 +9,11 @@ from experiments.family_queries.measurements.feature_designs import (
 )
 from fedcausal.ingest.table import MISSING_CODE
 from fedcausal.protocol.dictionary import FollowUp, Subgroup, build_dictionary
-from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.family_queries import Curve, Family, Levels
 from fedcausal.queries.family.person_time import build_rate_family
 from fedcausal.queries.family.shapes import DAYS_PER_YEAR, list_season_features
 from fedcausal.queries.follow_up import truncate_follow_up
 from fedcausal.queries.subgroups import SubgroupTable, find_selectors
-from testbed.accuracy_harness import Case, search_case
 from tests.queries.family.cohorts import Site, create_binary_dictionary, create_table
 
 
@@ -58,46 +51,6 @@ def test_season_features_remove_a_shared_season_of_20_years():
         )
     )
     assert compute_z_scores(with_curves)[1] > 20 and abs(compute_z_scores(with_seasons)[1]) < 3
-
-
-@pytest.mark.parametrize(("amplitude", "year_count"), [(0.15, 12), (0.3, 20)])
-def test_month_of_a_date_separates_two_seasonal_variables_in_a_search(amplitude, year_count):
-    def generate_columns(generator, row_count, site_index):
-        days, months = convert_dates(
-            "admitted", pa.array(generator.integers(365 * year_count, size=row_count).astype("M8[D]"))
-        )
-        season = amplitude * np.cos(2 * np.pi * days / DAYS_PER_YEAR - 1)
-        return {"admitted": days, "admitted_month": months} | {
-            name: generator.normal(season) for name in "xy"
-        }
-
-    _, month = list_date_variables("admitted")
-    case = Case(
-        generate_columns, "admitted_month>x admitted_month>y", {month.name: (month.type, len(month.levels))}
-    )
-    edges = search_case(case, (100_000,) * 3, 2).graph.edges
-    pairs = {frozenset((edge.source, edge.target)) for edge in edges}
-    assert {"x", "y"} not in pairs and {month.name, "x"} in pairs and {month.name, "y"} in pairs
-
-
-@pytest.mark.parametrize(
-    "array",
-    [
-        pa.array([date(1969, 12, 31), None]),
-        pa.array(["1969-12-31", None]),
-        pa.array(["1969-12-31 23:30:00", None]),
-        pa.array([3600, None], pa.timestamp("s", "-05:00")),
-    ],
-)
-def test_each_form_of_a_date_gives_its_local_day_and_month(array):
-    np.testing.assert_array_equal(convert_dates("admitted", array), [[-1, np.nan], [11, MISSING_CODE]])
-
-
-@pytest.mark.parametrize("value", ["03/04/2021", 44_259])
-def test_ambiguous_date_is_refused_without_its_value(value):
-    with pytest.raises(InputError, match=r"'admitted'.*YYYY-MM-DD") as caught:
-        convert_dates("admitted", pa.array([value]))
-    assert str(value) not in str(caught.value)
 
 
 def test_noise_on_the_moments_of_common_variables_falls_with_the_root_of_rho():

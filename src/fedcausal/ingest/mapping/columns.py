@@ -12,16 +12,21 @@ class ColumnMatcher:
     def __init__(self, dictionary: Dictionary, mapping: SiteMapping, variable_names: Sequence[str]) -> None:
         self._mapped = {name: entry.column for name, entry in mapping.variables.items() if entry.column}
         self._patient_id = mapping.patient_id
-        self._required = set(mapping.variables).intersection(variable_names)
-        self._variable_names = set(variable_names)
+        self._variable_names = set(variable_names).difference(dictionary.time_names)
+        self._required = self._variable_names.intersection(mapping.variables)
+        self._follow_ups = [item for item in dictionary.follow_ups if item.name in self._variable_names]
         # A column that the mapping assigns is not also the variable that happens to have its name.
         assigned = {fold_text(column) for column in (*self._mapped.values(), mapping.patient_id) if column}
-        self._expected = {name: name for name in dictionary.names if fold_text(name) not in assigned}
+        self._expected = {
+            name: name
+            for name in (*dictionary.names, *dictionary.time_names)
+            if fold_text(name) not in assigned
+        }
         self._expected.update(self._mapped)
         self.expected_names = [*self._expected.values(), *filter(None, [mapping.patient_id])]
 
     def match_variables(self, column_names: Sequence[str], part_name: str) -> dict[str, int]:
-        """Return the column index of each variable that the part has, by ascending variable name."""
+        """Return the column index of each variable that the part has, and of its time, by ascending name."""
         matches: dict[str, list[int]] = {}
         for compute_key in (fold_text, fold_column_name):
             claimed = {index for indices in matches.values() for index in indices}
@@ -36,8 +41,18 @@ class ColumnMatcher:
                 f"expects for variable {name!r}",
                 f"the column of variable {name!r} is absent",
             )
+        names = self._variable_names.intersection(matches)
+        for item in (item for item in self._follow_ups if item.name in names):
+            if item.time not in matches:
+                column = self._expected.get(item.time, item.time)
+                raise DataError(
+                    f"{part_name} has variable {item.name!r}, but no column {column!r} with its follow-up "
+                    "time; add the column, or set `column` in the mapping file",
+                    f"the column of the time {item.time!r} is absent",
+                )
+            names.add(item.time)
         variables_by_column: dict[int, str] = {}
-        for name in sorted(self._variable_names.intersection(matches)):
+        for name in sorted(names):
             index, *other_indices = matches[name]
             if other_indices:
                 raise DataError(

@@ -6,6 +6,7 @@ from collections.abc import Callable, Hashable, Sequence
 from contextlib import suppress
 from decimal import Decimal
 from functools import lru_cache
+from typing import Protocol
 
 import numpy as np
 import pyarrow as pa
@@ -115,7 +116,7 @@ def list_texts(table: pa.Table | None) -> set[str]:
     return {format_value(value) for column in columns for value in list_values(column.drop_null())}
 
 
-def _expand_indices(indices: pa.Array, values: Column, missing_value: float) -> Column:
+def expand_indices(indices: pa.Array, values: Column, missing_value: float) -> Column:
     """Return `values[index]` for each row, and `missing_value` where the index is null."""
     if indices.null_count or indices.type not in (pa.uint8(), pa.int32()):
         indices = indices.cast(pa.int32()).fill_null(len(values))
@@ -138,7 +139,7 @@ def _count_outside(column: Column, lower: np.float32, upper: np.float32) -> int:
     return count
 
 
-def _quote_value(array: pa.Array, row_index: int) -> str:
+def quote_value(array: pa.Array, row_index: int) -> str:
     text = format_value(list_values(array.slice(row_index, 1))[0])
     suffix = " (not UTF-8 text; set `encoding` in the mapping file)" if "\ufffd" in text else ""
     return repr(text[:60]) + suffix
@@ -214,12 +215,12 @@ class LevelConverter:
             raise InvalidValueError(None, "the wrong type", detail)
         values, indices = _index_levels(array)
         codes = np.array([self._find_code(value) for value in values], np.uint8)
-        column = _expand_indices(indices, codes, self._find_code(None))
+        column = expand_indices(indices, codes, self._find_code(None))
         if _INVALID_CODE in codes and _INVALID_CODE in column:
             row_index = int(np.argmax(column == _INVALID_CODE))
             kind = "one of the mapping's codes" if self._is_mapped else "a declared level"
             detail = (
-                f"{_quote_value(array, row_index)} is not {kind} ({self._expected[:300]}); "
+                f"{quote_value(array, row_index)} is not {kind} ({self._expected[:300]}); "
                 "correct the value, or add it to `codes` or `missing` in the mapping file"
             )
             raise InvalidValueError(row_index, "an undeclared level", detail)
@@ -240,7 +241,7 @@ class LevelConverter:
             # A dictionary can have values that no row uses.
             if (row_index := pc.index(indices, index).as_py()) >= 0:
                 detail = (
-                    f"{_quote_value(array, row_index)} {cause}. If it is a code of its own, add it to "
+                    f"{quote_value(array, row_index)} {cause}. If it is a code of its own, add it to "
                     "`codes` in the mapping file"
                 )
                 raise InvalidValueError(row_index, "an ambiguous code", detail)
@@ -379,7 +380,7 @@ class NumberConverter:
         with np.errstate(over="ignore"):
             if is_scaled:
                 values = values.astype(np.float64) * self._mapping.scale + self._mapping.offset
-            return self._enforce_bounds(values.astype(np.float32, copy=False), array)
+            return enforce_bounds(values.astype(np.float32, copy=False), array, self._variable, self._mapping)
 
     def _replace_codes(self, values: Column) -> Column:
         replaced = values
@@ -411,7 +412,7 @@ class NumberConverter:
                 row_index = pc.index(encoded.indices, index).as_py()
                 if row_index >= 0:
                     raise _describe_number_error(error, array, row_index) from None
-        return _expand_indices(encoded.indices, numbers, self._null_value)
+        return expand_indices(encoded.indices, numbers, self._null_value)
 
     def _parse_text(self, text: str) -> float:
         if fold_text(text) in self._numbers_by_text:
@@ -422,38 +423,43 @@ class NumberConverter:
                 return replacement
         return self._replacements.get(number, number)
 
-    def _enforce_bounds(self, column: Column, array: pa.Array) -> Column:
-        limit = np.finfo(np.float32).max
-        lower = -limit if self._variable.lower is None else np.float32(self._variable.lower)
-        upper = limit if self._variable.upper is None else np.float32(self._variable.upper)
-        column.flags.writeable = False
-        if _count_outside(column, lower, upper) == 0:
-            return column
-        is_outside = (column < lower) | (column > upper)
-        if self._mapping.out_of_bounds == "missing":
-            return np.where(is_outside, np.float32(np.nan), column)
-        if np.isinf(column).any():
-            row_index = int(np.argmax(np.isinf(column)))
-            detail = (
-                f"{_quote_value(array, row_index)} is infinite or beyond {limit:.1e}; correct the value, "
-            )
-            detail += "or add it to `missing` in the mapping file"
-            raise InvalidValueError(row_index, "an infinite value", detail)
-        if self._mapping.out_of_bounds == "clip":
-            return column.clip(lower, upper)
-        row_index = int(np.argmax(is_outside))
-        bound = (
-            f"below the lower bound {lower:g}"
-            if column[row_index] < lower
-            else f"above the upper bound {upper:g}"
-        )
-        is_converted = (self._mapping.scale, self._mapping.offset) != (1.0, 0.0)
-        converted = f" ({column[row_index]:g} after conversion)" if is_converted else ""
-        detail = (
-            f"{_quote_value(array, row_index)}{converted} is {bound}; correct the value, or set "
-            "`scale`, `missing` or `out_of_bounds` in the mapping file"
-        )
-        raise InvalidValueError(row_index, "a value outside the declared bounds", detail)
+
+def enforce_bounds(
+    column: Column,
+    array: pa.Array,
+    variable: Variable,
+    mapping: VariableMapping,
+    format_bound: Callable[[float], str] = "{:g}".format,
+) -> Column:
+    limit = np.finfo(np.float32).max
+    lower = -limit if variable.lower is None else np.float32(variable.lower)
+    upper = limit if variable.upper is None else np.float32(variable.upper)
+    column.flags.writeable = False
+    if _count_outside(column, lower, upper) == 0:
+        return column
+    is_outside = (column < lower) | (column > upper)
+    if mapping.out_of_bounds == "missing":
+        return np.where(is_outside, np.float32(np.nan), column)
+    if np.isinf(column).any():
+        row_index = int(np.argmax(np.isinf(column)))
+        detail = f"{quote_value(array, row_index)} is infinite or beyond {limit:.1e}; correct the value, "
+        detail += "or add it to `missing` in the mapping file"
+        raise InvalidValueError(row_index, "an infinite value", detail)
+    if mapping.out_of_bounds == "clip":
+        return column.clip(lower, upper)
+    row_index = int(np.argmax(is_outside))
+    bound = (
+        f"below the lower bound {format_bound(float(lower))}"
+        if column[row_index] < lower
+        else f"above the upper bound {format_bound(float(upper))}"
+    )
+    is_converted = (mapping.scale, mapping.offset) != (1.0, 0.0)
+    converted = f" ({column[row_index]:g} after conversion)" if is_converted else ""
+    detail = (
+        f"{quote_value(array, row_index)}{converted} is {bound}; correct the value, or set "
+        "`scale`, `missing` or `out_of_bounds` in the mapping file"
+    )
+    raise InvalidValueError(row_index, "a value outside the declared bounds", detail)
 
 
 @lru_cache(_CACHED_VALUE_COUNT)
@@ -468,7 +474,7 @@ def _parse_numeric_code(text: str, number_format: NumberFormat) -> float | None:
 
 
 def _describe_number_error(error: NumberError, array: pa.Array, row_index: int) -> InvalidValueError:
-    problem = f"{_quote_value(array, row_index)} {error}"
+    problem = f"{quote_value(array, row_index)} {error}"
     if isinstance(error, AmbiguousNumberError):
         detail = f'{problem}; set decimal_mark = "." or "," in the mapping file'
         return InvalidValueError(row_index, "an ambiguous number", detail)
@@ -476,7 +482,8 @@ def _describe_number_error(error: NumberError, array: pa.Array, row_index: int) 
     return InvalidValueError(row_index, "a value that is not a number", detail)
 
 
-Converter = LevelConverter | NumberConverter
+class Converter(Protocol):
+    def convert(self, array: pa.Array) -> Column: ...
 
 
 def needs_parsing(converter: Converter, array: pa.Array) -> bool:

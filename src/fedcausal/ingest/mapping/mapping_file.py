@@ -44,6 +44,8 @@ class VariableMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     out_of_bounds: OutOfBoundsPolicy | None = None
     # Overrides that of the file.
     decimal_mark: DecimalMark | None = None
+    # For a date that is not written as YYYY-MM-DD: its format for `datetime.strptime`.
+    date_format: str | None = None
 
     @property
     def is_recoded(self) -> bool:
@@ -97,7 +99,7 @@ def read_mapping(path: Path, dictionary: Dictionary | None) -> SiteMapping:
         mapping = msgspec.convert(content, SiteMapping)
         "".encode("utf-8" if mapping.encoding is None else mapping.encoding)
         variables = {
-            name: _convert_entry(dictionary.get_variable(name), entry, path.parent)
+            name: _convert_entry(dictionary.get_variable(name), entry, path.parent, name in dictionary.dates)
             for name, entry in msgspec.convert(entries, dict[str, dict[str, Any]]).items()
             if dictionary is not None
         }
@@ -123,7 +125,9 @@ def _parse_target(code: str, text: str) -> float:
         raise ValueError(f"code {code!r} maps to {text!r}, which {error}") from error
 
 
-def _convert_entry(variable: Variable, entry: dict[str, Any], directory: Path) -> VariableMapping:
+def _convert_entry(
+    variable: Variable, entry: dict[str, Any], directory: Path, is_date: bool
+) -> VariableMapping:
     tables: dict[str, dict[str, Any]] = {
         key: _read_code_table(directory / entry[key])
         for key in ("codes", "prefixes")
@@ -145,6 +149,10 @@ def _convert_entry(variable: Variable, entry: dict[str, Any], directory: Path) -
             raise ValueError("prefixes apply only to discrete variables, and valid only to continuous ones")
         if variable.is_discrete and (mapping.scale, mapping.offset) != (1.0, 0.0):
             raise ValueError(f"scale and offset do not apply to a {variable.type} variable")
+        if is_date and (mapping.codes or (mapping.scale, mapping.offset) != (1.0, 0.0)):
+            raise ValueError("scale, offset and codes do not apply to a date")
+        if mapping.date_format is not None and not (is_date and re.search("%[Yy]", mapping.date_format)):
+            raise ValueError('date_format needs a variable of type date and a year, as in "%d/%m/%Y"')
         if mapping.scale == 0 or not math.isfinite(mapping.scale + mapping.offset):
             raise ValueError("scale must be finite and not 0, and offset must be finite")
         for code, target in (*mapping.codes.items(), *mapping.prefixes.items()):

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 
+import numpy as np
 import pyarrow as pa
 
 from fedcausal.ingest.mapping.conversion import list_texts
@@ -10,7 +11,7 @@ from fedcausal.ingest.mapping.mapping_file import SiteMapping
 from fedcausal.ingest.sources.part import SAMPLE_ROW_COUNT, Part, RowRange, select_columns
 from fedcausal.ingest.sources.record_source import Provenance
 from fedcausal.ingest.table import BLOCK_ROW_COUNT, CohortTable, Column, find_missing
-from fedcausal.protocol.dictionary import Dictionary, Variable
+from fedcausal.protocol.dictionary import Dictionary
 
 
 class ArrowSource:
@@ -60,14 +61,18 @@ def create_table_source(table: CohortTable, dictionary: Dictionary) -> ArrowSour
     """Return the columns of `table` as an export would hold them, with levels in place of their codes."""
 
     def read_batches(names: list[str]) -> Iterator[pa.RecordBatch]:
-        variables = list(map(dictionary.get_variable, names))
         for index in range(table.block_count):
-            yield pa.record_batch(list(map(_decode_column, variables, table.read_block(index, names))), names)
+            yield pa.record_batch(
+                list(map(partial(_decode_column, dictionary), names, table.read_block(index, names))), names
+            )
 
     return ArrowSource("the table", table.variable_names, read_batches, Provenance())
 
 
-def _decode_column(variable: Variable, column: Column) -> pa.Array:
+def _decode_column(dictionary: Dictionary, name: str, column: Column) -> pa.Array:
+    variable = dictionary.get_variable(name)
+    if name in dictionary.dates:
+        return pa.array(np.nan_to_num(column).astype(np.int32), mask=find_missing(column)).cast(pa.date32())
     if not variable.is_discrete:
         return pa.array(column)
     return pa.DictionaryArray.from_arrays(column, list(variable.levels), mask=find_missing(column))

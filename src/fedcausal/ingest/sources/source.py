@@ -17,6 +17,7 @@ from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.frozen.cohort import FrozenTable, write_records
 from fedcausal.ingest.mapping.columns import ColumnMatcher
 from fedcausal.ingest.mapping.conversion import Converter, InvalidValueError, create_converter, needs_parsing
+from fedcausal.ingest.mapping.dates import DateConverter
 from fedcausal.ingest.mapping.mapping_file import SiteMapping, get_mapping_path, read_mapping
 from fedcausal.ingest.mapping.short_numbers import FLOAT64_BIT_COUNT
 from fedcausal.ingest.sources.arrow_source import create_table_source
@@ -94,14 +95,7 @@ class MappedSource:
         self.ignored_columns = tuple(
             name for index, name in enumerate(parts[0].column_names) if index not in used_columns
         )
-        self._get_converter: Callable[[str, NumberFormat, int], Converter] = cache(
-            lambda name, number_format, stored_bit_count: create_converter(
-                dictionary.get_variable(name),
-                mapping.resolve_variable(dictionary.get_variable(name)),
-                number_format,
-                stored_bit_count,
-            )
-        )
+        self._get_converter: Callable[[str, NumberFormat, int], Converter] = cache(self._create_converter)
         self._lock = threading.Lock()
         self._indexed_table: CohortTable | None = None
 
@@ -130,7 +124,8 @@ class MappedSource:
             replace(matched, variable_columns={v.name: matched.variable_columns[v.name] for v in variables})
             for matched in self.parts
         ]
-        return MappedSource(self._origin, parts, build_dictionary(variables), self.mapping)
+        dates = {variable.name for variable in variables}.intersection(self.dictionary.dates)
+        return MappedSource(self._origin, parts, build_dictionary(variables, dates=dates), self.mapping)
 
     def iterate_block_readers(self) -> Iterator[BlockReader]:
         return (partial(self._read_records, block) for block in self._iterate_blocks())
@@ -149,6 +144,13 @@ class MappedSource:
             if not is_empty.any():
                 break
         return is_empty
+
+    def _create_converter(self, name: str, number_format: NumberFormat, stored_bit_count: int) -> Converter:
+        variable = self.dictionary.get_variable(name)
+        mapping = self.mapping.resolve_variable(variable)
+        if name in self.dictionary.dates:
+            return DateConverter(variable, mapping)
+        return create_converter(variable, mapping, number_format, stored_bit_count)
 
     def _iterate_blocks(self) -> Iterator[Block]:
         ranges = (
@@ -227,6 +229,7 @@ def open_source(
 ) -> MappedSource:
     """Open a file or a directory of parts, and match its columns to `variable_names` (by default all).
 
+    The table also has the column of follow-up time of each such event or count.
     Without `mapping`, the file NAME.mapping.toml beside the export applies if it exists.
     """
     if mapping is None:
@@ -290,6 +293,7 @@ def _match_part(
             index
             for name, index in variable_columns.items()
             if not dictionary.get_variable(name).is_discrete
+            and name not in dictionary.dates
             and not (name in mapping.variables and mapping.variables[name].decimal_mark)
         ]
         number_format = infer_number_format(part.sample_texts(continuous_indices), part.delimiter)

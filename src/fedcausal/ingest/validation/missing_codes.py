@@ -62,6 +62,7 @@ _MAX_CLIPPED_TAIL_FACTOR = 5
 # This many distinct declared values are a scale of their own.
 _MIN_DECLARED_SCALE_VALUE_COUNT = 3
 _MAX_REPORTED_VARIABLE_COUNT = 20
+_DATE_NOTE = ", in days since 1970-01-01; `missing` takes the date, and `valid` that number"
 
 
 def check_missing_codes(
@@ -85,16 +86,17 @@ def check_missing_codes(
     # These omit the rows that lack all of them, so their rows are not those of `columns`.
     unclipped = _sample_columns(source.remove_bounds(clipped_names), clipped_names) if clipped_names else {}
     earlier_columns = _sample_columns(earlier_records, mappings) if earlier_records else {}
-    # Outside its subgroup, a variable is often exported as 0.
-    subgroup_names = {subgroup.name for subgroup in source.dictionary.subgroups}
+    # Outside its subgroup, a variable is often exported as 0. A count or a follow-up time can be 0.
+    zero_names = {subgroup.name for subgroup in source.dictionary.subgroups}
+    zero_names.update(source.dictionary.counts, source.dictionary.time_names)
     findings = {}
     for name, column in (columns | unclipped).items():
         earlier_column = earlier_columns.get(name, column[:0])
-        variable, allows_zero = source.dictionary.get_variable(name), name in subgroup_names
+        variable, allows_zero = source.dictionary.get_variable(name), name in zero_names
         describe = partial(_describe_spikes, variable, mappings[name], column, earlier_column, allows_zero)
         if finding := describe() or describe(uses_declared_range=True):
-            findings[name] = finding
-    exempt_names = subgroup_names | {derivation.name for derivation in source.dictionary.derivations}
+            findings[name] = finding + _DATE_NOTE * (name in source.dictionary.dates)
+    exempt_names = zero_names | {derivation.name for derivation in source.dictionary.derivations}
     zero_mappings = {
         name: mapping
         for name, mapping in mappings.items()

@@ -1,0 +1,91 @@
+"""Converts a column of dates to days since 1970-01-01, which float32 holds exactly."""
+
+import math
+from contextlib import suppress
+from datetime import datetime
+from functools import lru_cache
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from fedcausal.ingest.mapping.conversion import (
+    InvalidValueError,
+    encode_dictionary,
+    enforce_bounds,
+    expand_indices,
+    format_value,
+    get_value_type,
+    is_number_type,
+    is_text_type,
+    list_values,
+    quote_value,
+)
+from fedcausal.ingest.mapping.mapping_file import VariableMapping
+from fedcausal.ingest.table import Column
+from fedcausal.protocol.dictionary import Variable
+from fedcausal.protocol.dictionary_types import DATE_ORIGIN, format_day, parse_day
+from fedcausal.protocol.text_values import MISSING_SPELLINGS, fold_text
+
+# Above the days of a century.
+_CACHED_TEXT_COUNT = 1 << 16
+# A time of day after an ISO date. Removing it leaves the local day, and few distinct texts.
+_TIME_SUFFIX = r"^(\s*[0-9]{4}-[0-9]{2}-[0-9]{2})[ T][0-9]{1,2}:[0-9]{2}.*$"
+_ADVICE = 'export it as YYYY-MM-DD, or set `date_format` in the mapping file, as in "%d/%m/%Y"'
+
+
+class DateConverter:
+    """Accepts dates, timestamps in their own time zone, and text in ISO 8601 or in the `date_format`."""
+
+    def __init__(self, variable: Variable, mapping: VariableMapping) -> None:
+        self._variable, self._mapping = variable, mapping
+        missing_texts = list(map(format_value, mapping.missing))
+        self._missing_texts = {*MISSING_SPELLINGS, "nat", *map(fold_text, missing_texts)}
+        self._missing_days = []
+        for text in missing_texts:
+            for parse_text in (parse_day, self._parse_formatted_day):
+                with suppress(ValueError):
+                    self._missing_days.append(parse_text(text))
+        self._find_day = lru_cache(_CACHED_TEXT_COUNT)(self._parse_text)
+
+    def convert(self, array: pa.Array) -> Column:
+        value_type = get_value_type(array.type)
+        if array.null_count == len(array):
+            days = np.full(len(array), np.nan)
+        elif pa.types.is_date(value_type) or pa.types.is_timestamp(value_type):
+            days = array.cast(value_type).cast(pa.date32()).cast(pa.int32()).to_numpy(zero_copy_only=False)
+        elif is_text_type(value_type) or (is_number_type(value_type) and self._mapping.date_format):
+            days = self._parse_texts(array)
+        else:
+            detail = f"its type is {array.type}, whose origin and unit as a date are unknown; {_ADVICE}"
+            raise InvalidValueError(None, "the wrong type", detail)
+        column = np.where(np.isin(days, self._missing_days), np.nan, days).astype(np.float32)
+        return enforce_bounds(column, array, self._variable, self._mapping, format_day)
+
+    def _parse_texts(self, array: pa.Array) -> Column:
+        texts = array
+        if is_text_type(array.type) and not self._mapping.date_format:
+            texts = array.cast(get_value_type(array.type)).cast(pa.large_binary())
+            texts = pc.replace_substring_regex(texts, _TIME_SUFFIX, r"\1")
+        encoded = encode_dictionary(texts)
+        days = np.full(len(encoded.dictionary), np.nan)
+        for index, value in enumerate(list_values(encoded.dictionary)):
+            try:
+                days[index] = math.nan if value is None else self._find_day(format_value(value))
+            except ValueError as error:
+                # A dictionary can have values that no row uses.
+                if (row_index := pc.index(encoded.indices, index).as_py()) >= 0:
+                    detail = f"{quote_value(array, row_index)} {error}; {_ADVICE}, or add it to `missing`"
+                    raise InvalidValueError(row_index, "a value that is not a date", detail) from None
+        return expand_indices(encoded.indices, days, math.nan)
+
+    def _parse_text(self, text: str) -> float:
+        if fold_text(text) in self._missing_texts:
+            return math.nan
+        return self._parse_formatted_day(text) if self._mapping.date_format else parse_day(text)
+
+    def _parse_formatted_day(self, text: str) -> int:
+        try:
+            return (datetime.strptime(text, self._mapping.date_format or "").date() - DATE_ORIGIN).days
+        except ValueError:
+            raise ValueError(f"does not have the date_format {self._mapping.date_format!r}") from None
