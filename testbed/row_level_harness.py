@@ -3,8 +3,8 @@
 import hashlib
 
 import numpy as np
-
 from fedcausal.independence.row_level.engine import combine_answers
+
 from fedcausal.ingest.table import MISSING_CODE, MemoryTable
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.dictionary import Variable, build_dictionary

@@ -20,11 +20,12 @@ from fedcausal.ingest.table import CachedTable, CohortTable, MemoryTable
 from fedcausal.ingest.validation.missing_codes import check_missing_codes
 from fedcausal.ingest.validation.totals import check_totals
 from fedcausal.privacy.keys import SiteKeys
+from fedcausal.privacy.prices import ONE_OFF_EXPORT_RHO
 from fedcausal.protocol import plans
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays, compute_digest, decode_arrays
-from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.epochs import EPOCH_EXPORT_FLOOR_SHARE, Price
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.plans import RoundContent
@@ -47,6 +48,8 @@ from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_fa
 
 # Tables are decoded once and kept in memory if they fit in this share of it.
 _MEMORY_SHARE = 0.2
+# That of the sites of `fedcausal run`.
+ONE_OFF_NOISE_PLAN = NoisePlan(ONE_OFF_EXPORT_RHO, floor_share=EPOCH_EXPORT_FLOOR_SHARE)
 
 
 @dataclass(frozen=True)
@@ -67,7 +70,7 @@ class PooledSites:
         dictionary: Dictionary,
         tables: Mapping[str, CohortTable],
         seed: int | None = None,
-        noise_plan: NoisePlan | Mapping[str, NoisePlan] = NoisePlan(),  # noqa: B008 (frozen)
+        noise_plan: NoisePlan | Mapping[str, NoisePlan] = ONE_OFF_NOISE_PLAN,
         thread_count: int | None = None,
     ) -> None:
         self.dictionary, self._seed = dictionary, seed

@@ -5,14 +5,13 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 
 from fedcausal.api.endpoints import SearchStatus
-from fedcausal.api.site_messages import compute_dictionary_digest
 from fedcausal.coordinator.searches.collection import AnswerCollector, wait_for_next_check
 from fedcausal.coordinator.searches.enrolment import Assessment, Enrolment
 from fedcausal.coordinator.searches.planning import Planner
 from fedcausal.coordinator.searches.progress import ProgressTracker
 from fedcausal.coordinator.searches.quorum_check import QuorumCheck
 from fedcausal.coordinator.searches.site_history import SiteHistory
-from fedcausal.coordinator.searches.stored_roster import assess_stored_sites
+from fedcausal.coordinator.searches.stored_roster import assess_stored_sites, is_equivalent
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.state.official_settings import get_official_settings
 from fedcausal.discovery.validation import check_settings
@@ -134,7 +133,7 @@ class Preparation:
 
 
 def _can_replace(in_service: Dictionary, newest: Dictionary, settings: SearchSettings) -> bool:
-    if compute_dictionary_digest(in_service) == compute_dictionary_digest(newest):
+    if is_equivalent(in_service, newest):
         return False
     try:
         check_settings(settings, in_service)

@@ -57,8 +57,7 @@ async def _find_new_signature(
     if state.signature or site.offer is None:
         return None
     signature = (await store.read_offer(site.offer.digest)).cohort_signatures.get(cohort.cohort_id)
-    if signature and await asyncio.to_thread(
-        verify_cohort, state.public_key, signature, name, cohort, dictionary
-    ):
-        return signature
-    return None
+    if signature is None:
+        return None
+    is_valid = await asyncio.to_thread(verify_cohort, state.public_key, signature, name, cohort, dictionary)
+    return signature if is_valid else None

@@ -31,14 +31,21 @@ async def assess_stored_sites(
     )
 
 
+def is_equivalent(first: Dictionary, second: Dictionary) -> bool:
+    """Return whether the approvals and exports under one dictionary also hold under the other."""
+    return compute_dictionary_digest(first) == compute_dictionary_digest(second) and (
+        first.select_definitions(first.names) == second.select_definitions(second.names)
+    )
+
+
 async def _read_newest_roster(store: Store, dictionaries: list[Dictionary]) -> tuple[Roster, Dictionary]:
-    """Also return the first of `dictionaries` that has the roster's variables."""
+    """Also return the first of `dictionaries` that is equivalent to the roster's."""
     published = (search for search in reversed(store.state.searches.values()) if search.publication)
     for search in (next(store.state.iterate_official_searches(), None), next(published, None)):
         if search and search.status.roster_version:
             roster = await store.read_roster(search.status.roster_version)
             for dictionary in dictionaries if roster.test_code_version == TEST_CODE_VERSION else ():
-                if compute_dictionary_digest(dictionary) == compute_dictionary_digest(roster.dictionary):
+                if is_equivalent(dictionary, roster.dictionary):
                     return roster, dictionary
     raise InputError(
         "a stored-only search uses the answers of the last graph, and there is none of this release and "
