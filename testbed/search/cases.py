@@ -1,15 +1,40 @@
 """Random and hand-made search problems with a separation oracle."""
 
 import re
+from dataclasses import dataclass
 
 import numpy as np
 
 from fedcausal.discovery.engine import search_graph
 from fedcausal.graph.bitsets import find_reachable, pack_rows
-from fedcausal.graph.oracle import SeparationOracle
 from fedcausal.protocol.dictionary import Dictionary, Variable
-from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.protocol.tester import NO_VARIABLE
+from testbed.search.gaussian import GaussianTester, compute_covariance, draw_weights
+
+# The least margin that the test records resolve.
+_ORACLE_MARGIN = 4e-9
+
+
+@dataclass(frozen=True)
+class SeparationOracle:
+    """A linear model with arbitrary weights and exact tests, which are independent only if m-separated."""
+
+    # dag[a, b] is a -> b. Nodes from index `site_variables.shape[1]` on are hidden.
+    dag: np.ndarray
+    site_variables: np.ndarray
+    # Hidden nodes on which every test is conditioned.
+    selection_nodes: tuple = ()
+
+    @property
+    def tester(self):
+        weights = draw_weights(np.random.default_rng(0), self.dag, 0.3, 0.8)
+        kept = np.setdiff1d(np.arange(len(self.dag)), self.selection_nodes)
+        covariance = np.linalg.inv(np.linalg.inv(compute_covariance(weights))[np.ix_(kept, kept)])
+        return GaussianTester(covariance, self.site_variables, _ORACLE_MARGIN)
+
+    def build_inputs(self, dictionary):
+        return self.tester.build_inputs(dictionary)
 
 
 def create_names(count):
@@ -79,9 +104,11 @@ def create_dictionary(names):
     return Dictionary(tuple(Variable(name, "continuous") for name in names))
 
 
-def run_search(tester, names=None, **settings):
-    dictionary = create_dictionary(names or create_names(tester.site_variables.shape[1]))
-    return search_graph(tester, dictionary, SearchSettings(**settings))
+def run_search(tester, names=None, dictionary=None, report_progress=None, **settings):
+    """`tester` is a `SeparationOracle` or a `GaussianTester`. No effect is too small to count."""
+    dictionary = dictionary or create_dictionary(names or create_names(tester.site_variables.shape[1]))
+    settings = SearchSettings(**{"thresholds": Thresholds(min_effect=0)} | settings)
+    return search_graph(tester.build_inputs(dictionary), settings, report_progress)
 
 
 def get_marks(edges):

@@ -1,16 +1,22 @@
-"""A plain partial-correlation tester over a covariance matrix, and linear models to go with it."""
+"""The inputs of a search from the exact covariances of a linear model, without any plan."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
 
-from fedcausal.protocol.tester import (
-    NO_VARIABLE,
-    Correlations,
-    TestOutcomes,
-    Verdict,
-    create_empty_omissions,
-)
+from fedcausal.discovery.inputs import SearchInputs
+from fedcausal.independence.moment.annotation import annotate_records
+from fedcausal.independence.moment.bases import build_basis
+from fedcausal.independence.moment.matrix_repair import repair_matrix
+from fedcausal.independence.moment.summary import Summary
+from fedcausal.independence.parameters import MIN_RESIDUAL_VARIANCE
+from fedcausal.independence.records import RECORD_DTYPE
+from fedcausal.protocol.tester import NO_VARIABLE, Correlations
+
+# A smaller partial correlation is a rounding error.
+ROUNDING_ERROR = 1e-11
+_ROW_COUNT = 1e6
 
 
 def compute_covariance(weights, noise_variances=1.0):
@@ -37,36 +43,50 @@ class GaussianTester:
 
     covariance: np.ndarray
     site_variables: np.ndarray
-    # An effect above `margin` is dependent.
+    # Four standard errors. A test is independent under 0.875 of this, and dependent above 1.25 of it.
     margin: float = 0.01
-    # Of the draw that a replicate adds to each effect.
-    standard_error: float = 0.0
+    # Called with each batch and its records, which it may change.
+    edit_records: Callable = lambda batch, records: None
 
     @property
-    def table_precisions(self):
-        return np.ones(len(self.site_variables))
-
-    @property
-    def is_irregular(self):
-        return np.zeros((self.site_variables.shape[1],) * 2, bool)
-
-    @property
-    def omissions(self):
-        return create_empty_omissions(self.site_variables.shape[1])
-
-    @property
-    def deviations(self):
-        return np.ones(self.site_variables.shape[1])
-
-    def pool_correlations(self, replicate):
+    def correlations(self):
         count = self.site_variables.shape[1]
         covariance = self.covariance[:count, :count]
         is_observed = (self.site_variables.T @ self.site_variables) | np.eye(count, dtype=bool)
         matrix = covariance / np.sqrt(np.outer(covariance.diagonal(), covariance.diagonal()))
         return Correlations(np.arange(count + 1), matrix * is_observed, np.where(is_observed, 0, np.inf))
 
-    def run_tests(self, batch, replicates=None):
-        effect, is_fixed = np.empty(len(batch)), np.empty(len(batch), bool)
+    def build_inputs(self, dictionary, is_irregular=None):
+        summary, shape = self._build_summary(dictionary), (len(dictionary.names),) * 2
+
+        def get_records(batch):
+            records = self._compute_records(batch)
+            self.edit_records(batch, records)
+            annotate_records(summary, batch, records)
+            return records
+
+        is_irregular = np.zeros(shape, bool) if is_irregular is None else is_irregular
+        return SearchInputs(summary, [], self.site_variables, is_irregular, get_records)
+
+    def _build_summary(self, dictionary):
+        starts, matrix, errors = self.correlations
+        count, is_held = len(matrix), self.site_variables
+        errors = errors + self.margin / 4 * (1 - np.eye(count))
+        matrix = repair_matrix(matrix, errors)
+        return Summary(
+            dictionary=dictionary,
+            bases=[build_basis(item, np.empty(0), np.eye(1), None) for item in dictionary.variables],
+            correlations=Correlations(starts, matrix, errors),
+            order_correlations=Correlations(starts, matrix + MIN_RESIDUAL_VARIANCE * np.eye(count), errors),
+            prevalences=np.full(count, np.nan),
+            pair_counts=(_ROW_COUNT * (is_held[:, :, None] & is_held[:, None, :])).astype(np.float32),
+            subgroup_shares=np.ones((count, count)),
+            mean_shifts=np.zeros((count, count)),
+            row_counts=np.full(len(is_held), _ROW_COUNT),
+        )
+
+    def _compute_records(self, batch):
+        effects, is_fixed = np.empty(len(batch)), np.empty(len(batch), bool)
         sizes = (batch.z != NO_VARIABLE).sum(axis=1)
         for size in np.unique(sizes):
             rows = np.flatnonzero(sizes == size)
@@ -76,21 +96,18 @@ class GaussianTester:
                 pivots = np.maximum(matrices[:, :1, :1], 1e-9)
                 matrices = matrices[:, 1:, 1:] - matrices[:, 1:, :1] * matrices[:, :1, 1:] / pivots
             is_fixed[rows] = np.minimum(matrices[:, 0, 0], matrices[:, 1, 1]) < 1e-7
-            effect[rows] = np.abs(matrices[:, 0, 1]) / np.sqrt(
+            effects[rows] = np.abs(matrices[:, 0, 1]) / np.sqrt(
                 np.maximum(matrices[:, 0, 0] * matrices[:, 1, 1], 1e-14)
             )
-        if self.standard_error:
-            draws = np.append(0, np.random.default_rng(0).normal(size=255))
-            effect = np.abs(effect + self.standard_error * draws[replicates])
-        verdict = np.where(effect > self.margin, Verdict.DEPENDENT, Verdict.INDEPENDENT).astype(np.uint8)
-        verdict[is_fixed] = Verdict.UNTESTABLE
-        effect = np.where(is_fixed, 0, effect).astype(np.float32)
-        lower, upper = np.maximum(effect - self.margin, 0), effect + self.margin
-        upper[is_fixed] = 1
-        bias, error = np.zeros_like(effect), np.full_like(effect, self.margin / 4)
-        return TestOutcomes(
-            verdict, effect, lower, upper, bias, error, bias, *np.zeros((2, len(batch)), bool)
-        )
+        is_holder = self.site_variables[:, batch.x] & self.site_variables[:, batch.y]
+        for column in (*batch.z.T, *batch.restriction.T):
+            is_holder &= self.site_variables[:, np.where(column == NO_VARIABLE, batch.x, column)]
+        records, error = np.zeros(len(batch), RECORD_DTYPE), self.margin / 4
+        records["effect"], records["standard_error"] = effects * (effects > ROUNDING_ERROR), error
+        records["z_score"] = records["all_sites_z_score"] = records["effect"] / error
+        records["site_count"] = is_holder.sum(axis=0)
+        records[is_fixed | (records["site_count"] == 0)] = 0
+        return records
 
 
 def create_gaussian_tester(weights, observed_count=None, noise_variances=1.0, margin=0.01):

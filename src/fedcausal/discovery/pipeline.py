@@ -1,49 +1,26 @@
 """One search, from a roster's stored answers to its graph. The coordinator, reference and verify share it."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
 from types import MappingProxyType
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
-from fedcausal.discovery.deciding import Decider
-from fedcausal.discovery.driver import Driver
-from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
-from fedcausal.discovery.orientation import iod
-from fedcausal.discovery.orientation.final_marks import decide_marks
-from fedcausal.discovery.orientation.inputs import convert_skeleton, define_problem
-from fedcausal.discovery.report.graph import report_graph
-from fedcausal.discovery.report.pairs import PairReporter
+from fedcausal.discovery.engine import search_graph
+from fedcausal.discovery.inputs import read_inputs
 from fedcausal.discovery.result import ProgressCallback, SearchResult
-from fedcausal.discovery.skeleton.inputs import load_evidence
-from fedcausal.discovery.skeleton.statuses import decide_skeleton
-from fedcausal.discovery.validation import check_settings, get_max_depth, select_variables
+from fedcausal.discovery.validation import check_settings
+from fedcausal.independence.commit_buffer import CommitBuffer
 from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.inspection import Inspector
-from fedcausal.independence.verdicts import VerdictRule
 from fedcausal.protocol.graph_document import Edge, GraphDocument, SiteRecords, TestKey, TestSummary
 from fedcausal.protocol.plans import StoredInputs
 from fedcausal.protocol.roster import ExcludedSite, Roster, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings
-from fedcausal.protocol.tester import Correlations, TestBatch, TestOutcomes
 from fedcausal.runtime.garbage_collection import reduce_collection_frequency
 
 # By site name. Like the excluded sites, this is an input that the graph states, and that changes no test.
 Waiting = Mapping[str, WaitingRecords]
 NOTHING_WAITING: Waiting = MappingProxyType({})
-
-
-@dataclass(frozen=True)
-class _AnswerTester:
-    site_variables: NDArray[np.bool_]
-    is_irregular: NDArray[np.bool_]
-    correlations: Correlations
-    rule: VerdictRule
-
-    def run_tests(self, batch: TestBatch, replicates: NDArray[np.uint8] | None = None) -> TestOutcomes:
-        return self.rule.run_tests(batch, replicates)
 
 
 def run_analysis(
@@ -76,9 +53,11 @@ def build_graph(
 ) -> GraphDocument:
     roster = inspector.roster
     check_settings(settings, roster.dictionary)
-    decider = Decider(inspector, report_progress)
-    result = _search_graph(inspector, settings, decider)
-    decider.commit_tests()
+    buffer = CommitBuffer(inspector)
+    result = search_graph(
+        read_inputs(inspector.load_engine(), buffer.decide_batch), settings, report_progress
+    )
+    buffer.commit_tests()
     site_records = tuple(
         SiteRecords(site.name, site.noisy_record_count, waiting.get(site.name, WaitingRecords()))
         for site in roster.sites
@@ -94,45 +73,11 @@ def build_graph(
         never_observed=result.never_observed,
         conflicts=result.conflicts,
         notes=(*_describe_inputs(roster, site_records), *inspector.load_engine().notes, *result.notes),
-        test_count=decider.test_count,
+        test_count=result.test_count,
         consistent_graphs=result.consistent_graphs,
         site_records=site_records,
         outside_contributors=tuple(roster.list_outside_contributors()),
     )
-
-
-def _search_graph(inspector: Inspector, settings: SearchSettings, decider: Decider) -> SearchResult:
-    decider.start_phase("order")
-    engine, dictionary = inspector.load_engine(), inspector.roster.dictionary
-    is_usable = np.asarray(engine.site_variables.any(axis=0))
-    rule = VerdictRule(len(dictionary.names), decider.decide_batch, settings.thresholds, is_usable)
-    tester = _AnswerTester(
-        engine.site_variables, engine.is_irregular, engine.summary.order_correlations, rule
-    )
-    driver, knowledge = Driver(tester, engine.pool), IndexedKnowledge(settings.knowledge, dictionary)
-    problem = driver.run_steps(define_problem(tester, dictionary, knowledge, settings))
-    decider.edge_count = int(problem.is_observed.sum()) // 2
-
-    decider.start_phase("parents")
-    variables = [index for index in select_variables(settings, dictionary.names) if is_usable[index]]
-    pairs = None
-    if len(variables) > 1:
-        evidence = load_evidence(engine, rule, knowledge, variables, get_max_depth(settings))
-        decider.start_phase("separators")
-        pairs = PairReporter(dictionary.names, evidence, decide_skeleton(evidence), rule)
-    adjacencies, positions = convert_skeleton(problem, pairs.skeleton if pairs else None, variables)
-    decider.edge_count = int(adjacencies.is_edge.sum()) // 2
-
-    decider.start_phase("colliders")
-    marks = decide_marks(driver, problem, adjacencies, positions)
-    decider.start_phase("support")
-    graphs = None
-    if settings.algorithm == "iod":
-        graphs = driver.run_steps(iod.find_consistent_graphs(problem, adjacencies))
-    result = report_graph(dictionary.names, problem, marks, pairs, decider)
-    if graphs is None:
-        return result
-    return iod.add_consistent_graphs(result, graphs, dictionary.names, iod.measure_agreement(driver, graphs))
 
 
 def _describe_inputs(roster: Roster, sites: Sequence[SiteRecords]) -> list[str]:

@@ -6,10 +6,10 @@ from typing import Literal
 
 import numpy as np
 
+from fedcausal.discovery.inputs import load_evidence, read_inputs
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.order.pinning import pin_orders
 from fedcausal.discovery.skeleton.families import build_family, list_responses
-from fedcausal.discovery.skeleton.inputs import load_evidence
 from fedcausal.discovery.skeleton.round_plan import plan_round
 from fedcausal.independence.engine import TestEngine
 from fedcausal.independence.family.design import Regression, RoundDesign, encode_design
@@ -38,12 +38,13 @@ _SQUARED_NORM_PER_FAMILY = 70.0
 def derive_plan_round(roster: Roster, source: StoredInputs, thread_count: int | None = None) -> RoundContent:
     """Return the round that follows those of `roster.plan`. No setting of a search has any effect on it."""
     engine, dictionary = TestEngine(roster, source, thread_count=thread_count), roster.dictionary
-    round_index = len(engine.families.designs)
-    variables = np.flatnonzero(engine.site_variables.any(axis=0)).tolist()
+    inputs = read_inputs(engine, engine.compute_records)
+    round_index = len(inputs.designs)
+    variables = np.flatnonzero(inputs.is_usable).tolist()
     if len(variables) < 2:
         return RoundContent(None, encode_design(RoundDesign([], [], None)))
-    rule = VerdictRule(len(dictionary.names), engine.compute_records, Thresholds())
-    evidence = load_evidence(engine, rule, IndexedKnowledge(Knowledge(), dictionary), variables)
+    rule = VerdictRule(len(dictionary.names), inputs.get_records, Thresholds())
+    evidence = load_evidence(inputs, rule, IndexedKnowledge(Knowledge(), dictionary), variables)
     indices = dict(enumerate(variables))
     planned, challenges = plan_round(evidence, is_repair=round_index > 0)
     planned += [replace(item, is_challenge=True) for item in challenges]

@@ -8,11 +8,11 @@ from fedcausal.protocol.graph_document import Conflict, Edge, Separation, TestKe
 
 @dataclass(frozen=True)
 class Progress:
-    """Reported at the start of each phase, and with each large batch of tests."""
+    """Reported at the start of each phase, and after every few hundred tests."""
 
     # "order", "parents", "separators", "colliders" or "support".
     phase: str
-    # The largest conditioning set of the batch.
+    # The largest conditioning set so far.
     depth: int
     # The number of tests so far.
     test_count: int
@@ -36,4 +36,5 @@ class SearchResult:
     never_observed: tuple[tuple[str, str], ...]
     conflicts: tuple[Conflict, ...]
     notes: tuple[str, ...]
+    test_count: int
     consistent_graphs: tuple[tuple[Edge, ...], ...] = ()

@@ -6,9 +6,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.discovery.checks.determinism import list_determined_groups
-from fedcausal.discovery.deciding import Decider
 from fedcausal.discovery.orientation.final_marks import Marks
 from fedcausal.discovery.orientation.marks import TAIL
+from fedcausal.discovery.progress import TestCounter
 from fedcausal.discovery.report.marks import MAX_CONFLICTS_PER_VARIABLE, MarkReporter
 from fedcausal.discovery.report.pairs import PairReporter
 from fedcausal.discovery.result import SearchResult
@@ -18,7 +18,7 @@ from fedcausal.protocol.graph_document import Edge
 
 
 def report_graph(
-    names: Sequence[str], problem: Problem, marks: Marks, pairs: PairReporter | None, decider: Decider
+    names: Sequence[str], problem: Problem, marks: Marks, pairs: PairReporter | None, counter: TestCounter
 ) -> SearchResult:
     """`pairs` is None if fewer than two variables of the search have data."""
     tested_edges, separations = (pairs.list_edges(), pairs.list_separations()) if pairs else ({}, {})
@@ -37,8 +37,8 @@ def report_graph(
         )
         edge, key = tested_edges.get((x, y), (required, None))
         counts = {
-            "test_count": int(decider.pair_test_counts[x, y]),
-            "searched_depth": int(decider.pair_depths[x, y]),
+            "test_count": int(counter.pair_test_counts[x, y]),
+            "searched_depth": int(counter.pair_depths[x, y]),
         }
         edges.append(replace(reporter.add_marks(edge, x, y), **counts))
         weakest_tests.append(key)
@@ -53,6 +53,7 @@ def report_graph(
         never_observed=tuple(
             (names[x], names[y]) for x, y in absent_pairs.tolist() if (x, y) not in separations
         ),
+        test_count=counter.test_count,
         conflicts=(*(pairs.list_overruled_tests() if pairs else ()), *conflicts),
         notes=tuple(
             _list_notes(names, problem, marks, unlisted_count, pairs.count_depth_findings() if pairs else 0)
