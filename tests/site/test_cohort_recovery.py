@@ -48,7 +48,7 @@ def test_addition_waits_for_the_recovery_of_the_service(approved_site, tmp_path,
         addition = executor.submit(add_during_recovery)
         approved_site.start()
         addition.result()
-    assert len(approved_site.directory.read_snapshot().cohorts) == 2
+    assert len(approved_site.directory.read_newest_snapshot().cohorts) == 2
 
 
 def test_backup_needs_no_export_for_records_that_were_only_frozen_again(
@@ -83,30 +83,25 @@ def test_addition_returns_without_the_columns_that_it_was_frozen_without(
     assert restart_site(approved_site, coordinator) == expected and coordinator.history == history
 
 
-def test_service_does_not_show_that_a_missing_addition_was_empty(
-    network, approved_site, coordinator, tmp_path
-):
-    backup = network.copy_site(approved_site)
-    run_command(
-        "snapshot", approved_site.path, export := write_export(tmp_path / "night.csv", 10_000, 0), "--add"
-    )
-    export.unlink()
-    backup.start()
-    assert coordinator.wait_for_offer(lambda offer: True).recovery_reason == "missing_records"
-    run_command("recover", backup.path)
-    assert len(coordinator.wait_for_offer().frozen_cohorts) == 2
-
-
 @pytest.mark.parametrize("row_counts", [(0, 0), (0, 1), (1, 0)])
 def test_overwritten_export_does_not_show_whether_a_night_was_empty(
-    network, approved_site, coordinator, tmp_path, row_counts
+    approved_site, coordinator, tmp_path, row_counts
 ):
-    backup, export = network.copy_site(approved_site), tmp_path / "night.csv"
-    run_command("snapshot", approved_site.path, write_export(export, 10_000, row_counts[0]), "--add")
+    site, export = approved_site, tmp_path / "night.csv"
+    expected, history = pay_for_offer(site, coordinator), coordinator.history
+    run_command("snapshot", site.path, write_export(export, 10_000, row_counts[0]), "--add")
+    shutil.rmtree(site.directory.cohorts_directory)
     os.utime(write_export(export, 10_001, row_counts[1]), (time.time() + 100,) * 2)
-    expected_history = coordinator.history
     with pytest.raises(InputError, match="site recover"):
-        run_command("snapshot", backup.path, export, "--add")
-    backup.start()
-    assert coordinator.wait_for_offer(lambda offer: True).recovery_reason == "missing_records"
-    assert coordinator.history == expected_history
+        run_command("snapshot", site.path, export, "--add")
+    assert restart_site(site, coordinator) == expected and coordinator.history == history
+
+
+def test_recovery_finds_a_damaged_chunk(approved_site, coordinator):
+    directory = approved_site.directory
+    path = directory.get_cohort_path(directory.read_newest_snapshot().cohorts[0]) / "records.bin"
+    content = path.read_bytes()
+    path.unlink()
+    path.write_bytes(content[:1000] + bytes([content[1000] ^ 1]) + content[1001:])
+    assert "Cohorts recovered: 1" in run_command("recover", approved_site.path).output
+    pay_for_offer(approved_site, coordinator)

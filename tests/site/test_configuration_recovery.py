@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 
-from fedcausal.api.site_messages import verify_ledger_entry
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle.enrolment import enrol_site
@@ -18,7 +17,6 @@ from tests.support.site_steps import (
     check_site_waits_for_records,
     pay_for_offer,
     restart_site,
-    set_addition_ages,
 )
 
 site = test_steward_commands.site
@@ -34,13 +32,11 @@ def count_waiting_records(site):
     return [site.directory.open_cohort(entry).row_count for entry in entries]
 
 
-def test_search_under_an_old_configuration_charges_no_pool_again(network, coordinator):
+def test_search_under_an_old_configuration_charges_no_cohort_again(network, coordinator):
     site = network.create_site()
     add_tables(site, *(generate_table(seed, 1200) for seed in range(1, 4)))
-    set_addition_ages(site, [20] * 3)
     old_content = site.directory.read_config_content()
     add_tables(site, generate_table(4, 1200))
-    set_addition_ages(site, [20] * 4)
     expected, charges = pay_for_offer(site, coordinator), coordinator.charges
     site.directory.config_path.write_bytes(old_content)
     assert pay_for_offer(site, coordinator).cohorts == expected.cohorts
@@ -71,7 +67,7 @@ def test_old_cohorts_directory_undoes_no_withdrawal(approved_site, tmp_path):
 
 
 def test_addition_under_an_old_configuration_keeps_the_waiting_refresh(network, coordinator):
-    site = network.create_site(lifetime_rho=0.13)
+    site = network.create_site()
     pay_for_offer(site, coordinator)
     old_content = site.directory.read_config_content()
     freeze_table(site, generate_table(1, 21_000))
@@ -82,7 +78,7 @@ def test_addition_under_an_old_configuration_keeps_the_waiting_refresh(network, 
 
 @pytest.mark.parametrize("repeated_seed", [0, 1], ids=["export_in_service", "waiting_export"])
 def test_recovery_keeps_both_snapshots_whichever_was_frozen_last(network, coordinator, repeated_seed):
-    site = network.create_site(lifetime_rho=0.13)
+    site = network.create_site()
     expected = pay_for_offer(site, coordinator)
     freeze_table(site, generate_table(1))
     with pytest.MonkeyPatch.context() as patch:
@@ -93,53 +89,22 @@ def test_recovery_keeps_both_snapshots_whichever_was_frozen_last(network, coordi
     enrol_site(site.path, coordinator.invitation)
     freeze_table(site, generate_table(repeated_seed))
     shutil.rmtree(site.directory.state_directory)
-    run_command("approve", site.path, "--yes", "--lifetime-rho", 0.13)
+    run_command("approve", site.path, "--yes")
     assert count_waiting_records(site) == [20_000]
     assert restart_site(site, coordinator).cohorts == expected.cohorts
 
 
-def test_search_during_the_recovery_of_a_merge_on_a_new_disk_is_not_charged(network, coordinator):
+def test_search_during_the_recovery_of_a_group_on_a_new_disk_is_not_charged(network, coordinator):
     site, tables = network.create_site(), [generate_table(seed, 2300) for seed in range(1, 5)]
     add_tables(site, *tables)
-    set_addition_ages(site, [130, 100, 70, 30])
     expected, charges = pay_for_offer(site, coordinator), coordinator.charges
     site = network.create_site()
     for table in tables:
-        check_site_waits_for_records(site, coordinator, expected.frozen_cohorts[0].cohort_id)
+        check_site_waits_for_records(site, coordinator, expected.cohorts[0].cohort_id)
         assert coordinator.charges == charges
         add_tables(site, table)
     offer = restart_site(site, coordinator)
-    assert (offer.cohorts, offer.quotas) == (expected.cohorts, expected.quotas)
-
-
-@pytest.mark.parametrize("row_count", [0, 5000])
-def test_new_addition_during_a_recovery_costs_no_refresh(network, coordinator, row_count):
-    site, tables = network.create_site(), [generate_table(seed, 2300) for seed in range(1, 4)]
-    add_tables(site, *tables)
-    set_addition_ages(site, [15] * 3)
-    expected = pay_for_offer(site, coordinator)
-    site = create_site_without_history(network)
-    for table in (tables[0], generate_table(9, row_count), *tables[1:]):
-        add_tables(site, table)
-        offer = pay_for_offer(site, coordinator)
-    assert {verify_ledger_entry(entry).snapshot_index for entry in coordinator.entries} == {0}
-    assert set(expected.cohorts) <= set(offer.cohorts)
-    assert len(offer.frozen_cohorts) == 5
-
-
-def test_nightly_additions_do_not_prolong_the_wait_for_absent_ones(network, coordinator):
-    site, tables = network.create_site(), [generate_table(seed, 5000) for seed in range(1, 4)]
-    add_tables(site, *tables[:2])
-    pay_for_offer(site, coordinator)
-    site = create_site_without_history(network)
-    add_tables(site, tables[0], tables[2])
-    assert restart_site(site, coordinator).waiting.addition_count == 1
-    add_tables(site, generate_table(4, 5000))
-    set_addition_ages(site, [15, 13, 0])
-    offer = restart_site(site, coordinator)
-    assert (len(offer.cohorts), offer.waiting.addition_count) == (2, 2)
-    set_addition_ages(site, [15, 15, 0])
-    assert len(restart_site(site, coordinator).cohorts) == 4
+    assert offer.cohorts == expected.cohorts
 
 
 def test_withdrawal_after_a_loss_of_the_approval_states_what_happens_to_the_evidence(
@@ -173,17 +138,17 @@ def test_cohorts_from_a_backup_undo_no_withdrawal_that_followed_a_loss(approved_
 
 
 @pytest.mark.parametrize("may_shrink", [False, True])
-def test_refresh_after_a_loss_of_the_approval_waits_for_the_budget(network, coordinator, may_shrink):
-    site = network.create_site(lifetime_rho=0.13)
+def test_refresh_after_a_loss_of_the_approval_waits_for_its_period(network, coordinator, may_shrink):
+    site = network.create_site()
     expected = pay_for_offer(site, coordinator)
     site.directory.config_path.unlink()
     enrol_site(site.path, coordinator.invitation)
     take_snapshot(site.path, generate_table(1, 21_000), DICTIONARY, may_shrink=may_shrink, is_trial=False)
-    run_command("approve", site.path, "--yes", "--lifetime-rho", 0.13)
+    run_command("approve", site.path, "--yes")
     assert count_waiting_records(site) == [21_000]
     assert restart_site(site, coordinator).cohorts == expected.cohorts
-    run_command("approve", site.path, "--yes", "--lifetime-rho", 1)
-    assert site.directory.read_config().waiting_snapshot is None
+    run_command("replace", site.path, "--yes")
+    assert not coordinator.offer.has_waiting_refresh
 
 
 @pytest.mark.parametrize("step", [1, -1], ids=["approved", "excluded"])
@@ -198,25 +163,6 @@ def test_change_of_a_variable_that_only_additions_have_keeps_them_offered(networ
     assert len(restart_site(site, coordinator).cohorts) == 3
 
 
-@pytest.mark.parametrize("is_approved", [False, True])
-def test_new_addition_with_a_later_column_costs_no_refresh_during_a_recovery(
-    network, coordinator, is_approved
-):
-    columns, tables = generate_columns(), [generate_table(seed, 2300) for seed in range(1, 3)]
-    del columns["crp"]
-    names = DICTIONARY.names if is_approved else tuple(sorted(columns))
-    site = network.create_site(MemoryTable(columns), variable_names=names)
-    add_tables(site, *tables)
-    set_addition_ages(site, [15] * 2)
-    expected = pay_for_offer(site, coordinator)
-    site = create_site_without_history(network, table=MemoryTable(columns), variable_names=names)
-    for table in (generate_table(9, 2300), *tables):
-        add_tables(site, table)
-        offer = pay_for_offer(site, coordinator)
-    assert {verify_ledger_entry(entry).snapshot_index for entry in coordinator.entries} == {0}
-    assert set(expected.cohorts) <= set(offer.cohorts) and len(offer.frozen_cohorts) == 4
-
-
 def test_lost_configuration_undoes_no_withdrawal(approved_site, tmp_path):
     run_command("withdraw", approved_site.path)
     approved_site.directory.config_path.unlink()
@@ -227,36 +173,24 @@ def test_lost_configuration_undoes_no_withdrawal(approved_site, tmp_path):
 def test_new_addition_after_the_restore_of_an_old_directory_costs_no_refresh(network, coordinator):
     site, tables = network.create_site(), [generate_table(seed, 5000) for seed in range(1, 4)]
     add_tables(site, tables[0])
-    set_addition_ages(site, [20])
     pay_for_offer(site, coordinator)
     backup = network.copy_site(site)
     add_tables(site, tables[1])
     expected = pay_for_offer(site, coordinator)
+    spent_rho = coordinator.spent_rho
     check_site_waits_for_records(backup, coordinator, expected.cohorts[0].cohort_id)
     with pytest.raises(InputError, match="site recover"):
         add_tables(backup, tables[2])
     for table in tables[1:]:
         add_tables(backup, table)
         offer = pay_for_offer(backup, coordinator)
-    assert {verify_ledger_entry(entry).snapshot_index for entry in coordinator.entries} == {0}
+    assert coordinator.spent_rho == pytest.approx(spent_rho)
     assert offer.cohorts[:-1] == expected.cohorts
 
 
-def test_approval_states_the_cost_of_a_variable_that_only_additions_have(network, coordinator):
-    columns = generate_columns()
-    del columns["crp"]
-    site = network.create_site(MemoryTable(columns), variable_names=tuple(sorted(columns)))
-    add_tables(site, generate_table(1, 5000))
-    pay_for_offer(site, coordinator)
-    assert (
-        "of which 3 are reserved" in run_command("approve", site.path, "--yes", "--variables", "all").output
-    )
-
-
-def test_addition_gains_a_column_after_a_declined_first_approval(site, tmp_path):
-    run_command("snapshot", site.path, write_export(tmp_path / "export.csv"))
-    run_command("snapshot", site.path, write_export(tmp_path / "night.csv", 10_000), "--add")
-    assert run_command("approve", site.path, user_input="n\n").exit_code
-    export = write_export(tmp_path / "night.csv", 10_000, bmi=generate_columns(7, 6000)["bmi"])
-    run_command("snapshot", site.path, export, "--add")
-    assert "bmi" in site.directory.open_cohort(site.directory.read_snapshot().cohorts[1]).variable_names
+def test_site_that_lost_every_history_gets_no_fresh_noise_for_the_same_export(network, coordinator):
+    expected = pay_for_offer(network.create_site(), coordinator)
+    charges, site = coordinator.charges, create_site_without_history(network)
+    restart_site(site, coordinator, "no_export")
+    run_command("replace", site.path, "--yes")
+    assert pay_for_offer(site, coordinator).cohorts == expected.cohorts and coordinator.charges == charges

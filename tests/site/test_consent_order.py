@@ -9,7 +9,7 @@ from fedcausal.api import endpoints as api
 from fedcausal.api import site_messages as messages
 from fedcausal.coordinator.operations import rotate_token
 from fedcausal.protocol.errors import InputError
-from fedcausal.site.lifecycle import enrolment
+from fedcausal.site.lifecycle import delivery
 from fedcausal.site.lifecycle.enrolment import approve_study, get_default_approval, withdraw_site
 from fedcausal.site.lifecycle.snapshots import add_cohort
 from fedcausal.site.service.coordinator_link import CoordinatorLink
@@ -93,7 +93,7 @@ def test_delayed_offer_does_not_undo_a_restriction_that_the_stored_offer_satisfi
     run_command("approve", site.path, "--yes", "--evidence")
     request = delay_offer()
     assert request.allows_evidence_bundles
-    monkeypatch.setattr(enrolment, "_DELIVERY_TIMEOUT", 0)
+    monkeypatch.setattr(delivery, "_DELIVERY_TIMEOUT", 0)
     with site.directory.hold_lock("serve"):
         run_command("approve", site.path, "--yes", "--no-evidence")
     assert deliver_offer(site, request) == 409

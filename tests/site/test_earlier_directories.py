@@ -11,22 +11,22 @@ from fedcausal.site.lifecycle.snapshots import take_snapshot
 from tests.site import test_steward_commands
 from tests.site.test_steward_commands import run_command, write_export
 from tests.support.earlier_sites import convert_to_earlier_format, encode_earlier_config
-from tests.support.site_harness import ROW_LEVEL_QUERIES, generate_table
-from tests.support.site_steps import add_tables, pay_for_offer, restart_site, set_addition_ages
+from tests.support.site_harness import generate_table
+from tests.support.site_steps import pay_for_offer, restart_site
 
 site, approved_site = test_steward_commands.site, test_steward_commands.approved_site
 RESTRICTIONS = [
     "withdraw",
     "approve --yes --exclude crp",
     "approve --yes --no-evidence",
-    "approve --yes --lifetime-rho 0.3 --min-record-count 50",
+    "approve --yes --lifetime-rho 0.3 --search-rho 0.05 --min-record-count 50",
 ]
 
 
 def write_earlier_files(site, coordinator, config_content, copy_content):
     """Leave site.json and its copy in cohorts/ as the only records of the steward's commands."""
     directory = site.directory
-    first_path = directory.get_cohort_path(directory.read_snapshot().cohorts[0])
+    first_path = directory.get_cohort_path(directory.read_newest_snapshot().cohorts[0])
     convert_to_earlier_format(site)
     directory.config_path.write_bytes(config_content)
     (first_path / "configuration.json").write_bytes(copy_content)
@@ -37,20 +37,6 @@ def run_and_get_configs(site, command):
     earlier, (name, *options) = site.directory.read_config(), command.split()
     run_command(name, site.path, *options)
     return earlier, site.directory.read_config()
-
-
-@pytest.mark.parametrize("write_count", [0, 5], ids=["0.4.0", "0.6.0"])
-def test_upgraded_site_keeps_its_paid_pools_and_can_charge(network, coordinator, write_count):
-    site = network.create_site()
-    add_tables(site, *(generate_table(seed, 1200) for seed in range(1, 4)))
-    set_addition_ages(site, [20] * 3)
-    expected, charges = pay_for_offer(site, coordinator), coordinator.charges
-    convert_to_earlier_format(site, write_count=write_count)
-    coordinator.history = None
-    assert pay_for_offer(site, coordinator) == expected and coordinator.charges == charges
-    assert coordinator.history and not (site.directory.state_directory / "checkpoint.json").exists()
-    restart_site(site, coordinator)
-    assert len(coordinator.request_answers(ROW_LEVEL_QUERIES[:1])) == 1
 
 
 def test_backup_from_before_the_upgrade_catches_up(network, coordinator):
@@ -115,13 +101,12 @@ def test_approvals_without_a_shared_variable_approve_none_by_default(network, co
 
 def test_lost_configuration_is_restored_from_its_copy_and_needs_an_approval(network, coordinator):
     site = network.create_site()
-    expected = pay_for_offer(site, coordinator)
     write_earlier_files(site, coordinator, b"", encode_earlier_config(site.directory.read_config(), 2, 3))
     enrol_site(site.path, coordinator.invitation)
     site.start()
     assert not coordinator.wait_for_offer(lambda offer: not offer.cohorts).allows_evidence_bundles
     run_command("approve", site.path, "--yes")
-    assert coordinator.wait_for_offer() == expected
+    assert coordinator.wait_for_offer().allows_evidence_bundles
 
 
 def test_ledger_marker_still_exposes_hidden_entries(network, coordinator):
@@ -130,10 +115,10 @@ def test_ledger_marker_still_exposes_hidden_entries(network, coordinator):
     convert_to_earlier_format(site, write_count=3)
     shutil.rmtree(site.directory.state_directory)
     hidden_entry = coordinator.entries.pop()
-    marker = f'{{"sequence_number": 1, "digest": "{hidden_entry.digest}", "checkpoint_identity": "1 2"}}'
+    marker = f'{{"sequence_number": 3, "digest": "{hidden_entry.digest}", "checkpoint_identity": "1 2"}}'
     (site.path / "ledger-marker.json").write_text(marker)
     for _ in range(2):
-        assert "names ledger entry 1" in str(site.start().wait_for_exit())
+        assert "names ledger entry 3" in str(site.start().wait_for_exit())
     with pytest.raises(InputError, match="--missing-rho"):
         run_command("confirm-spending", site.path, "--yes")
     run_command("confirm-spending", site.path, "--yes", "--missing-rho", 0.25)
@@ -141,12 +126,10 @@ def test_ledger_marker_still_exposes_hidden_entries(network, coordinator):
 
 
 def test_snapshot_that_an_earlier_release_replaced_does_not_return_to_service(network, coordinator):
-    site = network.create_site(lifetime_rho=0.13)
-    pay_for_offer(site, coordinator)
+    replaced = (site := network.create_site()).directory.read_config()
     take_snapshot(site.path, generate_table(1), coordinator.dictionary, is_trial=False)
-    waiting = site.directory.read_config()
-    installed = replace(waiting, snapshot=waiting.waiting_snapshot, waiting_snapshot=None)
-    contents = encode_earlier_config(installed), encode_earlier_config(waiting, write_count=3)
+    installed = site.directory.read_config()
+    contents = encode_earlier_config(installed), encode_earlier_config(replaced, write_count=3)
     write_earlier_files(site, coordinator, *contents)
     site.start()
     assert coordinator.wait_for_offer(lambda offer: True).recovery_reason == "conflict"

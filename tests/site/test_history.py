@@ -2,12 +2,13 @@
 
 import itertools
 import random
+from datetime import timedelta
 
 import pytest
 from msgspec.structs import replace
 
-from fedcausal.privacy.accounting import Budget
 from fedcausal.privacy.keys import SiteKeys
+from fedcausal.privacy.prices import BudgetOptions
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle import commands
@@ -15,6 +16,7 @@ from fedcausal.site.lifecycle.history import History
 from fedcausal.site.lifecycle.recovery import merge_histories
 from fedcausal.site.lifecycle.state import SECTION_FIELDS, Approval, CohortEntry, SiteConfig, Snapshot
 from fedcausal.site.storage.sealed_history import seal_history, unseal_history
+from tests.support.calendar import START_DATE
 from tests.support.site_harness import DICTIONARY, SECRET
 
 APPROVAL = Approval(DICTIONARY.names)
@@ -27,11 +29,20 @@ def create_entry(label, **fields):
 
 
 def create_refresh(*labels):
-    return commands.ReplaceSnapshot(Snapshot(DICTIONARY, tuple(map(create_entry, labels))))
+    return commands.Refresh(Snapshot(DICTIONARY, tuple(map(create_entry, labels))))
 
 
-def create_addition(history, label):
-    return commands.AddCohort(create_entry(label), history.config.list_snapshots()[-1].cohorts)
+def create_addition(history, label, **fields):
+    return commands.Add(
+        create_entry(label, **fields), history.config.list_directory_names(), START_DATE, KEYS
+    )
+
+
+def create_advance(day_count=0):
+    def project_entry(entry, names):
+        return commands.Projection(names, entry.content_digest, entry.row_count)
+
+    return commands.AdvanceDate(START_DATE + timedelta(day_count), (), KEYS, project_entry)
 
 
 def append_commands(history, *command_list):
@@ -45,8 +56,9 @@ def create_history(*labels):
     return append_commands(History(SiteConfig("north")), *first_commands)
 
 
-def test_every_field_is_in_one_section():
-    names = ["site_name", *itertools.chain(*SECTION_FIELDS.values())]
+def test_every_field_that_the_steward_decides_is_in_one_section():
+    names = ["site_name", "dictionary_digests", "advanced_on", "has_pending_decision"]
+    names += [*itertools.chain(*SECTION_FIELDS.values())]
     assert sorted(names) == sorted(SiteConfig.__struct_fields__)
 
 
@@ -60,7 +72,7 @@ def test_fork_keeps_the_decisions_that_only_one_side_made():
     base = create_history("first")
     added = append_commands(base, create_addition(base, "night"))
     restricted = append_commands(base, commands.Approve(Approval(("age",))), commands.Withdraw())
-    expected = replace(restricted.config, snapshot=added.config.snapshot)
+    expected = replace(restricted.config, waiting_snapshot=added.config.waiting_snapshot)
     assert merge_histories(added, restricted).config == expected == merge_histories(restricted, added).config
 
 
@@ -73,7 +85,7 @@ def test_approval_that_did_not_know_of_a_withdrawal_does_not_end_it():
 def test_different_approvals_conflict_until_the_next_one():
     base = create_history("first")
     restricted = append_commands(base, commands.Approve(Approval(("age",), allows_evidence_bundles=False)))
-    raised = append_commands(base, commands.Approve(replace(APPROVAL, budget=Budget(2.0))))
+    raised = append_commands(base, commands.Approve(replace(APPROVAL, options=BudgetOptions(2.0))))
     merged = merge_histories(raised, restricted)
     assert merged.config.has_conflict and merged.config.approval == restricted.config.approval
     assert not append_commands(merged, commands.Approve(merged.config.approval)).config.has_conflict
@@ -85,7 +97,10 @@ def test_different_records_conflict_and_both_are_kept(local_labels):
     local = append_commands(base, create_refresh(*local_labels))
     other = append_commands(base, create_addition(base, "night"))
     config = merge_histories(local, other).config
-    assert (config.snapshot, config.conflicting_snapshot) == (other.config.snapshot, local.config.snapshot)
+    assert (config.newest_snapshot, config.conflicting_snapshot) == (
+        other.config.newest_snapshot,
+        local.config.newest_snapshot,
+    )
 
 
 def test_new_directory_that_repeats_some_exports_adopts_the_recorded_snapshot():
@@ -102,8 +117,8 @@ def test_addition_is_refused_if_the_snapshot_has_changed_since_its_check():
 
 def test_lowered_budget_ends_no_withdrawal_and_can_be_exhausted():
     history = append_commands(create_history("first"), commands.Withdraw(), commands.LowerBudget(0.25))
-    assert history.config.is_withdrawn and history.config.approval.budget.lifetime_rho == 0.75
-    assert append_commands(history, commands.LowerBudget(2)).config.approval.budget.lifetime_rho < 1e-9
+    assert history.config.is_withdrawn and history.config.approval.options.lifetime_rho == 0.75
+    assert append_commands(history, commands.LowerBudget(2)).config.approval.options.lifetime_rho < 1e-9
 
 
 @pytest.mark.parametrize("seed", range(200))
@@ -122,6 +137,7 @@ def test_copies_converge_and_keep_each_decision_that_no_later_one_knew_of(seed):
             commands.Approve(approval),
             create_refresh(step),
             create_addition(history, step),
+            create_advance(10 * step),
         )
         copies[index] = append_commands(history, command := generator.choice(choices))
         executed.append((command, copies[index]))
@@ -139,7 +155,8 @@ def test_copies_converge_and_keep_each_decision_that_no_later_one_knew_of(seed):
             assert config.has_approval_conflict or config.approval == history.config.approval
         if "records" in sections:
             digests = [
-                [entry.content_digest for entry in item.snapshot.cohorts] for item in (config, history.config)
+                [entry.content_digest for entry in item.newest_snapshot.cohorts]
+                for item in (config, history.config)
             ]
             assert config.conflicting_snapshot or digests[0] == digests[1]
 
@@ -152,20 +169,36 @@ def test_sealed_history_opens_only_unaltered_and_for_its_site():
     assert unseal_history(replace(sealed, content=sealed.content[:-1]), KEYS, "north") is None
 
 
-@pytest.mark.parametrize("addition_count", [1, 400])
-def test_sealed_size_shows_neither_equal_additions_nor_their_columns_and_paths(addition_count):
-    def compute_size(entries):
-        refresh = commands.ReplaceSnapshot(Snapshot(DICTIONARY, (create_entry("first"), *entries)))
-        return len(seal_history(append_commands(create_history("first"), refresh), KEYS).content)
-
+@pytest.mark.parametrize(("day_count", "addition_count"), [(0, 64), (363, 790)])
+def test_sealed_size_shows_nothing_about_waiting_additions(day_count, addition_count):
     generator = random.Random(0)
-    varied = [
-        create_entry(
+    base = append_commands(create_history("first"), *map(create_advance, range(day_count + 1)))
+    history = base
+    for index in range(addition_count):
+        addition = create_addition(
+            history,
             index,
             export_path=f"/exports/{generator.randbytes(32).hex()}.csv",
             identifier_digest=generator.randbytes(32).hex(),
             omitted_names=tuple(generator.sample(DICTIONARY.names, 4)),
         )
-        for index in range(addition_count)
-    ]
-    assert compute_size(varied) == compute_size([create_entry("empty")] * addition_count)
+        history = append_commands(history, addition)
+    assert not history.needs_upload(base) and append_commands(history, create_advance(1)).needs_upload(base)
+    sealed = [seal_history(item, KEYS).content for item in (base, base, history)]
+    assert len(set(sealed)) == 3 and len(set(map(len, sealed))) == 1
+
+
+def test_days_that_passed_at_the_other_copy_are_no_conflict():
+    base = append_commands(create_history("first"), create_advance())
+    sides = append_commands(base, create_addition(base, "night")), append_commands(base, create_advance(30))
+    for pair in itertools.permutations(sides):
+        config = merge_histories(*pair).config
+        assert not config.has_conflict and len(config.export.snapshot.cohorts) == 2
+
+
+def test_retraction_that_one_side_did_not_know_of_holds():
+    base = append_commands(create_history("first"), create_advance())
+    retracted = append_commands(base, commands.Retract(base.config.export.snapshot.cohorts[0].directory_name))
+    for pair in itertools.permutations((retracted, append_commands(base, create_addition(base, "night")))):
+        config = merge_histories(*pair).config
+        assert config.export is None and config.conflicting_snapshot

@@ -11,20 +11,17 @@ from collections import Counter
 from functools import partial
 
 import pytest
-from fedcausal.site.lifecycle.frozen_cohorts import open_frozen_cohorts
-from msgspec.structs import replace
 
-from fedcausal.api.site_messages import LEDGER_PATH, verify_ledger_entry
-from fedcausal.privacy.ledger import read_chain
+from fedcausal.api.site_messages import LEDGER_PATH
+from fedcausal.runtime.calendar_clock import DATE_FILE_VARIABLE, get_today
 from fedcausal.site.lifecycle.enrolment import withdraw_site
 from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
 from fedcausal.site.service.startup import serve_site
+from testbed.coordinator_cluster import wait_until
 from tests.site.test_steward_commands import run_command
+from tests.support.calendar import add_days
 from tests.support.fake_coordinator import WAIT_TIMEOUT, get_refusal_reason
-from tests.support.site_harness import DICTIONARY, ROW_LEVEL_QUERIES, SCREENING_QUERIES, generate_table
-from tests.support.site_steps import set_addition_ages
-
-LIFETIME_RHO = 0.3
+from tests.support.site_harness import DICTIONARY, FIT_QUERIES, SCREENING_QUERIES, generate_table
 
 
 class KilledError(BaseException):
@@ -51,11 +48,10 @@ def run_until_step(command, step_count):
 
 
 def describe_decisions(directory):
-    config = directory.read_config()
-    records = [
-        [directory.open_cohort(entry).content_digest for entry in snapshot.cohorts] if snapshot else []
-        for snapshot in (config.snapshot, config.waiting_snapshot)
-    ]
+    """The running service may start the newest export meanwhile, which changes no decision."""
+    with directory.hold_lock("config"):
+        config = directory.read_config()
+        records = [directory.open_cohort(entry).content_digest for entry in config.newest_snapshot.cohorts]
     return config.is_withdrawn, config.approval, records
 
 
@@ -74,11 +70,11 @@ def run_with_kills(directory, command, run_attempt=run_until_step):
 @pytest.mark.parametrize("seed", range(3))
 def test_consent_records_and_budget_hold_after_any_sequence(network, coordinator, seed):
     generator = random.Random(seed)
-    site = network.create_site(generate_table(0, 3000), lifetime_rho=LIFETIME_RHO).start()
-    directory, keys = site.directory, site.directory.read_keys()
+    site = network.create_site(generate_table(0, 3000)).start()
+    directory = site.directory
     coordinator.wait_for_offer()
     # A group of patients is named by the seed of its first export. A refresh has all earlier groups.
-    groups_by_digest, groups_by_id = {directory.read_snapshot().cohorts[0].content_digest: {0}}, {}
+    groups_by_digest, groups_by_id = {directory.read_newest_snapshot().cohorts[0].content_digest: {0}}, {}
     actions = ["add", "refresh", "exclude", "withdraw", "approve", "lose_state"] * 2 + ["add"]
     generator.shuffle(actions)
     for number, action in enumerate(actions, 1):
@@ -107,44 +103,52 @@ def test_consent_records_and_budget_hold_after_any_sequence(network, coordinator
             coordinator.wait_for_offer(lambda offer: offer.status == "withdrawn")
             assert coordinator.request_answers(SCREENING_QUERIES, "any").reason == "withdrawn"
             continue
-        coordinator.wait_for_offer(lambda offer: True)
-        accountant = read_chain(directory.ledger_path, "north", keys.signing_key).accountant
-        frozen, snapshot = open_frozen_cohorts(directory, keys, config.approval, config.snapshot, accountant)
-        ids = [item.cohort.cohort_id for item in frozen]
-        groups_by_id |= {
-            key: groups_by_digest[entry.content_digest]
-            for key, entry in zip(ids, snapshot.cohorts, strict=True)
-        }
-        offer = coordinator.wait_for_offer(partial(is_offer_current, config, ids))
-        assert {cohort.variable_names for cohort in offer.cohorts} == {config.approval.variable_names}
-        assert len(offer.cohorts) + offer.waiting.addition_count == len(ids)
+        add_days(generator.choice([0, 10, 300]))
+        export, offer = wait_for_current_offer(site, coordinator)
+        for cohort in export.list_valid_cohorts() if offer.cohorts else ():
+            digests = (entry.content_digest for entry in export.list_entries(cohort))
+            groups_by_id[cohort.cohort_id] = set().union(*map(groups_by_digest.get, digests))
+        assert {cohort.variable_names for cohort in offer.cohorts} <= {config.approval.variable_names}
         for cohort in offer.cohorts:
-            coordinator.request_answers(SCREENING_QUERIES, cohort.cohort_id)
+            assert not get_refusal_reason(coordinator.request_answers(SCREENING_QUERIES, cohort.cohort_id))
             # This batch overlaps the next command.
-            coordinator.issue_batch([replace(ROW_LEVEL_QUERIES[0], y="event")], cohort.cohort_id)
+            coordinator.issue_batch(FIT_QUERIES[:1], cohort.cohort_id)
 
     site.stop()
     totals = Counter()
-    for entry in map(verify_ledger_entry, coordinator.entries):
-        for charge in entry.charges:
-            totals.update(dict.fromkeys(groups_by_id[charge.cohort_id], charge.rho))
-    assert (
-        0.14 < max(totals.values()) <= coordinator.spent_rho + 1e-12 and coordinator.spent_rho <= LIFETIME_RHO
+    for charge in coordinator.charges:
+        totals.update(dict.fromkeys(groups_by_id[charge.cohort_id], charge.rho))
+    assert 0.14 < max(totals.values()) <= coordinator.spent_rho <= 1
+
+
+def wait_for_current_offer(site, coordinator):
+    """Return the export in service and its offer, once the service has applied every command and the date."""
+    directory, keys = site.directory, site.directory.read_keys()
+    wait_until(lambda: not directory.read_config().is_advance_due(get_today(), keys))
+    config = directory.read_config()
+    exports = config.list_offered_exports(keys)
+    expected_ids = [cohort.cohort_id for export in exports[:1] for cohort in export.list_valid_cohorts()]
+    return config.export, coordinator.wait_for_offer(
+        lambda offer: (
+            [cohort.cohort_id for cohort in offer.cohorts] == expected_ids
+            and offer.allows_evidence_bundles == config.approval.allows_evidence_bundles
+            and offer.has_waiting_refresh == bool(config.waiting_snapshot)
+        )
     )
 
 
-def is_offer_current(config, frozen_ids, offer):
-    return (
-        [cohort.cohort_id for cohort in offer.frozen_cohorts or offer.cohorts] == frozen_ids
-        and offer.allows_evidence_bundles == config.approval.allows_evidence_bundles
-        and offer.waiting.has_waiting_refresh == bool(config.waiting_snapshot)
-    )
+def run_on_date(date_path, function, *arguments):
+    """The fork server has the environment of the test that started it."""
+    os.environ[DATE_FILE_VARIABLE] = date_path
+    function(*arguments)
 
 
 def start_process(function, *arguments):
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload([__name__])
-    process = context.Process(target=function, args=arguments, daemon=True)
+    process = context.Process(
+        target=run_on_date, args=(os.environ[DATE_FILE_VARIABLE], function, *arguments), daemon=True
+    )
     process.start()
     return process
 
@@ -211,20 +215,21 @@ def service(network, coordinator):
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_consent_records_and_budget_hold_with_pools_merges_and_sigkill(service, coordinator, seed):
+def test_consent_records_and_budget_hold_with_sealed_additions_and_sigkill(service, coordinator, seed):
     (site, process), generator = service, random.Random(seed)
-    directory, keys = site.directory, site.directory.read_keys()
+    directory = site.directory
     run_killed = partial(run_with_kills, directory, run_attempt=run_process_until_step)
     approve = partial(run_command, "approve", site.path, "--yes")
     actions = ["withdraw", "withhold_evidence", "lose_state", "kill_before", "kill_after"] * 2
     generator.shuffle(actions)
-    regressions = iter(query for query in ROW_LEVEL_QUERIES if query.x == "age")
+    fits = iter(FIT_QUERIES)
     process.start()
+    coordinator.wait_for_offer()
     for number, action in enumerate(actions, 1):
-        # Each addition is a little under an eighth of the first cohort, and 15 days pass after it.
+        # Each addition is a little under an eighth of the first cohort, and a quarter passes after it.
         run_killed(partial(add_cohort, site.path, generate_table(number, 1150), is_known_disjoint=True))
         process.kill()
-        set_addition_ages(site, range(15 * number, 0, -15))
+        add_days(92)
         if action == "lose_state":
             shutil.rmtree(directory.state_directory, ignore_errors=True)
         process.start()
@@ -237,38 +242,20 @@ def test_consent_records_and_budget_hold_with_pools_merges_and_sigkill(service, 
             run_killed(partial(approve, "--no-evidence"))
             assert not directory.read_config().approval.allows_evidence_bundles
 
-        config = directory.read_config()
-        accountant = read_chain(directory.ledger_path, "north", keys.signing_key).accountant
-        frozen, _ = open_frozen_cohorts(directory, keys, config.approval, config.snapshot, accountant)
-        ids = [item.cohort.cohort_id for item in frozen]
-        assert len(ids) == number + 1
-        offer = coordinator.wait_for_offer(
-            lambda offer, config=config, ids=ids: (
-                is_offer_current(config, ids, offer) and not offer.waiting.addition_count
-            )
-        )
+        _, offer = wait_for_current_offer(site, coordinator)
+        assert len(offer.cohorts) == number + 1
         for cohort in offer.cohorts:
             assert not get_refusal_reason(coordinator.request_answers(SCREENING_QUERIES, cohort.cohort_id))
         if action.startswith("kill_"):
             stage, cohort_id = action.removeprefix("kill_"), offer.cohorts[-1].cohort_id
-            batch_id = process.kill_during_charge(stage, cohort_id, next(regressions))
+            batch_id = process.kill_during_charge(stage, cohort_id, next(fits))
             process.start()
             assert not get_refusal_reason(coordinator.wait_for_outcome(batch_id))
-        members = {
-            charge.cohort_id: entry.member_ids or (charge.cohort_id,)
-            for entry in map(verify_ledger_entry, coordinator.entries)
-            for charge in entry.charges
-        }
-        assert sorted(key for cohort in offer.cohorts for key in members[cohort.cohort_id]) == sorted(ids)
 
     process.kill()
-    totals, entries = Counter(), list(map(verify_ledger_entry, coordinator.entries))
-    for entry in entries:
-        for charge in entry.charges:
-            totals.update(dict.fromkeys(members[charge.cohort_id], charge.rho))
-    releases = {entry.member_ids for entry in entries if entry.member_ids}
-    assert sum(ids[0] in item for item in releases) == 1 and len(releases) == len(actions)
-    assert {entry.snapshot_index for entry in entries} == {0} and totals.keys() == set(ids)
-    assert (
-        0.11 < max(totals.values()) == pytest.approx(coordinator.spent_rho) and coordinator.spent_rho <= 0.2
-    )
+    totals = Counter()
+    for charge in coordinator.all_charges:
+        totals[charge.cohort_id] += charge.rho
+    size_rho = totals.pop("size")
+    assert totals.keys() == {cohort.cohort_id for cohort in offer.cohorts}
+    assert 0.07 < max(totals.values()) == pytest.approx(coordinator.spent_rho - size_rho)

@@ -1,12 +1,10 @@
 """The documented recovery restores the paid records, whatever else the site had frozen."""
 
 import shutil
-import time
 from contextlib import nullcontext
 
 import msgspec
 import pytest
-from fedcausal.site.publication.release_schedule import DAY
 
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Variable, build_dictionary
@@ -15,6 +13,7 @@ from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
 from tests.site import test_steward_commands
 from tests.site.test_kept_additions import EXTENDED_DICTIONARY, generate_extended_table
 from tests.site.test_steward_commands import run_command, write_export
+from tests.support.calendar import add_days
 from tests.support.site_harness import DICTIONARY, generate_columns, generate_table
 from tests.support.site_steps import add_tables, pay_for_offer
 
@@ -25,13 +24,12 @@ site = test_steward_commands.site
 def paid_offer(site, coordinator, tmp_path):
     """The site has lost a paid snapshot and a waiting refresh. One addition is in both."""
     run_command("snapshot", site.path, write_export(tmp_path / "first.csv"))
-    run_command("approve", site.path, "--yes", "--lifetime-rho", 0.14, "--planned-refreshes", 0)
+    run_command("approve", site.path, "--yes")
     run_command("snapshot", site.path, write_export(tmp_path / "added.csv", 6000, 3000), "--add")
-    run_command("snapshot", site.path, write_export(tmp_path / "shared.csv", 9000, 3000), "--add")
     pay_for_offer(site, coordinator)
     refresh = write_export(tmp_path / "refresh.csv", 0, 9000)
     assert "NOT IN SERVICE" in run_command("snapshot", site.path, refresh).output
-    run_command("snapshot", site.path, tmp_path / "shared.csv", "--add")
+    run_command("snapshot", site.path, write_export(tmp_path / "shared.csv", 9000, 3000), "--add")
     offer = pay_for_offer(site, coordinator)
     shutil.rmtree(site.directory.cohorts_directory)
     return offer
@@ -45,18 +43,18 @@ def test_waiting_refresh_does_not_prevent_a_recovery(site, coordinator, tmp_path
     with nullcontext() if "refresh" in order else pytest.raises(InputError, match=r"refresh\.csv"):
         run_command("recover", site.path, *(tmp_path / f"{name}.txt" for name in order.split()))
     assert pay_for_offer(site, coordinator) == paid_offer and coordinator.charges == charges
-    run_command("approve", site.path, "--yes", "--lifetime-rho", 1)
-    row_counts = [
-        site.directory.open_cohort(item).row_count for item in site.directory.read_snapshot().cohorts
-    ]
+    add_days(365)
+    pay_for_offer(site, coordinator)
+    entries = site.directory.read_config().export.snapshot.cohorts
+    row_counts = [site.directory.open_cohort(item).row_count for item in entries]
     assert row_counts == ([9000, 3000] if "refresh" in order else [6000, 3000, 3000])
 
 
-def test_waiting_refresh_can_replace_a_lost_snapshot(site, tmp_path, paid_offer):
+def test_waiting_refresh_can_replace_a_lost_snapshot(site, coordinator, tmp_path, paid_offer):
     (tmp_path / "first.csv").unlink()
-    run_command("snapshot", site.path, tmp_path / "refresh.csv")
-    assert "goes into service" in run_command("approve", site.path, "--yes", "--lifetime-rho", 1).output
-    assert site.directory.read_config().waiting_snapshot is None
+    run_command("replace", site.path, "--yes")
+    offer = pay_for_offer(site, coordinator)
+    assert len(offer.cohorts) == 2 and not set(offer.cohorts) & set(paid_offer.cohorts)
 
 
 @pytest.mark.parametrize(
@@ -93,18 +91,6 @@ def test_addition_from_before_a_new_variable_is_recovered_on_a_new_disk(
     assert pay_for_offer(site, coordinator) == expected and coordinator.charges == charges
 
 
-def test_recovery_on_a_new_disk_does_not_postpone_a_merge(network, coordinator, monkeypatch, tmp_path):
-    def add_patients():
-        site = network.create_site(checkpoint_path=tmp_path / "checkpoint")
-        add_tables(site, generate_table(1, 6000), generate_table(2, 6000))
-        return site
-
-    assert len(pay_for_offer(add_patients(), coordinator).cohorts) == 3
-    read_time = time.time
-    monkeypatch.setattr(time, "time", lambda: read_time() + 100 * DAY)
-    assert len(pay_for_offer(add_patients(), coordinator).cohorts) == 1
-
-
 def test_ledger_shows_the_charges_after_a_loss_of_the_state(network, coordinator):
     pay_for_offer(site := network.create_site(), coordinator)
     expected = run_command("ledger", site.path, "--json").stdout
@@ -127,8 +113,8 @@ def test_refresh_waits_on_a_new_disk_before_the_approval(
     run_command("enrol", site.path, tmp_path / "invitation.json", *options)
     replace_disk(site, tmp_path, *options)
     run_command("confirm-spending", site.path, "--yes")
-    run_command("recover", site.path)
-    run_command("approve", site.path, "--yes", "--lifetime-rho", 0.14, "--planned-refreshes", 0)
+    run_command("snapshot", site.path, tmp_path / "refresh.csv")
+    run_command("approve", site.path, "--yes")
     assert site.directory.read_config().waiting_snapshot
     assert pay_for_offer(site, coordinator) == paid_offer
 
@@ -142,7 +128,7 @@ def test_ledger_shows_the_charges_on_a_new_disk_without_a_checkpoint(site, tmp_p
 
 @pytest.mark.parametrize(
     ("row_count", "is_repeated"),
-    [(5000, True), (0, True), (0, False)],
+    [(5000, True), (0, False)],
 )
 def test_addition_of_an_earlier_dictionary_is_recovered_under_the_current_one(
     site, coordinator, tmp_path, row_count, is_repeated
@@ -160,17 +146,16 @@ def test_addition_of_an_earlier_dictionary_is_recovered_under_the_current_one(
     take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY, may_shrink=False)
     for _ in range(2 * is_repeated):
         assert not add_cohort(site.path, generate_extended_table(1, row_count), is_known_disjoint=True)
-        _, addition = site.directory.read_snapshot().cohorts
+        _, addition = site.directory.read_newest_snapshot().cohorts
         assert site.directory.open_cohort(addition).variable_names == DICTIONARY.names
     run_command("approve", site.path, "--yes")
     assert pay_for_offer(site, coordinator) == expected
 
 
-def test_wrong_first_export_can_be_replaced_on_a_new_disk(site, tmp_path, paid_offer):
+def test_wrong_first_export_can_be_replaced_on_a_new_disk(site, coordinator, tmp_path, paid_offer):
     options = "--checkpoint", tmp_path / "checkpoint"
     run_command("enrol", site.path, tmp_path / "invitation.json", *options)
-    expected_digest = site.directory.read_snapshot().cohorts[0].content_digest
     replace_disk(site, tmp_path, *options)
     run_command("snapshot", site.path, tmp_path / "refresh.csv")
     run_command("snapshot", site.path, tmp_path / "first.csv", "--replace")
-    assert site.directory.read_snapshot().cohorts[0].content_digest == expected_digest
+    assert pay_for_offer(site, coordinator).cohorts == paid_offer.cohorts[:1]

@@ -7,13 +7,15 @@ import pytest
 
 from fedcausal.api import site_messages as messages
 from fedcausal.privacy.ledger import Ledger, LedgerChain, LedgerError
+from fedcausal.privacy.reservations import Charge
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
 from fedcausal.queries import executor
-from fedcausal.site.service import agent, replicated_ledger
+from fedcausal.site.service import offer_publisher, replicated_ledger
 from fedcausal.site.service.coordinator_link import CoordinatorLink
 from fedcausal.site.storage.answer_store import AnswerStore
 from tests.support.fake_coordinator import DroppedConnectionError, get_refusal_reason
-from tests.support.site_harness import ROW_LEVEL_QUERIES, SCREENING_QUERIES
+from tests.support.site_harness import FIT_QUERIES, PLAN_QUERIES, SCREENING_QUERIES
 
 
 class CrashError(BaseException):
@@ -57,7 +59,7 @@ def test_crash_between_computation_and_release(
         shutil.rmtree(site.directory.state_directory)
     site.start()
     assert coordinator.wait_for_outcome(batch_id) == coordinator.request_answers(SCREENING_QUERIES)
-    assert len(coordinator.charges) == 3
+    assert len(coordinator.charges) == len(SCREENING_QUERIES)
     assert site.get_spending().rho == coordinator.spent_rho
 
 
@@ -81,7 +83,7 @@ def test_damaged_disk_gives_the_same_bytes_at_no_second_charge(network, coordina
         site = network.create_site()
     site.start()
     assert coordinator.request_answers(SCREENING_QUERIES) == expected
-    assert len(coordinator.entries) == 3
+    assert len(coordinator.charges) == len(SCREENING_QUERIES)
     assert site.get_spending().rho == coordinator.spent_rho
 
 
@@ -112,7 +114,7 @@ def test_recomputation_that_differs_is_never_released(network, coordinator, monk
         for query in (MarginalQuery(), MomentQuery()):
             assert "differs" in coordinator.request_answers([query]).detail
     assert len(coordinator.charges) == 2
-    assert len(coordinator.request_answers(SCREENING_QUERIES)) == 3
+    assert len(coordinator.request_answers(SCREENING_QUERIES)) == len(SCREENING_QUERIES)
 
 
 def test_nothing_is_offered_or_released_before_the_ledger_is_read(network, coordinator):
@@ -139,33 +141,33 @@ def wait_for_requests(coordinator, request_count):
 
 
 def test_clones_at_the_edge_of_the_budget_never_exceed_it(network, coordinator):
-    site = network.create_site(lifetime_rho=0.09).start()
+    site = network.create_site().start()
     coordinator.request_answers(SCREENING_QUERIES)
     site.stop()
     clones = [site, network.copy_site(site), network.copy_site(site)]
     for clone in clones:
         clone.start()
-    batch_ids = [coordinator.issue_batch(ROW_LEVEL_QUERIES[index : index + 2]) for index in range(40)]
+    batch_ids = [coordinator.issue_batch(FIT_QUERIES[index : index + 4]) for index in range(0, 118, 3)]
     reasons = {get_refusal_reason(coordinator.wait_for_outcome(batch_id)) for batch_id in batch_ids}
-    assert reasons == {None, "quota_exhausted"}
-    total_rho = sum(charge.rho for charge in coordinator.charges)
-    assert 0.09 - 2 * coordinator.charges[-1].rho < total_rho <= 0.09
+    assert reasons == {None, "over_budget"}
+    total_rho = sum(charge.rho for charge in coordinator.charges if charge.purpose == "fit")
+    assert 0.02 - 5 * coordinator.charges[-1].rho < total_rho <= 0.02
     assert [clone.error for clone in clones] == [None] * 3
 
 
-@pytest.mark.parametrize("queries", [ROW_LEVEL_QUERIES[:1], SCREENING_QUERIES], ids=["new", "charged"])
+@pytest.mark.parametrize("queries", [PLAN_QUERIES[:1], SCREENING_QUERIES], ids=["new", "charged"])
 def test_entries_that_the_coordinator_lost_are_sent_again(network, coordinator, queries):
     site = network.create_site().start()
     request_in_separate_entries(coordinator)
     expected_entries = coordinator.entries.copy()
     del coordinator.entries[1:]
     coordinator.request_answers(queries)
-    assert coordinator.entries[:3] == expected_entries
+    assert coordinator.entries[: len(expected_entries)] == expected_entries
     assert site.get_spending().rho == coordinator.spent_rho
 
 
 def test_offer_that_the_coordinator_lost_is_sent_again(network, coordinator, monkeypatch):
-    monkeypatch.setattr(agent, "_OFFER_INTERVAL", 0.1)
+    monkeypatch.setattr(offer_publisher, "_OFFER_INTERVAL", 0.1)
     network.create_site().start()
     expected, coordinator.offer = coordinator.wait_for_offer(), None
     assert coordinator.wait_for_offer() == expected
@@ -181,7 +183,9 @@ def test_checkpoint_exposes_a_coordinator_that_hides_entries_from_a_wiped_site(
     hidden_entry, coordinator.offer = coordinator.entries.pop(), None
     restored = network.create_site(checkpoint_path=checkpoint_path)
     error = restored.start().wait_for_exit()
-    assert isinstance(error, LedgerError) and "names ledger entry 3" in str(error)
+    assert isinstance(error, LedgerError) and f"names ledger entry {len(coordinator.entries) + 1}" in str(
+        error
+    )
     assert coordinator.offer is None
     coordinator.entries.append(hidden_entry)
     restored.start()
@@ -194,7 +198,7 @@ def test_hidden_entries_are_detected_after_a_loss_of_the_state_directory(network
     site.stop()
     shutil.rmtree(site.directory.state_directory)
     hidden_entry, coordinator.offer = coordinator.entries.pop(), None
-    assert "names ledger entry 3" in str(site.start().wait_for_exit())
+    assert f"names ledger entry {len(coordinator.entries) + 1}" in str(site.start().wait_for_exit())
     assert coordinator.offer is None
     coordinator.entries.append(hidden_entry)
     site.start()
@@ -211,12 +215,12 @@ def test_different_chain_on_the_coordinator_stops_the_site(network, coordinator)
     site = network.create_site().start()
     coordinator.request_answers([CountQuery()])
     site.stop()
-    charge = messages.Charge("cohort", "query", 0.0, 0.0, bytes(32))
-    genuine_entry = coordinator.entries[0]
-    coordinator.entries[0] = LedgerChain("north", b"x" * 32).build_entry(0, "official", [charge])
+    charge = Charge(0, "cohort", "query", "size", Price(1e-6, 0.0))
+    genuine_entries = coordinator.entries.copy()
+    coordinator.entries[:] = [LedgerChain("north", b"x" * 32).build_entry([charge], {})]
     error = site.start().wait_for_exit()
     assert isinstance(error, LedgerError) and "different chains" in str(error)
-    coordinator.entries[0] = genuine_entry
+    coordinator.entries[:] = genuine_entries
 
 
 def test_coordinator_of_another_release_is_refused_without_a_charge(network, coordinator):

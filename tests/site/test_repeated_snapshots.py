@@ -1,7 +1,5 @@
 """Repeating an export without --replace deletes no other records, and widens no approval."""
 
-import shutil
-
 import pytest
 
 from fedcausal.ingest.mapping.mapping_file import SiteMapping
@@ -16,10 +14,8 @@ from tests.site.test_steward_commands import run_command, write_export
 from tests.support.site_harness import DICTIONARY, generate_columns, generate_table
 from tests.support.site_steps import (
     add_tables,
-    check_site_waits_for_records,
     pay_for_offer,
     restart_site,
-    set_addition_ages,
 )
 
 site = test_steward_commands.site
@@ -30,7 +26,7 @@ approved_site = test_steward_commands.approved_site
 def test_first_export_with_other_values_needs_replace_to_delete_additions(site, tmp_path, has_identifiers):
     def freeze_export(*options):
         run_command("snapshot", site.path, export, "--one-row-per-patient", *options)
-        return len(site.directory.read_snapshot().cohorts)
+        return len(site.directory.read_newest_snapshot().cohorts)
 
     export = write_export(tmp_path / "export.csv", has_identifiers=has_identifiers)
     # Earlier releases accepted additions without identifiers.
@@ -38,11 +34,11 @@ def test_first_export_with_other_values_needs_replace_to_delete_additions(site, 
     addition = open_source(write_export(tmp_path / "night.csv", 6000, 1000), DICTIONARY, mapping)
     freeze_export()
     add_cohort(site.path, addition, is_known_disjoint=True)
-    expected = site.directory.read_snapshot()
+    expected = site.directory.read_newest_snapshot()
     edit_export(export, lambda frame: frame.assign(age=frame.age.astype(float) * 10))
     with pytest.raises(InputError, match="1,000 added records"):
         freeze_export()
-    assert site.directory.read_snapshot() == expected
+    assert site.directory.read_newest_snapshot() == expected
     assert freeze_export("--replace") == 1
     add_cohort(site.path, addition, is_known_disjoint=True)
     write_export(export, 0, 7000, has_identifiers)
@@ -57,26 +53,26 @@ def test_first_export_that_gains_a_column_of_the_additions_keeps_them(site, tmp_
     if is_approved:
         run_command("approve", site.path, "--yes", "--variables", "all")
     run_command("snapshot", site.path, write_export(tmp_path / "export.csv", bmi=bmi))
-    tables = map(site.directory.open_cohort, site.directory.read_snapshot().cohorts)
+    tables = map(site.directory.open_cohort, site.directory.read_newest_snapshot().cohorts)
     assert ["bmi" in table.variable_names for table in tables] == [True, True]
 
 
 def test_repeated_export_in_service_keeps_the_waiting_refresh(network, coordinator):
-    site, options = network.create_site(lifetime_rho=0.13), {"may_shrink": False, "is_trial": False}
+    site, options = network.create_site(), {"may_shrink": False, "is_trial": False}
     pay_for_offer(site, coordinator)
     take_snapshot(site.path, generate_table(1), DICTIONARY, **options)
     add_tables(site, generate_table(2, 1000))
     expected = site.directory.read_config().waiting_snapshot
     take_snapshot(site.path, generate_extended_table(), EXTENDED_DICTIONARY, **options)
     config = site.directory.read_config()
-    assert config.waiting_snapshot == expected and "urea" in config.snapshot.dictionary.names
+    assert config.waiting_snapshot == expected
     assert [site.directory.open_cohort(entry).row_count for entry in expected.cohorts] == [20_000, 1000]
     take_snapshot(site.path, generate_table(), DICTIONARY, may_shrink=True, is_trial=False)
-    assert site.directory.read_config().waiting_snapshot is None
+    assert not restart_site(site, coordinator).has_waiting_refresh
 
 
 def test_recovery_of_the_configuration_keeps_the_waiting_refresh(network, coordinator):
-    site, options = network.create_site(lifetime_rho=0.13), {"may_shrink": False, "is_trial": False}
+    site, options = network.create_site(), {"may_shrink": False, "is_trial": False}
     pay_for_offer(site, coordinator)
     site.stop()
     take_snapshot(site.path, generate_table(1), DICTIONARY, **options)
@@ -99,18 +95,3 @@ def test_default_approval_omits_a_column_that_only_an_addition_has(approved_site
     add_export(approved_site, addition)
     run_command("approve", approved_site.path, "--yes")
     assert approved_site.directory.read_config().approval == expected
-
-
-def test_search_during_the_recovery_of_a_merge_is_not_charged(network, coordinator):
-    site, tables = network.create_site(), [generate_table(seed, 2300) for seed in range(1, 5)]
-    add_tables(site, *tables)
-    set_addition_ages(site, [130, 100, 70, 30])
-    expected = pay_for_offer(site, coordinator)
-    spent_rho = coordinator.spent_rho
-    shutil.rmtree(site.directory.cohorts_directory)
-    take_snapshot(site.path, generate_table(), DICTIONARY, may_shrink=False)
-    check_site_waits_for_records(site, coordinator, expected.frozen_cohorts[0].cohort_id)
-    assert coordinator.spent_rho == spent_rho
-    add_tables(site, *tables)
-    offer = restart_site(site, coordinator)
-    assert (offer.cohorts, offer.quotas) == (expected.cohorts, expected.quotas)

@@ -57,7 +57,7 @@ def site(coordinator, tmp_path):
 @pytest.fixture
 def approved_site(site, tmp_path):
     run_command("snapshot", site.path, write_export(tmp_path / "export.csv"))
-    assert "Refreshes remaining: 7" in run_command("approve", site.path, "--yes").output
+    assert "Full exports: 5 at" in run_command("approve", site.path, "--yes").output
     return site
 
 
@@ -83,7 +83,7 @@ def test_check_previews_the_release_and_sends_nothing(site, coordinator, tmp_pat
     assert "6,000 records" in output and "1: withheld" in output and "rho 0.125" in output
     assert "never released: name" in output and "without a column: bmi" in output
     assert {target for _, target, _ in coordinator.requests} == {messages.STUDY_PATH}
-    assert site.directory.read_config().snapshot is None and not list(site.path.glob("**/records.bin"))
+    assert site.directory.read_config().newest_snapshot is None and not list(site.path.glob("**/records.bin"))
     small_export = write_export(tmp_path / "small.csv", row_count=20)
     assert "too few records" in run_command("snapshot", site.path, small_export).output
     assert (
@@ -105,7 +105,7 @@ def test_json_is_utf_8_in_an_ascii_locale(site, tmp_path):
 
 
 def test_refused_export_leaves_the_snapshot_in_place(approved_site, tmp_path):
-    snapshot = approved_site.directory.read_snapshot()
+    snapshot = approved_site.directory.read_newest_snapshot()
     for columns, cause in (
         ({"grade": ["severe"] * 6000}, "'grade'.*severe"),
         ({"mrn": [7] * 6000}, "same patient"),
@@ -113,7 +113,7 @@ def test_refused_export_leaves_the_snapshot_in_place(approved_site, tmp_path):
         for command in ("check", "snapshot"):
             with pytest.raises(InputError, match=cause):
                 run_command(command, approved_site.path, write_export(tmp_path / "bad.csv", **columns))
-    assert approved_site.directory.read_snapshot() == snapshot
+    assert approved_site.directory.read_newest_snapshot() == snapshot
     assert len(list(approved_site.directory.cohorts_directory.iterdir())) == 1
     assert "6,000 records" in run_command("check", approved_site.path).output
 
@@ -125,7 +125,8 @@ def test_small_export_does_not_delete_the_snapshot(approved_site, tmp_path, row_
         run_command("snapshot", approved_site.path, export)
     assert "6,000 records" in run_command("check", approved_site.path).output
     assert (
-        f"has {row_count} records" in run_command("snapshot", approved_site.path, export, "--replace").output
+        f"Frozen: {row_count} records"
+        in run_command("snapshot", approved_site.path, export, "--replace").output
     )
 
 
@@ -133,7 +134,10 @@ def test_lost_cohort_does_not_block_a_snapshot(approved_site, tmp_path):
     shutil.rmtree(approved_site.directory.cohorts_directory)
     (tmp_path / "export.csv").unlink()
     export = write_export(tmp_path / "small.csv", row_count=500)
-    assert "has 500 records" in run_command("snapshot", approved_site.path, export).output
+    assert "Frozen: 500 records" in run_command("snapshot", approved_site.path, export, "--replace").output
+    assert not approved_site.directory.list_missing_cohorts(
+        approved_site.directory.read_newest_snapshot().cohorts
+    )
 
 
 def test_renamed_export_is_not_read_without_its_mapping(approved_site, tmp_path):
@@ -159,8 +163,8 @@ def test_added_cohort_needs_a_basis_for_being_disjoint(approved_site, tmp_path):
         with pytest.raises(InputError, match="--add needs identifiers"):
             add_export(*options, "--one-row-per-patient", first_id=7000, has_identifiers=False)
     for options in ((), ("--assume-disjoint",)):
-        assert "Cohorts in the snapshot: 2" in add_export(*options, first_id=6000)
-    assert "Refreshes remaining: 7" in add_export(first_id=7000)
+        assert ("not added twice" in add_export(*options, first_id=6000)) == bool(options)
+    add_export(first_id=7000)
     assert len(list(approved_site.directory.cohorts_directory.iterdir())) == 3
 
 
@@ -174,7 +178,7 @@ def test_snapshot_needs_identifiers_or_a_statement(site, tmp_path):
     export = write_export(tmp_path / "export.csv", has_identifiers=False)
     with pytest.raises(InputError, match=r"patient_id = .*--one-row-per-patient"):
         run_command("snapshot", site.path, export)
-    assert site.directory.read_config().snapshot is None
+    assert site.directory.read_config().newest_snapshot is None
     assert "6,000 records" in run_command("snapshot", site.path, export, "--one-row-per-patient").output
 
 
@@ -198,7 +202,7 @@ def test_evident_repeats_are_refused(site, tmp_path, columns, expected_message, 
 
 @pytest.mark.parametrize(
     ("row_count", "expected_message"),
-    [(6000, "under other identifiers"), (500, "records equal one of the snapshot")],
+    [(6000, "records equal one of the snapshot"), (500, "records equal one of the snapshot")],
 )
 def test_renumbered_patients_are_not_added(approved_site, tmp_path, row_count, expected_message):
     columns = select_rows(0, np.arange(row_count)[::-1])
@@ -208,73 +212,15 @@ def test_renumbered_patients_are_not_added(approved_site, tmp_path, row_count, e
     assert len(list(approved_site.directory.cohorts_directory.iterdir())) == 1
 
 
-def test_refresh_beyond_the_budget_keeps_the_paid_snapshot(approved_site, coordinator, tmp_path):
-    approved_site.start()
-    expected, snapshot = (
-        coordinator.request_answers(SCREENING_QUERIES),
-        approved_site.directory.read_snapshot(),
-    )
-    # Two sets of summaries cost 0.15.
-    run_command("approve", approved_site.path, "--lifetime-rho", 0.149, "--yes")
-    for options in ((), ("--replace",)):
-        output = run_command(
-            "snapshot", approved_site.path, write_export(tmp_path / "new.csv", 1), *options
-        ).output
-        assert "NOT IN SERVICE" in output and "waiting for budget" in output
-    night = write_export(tmp_path / "night.csv", 10_000)
-    assert "NOT IN SERVICE" in run_command("snapshot", approved_site.path, night, "--add").output
-    assert approved_site.directory.read_snapshot() == snapshot
-    old_offer = coordinator.wait_for_offer(lambda offer: offer.waiting.has_waiting_refresh)
-    assert coordinator.request_answers(SCREENING_QUERIES) == expected
-
-    assert (
-        "goes into service"
-        in run_command("approve", approved_site.path, "--lifetime-rho", 0.16, "--yes").output
-    )
-    offer = coordinator.wait_for_offer(lambda offer: not offer.waiting.has_waiting_refresh)
-    assert len(offer.cohorts) == 2 and old_offer.cohorts[0] not in offer.cohorts
-    assert len(coordinator.request_answers(SCREENING_QUERIES)) == 3
-    assert len(list(approved_site.directory.cohorts_directory.iterdir())) == 2
-
-
-def test_refresh_needs_budget_only_for_its_summaries(approved_site, coordinator, tmp_path):
-    run_command("approve", approved_site.path, "--lifetime-rho", 0.15, "--yes")
-    approved_site.start()
-    coordinator.request_answers(SCREENING_QUERIES)
-    previous = coordinator.offer
-    assert (
-        "skip row-level"
-        in run_command("snapshot", approved_site.path, write_export(tmp_path / "new.csv", 1)).output
-    )
-    coordinator.wait_for_offer(lambda offer: offer.cohorts != previous.cohorts)
-    assert len(coordinator.request_answers(SCREENING_QUERIES)) == 3
-
-
-@pytest.mark.parametrize(
-    ("row_count", "expected"),
-    [(3000, "count from the next search"), (700, "more records are added"), (5, "more records are added")],
-)
-def test_addition_says_when_it_will_count(approved_site, tmp_path, row_count, expected):
-    export = write_export(tmp_path / "night.csv", 10_000, row_count)
-    assert expected in " ".join(run_command("snapshot", approved_site.path, export, "--add").output.split())
-
-
-def test_small_additions_name_their_release_day(approved_site, tmp_path):
-    for night in (1, 2):
-        export = write_export(tmp_path / "night.csv", 10_000 * night, 650)
-        output = run_command("snapshot", approved_site.path, export, "--add").output
-    assert "with 1,300 records" in output and "They count from 20" in output and "13 more additions" in output
-
-
 def test_change_in_an_excluded_variable_costs_nothing(approved_site, coordinator, tmp_path):
     run_command("approve", approved_site.path, "--exclude", "crp", "--yes")
     approved_site.start()
     expected, spent_rho = coordinator.request_answers(SCREENING_QUERIES), coordinator.spent_rho
     export = write_export(tmp_path / "new.csv", crp=generate_columns(1, 6000)["crp"])
-    assert "Refreshes remaining: 7" in run_command("snapshot", approved_site.path, export).output
+    assert "at no cost" in run_command("snapshot", approved_site.path, export).output
     assert coordinator.request_answers(SCREENING_QUERIES) == expected and coordinator.spent_rho == spent_rho
     export = write_export(tmp_path / "new.csv", age=generate_columns(1, 6000)["age"])
-    assert "Refreshes remaining: 6" in run_command("snapshot", approved_site.path, export).output
+    assert "NOT IN SERVICE" in run_command("snapshot", approved_site.path, export).output
 
 
 def test_undeclared_code_stops_the_snapshot_until_it_is_mapped(site, tmp_path):
@@ -296,7 +242,7 @@ def test_approval_keeps_earlier_choices_and_omits_new_columns(approved_site, tmp
     run_command("approve", approved_site.path, "--lifetime-rho", 0.5, user_input="y\n")
     approval = approved_site.directory.read_config().approval
     assert approval.variable_names == ("age", "diabetes", "event", "female", "grade")
-    assert (approval.budget.lifetime_rho, approval.noise_plan.min_record_count) == (0.5, 20)
+    assert (approval.options.lifetime_rho, approval.options.min_record_count) == (0.5, 20)
     assert not approval.allows_evidence_bundles
 
 
@@ -307,6 +253,8 @@ def test_approval_keeps_earlier_choices_and_omits_new_columns(approved_site, tmp
         ("--search-rho", "inf"),
         ("--lifetime-rho", "nan"),
         ("--search-rho", 5),
+        ("--years", 0),
+        ("--refresh-interval", 3),
         ("--exclude", "CRP"),
         ("--variables", ""),
     ],
@@ -379,7 +327,7 @@ def start_process(site, export):
 
 def test_process_killed_after_the_replicas_commit_is_not_charged_again(site, coordinator, tmp_path):
     def kill_after_commit(stage, method, path):
-        if (stage, method, path) == ("after", "POST", messages.LEDGER_PATH):
+        if (stage, method, path) == ("after", "POST", messages.LEDGER_PATH) and coordinator.charges:
             first.kill()
             raise DroppedConnectionError
 
@@ -389,7 +337,7 @@ def test_process_killed_after_the_replicas_commit_is_not_charged_again(site, coo
         assert first.wait(WAIT_TIMEOUT) == -signal.SIGKILL
     with start_process(site, export) as second:
         try:
-            assert len(coordinator.wait_for_outcome(batch_id)) == len(coordinator.entries) == 1
+            assert len(coordinator.wait_for_outcome(batch_id)) == len(coordinator.charges) == 1
         finally:
             second.terminate()
         events = [
@@ -425,4 +373,5 @@ def test_first_approval_under_a_new_secret_shows_the_earlier_spending(approved_s
     approved_site.stop()
     run_command("enrol", tmp_path / "new", tmp_path / "invitation.json")
     run_command("snapshot", tmp_path / "new", tmp_path / "export.csv")
-    assert "Spent: rho 0.075;" in run_command("approve", tmp_path / "new", "--yes").output
+    output = " ".join(run_command("approve", tmp_path / "new", "--yes").output.split())
+    assert "Spent or reserved 0.1250" in output and "as a correction" in output

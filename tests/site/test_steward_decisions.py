@@ -13,16 +13,19 @@ from msgspec.structs import replace
 from fedcausal.ingest.sources.source import open_source
 from fedcausal.ingest.validation.identifiers import write_identifier_hashes
 from fedcausal.privacy.ledger import read_entries
-from fedcausal.protocol.errors import InputError, UnavailableError
+from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle import snapshots
 from fedcausal.site.lifecycle.enrolment import enrol_site, withdraw_site
 from fedcausal.site.publication import preview
 from fedcausal.site.storage.checkpoint import read_checkpoint
+from fedcausal.site.storage.directory import SiteDirectory
 from tests.site import test_steward_commands
 from tests.site.test_steward_commands import run_command, write_export
+from tests.support.calendar import add_days
 from tests.support.earlier_sites import convert_to_format_1
 from tests.support.fake_coordinator import DroppedConnectionError
 from tests.support.site_harness import DICTIONARY, SCREENING_QUERIES, generate_table
+from tests.support.site_steps import add_tables, pay_for_offer
 
 site, approved_site = test_steward_commands.site, test_steward_commands.approved_site
 
@@ -49,17 +52,17 @@ def test_approval_at_its_prompt_does_not_revert_another_command(approved_site, m
 
 
 def test_overlapping_approvals_keep_the_options_of_both(approved_site, monkeypatch):
-    commit_approval = snapshots.commit_approval
+    commit_command = SiteDirectory.commit_command
 
-    def commit_after_other_command(*arguments):
-        monkeypatch.setattr(snapshots, "commit_approval", commit_approval)
+    def commit_after_other_command(*arguments, **options):
+        monkeypatch.setattr(SiteDirectory, "commit_command", commit_command)
         run_command("approve", approved_site.path, "--yes", "--exclude", "crp")
-        return commit_approval(*arguments)
+        return commit_command(*arguments, **options)
 
-    monkeypatch.setattr(snapshots, "commit_approval", commit_after_other_command)
+    monkeypatch.setattr(SiteDirectory, "commit_command", commit_after_other_command)
     run_command("approve", approved_site.path, "--yes", "--lifetime-rho", 2)
     approval = approved_site.directory.read_config().approval
-    assert approval.budget.lifetime_rho == 2 and "crp" not in approval.variable_names
+    assert approval.options.lifetime_rho == 2 and "crp" not in approval.variable_names
 
 
 def test_each_repeat_of_a_variable_option_counts(approved_site):
@@ -77,19 +80,6 @@ def test_each_repeat_of_a_variable_option_counts(approved_site):
     assert approved_site.directory.read_config().approval.variable_names == ("crp", "event")
 
 
-def test_approval_that_cannot_install_the_waiting_refresh_changes_nothing(
-    approved_site, coordinator, tmp_path
-):
-    run_command("approve", approved_site.path, "--lifetime-rho", 0.14, "--yes")
-    approved_site.start()
-    coordinator.request_answers(SCREENING_QUERIES)
-    run_command("snapshot", approved_site.path, write_export(tmp_path / "new.csv", 1))
-    config = approved_site.directory.read_config()
-    with approved_site.directory.hold_lock("snapshot"), pytest.raises(InputError, match="is running"):
-        run_command("approve", approved_site.path, "--search-rho", 0.08, "--yes")
-    assert approved_site.directory.read_config() == config and config.waiting_snapshot
-
-
 def test_addition_is_not_stored_with_the_codes_of_a_replaced_dictionary(approved_site, coordinator, tmp_path):
     source = open_source(write_export(tmp_path / "night.csv", 10_000), DICTIONARY)
     coordinator.dictionary = change_variable("grade", levels=("high", "middle", "low"))
@@ -104,41 +94,25 @@ def test_changed_definition_needs_approval(approved_site, coordinator, tmp_path,
         convert_to_format_1(approved_site)
         coordinator.history = None
     approved_site.start()
-    coordinator.wait_for_offer()
+    expected = coordinator.wait_for_offer()
     coordinator.dictionary = change_variable("grade", levels=("high", "middle", "low"))
     assert (
         "definition of grade" in run_command("snapshot", approved_site.path, tmp_path / "export.csv").output
     )
-    assert not coordinator.wait_for_offer(lambda offer: offer.status == "not_approved").cohorts
+    offer = coordinator.wait_for_offer(lambda offer: offer.has_waiting_refresh)
+    assert (offer.cohorts, offer.dictionary_digests) == (expected.cohorts, expected.dictionary_digests)
     assert "last approval: grade" in run_command("approve", approved_site.path, "--yes").output
-    coordinator.wait_for_offer()
-
-
-def test_budget_below_the_spent_rho_makes_additions_wait_and_keeps_paid_ones(network, coordinator):
-    site = network.create_site()
-    site.start()
-    coordinator.request_answers(SCREENING_QUERIES)
-    snapshots.take_snapshot(site.path, generate_table(1), DICTIONARY)
-    snapshots.add_cohort(site.path, generate_table(2), is_known_disjoint=True)
-    paid = coordinator.wait_for_offer(lambda offer: len(offer.cohorts) == 2).cohorts
-    for cohort in paid:
-        coordinator.request_answers(SCREENING_QUERIES, cohort.cohort_id)
-    for addition_count, lifetime_rho in enumerate((0.149, 0.13), 1):
-        site.approve(lifetime_rho)
-        snapshots.add_cohort(site.path, generate_table(2 + addition_count, 100), is_known_disjoint=True)
-        offer = coordinator.wait_for_offer(lambda offer, n=addition_count: offer.waiting.addition_count == n)
-        assert (offer.cohorts, offer.waiting.reason) == (paid, "budget")
-    assert coordinator.spent_rho == pytest.approx(0.15)
+    assert coordinator.dictionary.get_variable("grade") in coordinator.offer.variables
 
 
 def test_running_site_advances_a_new_checkpoint(network, coordinator, tmp_path):
     site, path = network.create_site().start(), tmp_path / "checkpoint.json"
     coordinator.request_answers(SCREENING_QUERIES[:1])
     enrol_site(site.path, coordinator.invitation, checkpoint_path=path)
-    assert read_checkpoint(path).digest == coordinator.entries[0].digest
+    assert read_checkpoint(path).digest == coordinator.entries[-1].digest
     coordinator.request_answers(SCREENING_QUERIES)
     assert (
-        read_checkpoint(path).digest == coordinator.entries[1].digest and read_checkpoint(path).is_confirmed
+        read_checkpoint(path).digest == coordinator.entries[-1].digest and read_checkpoint(path).is_confirmed
     )
 
 
@@ -148,27 +122,7 @@ def test_moved_checkpoint_keeps_the_evidence_of_a_lost_ledger(network, coordinat
     site.stop()
     shutil.rmtree(site.directory.state_directory)
     enrol_site(site.path, coordinator.invitation, checkpoint_path=tmp_path / "second.json")
-    assert read_checkpoint(tmp_path / "second.json").digest == coordinator.entries[0].digest
-
-
-def test_refresh_without_the_ledger_keeps_the_paid_snapshot(
-    approved_site, coordinator, tmp_path, monkeypatch
-):
-    def drop_connection(*arguments):
-        raise DroppedConnectionError
-
-    run_command("approve", approved_site.path, "--lifetime-rho", 0.14, "--yes")
-    approved_site.start()
-    coordinator.request_answers(SCREENING_QUERIES)
-    approved_site.stop()
-    shutil.rmtree(approved_site.directory.state_directory)
-    snapshot = approved_site.directory.read_snapshot()
-    with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="was not replaced"):
-        patch.setattr(snapshots, "_STUDY_TIMEOUT", 0.1)
-        patch.setattr(coordinator, "hook", drop_connection)
-        snapshots.take_snapshot(approved_site.path, generate_table(1), DICTIONARY, is_trial=False)
-    output = run_command("snapshot", approved_site.path, write_export(tmp_path / "new.csv", 1)).output
-    assert "NOT IN SERVICE" in output and approved_site.directory.read_snapshot() == snapshot
+    assert read_checkpoint(tmp_path / "second.json").digest == coordinator.entries[-1].digest
 
 
 @pytest.mark.parametrize("is_format_1", [False, True])
@@ -229,7 +183,7 @@ def test_repeated_addition_replaces_its_damaged_copy(approved_site, coordinator,
     export = write_export(tmp_path / "night.csv", 10_000)
     run_command("snapshot", approved_site.path, export, "--add")
     directory = approved_site.directory
-    path = directory.get_cohort_path(directory.read_snapshot().cohorts[1]) / "records.bin"
+    path = directory.get_cohort_path(directory.read_newest_snapshot().cohorts[1]) / "records.bin"
     content = bytearray(path.read_bytes())
     content[1000] ^= 1
     path.unlink()
@@ -237,7 +191,7 @@ def test_repeated_addition_replaces_its_damaged_copy(approved_site, coordinator,
     run_command("snapshot", approved_site.path, export, "--add")
     approved_site.start()
     _, addition = coordinator.wait_for_offer().cohorts
-    assert len(coordinator.request_answers(SCREENING_QUERIES, addition.cohort_id)) == 3
+    assert len(coordinator.request_answers(SCREENING_QUERIES, addition.cohort_id)) == len(SCREENING_QUERIES)
 
 
 @pytest.mark.parametrize(
@@ -250,7 +204,7 @@ def test_patient_is_known_by_the_hash_of_an_earlier_release(
     coordinator.history = None
     directory = approved_site.directory
     digest = blake2b(earlier_spelling.encode(), key=directory.read_keys().identifier_key, digest_size=8)
-    path = directory.get_cohort_path(directory.read_snapshot().cohorts[0]) / "identifiers.bin"
+    path = directory.get_cohort_path(directory.read_newest_snapshot().cohorts[0]) / "identifiers.bin"
     write_identifier_hashes(path, np.frombuffer(digest.digest(), "<u8"))
     pq.write_table(pa.table({"mrn": [identifier], "age": [50.5]}), tmp_path / "export.parquet")
     with pytest.raises(InputError, match="1 of the cohort's patients"):
@@ -268,3 +222,37 @@ def test_row_of_totals_is_not_frozen(site, tmp_path):
     export = write_export(tmp_path / "export.csv", age=np.append(ages[1:], ages[1:].sum()))
     with pytest.raises(InputError, match="sum"):
         run_command("snapshot", site.path, export)
+
+
+def test_new_day_at_the_prompt_does_not_fail_an_approval(approved_site, coordinator, monkeypatch):
+    def pass_midnight(*arguments, **options):
+        add_days(1)
+        pay_for_offer(approved_site, coordinator)
+
+    monkeypatch.setattr(typer, "confirm", pass_midnight)
+    run_command("approve", approved_site.path, "--lifetime-rho", 2)
+    assert approved_site.directory.read_config().approval.options.lifetime_rho == 2
+
+
+def test_budget_below_the_spent_rho_keeps_the_paid_cohorts_and_charges_no_more(network, coordinator):
+    site = network.create_site()
+    add_tables(site, generate_table(1))
+    paid, spent_rho = pay_for_offer(site, coordinator).cohorts, coordinator.spent_rho
+    assert "budget is spent" in run_command("approve", site.path, "--yes", "--lifetime-rho", 0.05).output
+    add_tables(site, generate_table(2, 100))
+    snapshots.take_snapshot(site.path, generate_table(3), DICTIONARY)
+    add_days(365)
+    assert pay_for_offer(site, coordinator).cohorts == paid and coordinator.spent_rho == spent_rho
+
+
+def test_refresh_without_the_ledger_keeps_the_paid_export(approved_site, coordinator, tmp_path, monkeypatch):
+    def drop_connection(*arguments):
+        raise DroppedConnectionError
+
+    expected = pay_for_offer(approved_site, coordinator)
+    shutil.rmtree(approved_site.directory.state_directory)
+    with monkeypatch.context() as patch:
+        patch.setattr(coordinator, "hook", drop_connection)
+        snapshots.take_snapshot(approved_site.path, generate_table(1), DICTIONARY, is_trial=False)
+    offer = pay_for_offer(approved_site, coordinator)
+    assert offer.cohorts == expected.cohorts and offer.has_waiting_refresh

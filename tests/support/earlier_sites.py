@@ -7,28 +7,32 @@ import msgspec
 from fedcausal.site.lifecycle.spending_confirmation import confirm_spending
 from tests.support.fake_coordinator import WAIT_TIMEOUT
 
-CONFIG_FIELDS = ("site_name", "checkpoint_path", "is_withdrawn", "approval", "snapshot", "waiting_snapshot")
-
 
 def encode_earlier_config(config, format_version=2, write_count=0):
     """Releases 0.5.0 and 0.6.0 recorded an id for each of `write_count` writes. Format 1 is that of 0.3.0."""
-    fields = msgspec.to_builtins(config)
-    earlier = {name: fields[name] for name in CONFIG_FIELDS} | {"format_version": format_version}
-    later_names = ["identifier_digest"]
+    later_names = ["identifier_digest", "row_count"]
+    earlier = {name: getattr(config, name) for name in ("site_name", "checkpoint_path", "is_withdrawn")}
+    earlier["format_version"] = format_version
     if format_version == 1:
-        later_names += [
-            "export_path",
-            "key_fingerprint",
-            "is_salted",
-            "omitted_names",
-            "has_earlier_approval",
-        ]
+        later_names += ["export_path", "key_fingerprint", "omitted_names"]
     else:
-        earlier["approved_variables"] = fields["approved_variables"]
-    for snapshot in filter(None, (earlier["snapshot"], earlier["waiting_snapshot"])):
-        for entry in snapshot["cohorts"]:
-            for name in later_names:
-                del entry[name]
+        earlier["approved_variables"] = msgspec.to_builtins(config.approved_variables)
+    for name, snapshot in zip(("snapshot", "waiting_snapshot"), config.list_valid_snapshots(), strict=False):
+        earlier[name] = msgspec.to_builtins(snapshot)
+        for entry in earlier[name]["cohorts"]:
+            for field in later_names:
+                del entry[field]
+    if approval := config.approval:
+        options = approval.options
+        earlier["approval"] = {
+            "variable_names": approval.variable_names,
+            "budget": {"lifetime_rho": options.lifetime_rho},
+            "noise_plan": {
+                "search_rho": options.export_rho or 0.125,
+                "min_record_count": options.min_record_count,
+            },
+            "allows_evidence_bundles": approval.allows_evidence_bundles,
+        }
     if write_count:
         earlier["history"] = "".join(f"{index:012x}" for index in range(write_count))
     return json.dumps(earlier).encode()

@@ -10,6 +10,7 @@ from fedcausal.simulation.local_cluster import LocalCluster, reserve_port
 from fedcausal.simulation.node import Node
 from fedcausal.transport.connection import Connection
 from testbed.coordinator_cluster import TIMEOUT, wait_until
+from tests.support.calendar import simulate_calendar
 from tests.support.commands import run_command
 from tests.support.site_harness import DICTIONARY, SECRET
 
@@ -21,6 +22,8 @@ class SiteDeployment(ExitStack):
         super().__init__()
         self.directory, self.site_path = directory, directory / "site"
         self.checkpoint_path, self.secret_path = directory / "checkpoint.json", directory / "secret"
+        directory.mkdir(exist_ok=True)
+        self.enter_context(simulate_calendar(directory / "date"))
         self._address = ReplicaAddress("127.0.0.1", reserve_port(self), reserve_port(self))
         init_cluster(directory / "cluster", DICTIONARY, [self._address], ["north"])
         self.cluster = self.enter_context(LocalCluster(directory / "cluster", thread_count=1))
