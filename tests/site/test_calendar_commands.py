@@ -280,3 +280,13 @@ def test_date_file_without_a_date_is_refused(tmp_path, monkeypatch):
     monkeypatch.setenv(DATE_FILE_VARIABLE, str(path))
     with pytest.raises(InputError, match=f"{DATE_FILE_VARIABLE} names .* no ISO date"):
         get_today()
+
+
+def test_addition_that_is_repeated_after_a_replacement_stays_in_service(paid_site, coordinator, tmp_path):
+    paths = [write_export(tmp_path / f"night-{night}.csv", 10_000 * night, 3000) for night in (1, 2)]
+    for path in paths:
+        run_command("snapshot", paid_site.path, path, "--add")
+    first, _, kept = pay_for_offer(paid_site, coordinator).cohorts
+    run_command("snapshot", paid_site.path, tmp_path / "export.csv", "--replace")
+    run_command("snapshot", paid_site.path, paths[1], "--add")
+    assert restart_site(paid_site, coordinator).cohorts == (first, kept)

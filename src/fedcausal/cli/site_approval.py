@@ -139,6 +139,7 @@ def _review_approval(
     if dictionary:
         site_output.print_dictionary_changes(forecast.config, dictionary)
     site_output.print_forecast_calendar(forecast)
+    site_output.warn_about_small_export(forecast)
     is_offered = forecast.config.list_offered_exports(directory.read_keys())
     price = forecast.quote_replacement() if forecast.has_released_export() else None
     if price and forecast.config.waiting_snapshot and not is_offered:

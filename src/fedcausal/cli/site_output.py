@@ -171,7 +171,6 @@ def print_entry(entry: "CohortEntry", dictionary: "Dictionary") -> None:
 def print_export_status(forecast: "Forecast", directory: "SiteDirectory", entry: "CohortEntry") -> None:
     """Say when the full export `entry` will count, and what it costs."""
     from fedcausal.privacy.reservations import list_released_reservations
-    from fedcausal.site.lifecycle.additions import get_min_cohort_size
 
     config, export = forecast.config, forecast.config.export
     if config.approval and (snapshot := config.newest_snapshot):
@@ -183,9 +182,15 @@ def print_export_status(forecast: "Forecast", directory: "SiteDirectory", entry:
         print_line(f"Additions that are kept: {addition_count}.")
     if (reservation := export.cohorts[0].reservation) in list_released_reservations(forecast.charges):
         return print_line("These records have been released before, so they keep their answers at no cost.")
-    if entry.row_count < get_min_cohort_size(export, 0):
-        print_warning("the export may have too few records to pass the count gate, and then releases nothing")
     return print_line(f"The export counts from the next search, for rho {reservation.price.rho:.4g}.")
+
+
+def warn_about_small_export(forecast: "Forecast") -> None:
+    from fedcausal.site.lifecycle.additions import get_min_cohort_size
+
+    export = forecast.config.export
+    if export and export.snapshot.cohorts[0].row_count < get_min_cohort_size(export, 0):
+        print_warning("the export may have too few records to pass the count gate, and then releases nothing")
 
 
 def print_waiting_export(forecast: "Forecast", directory: "SiteDirectory") -> None:

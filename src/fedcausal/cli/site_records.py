@@ -126,7 +126,7 @@ def freeze_data(
 
 
 def _report_export(directory: "SiteDirectory", entry: "CohortEntry | None") -> None:
-    from fedcausal.site.lifecycle.calendar_updates import build_forecast
+    from fedcausal.site.lifecycle.calendar_updates import build_default_forecast, build_forecast
 
     if entry is None:
         print_line("These records are in service already. The waiting export stays, unless you retract it.")
@@ -135,7 +135,11 @@ def _report_export(directory: "SiteDirectory", entry: "CohortEntry | None") -> N
     site_output.print_entry(entry, directory.read_newest_snapshot().dictionary)
     if directory.read_config().approval:
         site_recovery.catch_up_ledger(directory)
-    site_output.print_export_status(forecast := build_forecast(directory), directory, entry)
+    forecast = build_forecast(directory)
+    site_output.warn_about_small_export(
+        forecast if forecast.config.approval else build_default_forecast(directory)
+    )
+    site_output.print_export_status(forecast, directory, entry)
     if not site_recovery.warn_about_recovery(directory, forecast.config) and forecast.config.approval:
         _print_delivery(directory)
 

@@ -13,6 +13,7 @@ from fedcausal.protocol.epochs import Price, get_epoch, get_epoch_start
 from fedcausal.protocol.errors import InputError
 from fedcausal.runtime.calendar_clock import get_today
 from fedcausal.site.lifecycle import commands
+from fedcausal.site.lifecycle.enrolment import get_default_approval
 from fedcausal.site.lifecycle.quotes import is_refresh_included, quote_export
 from fedcausal.site.lifecycle.state import CohortEntry, SiteConfig
 from fedcausal.site.lifecycle.transitions import apply_command
@@ -80,6 +81,12 @@ def build_forecast(directory: SiteDirectory, config: SiteConfig | None = None) -
     config = config or directory.read_config()
     command = _build_command(directory, read_intact_chain(directory, config.site_name).charges)
     return Forecast(apply_command(config, command), command.charges, command.today)
+
+
+def build_default_forecast(directory: SiteDirectory) -> Forecast:
+    """Return the forecast after an approval without options."""
+    command = commands.Approve(get_default_approval(directory.path))
+    return build_forecast(directory, apply_command(directory.read_config(), command))
 
 
 def quote_replacement(forecast: Forecast) -> Price:

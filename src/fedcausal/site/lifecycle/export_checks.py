@@ -117,7 +117,15 @@ def has_same_records(directory: SiteDirectory, entry: CohortEntry, other: Cohort
     return False
 
 
-def is_same_addition(directory: SiteDirectory, entry: CohortEntry, other: CohortEntry) -> bool:
+def find_same_addition(
+    directory: SiteDirectory, entry: CohortEntry, snapshot: Snapshot
+) -> CohortEntry | None:
+    """An empty export is never a repeat, because it has no patient to add twice."""
+    others = snapshot.cohorts if entry.row_count else ()
+    return next((other for other in others if _is_same_addition(directory, entry, other)), None)
+
+
+def _is_same_addition(directory: SiteDirectory, entry: CohortEntry, other: CohortEntry) -> bool:
     """A few new patients can have the values of earlier ones, so the identifiers must be equal too."""
     if other.row_count not in (0, entry.row_count) or not has_same_records(directory, entry, other):
         return False

@@ -20,8 +20,8 @@ from fedcausal.site.lifecycle.export_checks import (
     check_one_row_per_patient,
     check_shared_identifiers,
     find_comparison_obstacle,
+    find_same_addition,
     has_same_records,
-    is_same_addition,
     keep_additions,
     open_intact_cohorts,
 )
@@ -107,11 +107,14 @@ def add_cohort(
         earlier_records = open_intact_cohorts(directory, compared)
         entry = _freeze_entry(directory, table, mapping_path, next(iter(earlier_records), None))
         recover_from_copy(directory, entry)
-        valid_entries = (other for snapshot in config.list_valid_snapshots() for other in snapshot.cohorts)
-        if entry.row_count and any(is_same_addition(directory, entry, other) for other in valid_entries):
+        if find_same_addition(directory, entry, newest):
             return None
+        snapshots = config.list_snapshots()
+        if config.export and (same := find_same_addition(directory, entry, config.export.valid_snapshot)):
+            # Only the waiting export lacks these patients.
+            entry, snapshots = same if same.content_digest == entry.content_digest else entry, [newest]
         disjoint_names = set[str]()
-        for snapshot in reversed(config.list_snapshots()):
+        for snapshot in reversed(snapshots):
             # An export in service that cannot be compared does not get the patients. The waiting one does.
             if cause := find_comparison_obstacle(directory, entry, snapshot.cohorts, is_known_disjoint):
                 if not disjoint_names:
