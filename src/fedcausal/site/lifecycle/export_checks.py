@@ -118,22 +118,21 @@ def has_same_records(directory: SiteDirectory, entry: CohortEntry, other: Cohort
 
 
 def find_same_addition(
-    directory: SiteDirectory, entry: CohortEntry, snapshot: Snapshot
+    directory: SiteDirectory, table: MappedSource, entry: CohortEntry, snapshot: Snapshot
 ) -> CohortEntry | None:
-    """An empty export is never a repeat, because it has no patient to add twice."""
-    others = snapshot.cohorts if entry.row_count else ()
-    return next((other for other in others if _is_same_addition(directory, entry, other)), None)
+    """Return the entry of `snapshot` that has the patients and values of `entry`, the frozen copy of `table`.
 
-
-def _is_same_addition(directory: SiteDirectory, entry: CohortEntry, other: CohortEntry) -> bool:
-    """A few new patients can have the values of earlier ones, so the identifiers must be equal too."""
-    if other.row_count not in (0, entry.row_count) or not has_same_records(directory, entry, other):
-        return False
-    if not _can_compare_identifiers(entry, other):
-        return True
-    return not is_lost_cohort(directory, other) and np.array_equal(
-        read_hashes(directory, entry), read_hashes(directory, other)
-    )
+    An empty export is never a repeat, because it has no patient to add twice.
+    """
+    for other in snapshot.cohorts if entry.row_count else ():
+        if other.row_count not in (0, entry.row_count) or not has_same_records(directory, entry, other):
+            continue
+        # A few new patients can have the values of earlier ones.
+        if not _can_compare_identifiers(entry, other):
+            return other
+        if _count_shared_patients(directory, table, entry, [other]) == entry.row_count:
+            return other
+    return None
 
 
 def keep_additions(
@@ -207,21 +206,27 @@ def _can_compare_identifiers(entry: CohortEntry, other: CohortEntry) -> bool:
     return entry.has_identifiers and other.has_identifiers and other.key_fingerprint == entry.key_fingerprint
 
 
-def check_shared_identifiers(
+def _count_shared_patients(
     directory: SiteDirectory, table: MappedSource, entry: CohortEntry, others: Sequence[CohortEntry]
-) -> None:
+) -> int:
     others = [
         item
         for item in others
         if _can_compare_identifiers(entry, item) and not is_lost_cohort(directory, item)
     ]
     if not others:
-        return
+        return 0
     # Only a cohort of format 1 has identifiers and no `export_path`.
     has_format_1 = any(other.export_path is None for other in others)
     earlier_hashes = hash_earlier_spellings(table, directory.read_keys().identifier_key, has_format_1)
     hashes = np.union1d(read_hashes(directory, entry), earlier_hashes)
-    if shared_count := sum(count_shared_identifiers(hashes, read_hashes(directory, item)) for item in others):
+    return sum(count_shared_identifiers(hashes, read_hashes(directory, item)) for item in others)
+
+
+def check_shared_identifiers(
+    directory: SiteDirectory, table: MappedSource, entry: CohortEntry, others: Sequence[CohortEntry]
+) -> None:
+    if shared_count := _count_shared_patients(directory, table, entry, others):
         raise InputError(
             f"{shared_count} of the cohort's patients are already in the snapshot, or were retracted from "
             "it; export only new patients, or take a new snapshot of all of them with --replace"

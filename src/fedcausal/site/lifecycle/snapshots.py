@@ -107,10 +107,12 @@ def add_cohort(
         earlier_records = open_intact_cohorts(directory, compared)
         entry = _freeze_entry(directory, table, mapping_path, next(iter(earlier_records), None))
         recover_from_copy(directory, entry)
-        if find_same_addition(directory, entry, newest):
+        if find_same_addition(directory, table, entry, newest):
             return None
         snapshots = config.list_snapshots()
-        if config.export and (same := find_same_addition(directory, entry, config.export.valid_snapshot)):
+        if config.export and (
+            same := find_same_addition(directory, table, entry, config.export.valid_snapshot)
+        ):
             # Only the waiting export lacks these patients.
             entry, snapshots = same if same.content_digest == entry.content_digest else entry, [newest]
         disjoint_names = set[str]()
