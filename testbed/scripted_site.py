@@ -125,7 +125,7 @@ class ScriptedSite:
             1.0,
             self.answer_code_version,
             cohort_signatures=signatures,
-            variables=tuple(item for item in self.dictionary.variables if item.name in names),
+            definitions=self.dictionary.select_definitions(set(names).intersection(self.dictionary.names)),
             sealed_on=SEALED_ON if cohorts else None,
             previous_export=self.previous_export if cohorts else None,
             dictionary_digests=tuple(self.dictionary_digests),

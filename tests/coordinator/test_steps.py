@@ -33,7 +33,10 @@ class FakeSite:
 
     def refresh(self, today, dictionary=DICTIONARY):
         cohort = Cohort(f"{self.name} {today}", dictionary.names, NoisePlan())
-        self.exports = [OfferedExport((cohort,), dictionary.variables, today), *self.exports[:1]]
+        self.exports = [
+            OfferedExport((cohort,), dictionary.select_definitions(dictionary.names), today),
+            *self.exports[:1],
+        ]
         self.refresh_epoch = get_epoch(today) + 1
         return self
 
@@ -46,7 +49,7 @@ class FakeSite:
             "",
             True,
             1.0,
-            variables=current.variables,
+            definitions=current.definitions,
             sealed_on=current.sealed_on,
             previous_export=next(iter(previous), None),
             dictionary_digests=tuple(map(compute_dictionary_digest, self.dictionaries)),

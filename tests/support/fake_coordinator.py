@@ -160,6 +160,8 @@ class FakeCoordinator:
     def _record_offer(self, request):
         if request.history_digest != self._get_history_digest():
             return 409, b""
+        if request.only_pins_key:
+            return 204, b""
         self.offer = request.get_offer()
         self._offer_count += not request.is_repeat
         return 204, b""

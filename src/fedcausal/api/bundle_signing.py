@@ -7,6 +7,8 @@ The key is replaced after each removal of a replica and each restore.
 
 import secrets
 
+from msgspec import UNSET
+
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.endorsement import BundleKey, Endorsement, Revocations
@@ -56,7 +58,7 @@ def verify_manifest(manifest: bytes, signature: bytes, endorsement: Endorsement)
 
 
 def sign_cohort(signing_key: bytes, site: str, cohort: Cohort, dictionary: Dictionary) -> bytes:
-    """Sign what the cohort's answers mean: its noise plan, and its variables' types, levels and bounds."""
+    """Sign what the cohort's answers mean: its noise plan, and the definitions of its variables."""
     return credentials.sign_content(signing_key, _encode_signed_cohort(site, cohort, dictionary))
 
 
@@ -70,7 +72,10 @@ def verify_cohort(
 
 def _encode_signed_cohort(site: str, cohort: Cohort, dictionary: Dictionary) -> bytes:
     variables = [dictionary.get_variable(name) for name in cohort.variable_names]
-    return encode_canonical(["fedcausal cohort", site, cohort.cohort_id, variables, cohort.noise_plan])
+    # Only a cohort under epochs has a `floor_share`, and answers that depend on declarations.
+    has_declarations = cohort.noise_plan.floor_share is not UNSET
+    definitions = dictionary.select_definitions(cohort.variable_names) if has_declarations else variables
+    return encode_canonical(["fedcausal cohort", site, cohort.cohort_id, definitions, cohort.noise_plan])
 
 
 def _encode_signed_key(public_key: bytes, revocations: Revocations | None) -> bytes:

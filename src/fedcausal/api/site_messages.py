@@ -25,13 +25,12 @@ import msgspec
 from msgspec import Meta
 
 from fedcausal.protocol.answers import SignedAnswer
-from fedcausal.protocol.dictionary import MAX_VARIABLE_COUNT, Dictionary, Variable
+from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
 from fedcausal.protocol.epochs import Price, Purpose
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import Query
-from fedcausal.protocol.roster import Cohort, WaitingRecords
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.protocol.roster import Cohort
 from fedcausal.transport.credentials import verify_signature
 
 LEADER_PATH = "/v1/site/leader"
@@ -44,9 +43,6 @@ WORK_PATH = "/v1/site/work"
 ANSWERS_PATH = "/v1/site/answers"
 CONTENT_TYPE = "application/msgpack"
 
-LEDGER_FORMAT_VERSION = 1
-# Of an entry with `member_ids`. A release that ignored them would undercount, so it must refuse the entry.
-POOL_ENTRY_FORMAT_VERSION = 2
 # Versions 1 and 2 precede epochs: their charges have only a rho. Releases without epochs refuse this one.
 ENTRY_FORMAT_VERSION = 3
 
@@ -59,8 +55,7 @@ MAX_SUBMISSION_BYTES = 512 << 20
 # A ledger page, and a submission, end with the first item that takes them past this size.
 TARGET_PAGE_BYTES = 8 << 20
 
-# The first and 400 additions. A site keeps a file open for each, and during a refresh for those of two
-# snapshots; 1,024 is a common limit.
+# Of one export. A cohort of additions grows it by a sixteenth, or ends an epoch, so 401 is out of reach.
 MAX_COHORT_COUNT = 401
 MAX_BATCH_QUERY_COUNT = 16_384
 MAX_ENTRY_CHARGE_COUNT = 16_384
@@ -75,14 +70,11 @@ POLL_DURATION = 1.0
 # A replica holds a request for LEADER_PATH for at most this many seconds.
 LEADER_WATCH_DURATION = 20.0
 
-SearchKind = Literal["official", "exploratory"]
 # "no_export" is an approved site whose export waits for its period, or was retracted.
 OfferStatus = Literal["approved", "not_approved", "withdrawn", "no_export"]
 RefusalReason = Literal[
     "too_few_records",
     "over_budget",
-    # Of row-level queries. The search continues without those tests.
-    "quota_exhausted",
     "withdrawn",
     "not_approved",
     "no_export",
@@ -108,7 +100,6 @@ _Bytes32 = Annotated[bytes, Meta(min_length=32, max_length=32)]
 _Cost = Annotated[float, Meta(ge=0, le=1e9)]
 _Epoch = Annotated[int, Meta(ge=0, lt=40_000)]
 _SnapshotIndex = Annotated[int, Meta(ge=0, le=1 << 53)]
-_Variables = Annotated[tuple[Variable, ...], Meta(max_length=MAX_VARIABLE_COUNT)]
 
 
 class LeaderWatch(msgspec.Struct, frozen=True):
@@ -140,26 +131,27 @@ class Study(msgspec.Struct, frozen=True):
     dictionary: Dictionary
 
 
-class CohortQuota(msgspec.Struct, frozen=True):
-    """Limits on row-level queries. The cohort's count, marginals and moments are set aside within `rho`."""
-
-    cohort_id: _Identifier
-    rho: _Cost
-    # The part of `rho` that exploratory searches may use.
-    exploratory_rho: _Cost
-
-
 class OfferedExport(msgspec.Struct, frozen=True):
     # Mutually disjoint, with the full export first. Each noise plan has the price of its cohort.
     cohorts: Annotated[tuple[Cohort, ...], Meta(min_length=1, max_length=MAX_COHORT_COUNT)]
-    # The definitions of the cohorts' variables.
-    variables: _Variables
+    # `select_definitions` of the cohorts' variables: all of the dictionary that their answers depend on.
+    definitions: Dictionary
     # Of the newest cohort. No record that was added later counts yet.
     sealed_on: date
 
     @property
     def first_cohort_id(self) -> str:
         return self.cohorts[0].cohort_id
+
+    @property
+    def variables(self) -> tuple[Variable, ...]:
+        return self.definitions.variables
+
+    def is_defined_by(self, dictionary: Dictionary) -> bool:
+        names = self.definitions.names
+        return (
+            set(names).issubset(dictionary.names) and dictionary.select_definitions(names) == self.definitions
+        )
 
 
 class Offer(msgspec.Struct, frozen=True):
@@ -182,24 +174,18 @@ class Offer(msgspec.Struct, frozen=True):
     lifetime_rho: _Cost
     # The site's ANSWER_CODE_VERSION. The default is that of the release which did not send it.
     answer_code_version: int = 1
-    # For each of `cohorts`, and for any superseded cohort that a running search may still ask.
-    quotas: Annotated[tuple[CohortQuota, ...], Meta(max_length=MAX_COHORT_COUNT + 1)] = ()
-    waiting: WaitingRecords = WaitingRecords()
-    # What the steward has frozen, pooled and waiting cohorts included. Empty if it equals `cohorts`.
-    # An addition that is not among `cohorts` lists no variables.
-    frozen_cohorts: Annotated[tuple[Cohort, ...], Meta(max_length=MAX_COHORT_COUNT + 1)] = ()
     # By cohort id: `sign_cohort` of each answerable cohort. Empty from an earlier release.
     cohort_signatures: Annotated[
         dict[_Identifier, Annotated[bytes, Meta(max_length=64)]], Meta(max_length=2 * MAX_COHORT_COUNT)
     ] = {}
-    # Of `cohorts`, by the counts that were charged for the release schedule. 0 without those, or if small.
+    # Of `cohorts`, by the noisy counts of the schedule round. 0 if it is below their gate.
     # The quorum needs it if the site fails before it answers a new cohort's CountQuery.
     noisy_record_count: Annotated[int, Meta(ge=0, le=10**11)] = 0
     # Only with the status "not_approved". A process with "missing_records" does not poll. The leader ignores
     # its offer while another process of the site does, because that one has the records.
     recovery_reason: RecoveryReason | None = None
     # Of the export in service, as in OfferedExport. `sealed_on` is None in an offer from before epochs.
-    variables: _Variables = ()
+    definitions: Dictionary = Dictionary(())
     sealed_on: date | None = None
     # It repeats its paid answers, and gives no others. A roster has at most one of a site's exports.
     previous_export: OfferedExport | None = None
@@ -220,14 +206,13 @@ class Offer(msgspec.Struct, frozen=True):
         """The export in service, and then the previous one."""
         if not self.cohorts or self.sealed_on is None:
             return ()
-        current = OfferedExport(self.cohorts, self.variables, self.sealed_on)
+        current = OfferedExport(self.cohorts, self.definitions, self.sealed_on)
         return (current, self.previous_export) if self.previous_export else (current,)
 
     @property
     def answerable_ids(self) -> tuple[str, ...]:
         cohorts = (*self.cohorts, *(self.previous_export.cohorts if self.previous_export else ()))
-        ids = [cohort.cohort_id for cohort in cohorts] + [quota.cohort_id for quota in self.quotas]
-        return tuple(dict.fromkeys(ids))
+        return tuple(cohort.cohort_id for cohort in cohorts)
 
 
 class OrderedOffer(Offer, frozen=True):
@@ -246,6 +231,8 @@ class OrderedOffer(Offer, frozen=True):
     # Of the stored history, all of whose commands the offer follows. Any other digest gets 409.
     # None from a release without a history. Once the site has stored one, that can only withdraw.
     history_digest: Annotated[str, Meta(max_length=64)] | None = None
+    # The stored offer stays. A site's first approved offer follows charges, which need a pinned key.
+    only_pins_key: bool = False
 
     def get_offer(self) -> Offer:
         return Offer(**{name: getattr(self, name) for name in Offer.__struct_fields__})
@@ -325,16 +312,11 @@ class LedgerEntry(msgspec.Struct, frozen=True):
     charges: Annotated[tuple[Charge, ...], Meta(max_length=MAX_ENTRY_CHARGE_COUNT)]
     # The most that any one patient has been charged, including this entry. For display only.
     spent_rho: _Cost
-    kind: SearchKind = "official"
-    format_version: int = LEDGER_FORMAT_VERSION
+    format_version: int = ENTRY_FORMAT_VERSION
     # Of all `charges`. None if their purpose is "size" or "legacy".
     reservation: Reservation | None = None
-    # If the charged cohort is a pool: the frozen cohorts in it, each of whose patients pays the charges.
+    # Only in version 2, whose charged cohort is a pool: the frozen cohorts that each pay the charges.
     member_ids: Annotated[tuple[_Identifier, ...], Meta(max_length=MAX_COHORT_COUNT)] = ()
-    # Those of `charges`, and any that an entry of release 0.4.0 or earlier charged without listing them.
-    row_level_queries: Annotated[tuple[RowLevelQuery, ...], Meta(max_length=MAX_ENTRY_CHARGE_COUNT)] = ()
-    # Sets of variables whose cells are all large, according to tables that earlier entries paid for.
-    dense_sets: Annotated[tuple[tuple[str, ...], ...], Meta(max_length=MAX_ENTRY_CHARGE_COUNT)] = ()
 
 
 class SignedLedgerEntry(msgspec.Struct, frozen=True):
@@ -405,9 +387,6 @@ class WorkBatch(msgspec.Struct, frozen=True):
     queries: Annotated[tuple[Query, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)]
     # The leader's ANSWER_CODE_VERSION. A site of another version refuses the batch without a charge.
     answer_code_version: int = 1
-    kind: SearchKind = "official"
-    # The queries that the site's ledger has only as ids. Its noise floor assumes the worst of any other.
-    paid_queries: Annotated[tuple[RowLevelQuery, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)] = ()
 
 
 class WorkUpdate(msgspec.Struct, frozen=True):
@@ -435,8 +414,6 @@ class Refusal(msgspec.Struct, frozen=True):
     reason: RefusalReason
     # Never depends on records.
     detail: Annotated[str, Meta(max_length=MAX_REFUSAL_DETAIL_LENGTH)] = ""
-    # With quota_exhausted: the queries that exceed the noise floor. The site would answer the others.
-    query_ids: Annotated[tuple[_Identifier, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)] = ()
 
 
 class Submission(msgspec.Struct, frozen=True):
@@ -461,7 +438,7 @@ def decode_message(content: bytes, message_type: type[_Message]) -> _Message:
 
 
 def compute_dictionary_digest(dictionary: Dictionary) -> str:
-    """Declarations affect no answer, so they need no new approval."""
+    """It names what a steward consents to, which does not include the declarations."""
     return compute_digest(encode_canonical(Dictionary(dictionary.variables)))
 
 
@@ -489,16 +466,12 @@ def encode_endorsement(entry_digest: str) -> bytes:
     return encode_canonical(["fedcausal ledger endorsement", entry_digest])
 
 
-def get_entry_format_version(member_ids: tuple[str, ...]) -> int:
-    return POOL_ENTRY_FORMAT_VERSION if member_ids else LEDGER_FORMAT_VERSION
-
-
 def verify_ledger_entry(signed_entry: SignedLedgerEntry) -> LedgerEntry:
     """Return the decoded entry, or raise InputError if `signed_entry.public_key` did not sign it."""
     signed_content = encode_signed_entry(signed_entry.content)
     if not verify_signature(signed_entry.public_key, signed_entry.signature, signed_content):
         raise InputError("ledger entry has an invalid signature")
     entry = decode_message(signed_entry.content, LedgerEntry)
-    if entry.format_version != get_entry_format_version(entry.member_ids):
+    if entry.format_version != (2 if entry.member_ids else 1):
         check_format_version("ledger entry", entry.format_version, ENTRY_FORMAT_VERSION)
     return entry

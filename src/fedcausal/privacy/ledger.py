@@ -145,7 +145,6 @@ class LedgerChain:
                 for item in charges
             ),
             spent_rho=get_charged_rho(compose_charges([*self.charges, *charges]).rho),
-            format_version=ENTRY_FORMAT_VERSION,
             reservation=reservation,
         )
         content = encode_message(entry)

@@ -103,7 +103,7 @@ class _Collection:
         digest = compute_dictionary_digest(self._dictionary)
         candidates, exclusions = {}, {}
         for name, site in sorted(self._sites.items()):
-            permitted = [item for item in site.offer.exports if self._variables.issuperset(item.variables)]
+            permitted = [item for item in site.offer.exports if item.is_defined_by(self._dictionary)]
             if digest not in site.offer.dictionary_digests or not permitted:
                 detail = "the steward has not approved the current dictionary"
                 exclusions[name] = ExcludedSite(name, "not_approved", detail)

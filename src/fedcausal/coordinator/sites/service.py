@@ -38,6 +38,7 @@ from fedcausal.coordinator.sites.running_clock import RunningClock
 from fedcausal.coordinator.sites.storage_quota import QuotaError, StorageQuota
 from fedcausal.coordinator.sites.uploads import Uploads
 from fedcausal.coordinator.state.commands.sites import (
+    PinSiteKey,
     RecordAnswers,
     RecordHistory,
     RecordOffer,
@@ -129,6 +130,10 @@ class SiteService:
 
     async def record_offer(self, site: str, token_hash: str, request: OrderedOffer) -> None:
         """Sites repeat their offer often. A repeat costs no log entry."""
+        if request.only_pins_key and self._store.state.is_upgraded:
+            if self._store.state.sites[site].public_key != request.public_key:
+                await self._writer.commit(PinSiteKey(site, token_hash, request.public_key))
+            return
         offer, now = request.get_offer(), self.clock.get_time()
         may_be_polling = self.queues[site].is_online(now) or now < self._started_at + OFFLINE_TIMEOUT
         if offer.recovery_reason == "missing_records" and may_be_polling:

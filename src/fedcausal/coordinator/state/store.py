@@ -57,15 +57,6 @@ def _count_names(offer: Offer) -> int:
     return 1 + sum(len(cohort.variable_names) for cohort in offer.cohorts)
 
 
-def _decode_offer(content: bytes) -> Offer:
-    """Release 0.3.0 stored `frozen_cohorts` unchecked, with null for NaN. They are only displayed."""
-    try:
-        return msgspec.json.decode(content, type=Offer)
-    except msgspec.ValidationError:
-        fields = msgspec.json.decode(content) | {"frozen_cohorts": []}
-        return msgspec.json.decode(msgspec.json.encode(fields), type=Offer)
-
-
 class Store:
     def __init__(self, create_log: Callable[[StateMachine], ReplicatedLog]) -> None:
         self.changes = ChangeSignal()
@@ -90,7 +81,7 @@ class Store:
 
     async def read_offer(self, digest: str) -> Offer:
         async def load_offer() -> Offer:
-            return _decode_offer(await self._read_unpacked(digest))
+            return msgspec.json.decode(await self._read_unpacked(digest), type=Offer)
 
         return await self._offers.get_value(digest, load_offer)
 

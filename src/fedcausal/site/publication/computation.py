@@ -83,10 +83,11 @@ class AnswerComputer:
             raise RefusalError(
                 "unknown_cohort", f"cohort {cohort_id} was replaced, and its records are deleted"
             )
-        table = open_sealed_cohort(self._directory, export, cohort)
+        table, dictionary = open_sealed_cohort(self._directory, export, cohort), export.snapshot.dictionary
+        names = (*export.variable_names, *dictionary.list_time_names(export.variable_names))
         return CohortAnswerer(
-            ApprovedTable(table, export.variable_names, self._activity.record_read),
-            export.snapshot.dictionary,
+            ApprovedTable(table, tuple(sorted(names)), self._activity.record_read),
+            dictionary,
             describe_cohort(export, cohort),
             create_keyed_factory(self._keys),
             self._thread_count,

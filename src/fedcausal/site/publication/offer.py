@@ -9,7 +9,6 @@ from fedcausal.api.site_messages import Offer, OfferedExport, compute_dictionary
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.prices import BudgetOptions
 from fedcausal.privacy.reservations import Charge
-from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION, Cohort, NoisePlan
 from fedcausal.site.lifecycle.additions import get_min_cohort_size
 from fedcausal.site.lifecycle.state import Export, SealedCohort, SiteConfig
@@ -49,13 +48,11 @@ def build_offer(authority: Authority, charges: Sequence[Charge], keys: SiteKeys)
     return replace(
         offer,
         cohorts=current.cohorts,
-        variables=current.variables,
+        definitions=current.definitions,
         sealed_on=current.sealed_on,
         previous_export=previous[0] if previous else None,
         cohort_signatures={
-            cohort.cohort_id: sign_cohort(
-                keys.signing_key, config.site_name, cohort, Dictionary(item.variables)
-            )
+            cohort.cohort_id: sign_cohort(keys.signing_key, config.site_name, cohort, item.definitions)
             for item in offered_exports
             for cohort in item.cohorts
         },
@@ -76,4 +73,5 @@ def describe_cohort(export: Export, cohort: SealedCohort) -> Cohort:
 
 def _describe_export(export: Export) -> OfferedExport:
     cohorts = tuple(describe_cohort(export, cohort) for cohort in export.list_valid_cohorts())
-    return OfferedExport(cohorts, export.variables, export.cohorts[-1].sealed_on)
+    definitions = export.snapshot.dictionary.select_definitions(export.variable_names)
+    return OfferedExport(cohorts, definitions, export.cohorts[-1].sealed_on)

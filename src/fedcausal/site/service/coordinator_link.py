@@ -105,6 +105,7 @@ class CoordinatorLink:
         check_ledger: Callable[[messages.LedgerPage], None] = lambda page: None,
         repeated_offer: messages.Offer | None = None,
         ledger_head_digest: str | None = None,
+        only_pins_key: bool = False,
     ) -> messages.Offer:
         """Commit and return an offer that `get_offer` returned after the stored one was committed.
 
@@ -128,6 +129,7 @@ class CoordinatorLink:
                 is_repeat=offer == repeated_offer,
                 ledger_head_digest=ledger_head_digest,
                 history_digest=history_digest,
+                only_pins_key=only_pins_key,
             )
             with suppress(_OutdatedOfferError):
                 if self._send_message("PUT", messages.OFFER_PATH, request, check_consent)[0] != 409:

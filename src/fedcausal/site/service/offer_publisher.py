@@ -165,7 +165,7 @@ class OfferPublisher:
             )
         except AuthorizationError:
             # The offer depends on counts, whose charges need a pinned key too.
-            self._history.put_offer(self._loader.build_empty_offer)
+            self._history.put_offer(self._loader.build_empty_offer, only_pins_key=True)
             self._ledger.repair_replicas()
             return put_offer()
         self._ledger.repair_replicas()

@@ -79,6 +79,7 @@ class ReplicatedHistory:
         check_ledger: Callable[[LedgerPage], None] = lambda page: None,
         repeated_offer: Offer | None = None,
         ledger_head_digest: str | None = None,
+        only_pins_key: bool = False,
     ) -> Offer:
         """Like `CoordinatorLink.put_offer`. The offer follows from every command that the coordinator has."""
 
@@ -92,6 +93,7 @@ class ReplicatedHistory:
             check_ledger=check_ledger,
             repeated_offer=repeated_offer,
             ledger_head_digest=ledger_head_digest,
+            only_pins_key=only_pins_key,
         )
         if isinstance(self.upload_error, AuthorizationError):
             self.synchronize()

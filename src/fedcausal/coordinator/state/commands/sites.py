@@ -29,6 +29,19 @@ def _authorize_site(state: State, name: str, token_hash: str, public_key: bytes)
     return site
 
 
+class PinSiteKey(Command, frozen=True):
+    """Pins the key as an offer does, so that the site can charge the counts that its offer depends on."""
+
+    needs_upgrade = True
+
+    site: str
+    token_hash: str
+    public_key: bytes
+
+    def apply(self, state: State) -> None:
+        _authorize_site(state, self.site, self.token_hash, self.public_key).public_key = self.public_key
+
+
 class RecordOffer(Command, frozen=True):
     site: str
     # Of the token that sent the offer: a request in flight during a rotation must not pin its key.
