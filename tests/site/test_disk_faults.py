@@ -7,7 +7,7 @@ import shutil
 import pytest
 
 from fedcausal.protocol.errors import InputError
-from fedcausal.site.lifecycle import enrolment
+from fedcausal.site.lifecycle import delivery
 from fedcausal.site.lifecycle.enrolment import enrol_site, withdraw_site
 from fedcausal.site.service import replicated_ledger
 from fedcausal.site.storage import directory as directory_module
@@ -95,7 +95,7 @@ def test_restriction_that_a_running_service_does_not_send_is_retracted_or_report
 ):
     site = network.create_site()
     pay_for_offer(site, coordinator)
-    monkeypatch.setattr(enrolment, "_DELIVERY_TIMEOUT", 0)
+    monkeypatch.setattr(delivery, "_DELIVERY_TIMEOUT", 0)
     if not is_reachable:
         monkeypatch.setattr(coordinator, "token", "other")
     with site.directory.hold_lock("serve"):

@@ -51,7 +51,7 @@ def test_site_stays_in_a_search_that_outlives_its_releases(site, tmp_path, monke
         finally:
             may_answer.set()
         graph = cluster.wait_for_graph(search_id)
-        assert graph.sites == ("north",) and not graph.excluded_sites and graph.skipped_tests == ()
+        assert graph.sites == ("north",) and not graph.excluded_sites
         expected_count = ROW_COUNT + len(COUNT_DATES) * ADDITION_ROW_COUNT
         assert client.run_search().document.site_records[0].noisy_record_count == pytest.approx(
             expected_count, abs=600

@@ -9,7 +9,7 @@ import pytest
 
 from fedcausal.api.site_messages import OFFER_PATH
 from fedcausal.protocol.errors import NotFoundError
-from fedcausal.site.lifecycle import enrolment
+from fedcausal.site.lifecycle import delivery
 from fedcausal.site.service.coordinator_link import CoordinatorLink
 from testbed.coordinator_cluster import wait_until
 from tests.site.test_steward_commands import run_command
@@ -52,7 +52,7 @@ def test_approval_after_a_withdrawal_returns_once_it_is_offered(network, coordin
 
 def test_snapshot_that_a_hung_service_does_not_offer_is_reported(network, coordinator, tmp_path, monkeypatch):
     site = network.create_site()
-    monkeypatch.setattr(enrolment, "_DELIVERY_TIMEOUT", 0)
+    monkeypatch.setattr(delivery, "_DELIVERY_TIMEOUT", 0)
     with site.directory.hold_lock("serve"):
         assert "has not confirmed" in freeze_export(site, tmp_path)
 
