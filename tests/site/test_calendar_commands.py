@@ -87,7 +87,7 @@ def test_running_site_starts_a_waiting_refresh_with_its_additions_in_the_next_pe
     assert offer.has_waiting_refresh and offer.cohorts[0] == first.cohorts[0] and len(offer.cohorts) == 2
     set_date("2031-01-01")
     refreshed = coordinator.wait_for_offer(lambda offer: not offer.has_waiting_refresh)
-    assert len(refreshed.cohorts) == 2 and refreshed.previous_export.cohorts == offer.cohorts
+    assert len(refreshed.cohorts) == 2 and refreshed.previous_export.cohorts == first.cohorts
     assert not set(refreshed.cohorts) & set(offer.cohorts)
     assert len(list(paid_site.directory.cohorts_directory.iterdir())) == 2
 

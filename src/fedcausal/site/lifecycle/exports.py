@@ -187,15 +187,15 @@ def _renew_export(
 
 
 def _choose_previous_export(config: SiteConfig, command: AdvanceDate) -> Export | None:
-    """Return the newest replaced export that has answered a plan. Its records are deleted."""
+    """Return the newest replaced export with its cohorts that have answered a plan, without entries."""
     answered_ids = {charge.cohort_id for charge in command.charges if charge.purpose in PLAN_ROUNDS}
     if (export := config.export) is None or export.cohorts[0].cohort_id not in answered_ids:
         return config.previous_export
-    cohorts = (replace(cohort, entry_indices=()) for cohort in export.list_valid_cohorts())
+    answered = (cohort for cohort in export.list_valid_cohorts() if cohort.cohort_id in answered_ids)
     return replace(
         export,
         snapshot=replace(export.snapshot, cohorts=()),
-        cohorts=tuple(cohorts),
+        cohorts=tuple(replace(cohort, entry_indices=()) for cohort in answered),
         waiting=WaitingAdditions(),
         retracted_indices=(),
     )

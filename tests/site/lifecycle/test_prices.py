@@ -1,4 +1,4 @@
-"""The price table, the calendar that the steward sees, and their agreement with OpenDP."""
+"""The price table, and its agreement with OpenDP."""
 
 import math
 from datetime import date, timedelta
@@ -10,15 +10,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from experiments.epochs.calendar_report import format_calendar
-from experiments.epochs.prices import BudgetOptions, build_price_table
 from fedcausal.privacy.accounting import convert_rho_to_epsilon
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
+from fedcausal.privacy.prices import BudgetOptions, build_price_table
 from fedcausal.privacy.round_prices import ROUND_SHARES, get_round_price
 from fedcausal.protocol.epochs import Price, get_epoch, get_epoch_start, get_last_count_date
 from fedcausal.protocol.errors import InputError
-from tests.experiments.epochs.sites import (
-    advance_date,
+from tests.support.simulated_sites import (
     get_refusal_reason,
     get_spent_rho,
     list_cohort_ids,
@@ -30,7 +28,7 @@ EPOCH = get_epoch(date(2027, 1, 1))
 
 
 def build_table(record_count=1_000_000, spent_rho=0.0, epoch=EPOCH, **options):
-    return build_price_table(BudgetOptions(**options), {"graph": spent_rho}, record_count, epoch, EPOCH)
+    return build_price_table(BudgetOptions(**options), {"graph": spent_rho}, record_count, epoch)
 
 
 @pytest.mark.parametrize(
@@ -42,9 +40,10 @@ def test_default_calendar_lasts_five_years_and_suits_the_size(record_count, peri
     assert (table.period_count, table.export_rho) == (period_count, rho)
     assert get_epoch_start(table.end_epoch) == date(2032, 1, 1)
     assert table.limits == pytest.approx({"graph": 0.75, "fits": 0.1, "studies": 0.15})
+    assert (table.fit_allowance.rho, table.fit_allowance.floor_share) == pytest.approx((0.02, 0.1))
 
 
-def test_late_joiner_has_five_years_and_the_periods_of_the_consortium():
+def test_late_joiner_has_five_years_and_the_periods_of_the_calendar_year():
     table = build_table(100_000, epoch=EPOCH + 6)
     assert table.first_epoch == EPOCH + 4 and table.end_epoch >= EPOCH + 6 + 20
 
@@ -87,7 +86,7 @@ def test_one_off_run_keeps_its_search_rho():
     [{"lifetime_rho": math.nan}, {"min_record_count": 9}, {"refresh_interval": 3}, {"year_count": 0}],
 )
 def test_invalid_option_is_named(options):
-    with pytest.raises(InputError, match=next(iter(options))):
+    with pytest.raises(InputError, match=next(iter(options)).replace("year_count", "years")):
         BudgetOptions(**options)
 
 
@@ -97,33 +96,17 @@ def test_count_dates_are_at_most_14_days_apart_and_start_each_epoch():
     assert {get_epoch_start(EPOCH + index) for index in range(20)} <= set(dates)
 
 
-def test_calendar_shows_prices_precision_and_the_end_date():
-    text = format_calendar(build_table(250_000, spent_rho=0.2), {"graph": 0.2}, 250_000, 120)
-    expected_parts = [
-        "5 exports at 0.1 ",
-        "2031-01-01",
-        "ends on 2031-12-31",
-        "epsilon 9.52",
-        "about 0.0036",
-        "4.5",
-    ]
-    assert [part for part in expected_parts if part not in text] == []
-    assert "is spent" in format_calendar(build_table(spent_rho=1.0), {"graph": 1.0}, 250_000, 120)
-
-
 @pytest.mark.parametrize("patient_count", [100_000, 1_000_000])
 def test_lifetime_of_releases_agrees_with_opendp(patient_count):
-    """Spend every account, and let OpenDP compose the noise scales that the mechanism uses."""
+    """Spend the exports, corrections and fits, and let OpenDP compose the mechanism's noise scales."""
     dp.enable_features("contrib")
     site = start_site(patient_count)
     for index in range(24):
-        advance_date(site, get_epoch_start(EPOCH + index))
-        for revision, study in enumerate(["default", "default", "population"], 3 * index):
-            site.refresh_export(revision, study)
-            site.approve_study(study)
-            if site.state.studies[study].waiting_snapshot:
-                site.replace_export(study)
-            release_offer(site, study)
+        site.advance_date(get_epoch_start(EPOCH + index))
+        for revision in (2 * index, 2 * index + 1):
+            site.refresh_export(revision)
+            site.replace_export()
+            release_offer(site)
             get_refusal_reason(site, list_cohort_ids(site)[0], "fit", f"fit {revision}")
     sensitivity, gaussians = 10_000, []
     for charge in site.charges:
@@ -131,7 +114,8 @@ def test_lifetime_of_releases_agrees_with_opendp(patient_count):
         _, scale = mechanism.add_noise("", np.zeros(1, np.int64), l2_sensitivity=sensitivity, rho_share=1)
         gaussians.append(dp.m.make_gaussian(dp.atom_domain(T=int), dp.absolute_distance(T=int), scale))
     composition = dp.c.make_composition(gaussians)
-    assert 0.96 < composition.map(sensitivity) <= 1.0
+    # No command spends the account for further studies, which has 0.15.
+    assert 0.84 < composition.map(sensitivity) <= 0.85 + 1e-6
     assert composition.map(sensitivity) == pytest.approx(get_spent_rho(site), rel=1e-4)
     epsilon = dp.c.make_zCDP_to_approxDP(composition).map(sensitivity).epsilon(1e-9)
     assert epsilon == pytest.approx(convert_rho_to_epsilon(get_spent_rho(site), 1e-9), rel=1e-4)

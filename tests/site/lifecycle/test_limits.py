@@ -8,16 +8,14 @@ from datetime import date, timedelta
 
 import pytest
 
-from experiments.epochs import commands
-from experiments.epochs.authorization import Request
-from experiments.epochs.prices import BudgetOptions
-from experiments.epochs.simulation.five_years import send_hostile_requests
-from experiments.epochs.simulation.invariants import check_site_guarantees
+from fedcausal.privacy.prices import BudgetOptions
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
-from fedcausal.site.publication.offer import RefusalError
-from tests.experiments.epochs.sites import (
-    advance_date,
+from fedcausal.site.lifecycle import commands
+from fedcausal.site.publication.authorization import RefusalError, Request
+from testbed.epochs.five_years import send_hostile_requests
+from testbed.epochs.invariants import check_site_guarantees
+from tests.support.simulated_sites import (
     get_refusal_reason,
     get_spent_rho,
     list_cohort_ids,
@@ -30,8 +28,8 @@ def test_fits_stop_at_their_allowance_which_an_unchanged_export_does_not_renew(s
     (cohort_id,), spent_rho = list_cohort_ids(site), get_spent_rho(site)
     reasons = [get_refusal_reason(site, cohort_id, "fit", name, 0.25) for name in "abcdea"]
     assert reasons == [None] * 4 + ["over_budget", None]
-    assert get_spent_rho(site) == pytest.approx(spent_rho + 0.005)
-    advance_date(site, date(2027, 4, 1))
+    assert get_spent_rho(site) == pytest.approx(spent_rho + 0.02)
+    site.advance_date(date(2028, 1, 1))
     assert get_refusal_reason(site, cohort_id, "fit", "e", 0.25) == "over_budget"
     site.refresh_export(1)
     assert get_refusal_reason(site, cohort_id, "fit", "e") == "unknown_cohort"
@@ -45,18 +43,18 @@ def test_invalid_fit_share_is_refused(site, share):
 
 def test_fits_keep_their_part_of_the_floor_under_a_large_budget():
     (cohort_id,) = list_cohort_ids(site := start_site(lifetime_rho=100))
-    site.answer_request(Request("default", cohort_id, "fit", "a", Price(0.02, 0.1)))
-    with pytest.raises(RefusalError, match="floor share of the period's fits"):
-        site.answer_request(Request("default", cohort_id, "fit", "b", Price(0.001, 0.005)))
+    site.answer_request(Request(cohort_id, "fit", "a", Price(0.02, 0.1)))
+    with pytest.raises(RefusalError, match="floor share of the fits on this year's"):
+        site.answer_request(Request(cohort_id, "fit", "b", Price(0.001, 0.005)))
 
 
 def test_export_after_the_end_of_the_calendar_brings_no_allowance_for_fits():
     site, reasons = start_site(year_count=1, refresh_interval=2), []
     for revision, today in enumerate([date(2027, 1, 1), date(2027, 7, 1), date(2028, 1, 1)]):
-        advance_date(site, today)
+        site.advance_date(today)
         site.refresh_export(revision)
         reasons.append(get_refusal_reason(site, list_cohort_ids(site)[0], "fit", "a"))
-    assert reasons == [None, None, "over_budget"]
+    assert reasons == [None, "over_budget", "over_budget"]
 
 
 def test_lowered_lifetime_budget_overrides_a_reservation():
@@ -91,25 +89,28 @@ def test_random_commands_clock_errors_and_hostile_requests_keep_every_guarantee(
         site.approve_study()
 
     actions = [
-        lambda study: advance_date(site, site.today + timedelta(generator.randint(-40, 120))),
-        lambda study: site.add_patients(generator.choice([0, 3, 5000, site.patient_count // 4])),
-        lambda study: site.refresh_export(
-            generator.randrange(3), study, site.patient_count - generator.choice([0, 3])
-        ),
-        lambda study: site.approve_study(study, generator.choice([(), (), ("a", "b")])),
-        lambda study: site.replace_export(study, generator.choice([None, None, 0.2])),
-        lambda study: site.apply_command(commands.Retract(generator.choice(list(site.records)[-3:])), study),
-        lambda study: change_options() if seed % 2 else site.apply_command(commands.Withdraw(), study),
-        lambda study: send_hostile_requests(site, str(generator.random())),
+        lambda: site.advance_date(site.today + timedelta(generator.randint(-40, 120))),
+        lambda: site.add_patients(generator.choice([0, 3, 5000, site.patient_count // 4])),
+        lambda: site.refresh_export(generator.randrange(3), site.patient_count - generator.choice([0, 3])),
+        lambda: site.approve_study(generator.choice([(), (), ("a", "b")])),
+        site.replace_export,
+        lambda: site.apply_command(commands.Retract(generator.choice(list(site.records)[-3:]))),
+        lambda: change_options() if seed % 2 else site.apply_command(commands.Withdraw()),
+        lambda: send_hostile_requests(site, str(generator.random())),
     ]
     for action in generator.choices(actions, [4, 3, 4, 3, 3, 1, 0.5, 1], k=300):
+        # The service is sometimes down, and then applies several commands at once.
+        site.is_serving = generator.random() < 0.7
         with suppress(InputError):
-            action(study := generator.choice(["default", "default", "population", "other"]))
-        site.send_offer(study)
+            action()
+        if not site.is_serving:
+            continue
+        site.advance_date(site.today)
+        site.send_offer()
         if generator.random() < 0.7:
             # Whatever a site offers, it can pay for.
             try:
-                release_offer(site, study)
+                release_offer(site)
             except RefusalError as refusal:
                 assert refusal.reason == "too_few_records", refusal
     assert check_site_guarantees(site)["rho"] > 0.3

@@ -1,8 +1,8 @@
 """Five simulated years. `Simulation` also asserts each night's invariants as it runs."""
 
-from experiments.epochs.simulation import five_years
-from experiments.epochs.simulation.five_years import Simulation
-from experiments.epochs.simulation.nodes import DICTIONARY, EXTENDED_DICTIONARY
+from testbed.epochs import five_years
+from testbed.epochs.five_years import Simulation
+from testbed.epochs.nodes import DICTIONARY, EXTENDED_DICTIONARY
 
 
 def test_five_years_of_nightly_graphs_fit_in_one_budget():
@@ -13,13 +13,13 @@ def test_five_years_of_nightly_graphs_fit_in_one_budget():
     # One epoch, and the days for which a refresh can wait for the new plan.
     assert max(results["max_delay_by_refresh_interval"].values()) <= 92 + 14
     assert results["max_delay_by_refresh_interval"].keys() == {1, 2, 4}
-    last_names = {cohort.site for cohort in rosters[-1].cohorts}
+    last_names = {site.name for site in rosters[-1].sites}
     assert "site_09" in last_names and "site_03" not in last_names
     assert rosters[five_years.NEW_VARIABLE_NIGHT + 10].dictionary == DICTIONARY
     assert rosters[-1].dictionary == EXTENDED_DICTIONARY
-    # Twenty quarterly exports, one replacement and one population.
+    # Twenty quarterly exports and one replacement.
     charges = simulation.sites[0].charges
-    assert len({charge.snapshot_index for charge in charges if charge.purpose == "follow_up"}) == 22
+    assert len({charge.snapshot_index for charge in charges if charge.purpose == "follow_up"}) == 21
 
 
 def test_other_requests_change_no_roster():

@@ -1,10 +1,10 @@
-"""Five years of nightly searches over the epoch cores, with an assertion for each invariant.
+"""Five years of nightly searches over the epochs' state machines, with an assertion for each invariant.
 
-    python -m experiments.epochs.simulation.five_years --sites 40 --seeds 1 2 3
+    python -m testbed.epochs.five_years --sites 40 --seeds 1 2 3
 
 Sites add patients every night and correct their exports every quarter, a tenth of them late. In each hour 2%
-of them fail, for 1 to 6 hours. One joins late, one withdraws, one retracts an export, and one adds a
-population. The study gains a variable.
+of them fail, for 1 to 6 hours. One joins late, one withdraws, and one retracts an export.
+The study gains a variable.
 """
 
 import argparse
@@ -15,22 +15,20 @@ from datetime import timedelta
 
 import numpy as np
 
-from experiments.epochs import commands
-from experiments.epochs.authorization import Request
-from experiments.epochs.collection import DeriveRound, Pause, UseRoster
-from experiments.epochs.plans import QUERY_ROUNDS, Roster
-from experiments.epochs.simulation.invariants import check_site_guarantees, find_max_patient_sum
-from experiments.epochs.simulation.nodes import (
+from fedcausal.protocol.epochs import PLAN_ROUNDS, QUERY_ROUNDS, get_epoch, get_epoch_start
+from fedcausal.protocol.roster import Roster
+from fedcausal.site.lifecycle import commands
+from fedcausal.site.publication.authorization import RefusalError, Request
+from testbed.epochs.invariants import check_site_guarantees, find_max_patient_sum
+from testbed.epochs.nodes import (
     EXTENDED_DICTIONARY,
     START_DATE,
     SimulatedCoordinator,
     SimulatedSite,
 )
-from fedcausal.protocol.epochs import get_epoch, get_epoch_start
-from fedcausal.site.publication.offer import RefusalError
 
 NIGHT_COUNT = 1826
-LARGE_ADDITION_NIGHT, RETRACTION_NIGHT, JOINING_NIGHT, POPULATION_NIGHT = 160, 250, 500, 620
+LARGE_ADDITION_NIGHT, RETRACTION_NIGHT, JOINING_NIGHT = 160, 250, 500
 NEW_VARIABLE_NIGHT, WITHDRAWAL_NIGHT = 800, 1170
 _HOURLY_FAILURE_RATE = 0.02
 
@@ -67,7 +65,13 @@ class Simulation:
 
     def run_nights(self, night_count: int = NIGHT_COUNT) -> "Simulation":
         for night in range(night_count):
-            self.coordinator.set_date(START_DATE + timedelta(night), self._list_failed_sites(24 * night))
+            self.coordinator.today, failed_names = (
+                START_DATE + timedelta(night),
+                self._list_failed_sites(24 * night),
+            )
+            for site in self.sites:
+                site.is_serving = site.name not in failed_names
+                site.advance_date(self.coordinator.today)
             self._run_stewards(night)
             self._run_events(night)
             self.patient_counts[:, night] = [site.patient_count * bool(site.records) for site in self.sites]
@@ -82,13 +86,13 @@ class Simulation:
         rosters = list(filter(None, self.rosters))
         max_delays = Counter[int]()
         for site, delay in zip(self.sites, self.max_delays, strict=True):
-            max_delays |= Counter({site.state.table.refresh_interval: delay} if site.state.table else {})
+            max_delays |= Counter({site.config.table.refresh_interval: delay} if site.config.table else {})
         return {
             "graph_count": len(rosters),
             "paused_hour_count": self.paused_hour_count,
-            "roster_version_count": len({roster.version for roster in rosters}),
+            "roster_version_count": len({(roster.sites, roster.plan) for roster in rosters}),
             "plan_count": len({roster.plan for roster in rosters}),
-            "max_cohort_count": max(len(roster.cohorts) for roster in rosters),
+            "max_cohort_count": max(sum(len(site.cohorts) for site in roster.sites) for roster in rosters),
             "graphs_with_outside_contributors": sum(
                 bool(roster.list_outside_contributors()) for roster in rosters
             ),
@@ -107,13 +111,15 @@ class Simulation:
         )
         for index, site in enumerate(self.sites):
             if night == (JOINING_NIGHT if site is self.sites[-1] else 0):
-                self.coordinator.sites[site.name], site.today = site, today
+                self.coordinator.sites[site.name] = site
                 site.refresh_export(night)
                 site.approve_study()
             elif site.records:
                 site.add_patients(int(self.addition_sizes[night, index]))
                 if epoch_index and day == self.refresh_days[epoch_index, index]:
                     site.refresh_export(night)
+                    if site.dictionary is EXTENDED_DICTIONARY and not site.config.is_withdrawn:
+                        site.approve_study()
             # Approvals take 50 nights. Every second site has the variable from its next export on.
             if night == NEW_VARIABLE_NIGHT + 50 * index // len(self.sites):
                 site.dictionary = EXTENDED_DICTIONARY
@@ -125,19 +131,10 @@ class Simulation:
         if night == LARGE_ADDITION_NIGHT:
             site.add_patients(site.patient_count // 5)
         elif night == RETRACTION_NIGHT:
-            site.apply_command(
-                commands.Retract(site.state.list_exports()[0].snapshot.cohorts[0].directory_name)
-            )
+            site.apply_command(commands.Retract(site.config.list_snapshots()[0].cohorts[0].directory_name))
             site.refresh_export(night)
         elif night == RETRACTION_NIGHT + 2:
             assert site.replace_export()
-        elif night == POPULATION_NIGHT:
-            site.refresh_export(night, "population", patient_count=80_000)
-            site.approve_study("population")
-            assert site.replace_export("population", rho=0.125)
-            cohort_id = site.send_offer("population").exports[0].first_cohort_id
-            for name in QUERY_ROUNDS:
-                site.answer_request(Request("population", cohort_id, name, name))
         elif night == NEW_VARIABLE_NIGHT:
             self.coordinator.dictionaries = (EXTENDED_DICTIONARY, *self.coordinator.dictionaries)
         elif night == WITHDRAWAL_NIGHT:
@@ -147,35 +144,31 @@ class Simulation:
         """Each round of requests takes an hour. A refusal other than the count gate's raises an error."""
         for hour in range(24 * night, 24 * (night + 1)):
             failed_names = self._list_failed_sites(hour)
-            while isinstance(step := self.coordinator.perform_step(failed_names), DeriveRound):
-                pass
-            if isinstance(step, UseRoster):
-                self._check_roster(night, step)
-                return step.roster
-            if isinstance(step, Pause):
+            if isinstance(result := self.coordinator.run_hour(failed_names), Roster):
+                self._check_roster(night, result)
+                return result
+            if result:
                 self.paused_hour_count += 1
                 approved = {
                     name for name, offer in self.coordinator.offers.items() if offer.status == "approved"
                 }
-                assert self.coordinator.find_quorum_failure(approved - failed_names), f"night {night}: {step}"
+                assert self.coordinator.find_quorum_failure(approved - failed_names), (
+                    f"night {night}: {result}"
+                )
         return None
 
-    def _check_roster(self, night: int, step: UseRoster) -> None:
-        cohorts, coordinator = step.roster.cohorts, self.coordinator
-        assert {item.site for item in cohorts} == coordinator.offers.keys() - step.exclusion_reasons.keys()
-        assert all(
-            (item.cohort_id, name) in coordinator.stored_rounds for item in cohorts for name in QUERY_ROUNDS
-        )
-        if not self.rosters or step.roster != self.rosters[-1]:
+    def _check_roster(self, night: int, roster: Roster) -> None:
+        cohorts, coordinator = {site.name: site.cohorts for site in roster.sites}, self.coordinator
+        for cohort in (cohort for site in roster.sites for cohort in site.cohorts):
+            stored_ids = coordinator.stored_query_ids[cohort.cohort_id]
+            assert stored_ids.issuperset(cohort.query_ids) and len(cohort.query_ids) == len(PLAN_ROUNDS)
+            assert {coordinator.rounds[query_id] for query_id in stored_ids} == set(QUERY_ROUNDS)
+        if not self.rosters or roster != self.rosters[-1]:
             # A repeat, of any kind of search, gets the same roster without any site.
-            assert coordinator.perform_step(coordinator.sites) == step
+            assert coordinator.run_hour(coordinator.sites) == roster
         for index, site in enumerate(self.sites):
-            if ranges := [
-                part
-                for item in cohorts
-                if item.site == site.name
-                for part in site.cohort_patients[item.cohort_id]
-            ]:
+            cohort_ids = (cohort.cohort_id for cohort in cohorts.get(site.name, ()))
+            if ranges := [part for cohort_id in cohort_ids for part in site.cohort_patients[cohort_id]]:
                 assert find_max_patient_sum([(ranges, 1)]) == 1, (
                     f"night {night}: {site.name} repeats a patient"
                 )
@@ -187,19 +180,16 @@ class Simulation:
 
 def send_hostile_requests(site: SimulatedSite, label: str) -> None:
     """Ask every past and present cohort for fits, and for a second query in each answered round."""
-    price = site.state.table and site.state.table.fit_allowance.scale_by(0.25)
+    price = site.config.table.fit_allowance.scale_by(0.125) if site.config.table else None
     answered = {(charge.cohort_id, charge.purpose) for charge in site.charges}
-    for study in site.state.studies:
-        for cohort_id in site.cohort_patients:
-            requests = [Request(study, cohort_id, "fit", f"{label} fit {index}", price) for index in range(5)]
-            requests += [
-                Request(study, cohort_id, name, label)
-                for name in QUERY_ROUNDS
-                if (cohort_id, name) in answered
-            ]
-            for request in requests:
-                with suppress(RefusalError):
-                    site.answer_request(request)
+    for cohort_id in site.cohort_patients:
+        requests = [Request(cohort_id, "fit", f"{label} fit {index}", price) for index in range(3)]
+        requests += [
+            Request(cohort_id, name, label) for name in QUERY_ROUNDS if (cohort_id, name) in answered
+        ]
+        for request in requests:
+            with suppress(RefusalError):
+                site.answer_request(request)
 
 
 def main() -> None:

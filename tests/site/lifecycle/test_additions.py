@@ -6,11 +6,10 @@ from datetime import date, timedelta
 
 import pytest
 
-from experiments.epochs import additions
-from experiments.epochs.simulation.nodes import START_DATE
-from fedcausal.site.publication.offer import RefusalError
-from tests.experiments.epochs.sites import (
-    advance_date,
+from fedcausal.site.lifecycle import additions
+from fedcausal.site.publication.authorization import RefusalError
+from testbed.epochs.nodes import START_DATE
+from tests.support.simulated_sites import (
     get_spent_rho,
     list_cohort_ids,
     release_offer,
@@ -21,9 +20,9 @@ from tests.experiments.epochs.sites import (
 
 def list_sealing_dates(site, nightly_count, night_count):
     for night in range(1, night_count + 1):
-        advance_date(site, START_DATE + timedelta(night))
+        site.advance_date(START_DATE + timedelta(night))
         site.add_patients(nightly_count)
-    return [cohort.sealed_on for cohort in site.state.studies["default"].export.cohorts[1:]]
+    return [cohort.sealed_on for cohort in site.config.export.cohorts[1:]]
 
 
 def test_large_addition_is_its_own_cohort_at_once_and_costs_no_more_rho(site):
@@ -47,7 +46,7 @@ def test_offers_and_ledger_do_not_show_a_few_added_patients(site, added_count):
     other = copy.deepcopy(site)
     for night in range(1, 200):
         for item in (site, other):
-            advance_date(item, START_DATE + timedelta(night))
+            item.advance_date(START_DATE + timedelta(night))
         if night % 50 == 3:
             site.add_patients(added_count)
         assert (site.send_offer(), site.charges) == (other.send_offer(), other.charges)
@@ -74,7 +73,7 @@ def test_noisy_counts_cost_no_patient_more_than_the_schedule_charge(site, monkey
     monkeypatch.setattr(additions, "draw_noisy_count", record_draw)
     for bit in range(40):
         # The clock also jumps backwards.
-        advance_date(site, START_DATE + timedelta(bit * 37 % 200))
+        site.advance_date(START_DATE + timedelta(bit * 37 % 200))
         site.add_patients(2**bit)
     (charge,) = (item for item in site.charges if item.purpose == "schedule")
     assert max(rhos.values()) == charge.price.rho
@@ -97,7 +96,7 @@ def test_addition_that_is_retracted_while_waiting_is_never_released(site):
     site.add_patients(5000)
     site.add_patients(6000)
     retract_export(site, entry_index=1)
-    advance_date(site, date(2027, 4, 1))
+    site.advance_date(date(2027, 4, 1))
     cohort_id = list_cohort_ids(site)[1]
     assert site.cohort_patients[cohort_id] == [range(1_005_000, 1_011_000)]
 

@@ -1,23 +1,21 @@
-"""Refreshes, corrections, approvals and recovery."""
+"""Refreshes, corrections, and approvals."""
 
 from datetime import date
 
-import msgspec
 import pytest
 
-from experiments.epochs import commands
-from experiments.epochs.prices import BudgetOptions
-from experiments.epochs.quotes import quote_export
-from experiments.epochs.simulation.nodes import EXTENDED_DICTIONARY, SimulatedSite
-from experiments.epochs.state import SiteState
+from fedcausal.privacy.keys import SiteKeys
+from fedcausal.privacy.prices import BudgetOptions
 from fedcausal.protocol.epochs import Price, get_epoch, get_epoch_start
 from fedcausal.protocol.errors import InputError
+from fedcausal.site.lifecycle import commands
 from fedcausal.site.lifecycle.state import Snapshot
-from tests.experiments.epochs.sites import (
-    advance_date,
+from testbed.epochs.nodes import EXTENDED_DICTIONARY, SimulatedSite
+from tests.support.simulated_sites import (
     get_refusal_reason,
     get_spent_rho,
     list_cohort_ids,
+    list_prices,
     release_offer,
     retract_export,
     start_site,
@@ -28,9 +26,9 @@ def test_second_refresh_waits_for_the_next_epoch_with_its_additions(site):
     first_ids = list_cohort_ids(site)
     site.refresh_export(1)
     site.add_patients(5000)
-    advance_date(site, date(2027, 3, 31))
+    site.advance_date(date(2027, 3, 31))
     assert list_cohort_ids(site) == first_ids and site.send_offer().has_waiting_refresh
-    advance_date(site, date(2027, 4, 1))
+    site.advance_date(date(2027, 4, 1))
     patients = [site.cohort_patients[cohort_id] for cohort_id in list_cohort_ids(site)]
     assert patients == [[range(1_000_000)], [range(1_000_000, 1_005_000)]]
     assert first_ids[0] not in list_cohort_ids(site) and not site.send_offer().has_waiting_refresh
@@ -50,7 +48,7 @@ def test_new_price_applies_to_an_export_only_until_it_has_answered():
         site.options = BudgetOptions(export_rho=rho)
         site.approve_study()
         release_offer(site)
-        ((cohort_id, price),) = site.send_offer().exports[0].cohort_prices.items()
+        ((cohort_id, price),) = list_prices(site).items()
         assert cohort_id != first_id and price.rho == 0.1
 
 
@@ -59,7 +57,7 @@ def test_unchanged_export_keeps_its_noise_and_additions_in_every_epoch(site):
     release_offer(site)
     offer, charges = site.send_offer(), list(site.charges)
     for _ in range(19):
-        advance_date(site, get_epoch_start(get_epoch(site.today) + 1))
+        site.advance_date(get_epoch_start(get_epoch(site.today) + 1))
         entries = (site.freeze_records(range(1_000_000), 0), addition)
         site.apply_command(commands.Refresh(Snapshot(site.dictionary, entries)))
         site.approve_study()
@@ -76,47 +74,33 @@ def test_unchanged_export_without_its_additions_retracts_them(site):
     assert get_refusal_reason(site, added_id, "fit", "a") == "unknown_cohort"
 
 
-@pytest.mark.parametrize("patient_count", [1, 1_000_000])
-def test_offers_do_not_show_that_a_population_equals_other_records(site, patient_count):
-    cohort_ids = list_cohort_ids(site)
-    for study in ("first", "second", "first"):
-        site.refresh_export(0, study, patient_count)
-        site.approve_study(study)
-        assert site.send_offer(study).has_waiting_refresh and site.replace_export(study)
-        cohort_ids += list_cohort_ids(site, study)
-        get_refusal_reason(site, cohort_ids[-1], "count", "count", study=study)
-    assert len(set(cohort_ids)) == 4
-    site.approve_study("first")
-    assert not site.send_offer("first").has_waiting_refresh
-
-
 def test_no_addition_is_sealed_above_a_lowered_price(site):
     site.add_patients(5000)
     site.options = BudgetOptions(export_rho=0.01)
     site.approve_study()
-    advance_date(site, date(2027, 4, 1))
+    site.advance_date(date(2027, 4, 1))
     with pytest.raises(InputError, match="approved price"):
         site.add_patients(200_000)
     assert len(list_cohort_ids(site)) == 1
     site.refresh_export(1)
     site.add_patients(200_000)
-    assert [price.rho for price in site.send_offer().exports[0].cohort_prices.values()] == [0.01, 0.01]
+    assert [price.rho for price in list_prices(site).values()] == [0.01, 0.01]
 
 
 def test_earlier_export_that_returns_keeps_its_answers_and_price(site):
-    prices = site.send_offer().exports[0].cohort_prices
+    prices = list_prices(site)
     site.options = BudgetOptions(lifetime_rho=3)
     site.approve_study()
     for revision, month in ((1, 4), (0, 7)):
-        advance_date(site, date(2027, month, 1))
+        site.advance_date(date(2027, month, 1))
         site.refresh_export(revision)
         release_offer(site)
-    assert site.send_offer().exports[0].cohort_prices == prices
+    assert list_prices(site) == prices
     assert sum(charge.purpose == "moments" for charge in site.charges) == 2
 
 
 def test_retraction_applies_at_once_and_revives_no_earlier_export(site):
-    advance_date(site, date(2027, 4, 1))
+    site.advance_date(date(2027, 4, 1))
     site.refresh_export(1)
     release_offer(site)
     retract_export(site)
@@ -124,7 +108,7 @@ def test_retraction_applies_at_once_and_revives_no_earlier_export(site):
     reasons = [
         get_refusal_reason(site, cohort_id, "moments", "moments") for cohort_id in site.cohort_patients
     ]
-    assert reasons == ["unknown_cohort"] * 2
+    assert reasons == ["no_export"] * 2
     site.refresh_export(2)
     assert site.replace_export() and len(site.send_offer().exports) == 1
 
@@ -144,45 +128,32 @@ def test_replacement_within_an_epoch_costs_the_quoted_price(patient_count, expec
     assert get_spent_rho(site) == pytest.approx(spent_rho + price.rho)
 
 
-def test_outdated_quote_is_refused(site):
-    site.refresh_export(1)
-    with pytest.raises(InputError, match="current quote"):
-        site.apply_command(commands.Replace(Price(0.5, 0.625)))
-
-
 def test_corrections_take_no_budget_of_a_later_epoch(site):
     for revision in range(1, 10):
         site.refresh_export(revision)
         assert bool(site.replace_export()) == (revision <= 4)
         release_offer(site)
     for revision in range(10, 29):
-        advance_date(site, get_epoch_start(get_epoch(site.today) + 1))
+        site.advance_date(get_epoch_start(get_epoch(site.today) + 1))
         site.refresh_export(revision)
         release_offer(site)
         assert site.charges[-1].reservation.epoch == get_epoch(site.today)
         assert site.charges[-1].reservation.price.rho == pytest.approx(0.03125)
-    advance_date(site, date(2032, 1, 1))
-    assert quote_export(site.state, "default", site.context) is None and list_cohort_ids(site)
+    site.advance_date(date(2032, 1, 1))
+    assert site.replace_export() is None and list_cohort_ids(site)
 
 
-def test_population_leaves_the_floor_of_an_included_refresh():
-    release_offer(site := start_site(100_000))
-    advance_date(site, date(2028, 1, 1))
-    site.refresh_export(1, "population", patient_count=20_000)
-    site.approve_study("population")
-    assert site.replace_export("population").floor_share == pytest.approx(0.275)
-    site.refresh_export(1)
-    assert site.state.studies["default"].export.reservation.price == Price(0.125, 0.625)
-
-
-def test_new_variable_waits_for_the_approval_of_its_dictionary(site):
+def test_previous_export_stays_offered_beside_one_with_a_new_variable(site):
     first_ids = list_cohort_ids(site)
-    advance_date(site, date(2027, 4, 1))
+    site.advance_date(date(2027, 4, 1))
     site.dictionary, site.column_names = EXTENDED_DICTIONARY, EXTENDED_DICTIONARY.names
+    site.is_serving = False
     site.refresh_export(1)
-    assert list_cohort_ids(site) == first_ids
     site.approve_study()
+    site.is_serving = True
+    site.advance_date(site.today)
     assert [len(export.variables) for export in site.send_offer().exports] == [4, 3]
+    assert site.send_offer().previous_export.first_cohort_id == first_ids[0]
 
 
 def test_site_without_the_new_variable_approves_it_at_no_cost(site):
@@ -198,10 +169,13 @@ def test_stricter_approval_stops_the_export_at_once(site, names, min_record_coun
     (first_id,) = list_cohort_ids(site)
     site.options = BudgetOptions(min_record_count=min_record_count)
     site.approve_study(variable_names=names)
-    assert get_refusal_reason(site, first_id, "moments", "moments") == "unknown_cohort"
+    assert get_refusal_reason(site, first_id, "moments", "moments") == "no_export"
     assert site.replace_export()
     (export,) = site.send_offer().exports
-    assert (len(export.variables), export.min_record_count) == (len(names) or 3, min_record_count)
+    assert (len(export.variables), export.cohorts[0].noise_plan.min_record_count) == (
+        len(names) or 3,
+        min_record_count,
+    )
 
 
 def test_withdrawal_withholds_paid_answers_until_the_next_approval(site):
@@ -212,36 +186,38 @@ def test_withdrawal_withholds_paid_answers_until_the_next_approval(site):
     assert site.send_offer() == offer
 
 
-def test_recovery_from_the_manifest_changes_neither_offer_nor_ledger(site):
-    """It has empty additions, additions from before a new variable, and a refresh that waits."""
-    for count in (0, 200_000, 0, 3):
-        site.add_patients(count)
-    release_offer(site)
-    site.dictionary, site.column_names = EXTENDED_DICTIONARY, EXTENDED_DICTIONARY.names
-    site.refresh_export(1)
-    site.approve_study()
-    offer, charges = site.send_offer(), list(site.charges)
-    site.state = msgspec.json.decode(msgspec.json.encode(site.state), type=SiteState)
-    lost_records = dict(site.records)
-    for name, (patients, site.column_names, revision) in reversed(lost_records.items()):
-        site.apply_command(commands.Recover(name, site.freeze_records(patients, revision)))
-        release_offer(site)
-        assert (site.send_offer(), site.charges) == (offer, charges)
-    study = site.state.studies["default"]
-    entries = study.export.snapshot.cohorts + study.waiting_snapshot.cohorts
-    assert lost_records.keys().isdisjoint(entry.directory_name for entry in entries)
-
-
 def test_invalid_commands_name_their_cause(site):
-    entry = site.freeze_records(range(5), 0)
-    for command, message in (
-        (commands.Recover("0", entry), "content digest"),
-        (commands.Retract("ff"), "no cohort 'ff'"),
-        (commands.Replace(Price(0.03125, 0.15625)), "no waiting export"),
-    ):
-        with pytest.raises(InputError, match=message):
-            site.apply_command(command)
+    with pytest.raises(InputError, match="no cohort 'ff'"):
+        site.apply_command(commands.Retract("ff"))
+    with pytest.raises(InputError, match="'e' is not in the dictionary"):
+        site.approve_study(("a", "e"))
     with pytest.raises(InputError, match="no export to add to"):
         SimulatedSite("south", 0).add_patients(5)
     with pytest.raises(InputError, match="no snapshot to approve"):
         SimulatedSite("south", 0).approve_study()
+
+
+@pytest.mark.parametrize("confirmed", [Price(0.5, 0.625), Price(0.02, 0.1)])
+def test_replacement_costs_at_most_the_quote_and_the_confirmed_price(site, confirmed):
+    site.refresh_export(1)
+    site.apply_command(commands.Replace(confirmed))
+    assert site.config.export.reservation.price.rho == pytest.approx(min(confirmed.rho, 0.03125), rel=1e-5)
+
+
+def test_confirmed_price_does_not_apply_to_a_later_export(site):
+    first_ids = list_cohort_ids(site)
+    site.is_serving = False
+    site.refresh_export(1)
+    site.replace_export()
+    site.is_serving = True
+    site.refresh_export(2)
+    assert list_cohort_ids(site) == first_ids
+
+
+def test_export_of_another_secret_or_answer_version_is_not_offered_under_its_ids(site):
+    site.keys = SiteKeys(b"n" * 32)
+    assert not list_cohort_ids(site)
+    site.advance_date(date(2027, 4, 1))
+    assert list_cohort_ids(site)[0] not in {
+        item.cohort_id for item in site.charges if item.purpose == "count"
+    }

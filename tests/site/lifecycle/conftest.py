@@ -1,6 +1,6 @@
 import pytest
 
-from tests.experiments.epochs.sites import release_offer, start_site
+from tests.support.simulated_sites import release_offer, start_site
 
 
 @pytest.fixture

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from itertools import accumulate
 
-from experiments.epochs.simulation.nodes import SimulatedSite
+from testbed.epochs.nodes import SimulatedSite
 
 _TOLERANCE = 1 + 1e-9
 

@@ -1,1 +1,0 @@
-"""Drives the cores with simulated patients, stewards, failures and dates."""
