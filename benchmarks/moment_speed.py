@@ -24,7 +24,7 @@ from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import Cohort, NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.tester import TestBatch
 from fedcausal.queries.executor import compute_answers
-from fedcausal.queries.registry import get_query_rho
+from fedcausal.queries.registry import get_query_price
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 
@@ -61,7 +61,7 @@ def answer_queries(table, dictionary, thread_count, search_rho=0.125):
     cohort, answers, durations = Cohort("cohort", table.variable_names, NoisePlan(search_rho)), {}, {}
 
     def create_mechanism(query):
-        return DiscreteGaussianMechanism(bytes(32), get_query_rho(cohort, dictionary, query), 10)
+        return DiscreteGaussianMechanism(bytes(32), get_query_price(cohort, query), 10)
 
     for query in QUERIES:
         wall, cpu = time.perf_counter(), time.process_time()

@@ -11,7 +11,8 @@ from unittest import mock
 
 import numpy as np
 
-from fedcausal.protocol.queries import RHO_SHARES, MarginalQuery, MomentQuery
+from fedcausal.privacy.round_prices import get_round_price
+from fedcausal.protocol.queries import MarginalQuery
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.queries.encoder import BlockEncoder
 from fedcausal.queries.features import FEATURE_UNIT, MISSING_MASK, build_feature_maps
@@ -35,7 +36,7 @@ CASES = {
     "300x10-100k": (300, 10, 4, 100_000),
 }
 COMPUTE_SUMS = FeatureReader.compute_sums
-NOISE_PER_SQUARED_NORM = 0.70711 / math.sqrt(2 * 0.92 * NoisePlan().search_rho * RHO_SHARES[MomentQuery])
+NOISE_PER_SQUARED_NORM = 0.70711 / math.sqrt(2 * 0.92 * get_round_price(NoisePlan().price, "moments", 10).rho)
 
 
 def draw_weights(rng, variable_count, degree):

@@ -14,12 +14,10 @@ from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import Cohort, NoisePlan, Roster, RosterCohort, RosterSite
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.protocol.test_keys import build_batch
 from fedcausal.queries.executor import compute_answers
 from fedcausal.queries.registry import check_answer, get_query_price
-from fedcausal.queries.row_level.answer import create_empty_answer
 from fedcausal.simulation.exact_mechanism import ExactMechanism
 
 QUERIES = (CountQuery(), MarginalQuery(), MomentQuery())
@@ -94,12 +92,7 @@ class Study:
 
     def get_answers(self, keys):
         self.requested_keys.append(keys)
-        return [
-            create_empty_answer(self.dictionary, key.query)
-            if isinstance(key.query, RowLevelQuery)
-            else self.answers[int(key.cohort_id)][key.query]
-            for key in keys
-        ]
+        return [self.answers[int(key.cohort_id)][key.query] for key in keys]
 
     def create_verdict_rule(self, **thresholds):
         return VerdictRule(len(self.dictionary.names), self.engine.compute_records, Thresholds(**thresholds))

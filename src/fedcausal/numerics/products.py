@@ -14,12 +14,8 @@ from numpy.typing import NDArray
 
 from fedcausal.numerics.compilation import compile_inline, compile_kernel, compile_shared_subroutine
 from fedcausal.numerics.simd import (
-    FLOAT_LANES,
-    LANE_COUNT,
     REGISTER_LANE_COUNT,
-    SHORT_LANES,
     add_paired_products,
-    broadcast_value,
     get_array_data,
     shuffle_lanes,
 )
@@ -43,8 +39,6 @@ BLOCK_SIZE = _LEFT_COUNT * _RIGHT_COUNT
 _INT32, _INT64 = ir.IntType(32), ir.IntType(64)
 _NARROW = ir.VectorType(ir.IntType(16), REGISTER_LANE_COUNT)
 _ZERO_TOTALS = ir.Constant(ir.VectorType(_INT32, REGISTER_LANE_COUNT // 2), None)
-# The rows in the two results of interleaving two registers, which x86 does within groups of 8 lanes.
-_INTERLEAVED_ROWS = [[row for row in range(REGISTER_LANE_COUNT) if row // 4 % 2 == half] for half in (0, 1)]
 
 
 @compile_kernel
@@ -162,76 +156,6 @@ def add_products(columns: Codes, blocks: Blocks, sums: Sums) -> None:
             _add_rectangle(columns, blocks[index], sums[index])
         else:
             _add_squares(columns, blocks[index], sums[index])
-
-
-def _generate_combinations(context: Any, builder: Any, signature: Any, arguments: Any) -> list[list[Any]]:
-    """Return for each of two combinations four vectors of int32, with the rows of _INTERLEAVED_ROWS twice."""
-    data = builder.gep(get_array_data(context, builder, signature, arguments, 0), [arguments[1]])
-    array = context.make_array(signature.args[2])(context, builder, arguments[2])
-    pairs = builder.bitcast(array.data, _INT32.as_pointer())
-    slots = [[cgutils.alloca_once_value(builder, _ZERO_TOTALS) for _ in range(4)] for _ in range(2)]
-    with cgutils.for_range(builder, builder.extract_value(array.shape, 0)) as loop:
-        start = builder.gep(data, [builder.mul(loop.index, _INT64(2 * COLUMN_STRIDE))])
-        own_pairs = builder.gep(pairs, [builder.mul(loop.index, _INT64(2))])
-        factors = [builder.load(builder.gep(own_pairs, [_INT64(i)]), align=2) for i in (0, 1)]
-        factors = [
-            builder.bitcast(broadcast_value(builder, i, REGISTER_LANE_COUNT // 2), _NARROW) for i in factors
-        ]
-        for register in (0, 1):
-            offsets = (register * REGISTER_LANE_COUNT + column * COLUMN_STRIDE for column in (0, 1))
-            pointers = (builder.gep(start, [_INT64(offset)]) for offset in offsets)
-            first, second = (
-                builder.load(builder.bitcast(i, _NARROW.as_pointer()), align=2) for i in pointers
-            )
-            for half, rows in enumerate(_INTERLEAVED_ROWS):
-                order = [row + column * REGISTER_LANE_COUNT for row in rows for column in (0, 1)]
-                values = shuffle_lanes(builder, first, second, order)
-                for own_slots, factor in zip(slots, factors, strict=True):
-                    add_paired_products(builder, own_slots[2 * register + half], values, factor)
-    return [[builder.load(slot) for slot in own_slots] for own_slots in slots]
-
-
-def _restore_row_order(builder: Any, vectors: Sequence[Any]) -> Any:
-    order = np.argsort(_INTERLEAVED_ROWS, axis=None).tolist()
-    low, high = (shuffle_lanes(builder, vectors[start], vectors[start + 1], order) for start in (0, 2))
-    return shuffle_lanes(builder, low, high, range(LANE_COUNT))
-
-
-@intrinsic
-def combine_to_floats(typing_context: Any, columns: Any, row: Any, coefficients: Any) -> Any:
-    """Return two linear combinations of `columns`, for the records from `row` on.
-
-    `coefficients` is int16 with the axes (pair of columns, combination, column of the pair).
-    A sum is exact while it fits int32.
-    """
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        results = [
-            builder.sitofp(_restore_row_order(builder, vectors), context.get_value_type(FLOAT_LANES))
-            for vectors in _generate_combinations(context, builder, signature, arguments)
-        ]
-        return context.make_tuple(builder, signature.return_type, results)
-
-    return numba.types.UniTuple(FLOAT_LANES, 2)(columns, numba.int64, coefficients), generate_code
-
-
-@intrinsic
-def combine_to_shorts(typing_context: Any, columns: Any, row: Any, coefficients: Any, shift: Any) -> Any:
-    """Like `combine_to_floats`, but shift right by `shift` bits and saturate to int16."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        shifts, results = broadcast_value(builder, arguments[3], REGISTER_LANE_COUNT // 2), []
-        for vectors in _generate_combinations(context, builder, signature, arguments):
-            values = _restore_row_order(builder, [builder.ashr(vector, shifts) for vector in vectors])
-            for comparison, limit in (("<", 2**15 - 1), (">", -(2**15))):
-                limits = ir.Constant(values.type, [limit] * LANE_COUNT)
-                values = builder.select(builder.icmp_signed(comparison, values, limits), values, limits)
-            results.append(builder.trunc(values, context.get_value_type(SHORT_LANES)))
-        return context.make_tuple(builder, signature.return_type, results)
-
-    return numba.types.UniTuple(SHORT_LANES, 2)(
-        columns, numba.int64, coefficients, numba.int32
-    ), generate_code
 
 
 @compile_inline

@@ -18,8 +18,6 @@ from fedcausal.numerics.kernels import CPU_FEATURES
 # The int16 values of one register. Wider vectors would spill the 16 registers of AVX2. No sum depends on it.
 REGISTER_LANE_COUNT = 32 if "+avx512bw" in CPU_FEATURES else 16
 LANE_COUNT = 2 * REGISTER_LANE_COUNT
-# Repeats a uint16 in both halves of a uint32.
-PAIR_FACTOR = 0x10001
 
 # The annotation of a value of either type.
 Lanes = Any
@@ -129,33 +127,13 @@ def _select_first(comparison: str) -> Callable[..., Any]:
     return lambda builder, a, b: builder.select(builder.fcmp_ordered(comparison, a, b), a, b)
 
 
-def _compare_lanes(comparison: str) -> Callable[..., Any]:
-    return lambda builder, a, b: builder.uitofp(builder.fcmp_ordered(comparison, a, b), _FLOATS)
-
-
 def _truncate_floats(builder: Any, values: Any) -> Any:
     return builder.trunc(builder.fptosi(values, _INTEGERS), _SHORTS)
 
 
-def _add_lanes(builder: Any, values: Any) -> Any:
-    return _call_llvm("vector.reduce.add", ir.IntType(32))(builder, builder.fptosi(values, _INTEGERS))
-
-
-def _multiply_high(extend: Callable[..., Any]) -> Callable[..., Any]:
-    def generate(builder: Any, first: Any, second: Any) -> Any:
-        products = builder.mul(extend(builder, first, _INTEGERS), extend(builder, second, _INTEGERS))
-        return builder.trunc(builder.lshr(products, ir.Constant(_INTEGERS, [16] * LANE_COUNT)), _SHORTS)
-
-    return generate
-
-
-def _create_mask(compare: Callable[..., Any], comparison: str) -> Callable[..., Any]:
-    return lambda builder, a, b: builder.sext(compare(builder, comparison, a, b), _SHORTS)
-
-
-def _negate_negatives(builder: Any, values: Any) -> Any:
-    zeros = ir.Constant(_SHORTS, None)
-    return builder.select(builder.icmp_signed("<", values, zeros), builder.sub(zeros, values), values)
+def _multiply_high(builder: Any, first: Any, second: Any) -> Any:
+    products = builder.mul(builder.sext(first, _INTEGERS), builder.sext(second, _INTEGERS))
+    return builder.trunc(builder.lshr(products, ir.Constant(_INTEGERS, [16] * LANE_COUNT)), _SHORTS)
 
 
 _define_operator(operator.add, ir.IRBuilder.fadd)
@@ -163,8 +141,6 @@ _define_operator(operator.iadd, ir.IRBuilder.fadd)
 _define_operator(operator.sub, ir.IRBuilder.fsub)
 _define_operator(operator.mul, ir.IRBuilder.fmul)
 _define_operator(operator.truediv, ir.IRBuilder.fdiv)
-# A comparison gives 1.0 or 0.0 in each lane.
-_define_operator(operator.le, _compare_lanes("<="))
 
 broadcast_float = _create_unary(lambda builder, values: values, FLOAT_LANES, FLOAT_LANES)
 round_lanes = _create_unary(_call_llvm("rint", _FLOATS), FLOAT_LANES, FLOAT_LANES)
@@ -172,48 +148,12 @@ compute_square_roots = _create_unary(_call_llvm("sqrt", _FLOATS), FLOAT_LANES, F
 # Both return the second operand if either is NaN.
 select_smaller = _create_binary(_select_first("<"), FLOAT_LANES)
 select_larger = _create_binary(_select_first(">"), FLOAT_LANES)
-# The lanes must be integers whose sum fits int32.
-sum_lanes = _create_unary(_add_lanes, FLOAT_LANES, types.int32)
 
-broadcast_short = _create_unary(lambda builder, values: values, SHORT_LANES, SHORT_LANES)
-# The lanes must be within the range of int16 or of uint16. Fractions are truncated.
-convert_to_shorts = _create_unary(_truncate_floats, FLOAT_LANES, SHORT_LANES)
-convert_to_floats = _create_unary(
-    lambda builder, values: builder.uitofp(values, _FLOATS), SHORT_LANES, FLOAT_LANES
-)
-add_saturated = _create_binary(_call_llvm("uadd.sat", _SHORTS), SHORT_LANES)
-subtract_saturated = _create_binary(_call_llvm("usub.sat", _SHORTS), SHORT_LANES)
-select_smaller_short = _create_binary(_call_llvm("umin", _SHORTS), SHORT_LANES)
-# The lower and the upper 16 bits of a product.
+# These lanes hold int16 in two's complement. The products give the lower and the upper 16 bits.
 multiply_low = _create_binary(ir.IRBuilder.mul, SHORT_LANES)
-multiply_high = _create_binary(_multiply_high(ir.IRBuilder.zext), SHORT_LANES)
-# A mask is 0xFFFF where its condition holds, and 0 elsewhere.
-mask_at_most = _create_binary(_create_mask(ir.IRBuilder.icmp_unsigned, "<="), SHORT_LANES)
-mask_equal = _create_binary(_create_mask(ir.IRBuilder.icmp_unsigned, "=="), SHORT_LANES)
-mask_nan = _create_unary(
-    lambda builder, values: builder.sext(builder.fcmp_unordered("uno", values, values), _SHORTS),
-    FLOAT_LANES,
-    SHORT_LANES,
-)
-apply_mask = _create_binary(ir.IRBuilder.and_, SHORT_LANES)
-# The rest serve lanes that hold int16 in two's complement.
-subtract_wrapped = _create_binary(ir.IRBuilder.sub, SHORT_LANES)
+multiply_high_signed = _create_binary(_multiply_high, SHORT_LANES)
 shift_right_signed = _create_binary(ir.IRBuilder.ashr, SHORT_LANES)
-select_smaller_signed = _create_binary(_call_llvm("smin", _SHORTS), SHORT_LANES)
-select_larger_signed = _create_binary(_call_llvm("smax", _SHORTS), SHORT_LANES)
 add_wrapped = _create_binary(ir.IRBuilder.add, SHORT_LANES)
-multiply_high_signed = _create_binary(_multiply_high(ir.IRBuilder.sext), SHORT_LANES)
-compute_short_magnitudes = _create_unary(_negate_negatives, SHORT_LANES, SHORT_LANES)
-
-
-@intrinsic
-def broadcast_pair(typing_context: Any, pair: Any) -> Any:
-    """Like `broadcast_short` for a uint32 with the value in both halves, which costs x86 only a load."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return builder.bitcast(broadcast_value(builder, arguments[0], LANE_COUNT // 2), _SHORTS)
-
-    return SHORT_LANES(types.uint32), generate_code
 
 
 @intrinsic

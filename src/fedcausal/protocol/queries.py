@@ -23,11 +23,8 @@ class ProfileQuery(msgspec.Struct, frozen=True, tag="profile", forbid_unknown_fi
     """The noisy sums of all first features along each date, and each variable with a flat marginal."""
 
 
+# `RowLevelQuery` has no `QueryKind`: it occurs only in stored data.
 Query = CountQuery | MarginalQuery | MomentQuery | ProfileQuery | FamilyQuery | RowLevelQuery
-
-# Each query's share of `NoisePlan.search_rho`. The remaining 40% is for row-level queries.
-RHO_SHARES: dict[type, float] = {CountQuery: 0.01, MarginalQuery: 0.1, MomentQuery: 0.49}
-SUMMARY_RHO_SHARE = sum(RHO_SHARES.values())
 
 
 def compute_query_id(query: Query) -> str:

@@ -1,14 +1,14 @@
 """`QueryKind`: one object for a type of release, its price and the argument that the price is right.
 
-A kind describes and computes; it enforces nothing. The site's `Releaser` charges every kind against the
-budget, the quota and the noise floor, and `executor` holds every kind to the count gate. Each default here is
-the most restrictive one, so a kind that overrides nothing gets no exemption.
+A kind describes and computes; it enforces nothing. The site's `Releaser` charges every kind its price and
+permits one query in each round, the mechanism keeps it within that price's rho and floor share, and
+`executor` holds it to the count gate.
 """
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import ClassVar, Generic, Literal, TypeVar, final
+from typing import ClassVar, Generic, TypeVar
 
 from fedcausal.ingest.table import CohortTable
 from fedcausal.privacy.interface import Mechanism
@@ -16,16 +16,12 @@ from fedcausal.privacy.round_prices import get_round_price
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.epochs import Price, Purpose, Round
-from fedcausal.protocol.queries import RHO_SHARES, CountQuery, MarginalQuery, Query
+from fedcausal.protocol.queries import CountQuery, MarginalQuery, Query
 from fedcausal.protocol.roster import Cohort
 from fedcausal.queries.summed_features import SummedFeatures, build_summed_features
 from fedcausal.runtime.cores import SHORT_CALL_LOCK
 
 QueryType = TypeVar("QueryType")
-
-# Every search needs the same summaries, so their rho is set aside. All other queries are metered: they draw
-# on the cohort's quota, and share one noise floor.
-QuotaClass = Literal["summary", "metered"]
 
 
 @dataclass(frozen=True)
@@ -66,12 +62,6 @@ class QueryKind(ABC, Generic[QueryType]):
     def sensitivity_argument(self) -> str:
         """Why one record changes the sums by no more than the kind tells its mechanism, and where in full."""
 
-    @final
-    @property
-    def quota_class(self) -> QuotaClass:
-        """Derived, not declared: a ledger holds only query ids, and classifies them by the same table."""
-        return "summary" if self.query_type in RHO_SHARES else "metered"
-
     @abstractmethod
     def validate_query(self, cohort: Cohort, dictionary: Dictionary, query: QueryType) -> None:
         """Raise InputError unless a site may answer `query` on `cohort`."""
@@ -80,22 +70,12 @@ class QueryKind(ABC, Generic[QueryType]):
     def get_purpose(self, query: QueryType) -> Purpose:
         """Return the round that `query` uses up, or "fit"."""
 
-    def compute_rho(self, cohort: Cohort, dictionary: Dictionary, query: QueryType) -> float:
-        return self.get_price(cohort, query).rho
-
     def get_price(self, cohort: Cohort, query: QueryType) -> Price:
         """Return what the answer is charged, and what its mechanism may spend."""
         purpose, plan = self.get_purpose(query), cohort.noise_plan
         if purpose == "fit":
             raise NotImplementedError(f"{type(self).__name__} answers fits, so it must state their price")
         return get_round_price(plan.price, purpose, plan.min_record_count)
-
-    def compute_count_precision(self, cohort: Cohort, dictionary: Dictionary, query: QueryType) -> float:
-        """Return the answer's contribution to the noise floor: its most precise count's inverse variance.
-
-        The default holds for any count in any rho-zCDP Gaussian release. A lower value needs an argument.
-        """
-        return 2 * self.compute_rho(cohort, dictionary, query)
 
     @abstractmethod
     def compute_answers(

@@ -14,18 +14,16 @@ from fedcausal.queries.kind import QueryKind
 from fedcausal.queries.marginal.kind import MarginalKind
 from fedcausal.queries.moment.kind import MomentKind
 from fedcausal.queries.profile.kind import ProfileKind
-from fedcausal.queries.row_level.kind import RowLevelKind
 
 # By query type. Each kind follows those of its prerequisites.
 QUERY_KINDS: dict[type, QueryKind[Any]] = {
-    kind.query_type: kind
-    for kind in (CountKind(), MarginalKind(), MomentKind(), ProfileKind(), FamilyKind(), RowLevelKind())
+    kind.query_type: kind for kind in (CountKind(), MarginalKind(), MomentKind(), ProfileKind(), FamilyKind())
 }
 
 
 def get_query_kind(query: Query) -> QueryKind[Any]:
     if type(query) not in QUERY_KINDS:
-        raise InputError(f"no query kind is registered for the type {type(query).__name__}")
+        raise InputError(f"this release has no query kind for the type {type(query).__name__}")
     return QUERY_KINDS[type(query)]
 
 
@@ -42,14 +40,6 @@ def get_query_purpose(query: Query) -> Purpose:
 
 def get_query_price(cohort: Cohort, query: Query) -> Price:
     return get_query_kind(query).get_price(cohort, query)
-
-
-def get_query_rho(cohort: Cohort, dictionary: Dictionary, query: Query) -> float:
-    return get_query_kind(query).compute_rho(cohort, dictionary, query)
-
-
-def is_metered(query: Query) -> bool:
-    return get_query_kind(query).quota_class == "metered"
 
 
 def check_answer(cohort: Cohort, dictionary: Dictionary, query: Query, arrays: Arrays) -> None:

@@ -1,1 +1,0 @@
-"""Row-level queries that are answered by private regressions."""

@@ -1,1 +1,0 @@
-"""Row-level queries over complete cases: their shared passes, and contingency tables."""
