@@ -11,7 +11,7 @@ from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Subgroup, Variable, build_dictionary
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.family_queries import build_family_query, validate_family_query
-from fedcausal.protocol.queries import MarginalQuery
+from fedcausal.protocol.queries import MarginalQuery, MomentQuery
 from fedcausal.queries.family.answer import check_family_answer, decode_family_answer
 from fedcausal.queries.family.release import build_design, compute_family_answer, remove_clipping
 from fedcausal.simulation.exact_mechanism import ExactMechanism
@@ -78,7 +78,8 @@ class Site:
     def __init__(self, columns, dictionary=DICTIONARY, seed=None):
         self.dictionary, self.table = dictionary, create_table(columns)
         sites = PooledSites(dictionary, {"site": self.table}, seed, thread_count=1)
-        [self.marginal_answer] = sites.get_answers([AnswerKey("site", "", MarginalQuery())])
+        keys = [AnswerKey("site", "", query) for query in (MarginalQuery(), MomentQuery())]
+        self.marginal_answer, self.moment_answer = sites.get_answers(keys)
 
     def build_design(self, families, rho=RHO, max_cell_precision=MAX_CELL_PRECISION, **options):
         price = Price(rho, 1.0) if any(family.filters for family in families) else None
@@ -86,7 +87,14 @@ class Site:
         validate_family_query(self.dictionary, query)
         names = self.table.variable_names
         return build_design(
-            self.dictionary, names, self.marginal_answer, query, rho, max_cell_precision, **options
+            self.dictionary,
+            names,
+            self.marginal_answer,
+            query,
+            rho,
+            max_cell_precision,
+            moment_answer=self.moment_answer,
+            **options,
         )
 
     def compute_exact_sums(self, *families):

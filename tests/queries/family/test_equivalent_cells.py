@@ -118,13 +118,12 @@ def test_required_variables_and_their_missing_indicators_keep_the_floor(names):
     assert 0 < precision <= MAX_CELL_PRECISION
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="marginals do not show that variables are copies"
-)
-def test_copies_of_a_variable_keep_the_floor():
+@pytest.mark.parametrize("has_products", [False, True])
+def test_copies_of_a_variable_keep_the_floor(has_products):
     exposed, events = np.random.default_rng(0).random((2, ROW_COUNT)) < 0.02
     columns = dict.fromkeys(NAMES, exposed) | {"y": events}
-    family = Family(Levels("y"), tuple((Levels(name),) for name in NAMES))
+    features = list(map(Levels, NAMES))
+    family = Family(Levels("y"), (*combinations(features, 1), *combinations(features * has_products, 2)))
     design = Site(columns, create_binary_dictionary(columns), 1).build_design([family])
     records = [dict.fromkeys(NAMES, z) | {"y": y} for z, y in product((0, 1), repeat=2)]
-    assert measure_precision(design, records, lambda item: item["z0"] and item["y"]) <= MAX_CELL_PRECISION
+    assert 0 < measure_precision(design, records, lambda item: item["z0"] and item["y"]) <= MAX_CELL_PRECISION

@@ -15,6 +15,7 @@ from fedcausal.protocol.queries import MarginalQuery, ProfileQuery, Query
 from fedcausal.protocol.roster import NoisePlan, PlanRound, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.queries.marginal.answer import Marginal, NoiseScales, encode_marginals
+from fedcausal.queries.moment.copies import encode_copies
 from fedcausal.queries.profile.answer import FREQUENCY_COUNT
 from fedcausal.queries.registry import check_answer
 
@@ -68,4 +69,6 @@ def _build_answer(query: Query) -> Arrays:
         "slots": np.zeros(count, np.uint8),
         "mask_kinds": np.zeros(count, np.uint8),
         "gated_pairs": np.zeros(count * (count + 1) // 2, np.uint8),
+        "copy_pairs": encode_copies(np.zeros((count, count), np.bool_)),
+        "feature_scales": np.ones(count),
     }

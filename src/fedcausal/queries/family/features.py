@@ -5,7 +5,7 @@ the code to an integer of magnitude at most `MAX_INTEGER`.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import compress, pairwise
@@ -50,6 +50,7 @@ _TAIL_INTERVAL_COUNT = 2
 _MAX_SMOOTH_TAIL_WIDTH = 1.5
 # A narrower central interval indicates a tied value. Those of a uniform variable have at least 0.3.
 _MAX_TIED_WIDTH = 0.15
+_LN_2_LOWER_BOUND = 0.693
 
 
 @dataclass(frozen=True, eq=False)
@@ -65,6 +66,7 @@ class FeatureTable:
     mean: float
     deviation: float
     # The most that the feature changes if a record moves to a neighboring value; at least `deviation`.
+    # For the floor, it is larger if the variable has copies.
     jump: float
     # The most that the centered feature's mean over the records of a cell may differ from 0 by design. A
     # coordinator can draw a spline that is constant on every value that really occurs.
@@ -99,6 +101,7 @@ class FeatureTables:
         selectors: Selectors,
         time_marginals: Sequence[Marginal] = (),
         filters: Sequence[Levels] = (),
+        copy_counts: Mapping[str, int] | None = None,
     ) -> None:
         # A variable that fails the marginals' count gate is treated as absent.
         self.marginals = {
@@ -110,14 +113,19 @@ class FeatureTables:
             if (marginal := _exclude_levels(self.marginals.pop(name), self.kept_levels[name])).observed_count:
                 self.marginals[name] = marginal
         self._count_noise = noise_factor * math.sqrt(len(marginals))
-        self.selectors = selectors
+        self.selectors, self._copy_counts = selectors, copy_counts or {}
         self._tables: dict[Feature, FeatureTable | None] = {}
         self._bases: dict[str, _ContinuousBasis] = {}
 
     def get_table(self, feature: Feature) -> FeatureTable | None:
         """Return None if the cohort lacks the variable, or if the feature is constant there."""
         if feature not in self._tables:
-            self._tables[feature] = self._build_table(feature) if feature.variable in self.marginals else None
+            table = self._build_table(feature) if feature.variable in self.marginals else None
+            if table and (copy_count := self._copy_counts.get(feature.variable)):
+                # The cells of all subsets of k copies are one cell. If each member divides a cell's limit by
+                # c >= k / ln(2), they have at most (1 + 1 / c)**k - 1 <= 1 limits together.
+                table = replace(table, jump=table.jump * math.sqrt(copy_count / _LN_2_LOWER_BOUND))
+            self._tables[feature] = table
         return self._tables[feature]
 
     def get_grid(self, name: str) -> Grid | None:

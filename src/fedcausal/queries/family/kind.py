@@ -6,7 +6,7 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.epochs import Price, Purpose
 from fedcausal.protocol.family_queries import FamilyQuery, validate_family_query
-from fedcausal.protocol.queries import CountQuery, MarginalQuery
+from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import Cohort
 from fedcausal.queries.family.answer import check_family_answer
 from fedcausal.queries.family.release import build_design, compute_family_answer, remove_clipping
@@ -15,7 +15,7 @@ from fedcausal.queries.kind import Computation, QueryKind
 
 class FamilyKind(QueryKind[FamilyQuery]):
     query_type = FamilyQuery
-    prerequisites = (CountQuery(), MarginalQuery())
+    prerequisites = (CountQuery(), MarginalQuery(), MomentQuery())
     sensitivity_argument = (
         "A record's weight in each family is chosen so that its contributions to all families stay within "
         "one norm bound. See kernel.py for the bound, and release.py for the rounding errors."
@@ -39,7 +39,13 @@ class FamilyKind(QueryKind[FamilyQuery]):
             mechanism = computation.get_mechanism(query)
             precision = mechanism.floor_share / mechanism.min_record_count**2
             design = build_design(
-                dictionary, cohort.variable_names, marginal_answer, query, mechanism.rho, precision
+                dictionary,
+                cohort.variable_names,
+                marginal_answer,
+                query,
+                mechanism.rho,
+                precision,
+                moment_answer=computation.get_answer(MomentQuery()),
             )
             if not computation.get_answer(CountQuery())["noise_deviation"][0]:
                 design = remove_clipping(design)

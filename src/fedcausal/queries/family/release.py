@@ -36,6 +36,7 @@ from fedcausal.queries.family.models import Model, assign_chains, build_models
 from fedcausal.queries.family.noise_floor import Precisions, split_precisions
 from fedcausal.queries.family.sums import compute_exact_sums
 from fedcausal.queries.marginal.answer import decode_marginals, decode_time_marginals
+from fedcausal.queries.moment.copies import count_copies
 from fedcausal.queries.subgroups import SubgroupTable, find_selectors
 
 _SUM_RHO_SHARE = 1 - GATE_RHO_SHARE
@@ -63,13 +64,21 @@ def build_design(
     rho: float,
     max_cell_precision: float,
     tuning: Tuning = Tuning(),  # noqa: B008 (frozen)
+    moment_answer: Arrays | None = None,
 ) -> Design:
-    """`max_cell_precision` is the query's part of the noise floor: `floor_share / min_record_count**2`."""
+    """`max_cell_precision` is the query's part of the noise floor: `floor_share / min_record_count**2`.
+
+    A site passes its `moment_answer`. Without it, a query with copies of a variable gets too little noise.
+    """
+    used_names = {feature.variable for feature in query.features}
+    copy_counts = count_copies(variable_names, moment_answer, used_names) if moment_answer else {}
     marginals = decode_marginals([dictionary.get_variable(name) for name in variable_names], marginal_answer)
     selectors = find_selectors(dictionary, variable_names)
     filters = [item for family in query.families for item in family.filters]
     times = decode_time_marginals(dictionary, variable_names, marginal_answer)
-    tables = FeatureTables(marginals, float(marginal_answer["noise_factor"][0]), selectors, times, filters)
+    tables = FeatureTables(
+        marginals, float(marginal_answer["noise_factor"][0]), selectors, times, filters, copy_counts
+    )
     if not (models := build_models(query, tables)):
         return Design(query, tables, models, None)
     # A record that leaves a filter moves the sums with its variable and those without it: two cells' loads.

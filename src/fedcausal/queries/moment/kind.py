@@ -1,5 +1,6 @@
 """The `QueryKind` of moment queries."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -48,12 +49,15 @@ class MomentKind(SummaryKind[MomentQuery]):
                 "slots": (np.uint8, None),
                 "mask_kinds": (np.uint8, (len(variables),)),
                 "gated_pairs": (np.uint8, (len(variables) * (len(variables) + 1) // 2,)),
+                "copy_pairs": (np.uint8, ((math.comb(len(variables), 2) + 7) // 8,)),
+                "feature_scales": (np.float64, (len(variables),)),
             },
         )
         check_range(arrays, "gram", -MAX_MAGNITUDE, MAX_MAGNITUDE)
         check_range(arrays, "noise_deviation", 0, MAX_MAGNITUDE)
         check_range(arrays, "mask_kinds", NO_MASK, OBSERVED_MASK)
         check_range(arrays, "gated_pairs", 0, 1)
+        check_range(arrays, "feature_scales", 1e-6, 1)
         counts, slots, has_mask = (
             arrays["feature_counts"].tolist(),
             arrays["slots"].tolist(),

@@ -22,6 +22,7 @@ from fedcausal.queries.features import (
     FeatureMap,
 )
 from fedcausal.queries.marginal.answer import Marginal
+from fedcausal.queries.moment.copies import COPY_RHO_SHARE, encode_copies, find_copies, scale_copies
 from fedcausal.queries.moment.gram import FeatureReader
 from fedcausal.queries.moment.norm_bound import NormBound, choose_norm_bound
 from fedcausal.queries.moment.pair_gate import PAIR_GATE_RHO_SHARE, apply_pair_gate
@@ -29,7 +30,7 @@ from fedcausal.queries.summed_features import SummedFeatures
 from fedcausal.runtime.cores import SHORT_CALL_LOCK
 
 _NORM_RHO_SHARE = 0.05
-_GRAM_RHO_SHARE = 1 - _NORM_RHO_SHARE - PAIR_GATE_RHO_SHARE
+_GRAM_RHO_SHARE = 1 - _NORM_RHO_SHARE - PAIR_GATE_RHO_SHARE - COPY_RHO_SHARE
 _OFF_DIAGONAL_WEIGHT, _DIAGONAL_WEIGHT = 10, 7
 # Above sqrt(50).
 _SENSITIVITY_PER_SQUARED_NORM = 7.0711
@@ -48,6 +49,7 @@ def compute_moment_answer(
     first, second = np.tril_indices(len(variables))
     is_gated = ~(has_features[first] & has_features[second])
     gram, deviation = np.zeros(1), 0.0
+    is_copy, feature_scales = np.zeros((len(variables), len(variables)), np.bool_), np.ones(len(variables))
     if used_maps := [feature_map for feature_map in summed_maps if len(feature_map.slots)]:
         bound = NormBound(reader.max_squared_norm, reader.max_squared_norm)
         # A lower bound only reduces noise, and the reference's mechanism adds none.
@@ -55,6 +57,9 @@ def compute_moment_answer(
             bound = _release_norm_bound(reader, used_maps, mechanism, thread_count)
         exact_gram, pair_counts = reader.compute_sums(bound, thread_count)
         gram, deviation = _release_gram(exact_gram, reader.feature_count, bound, used_maps, mechanism)
+        if (is_copy := find_copies(gram, deviation, summed_maps)).any():
+            deviations = deviation * _OFF_DIAGONAL_WEIGHT / _list_weights(reader.feature_count)
+            feature_scales = scale_copies(gram, deviations, summed_maps, is_copy, mechanism)
         is_gated[~is_gated] = apply_pair_gate(gram, deviation, pair_counts, used_maps, mechanism)
     stops = 1 + np.cumsum([len(feature_map.table) for feature_map in feature_maps])
     for stop, feature_map, summed_map in zip(stops.tolist(), feature_maps, summed_maps, strict=True):
@@ -69,6 +74,9 @@ def compute_moment_answer(
         ),
         "mask_kinds": np.array([feature_map.mask_kind for feature_map in feature_maps], np.uint8),
         "gated_pairs": is_gated.astype(np.uint8),
+        "copy_pairs": encode_copies(is_copy),
+        # The matrix has each variable's features, but not its mask, times this. It is 1 without copies.
+        "feature_scales": feature_scales,
     }
 
 
@@ -125,8 +133,7 @@ def _release_gram(
     mechanism: Mechanism,
 ) -> tuple[NDArray[np.float64], float]:
     """Return the packed triangle and the noise's deviation off the diagonal, with the intercept as 1."""
-    weights = np.full(len(exact_gram), _OFF_DIAGONAL_WEIGHT)
-    weights[np.cumsum(np.arange(1, feature_count + 1)) - 1] = _DIAGONAL_WEIGHT
+    weights = _list_weights(feature_count)
     noisy_sums, deviation = mechanism.add_noise(
         "gram",
         exact_gram * weights,
@@ -135,6 +142,12 @@ def _release_gram(
         count_unit=_get_count_unit(feature_maps),
     )
     return noisy_sums / (weights * FEATURE_UNIT**2), deviation / _SUM_UNIT
+
+
+def _list_weights(feature_count: int) -> NDArray[np.int64]:
+    weights = np.full(feature_count * (feature_count + 1) // 2, _OFF_DIAGONAL_WEIGHT)
+    weights[np.cumsum(np.arange(1, feature_count + 1)) - 1] = _DIAGONAL_WEIGHT
+    return weights
 
 
 def _get_count_unit(feature_maps: Sequence[FeatureMap]) -> int:

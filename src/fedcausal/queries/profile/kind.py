@@ -7,10 +7,11 @@ import numpy as np
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.queries import CountQuery, MarginalQuery, ProfileQuery
+from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery, ProfileQuery
 from fedcausal.protocol.roster import Cohort
 from fedcausal.queries.answer_checks import MAX_MAGNITUDE, check_layout, check_range
 from fedcausal.queries.kind import Computation, SummaryKind
+from fedcausal.queries.moment.copies import count_copies
 from fedcausal.queries.profile.answer import FREQUENCY_COUNT, MAX_OWNER_COUNT
 from fedcausal.queries.profile.release import compute_profile_answer
 
@@ -21,7 +22,7 @@ _MAX_COEFFICIENT = 2.0**44
 class ProfileKind(SummaryKind[ProfileQuery]):
     query_type = ProfileQuery
     round_name = "profiles"
-    prerequisites = (CountQuery(), MarginalQuery())
+    prerequisites = (CountQuery(), MarginalQuery(), MomentQuery())
     sensitivity_argument = (
         "A record's features are scaled to a norm bound that comes from the marginals, and enter one bin of "
         "each profile. See queries/profile/release.py."
@@ -31,10 +32,12 @@ class ProfileKind(SummaryKind[ProfileQuery]):
         self, computation: Computation[ProfileQuery], queries: Sequence[ProfileQuery]
     ) -> list[Arrays]:
         [query] = queries
+        names = computation.cohort.variable_names
+        copy_counts = count_copies(names, computation.get_answer(MomentQuery()), set(names))
         features, mechanism = computation.build_features(), computation.get_mechanism(query)
         return [
             compute_profile_answer(
-                features, computation.dictionary.dates, mechanism, computation.thread_count
+                features, computation.dictionary.dates, copy_counts, mechanism, computation.thread_count
             )
         ]
 

@@ -7,18 +7,18 @@ owner's own feature. So the sums change by at most sqrt(owner_count * squared_bo
 the features and the bound are functions of the released marginals. The cosine coefficients are computed from
 the noisy sums.
 
-Floor. Let J be the largest jump of a feature between levels, and at least the count's 1. Owners have no tied
-value, so the contrast for a bin and a level moves a record across the edge of a bin. That changes two
-adjacent sums by J with opposite signs, and the released frequencies hold under J**2 of that vector. The
-contrast for a level alone spreads J over each owner's bins, which is within J**2 unless a bin has over 1 /
-MAX_OWNER_COUNT of the records. So the count unit is J.
+Floor. Let J be the largest jump of a feature between levels, together with its copies, and at least the
+count's 1. Owners have no tied value, so the contrast for a bin and a level moves a record across the edge of
+a bin. That changes two adjacent sums by J with opposite signs, and the released frequencies hold under J**2
+of that vector. The contrast for a level alone spreads J over each owner's bins, which is within J**2 unless a
+bin has over 1 / MAX_OWNER_COUNT of the records. So the count unit is J.
 
 Gate. A coefficient covers the records that have the owner and the variable, and `apply_group_gate` tests
 them.
 """
 
 import math
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -55,7 +55,11 @@ _TILE_ROW_COUNT = 128
 
 
 def compute_profile_answer(
-    features: SummedFeatures, date_names: Collection[str], mechanism: Mechanism, thread_count: int
+    features: SummedFeatures,
+    date_names: Collection[str],
+    copy_counts: Mapping[str, int],
+    mechanism: Mechanism,
+    thread_count: int,
 ) -> Arrays:
     marginals, variable_count = features.marginals, len(features.marginals)
     owners = _choose_owners(marginals, features.maps, date_names)
@@ -71,7 +75,8 @@ def compute_profile_answer(
         used = [index for index, item in enumerate(features.maps) if len(item.slots) and not item.slots[0]]
         maps, own_columns = [features.maps[index] for index in used], np.searchsorted(used, owners)
         shares = np.array([_get_observed_share(marginals[index]) for index in used])
-        scales, jump, squared_bound = _choose_scales(maps, shares, len(owners), mechanism)
+        counts = np.array([copy_counts.get(features.variables[index].name, 1) for index in used])
+        scales, jump, squared_bound = _choose_scales(maps, shares, counts, len(owners), mechanism)
         exact_sums, pair_counts = _sum_bins(
             features, used, scales, own_columns, ranges, squared_bound, thread_count
         )
@@ -126,14 +131,15 @@ def _get_observed_share(marginal: Marginal) -> float:
 
 
 def _choose_scales(
-    maps: Sequence[FeatureMap], shares: Floats, owner_count: int, mechanism: Mechanism
+    maps: Sequence[FeatureMap], shares: Floats, copy_counts: Integers, owner_count: int, mechanism: Mechanism
 ) -> tuple[Floats, float, int]:
     """Return the factor on each feature, the largest jump, and the bound on a record's squared norm.
 
     Jumps are scaled down to the size at which the floor needs no more noise than rho does.
     """
     deviations = np.array([item.deviation for item in maps])
-    jumps = np.array([min(math.sqrt(item.count_unit), int(np.ptp(item.table[0]))) for item in maps])
+    jumps = np.array([min(math.sqrt(item.count_unit), float(np.ptp(item.table[0]))) for item in maps])
+    jumps *= np.sqrt(copy_counts)
 
     def compute_bound(scales: Floats) -> int:
         mean = math.fsum(shares * np.square(scales * deviations))
@@ -142,8 +148,12 @@ def _choose_scales(
     noise = math.sqrt(owner_count * compute_bound(np.ones(len(maps))) / (2 * _SUM_RHO_SHARE * mechanism.rho))
     max_jump = max(noise * math.sqrt(mechanism.floor_share) / mechanism.min_record_count, FEATURE_UNIT)
     scales = max_jump / np.maximum(jumps, max_jump)
-    # Rounding the scaled features adds at most 1 to a jump.
-    return scales, max(float((scales * jumps).max()) + 1, FEATURE_UNIT), compute_bound(scales)
+    # Rounding the scaled features adds at most 1 to the jump of each copy.
+    return (
+        scales,
+        max(float((scales * jumps + np.sqrt(copy_counts)).max()), FEATURE_UNIT),
+        compute_bound(scales),
+    )
 
 
 def _sum_bins(
